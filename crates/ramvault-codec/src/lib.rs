@@ -1,0 +1,1 @@
+//! The `ramvault-codec` crate.
