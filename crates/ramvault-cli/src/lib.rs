@@ -1,1 +1,0 @@
-//! The `ramvault-cli` crate.

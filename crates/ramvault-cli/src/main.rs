@@ -1,0 +1,30 @@
+//! The `ramvault` command.
+
+// Temporary: shared helpers precede the commands that call them.
+#![allow(dead_code)]
+
+mod arguments;
+mod commands;
+mod progress;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Durable, rollback-proof 4 KiB sectors, stored only in the RAM of enclaves.
+#[derive(Parser)]
+#[command(name = "ramvault", version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    match CommandLine::parse().command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! Progress bars on standard error, hidden unless it is a terminal.
+
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+
+/// Creates a bar of `length` steps that clears itself when dropped.
+pub fn create_progress_bar(message: &str, length: u64) -> ProgressBar {
+    let template = "{spinner} {msg:24} [{bar:30}] {human_pos}/{human_len} {elapsed}";
+    let style = ProgressStyle::with_template(template).expect("the template is a valid constant");
+    let bar = ProgressBar::new(length)
+        .with_style(style.progress_chars("=> "))
+        .with_message(message.to_owned())
+        .with_finish(ProgressFinish::AndClear);
+    bar.enable_steady_tick(Duration::from_millis(100));
+    bar
+}
