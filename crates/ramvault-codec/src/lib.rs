@@ -1,1 +1,20 @@
-//! The `ramvault-codec` crate.
+//! Encryption, erasure coding and shard authentication for one sector. No I/O and no randomness.
+//!
+//! A sector is encrypted into a [`VerifiedStripe`] by [`SectorCipher`], split into shards by
+//! [`ErasureCode`], and each stored shard is authenticated by [`ShardTagger`].
+
+#![forbid(unsafe_code)]
+
+mod cipher;
+mod erasure;
+mod geometry;
+mod secret;
+mod stripe;
+mod tag;
+
+pub use cipher::{DataKey, DecryptError, SectorCipher};
+pub use erasure::{DecodeError, ErasureCode};
+pub use geometry::{Geometry, GeometryError};
+pub use secret::{SecretBytes, wipe};
+pub use stripe::{StripeId, VerifiedStripe};
+pub use tag::{ShardTagger, compute_digest};
