@@ -1,1 +1,26 @@
-//! The `ramvault-protocol` crate.
+//! The ramvault protocols as state machines without I/O. Time and randomness are inputs, so the
+//! simulator runs the same code as production. `docs/protocol.md` is the specification.
+
+#![forbid(unsafe_code)]
+
+mod array_interface;
+mod identifiers;
+pub mod message;
+mod record;
+mod shard_batch;
+
+pub use array_interface::{ArrayCommand, ArrayEvent, Plaintext, ReadError, StoredValue, Unavailability};
+pub use identifiers::{
+    ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,
+    Timestamp, Version,
+};
+pub use message::{MAX_MESSAGE_BYTES, Message, MessageError, Transmit};
+pub use record::{Genesis, GenesisError, Occupancy, Owner, Record};
+pub use shard_batch::{Content, SectorShards, ShardBatch};
+
+/// The most sector writes in one entry, which commits as a whole.
+pub const MAX_ENTRY_WRITES: usize = 64;
+
+/// The most sector writes that a writer has uncommitted, which bounds a member's provisional entries.
+/// An empty entry counts as one write.
+pub const MAX_WINDOW: usize = 2048;

@@ -1,0 +1,236 @@
+//! The messages of the array protocol and their encoding. The session binds them to an array id.
+//!
+//! Adjacent releases must understand each other, so a variant's position and fields never change:
+//! a new release appends variants.
+
+use std::sync::Arc;
+
+use ramvault_codec::SecretBytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Destination, Epoch, Record, SectorIndex, Segment, ShardBatch, Slot, SlotSet, Version};
+
+/// The largest encoded message.
+pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
+
+/// The most sectors in a [`Fetch`], a refill range or a repair hint.
+pub const MAX_FETCH_SECTORS: usize = 128;
+
+/// A sender stops adding entries to a message at this size. One more entry still fits the limit.
+pub(crate) const TARGET_MESSAGE_BYTES: usize = 96 << 10;
+
+/// A message for the transport, which may drop it.
+#[derive(Clone, Debug)]
+pub struct Transmit {
+    pub destination: Destination,
+    pub message: Message,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    /// The sender's segment. Only `Record` has an effect in another segment.
+    pub segment: Segment,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// Has no content; a receiver in a newer segment answers it, like any message, with its record.
+    GetRecord,
+    /// A decided record.
+    Record(Arc<Record>),
+    /// Tells a signer that this enclave is not in the record that it knows.
+    Blank,
+    /// A signer asks to become the owner.
+    Attach {
+        epoch: Epoch,
+    },
+    /// A blank enclave asks to end the occupancy of `slot` that began in segment `replaces`.
+    Join {
+        slot: Slot,
+        replaces: Segment,
+    },
+
+    Write(Write),
+    Ack(Ack),
+    /// A sealed member's only answer to the writer.
+    Sealed,
+    Fetch(Fetch),
+    FetchReply {
+        request_id: u64,
+        progress: Progress,
+        shards: ShardBatch,
+    },
+    /// Lets catch-up and spare removal proceed without a writer. It never counts toward a commit.
+    Status {
+        progress: Progress,
+        is_request: bool,
+    },
+
+    Probe {
+        probe_id: u64,
+    },
+    ProbeReply {
+        probe_id: u64,
+        progress: Progress,
+        is_writer_silent: bool,
+        silent_slots: SlotSet,
+    },
+    Prepare {
+        ballot: Ballot,
+    },
+    Promise {
+        ballot: Ballot,
+        last: Version,
+        accepted: Option<(Ballot, Arc<Record>)>,
+    },
+    /// Asks a voter to catch up through `start`. With `is_forced` it may store an undecodable write without shards.
+    Level {
+        ballot: Ballot,
+        start: Version,
+        is_forced: bool,
+    },
+    Leveled {
+        ballot: Ballot,
+    },
+    Accept {
+        ballot: Ballot,
+        record: Arc<Record>,
+    },
+    Accepted {
+        ballot: Ballot,
+    },
+    Rejected {
+        promised: Ballot,
+    },
+
+    /// Asks for the log range `(after, until]`.
+    CatchUp {
+        request_id: u64,
+        after: Version,
+        until: Version,
+    },
+    /// Lists every write in `(after, through]` that no write at or below `progress.commit` supersedes.
+    CatchUpReply {
+        request_id: u64,
+        progress: Progress,
+        through: Version,
+        shards: ShardBatch,
+    },
+
+    /// Asks a voter to decode one range. The joiner has all ranges below `first_needed_range`.
+    Refill {
+        range: u32,
+        first_needed_range: u32,
+    },
+    /// The joiner's own shards of every written sector in the range.
+    RefillReply {
+        range: u32,
+        progress: Progress,
+        shards: ShardBatch,
+    },
+
+    /// The receiver's shards of these sectors are stale or do not match the parity.
+    RepairHint {
+        sectors: Vec<SectorIndex>,
+    },
+}
+
+/// One slot's part of an entry.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub version: Version,
+    pub shards: ShardBatch,
+}
+
+/// Without entries, this is a commit notice, a confirmation request or a retry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// Increases with each message of this writer. Its echo confirms ownership and measures the round trip.
+    pub stamp: u64,
+    pub commit: Version,
+    pub stable: Version,
+    /// The highest sequence number that the writer has sent to this member.
+    pub sent_through: Version,
+    pub entries: Vec<Arc<Entry>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    /// The highest [`Write::stamp`] received in this segment.
+    pub stamp: u64,
+    pub progress: Progress,
+    /// The first and last sequence number of the first run that was sent and has not arrived.
+    pub gap: Option<(Version, Version)>,
+    pub is_spare_memory_full: bool,
+}
+
+/// Asks a voter for its table's shards. It answers only once it has applied `position`, which is committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    pub request_id: u64,
+    pub position: Version,
+    pub sectors: Arc<[SectorIndex]>,
+}
+
+/// A member's position in the sequence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub is_voter: bool,
+    pub last: Version,
+    pub commit: Version,
+    /// `min(last, commit)`, or less while the member needs its peers' spares for a repair.
+    pub applied: Version,
+    pub stable: Version,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u64,
+    pub proposer: Slot,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MessageError {
+    #[error("message has {byte_count} bytes, the limit is {MAX_MESSAGE_BYTES}")]
+    TooLarge { byte_count: usize },
+    #[error("malformed message: {cause}")]
+    Malformed { cause: String },
+}
+
+impl Message {
+    /// Appends the encoding to `output`.
+    pub fn encode(&self, output: &mut SecretBytes) {
+        postcard::serialize_with_flavor(self, Appender(output))
+            .expect("a growable buffer accepts any message");
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
+        if bytes.len() > MAX_MESSAGE_BYTES {
+            return Err(MessageError::TooLarge { byte_count: bytes.len() });
+        }
+        postcard::from_bytes_exact(bytes)
+            .map_err(|error| MessageError::Malformed { cause: error.to_string() })
+    }
+}
+
+struct Appender<'a>(&'a mut SecretBytes);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+    type PushError = std::convert::Infallible;
+    type FinalizeError = std::convert::Infallible;
+
+    fn try_extend(&mut self, bytes: &[u8]) -> Result<(), Self::PushError> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn try_push(&mut self, byte: u8) -> Result<(), Self::PushError> {
+        self.try_extend(&[byte])
+    }
+
+    fn finalize(self) -> Result<(), Self::FinalizeError> {
+        Ok(())
+    }
+}

@@ -1,0 +1,140 @@
+//! The immutable descriptions of an array: its genesis, and one record per segment.
+
+use ramvault_codec::{Geometry, compute_digest};
+use serde::{Deserialize, Serialize};
+
+use crate::{ArrayId, Destination, Epoch, Identity, NodeKey, Release, Segment, Slot, SlotSet, Version};
+
+/// What an array is created with. Its hash is the array id, so a new blank array has a different id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    pub geometry: Geometry,
+    pub sector_count: u32,
+    /// Ed25519 key that signs (measurement, boot key).
+    pub platform_key: [u8; 32],
+    /// Ed25519 key that signs (measurement, release).
+    pub release_key: [u8; 32],
+    /// Ed25519 key that signs a signer's boot key.
+    pub credential_key: [u8; 32],
+    pub min_release: Release,
+    /// The first member of each slot.
+    pub founders: Vec<Identity>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("genesis lists {actual} founders, expected {expected}")]
+    FounderCount { expected: usize, actual: usize },
+    #[error("genesis lists key {key} twice")]
+    DuplicateKey { key: NodeKey },
+    #[error("founder release {release} is below min_release {min_release}")]
+    RetiredRelease { release: Release, min_release: Release },
+    #[error("sector_count is 0, expected at least 1")]
+    NoSectors,
+}
+
+impl Genesis {
+    pub fn compute_id(&self) -> ArrayId {
+        let encoded = postcard::to_vec(&("ramvault genesis 1", self)).expect("a vector accepts any genesis");
+        ArrayId(compute_digest(&encoded))
+    }
+
+    pub fn validate(&self) -> Result<(), GenesisError> {
+        let (expected, actual) = (self.geometry.slot_count(), self.founders.len());
+        if actual != expected {
+            return Err(GenesisError::FounderCount { expected, actual });
+        }
+        if self.sector_count == 0 {
+            return Err(GenesisError::NoSectors);
+        }
+        for (index, &Identity { key, release }) in self.founders.iter().enumerate() {
+            if self.founders[..index].iter().any(|other| other.key == key) {
+                return Err(GenesisError::DuplicateKey { key });
+            }
+            if release < self.min_release {
+                return Err(GenesisError::RetiredRelease { release, min_release: self.min_release });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the record of segment 0.
+    pub fn create_first_record(&self) -> Record {
+        let create_occupancy =
+            |&founder| Occupancy { member: Some(founder), join_segment: Segment(0), join_start: Version(0) };
+        Record {
+            segment: Segment(0),
+            start: Version(0),
+            slots: self.founders.iter().map(create_occupancy).collect(),
+            owner: None,
+            min_release: self.min_release,
+        }
+    }
+}
+
+/// One period in the life of a slot. `join_segment` identifies it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Occupancy {
+    /// `None` is a vacant slot.
+    pub member: Option<Identity>,
+    pub join_segment: Segment,
+    /// The `start` of `join_segment`. The member gets older versions by refill.
+    pub join_start: Version,
+}
+
+/// The only writer of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub key: NodeKey,
+    pub epoch: Epoch,
+}
+
+/// Describes one segment. The voters of the previous segment decide it by Paxos.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub segment: Segment,
+    /// The last sequence number of the previous segment.
+    pub start: Version,
+    pub slots: Vec<Occupancy>,
+    pub owner: Option<Owner>,
+    pub min_release: Release,
+}
+
+impl Record {
+    /// Returns the slots that are not vacant, with their members.
+    pub fn iter_members(&self) -> impl Iterator<Item = (Slot, Identity)> {
+        (0..=u8::MAX).zip(&self.slots).filter_map(|(index, occupancy)| Some((Slot(index), occupancy.member?)))
+    }
+
+    pub fn get_occupied_slots(&self) -> SlotSet {
+        self.iter_members().map(|(slot, _)| slot).collect()
+    }
+
+    pub fn find_slot(&self, key: NodeKey) -> Option<Slot> {
+        self.iter_members().find(|(_, member)| member.key == key).map(|(slot, _)| slot)
+    }
+
+    /// Returns `None` for a vacant slot.
+    pub fn get_destination(&self, slot: Slot) -> Option<Destination> {
+        Some(Destination::Member(slot, self.slots.get(slot.index())?.member?.key))
+    }
+
+    /// Returns 0 before the first attach.
+    pub fn get_epoch(&self) -> Epoch {
+        self.owner.map_or(0, |owner| owner.epoch)
+    }
+
+    pub fn is_owner(&self, key: NodeKey) -> bool {
+        self.owner.is_some_and(|owner| owner.key == key)
+    }
+
+    /// Checks what every later record of the same array satisfies.
+    pub(crate) fn can_follow(&self, earlier: &Self) -> bool {
+        self.segment > earlier.segment
+            && self.start >= earlier.start
+            && self.slots.len() == earlier.slots.len()
+            && self.min_release >= earlier.min_release
+            && self.get_epoch() >= earlier.get_epoch()
+            && self.slots.iter().all(|occupancy| occupancy.join_start <= self.start)
+    }
+}
