@@ -8,6 +8,7 @@ mod identifiers;
 pub mod message;
 mod record;
 mod shard_batch;
+pub mod volume;
 
 pub use array_interface::{ArrayCommand, ArrayEvent, Plaintext, ReadError, StoredValue, Unavailability};
 pub use identifiers::{

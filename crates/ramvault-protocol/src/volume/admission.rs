@@ -1,0 +1,207 @@
+//! The callers' entry points: they validate an operation, apply the limits and open it.
+
+use std::slice;
+
+use smallvec::SmallVec;
+
+use super::scheduler::{Step, Target};
+use super::{
+    Body, HomeLocation, InvalidArgument, MAX_BATCH_SECTORS, Operation, OperationId, Overload, SectorWrite,
+    UnavailableCause, UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus,
+};
+use crate::Timestamp;
+
+type Locations = SmallVec<[HomeLocation; 1]>;
+
+impl<C> VolumeState<C> {
+    /// Starts `operation`. Writes and updates of one sector take effect in the order of submission,
+    /// once its home is attached.
+    pub fn submit(&mut self, now: Timestamp, operation: Operation, context: C) {
+        self.advance_clock(now);
+        let result = match operation {
+            Operation::Read { sector } => self.open_without_body(sector, Step::Read),
+            Operation::Write(mut write) => self.open_writes(slice::from_mut(&mut write)),
+            Operation::WriteBatch(mut writes) => self.open_writes(&mut writes),
+            Operation::WaitErased { sector, version } => {
+                self.open_without_body(sector, Step::CheckErasedVersion(version))
+            }
+        };
+        match result {
+            Ok(id) => {
+                self.scheduler[id].context = Some(context);
+                self.run_operation(id);
+                self.run_woken_operations();
+            }
+            Err(error) => self.push_completion(context, Err(error)),
+        }
+    }
+
+    /// Locks `sector` and reads it for an update's function. Follow with `finish_update` or
+    /// `cancel_update`. `make_context` is called only if the value is not returned at once.
+    pub fn begin_update(
+        &mut self,
+        now: Timestamp,
+        sector: u64,
+        make_context: impl FnOnce() -> C,
+    ) -> Result<UpdateStart, VolumeError> {
+        self.advance_clock(now);
+        let id = self
+            .open_without_body(sector, Step::LockForUpdate)
+            .inspect_err(|error| self.count_error(error))?;
+        // Neither step of an update's read can fail without an event, so `id` stays open.
+        self.run_operation(id);
+        let operation = &mut self.scheduler[id];
+        if matches!(operation.step, Step::AwaitDecision) {
+            return Ok(UpdateStart { id, value: self.sectors[operation.targets[0].entry].value.clone() });
+        }
+        operation.context = Some(make_context());
+        Ok(UpdateStart { id, value: None })
+    }
+
+    /// Carries out what the update's function decided, and unlocks the sector without waiting for
+    /// the commit. It cannot conflict, because other writes queue behind the lock.
+    pub fn finish_update(&mut self, now: Timestamp, id: OperationId, decision: UpdateDecision, context: C) {
+        self.advance_clock(now);
+        if !self.scheduler.is_open(id) || !matches!(self.scheduler[id].step, Step::AwaitDecision) {
+            let error = match &self.status {
+                VolumeStatus::Failed(error) => error.clone(),
+                _ => VolumeError::Unavailable(UnavailableCause::Timeout {
+                    timeout: self.config.operation_timeout,
+                }),
+            };
+            return self.push_completion(context, Err(error));
+        }
+        let step = match decision {
+            UpdateDecision::Keep => Step::Read,
+            UpdateDecision::Discard => {
+                self.scheduler[id].targets[0].is_discard = true;
+                Step::Write
+            }
+            UpdateDecision::Write(body) => match self.check_body(&body) {
+                Ok(()) => {
+                    self.scheduler[id].targets[0].body = Some(body);
+                    Step::Write
+                }
+                Err(cause) => Step::Complete(Err(cause.into())),
+            },
+        };
+        self.scheduler[id].step = step;
+        self.scheduler[id].context = Some(context);
+        self.scheduler.wake(id);
+        self.run_woken_operations();
+    }
+
+    /// Abandons an update, and drops its context without a completion. It has no effect after
+    /// `finish_update`, an error or a timeout.
+    pub fn cancel_update(&mut self, now: Timestamp, id: OperationId) {
+        self.advance_clock(now);
+        if self.scheduler.is_open(id)
+            && matches!(
+                self.scheduler[id].step,
+                Step::LockForUpdate | Step::ReadForUpdate | Step::AwaitDecision
+            )
+        {
+            self.remove_operation(id);
+            self.run_woken_operations();
+        }
+    }
+
+    fn open_without_body(&mut self, sector: u64, step: Step) -> Result<OperationId, VolumeError> {
+        let location = self.check_sector(sector)?;
+        self.check_admission(&[location])?;
+        let entry = self.sectors.pin_sector(sector as u32, location);
+        if matches!(step, Step::Read | Step::LockForUpdate) && self.sectors[entry].value.is_some() {
+            self.counters.memory_read_count += 1;
+        }
+        let target = Target { entry, body: None, is_discard: false, expected_version: None };
+        Ok(self.open_operation(SmallVec::from_buf([target]), step))
+    }
+
+    fn open_writes(&mut self, writes: &mut [SectorWrite]) -> Result<OperationId, VolumeError> {
+        let locations = self.check_writes(writes)?;
+        self.check_admission(&locations)?;
+        let mut targets = SmallVec::with_capacity(writes.len());
+        for (write, location) in writes.iter_mut().zip(locations) {
+            targets.push(Target {
+                entry: self.sectors.pin_sector(write.sector as u32, location),
+                is_discard: write.body.is_none(),
+                body: write.body.take(),
+                expected_version: write.expected_version,
+            });
+        }
+        Ok(self.open_operation(targets, Step::LockForWrite))
+    }
+
+    fn open_operation(&mut self, targets: SmallVec<[Target; 1]>, step: Step) -> OperationId {
+        let deadline = self.now.saturating_add(self.config.operation_timeout);
+        self.expiry_deadline.get_or_insert(deadline);
+        let id = self.scheduler.insert(deadline, targets, step);
+        for index in 0..self.scheduler[id].targets.len() {
+            let entry = self.scheduler[id].targets[index].entry;
+            self.sectors.record_access(entry);
+            let home = self.sectors[entry].location.home;
+            if !self.is_home_ready(home) {
+                self.scheduler.block(id);
+                self.arrays[home].attach_waiters.push(id);
+            }
+        }
+        id
+    }
+
+    fn check_sector(&self, sector: u64) -> Result<HomeLocation, InvalidArgument> {
+        let capacity = self.layout.capacity();
+        self.layout.locate_sector(sector).ok_or(InvalidArgument::SectorOutOfRange { sector, capacity })
+    }
+
+    fn check_body(&self, body: &Body) -> Result<(), InvalidArgument> {
+        let (expected, actual) = (self.layout.body_bytes(), body.len());
+        if actual == expected { Ok(()) } else { Err(InvalidArgument::BodyLength { expected, actual }) }
+    }
+
+    fn check_writes(&self, writes: &[SectorWrite]) -> Result<Locations, InvalidArgument> {
+        let limit =
+            self.layout.line_count().map_or(MAX_BATCH_SECTORS, |count| MAX_BATCH_SECTORS.min(count as usize));
+        if !(1..=limit).contains(&writes.len()) {
+            return Err(InvalidArgument::BatchLength { actual: writes.len(), limit });
+        }
+        let mut locations = Locations::new();
+        for (index, write) in writes.iter().enumerate() {
+            locations.push(self.check_sector(write.sector)?);
+            write.body.as_ref().map_or(Ok(()), |body| self.check_body(body))?;
+            if writes[..index].iter().any(|earlier| earlier.sector == write.sector) {
+                return Err(InvalidArgument::DuplicateSector { sector: write.sector });
+            }
+        }
+        if self.layout.cache_array().is_none()
+            && locations.iter().any(|other| other.home != locations[0].home)
+        {
+            return Err(InvalidArgument::BatchAcrossHomes);
+        }
+        Ok(locations)
+    }
+
+    fn check_admission(&self, locations: &[HomeLocation]) -> Result<(), VolumeError> {
+        if let VolumeStatus::Failed(error) = &self.status {
+            return Err(error.clone());
+        }
+        self.check_availability(self.layout.deciding_array())?;
+        for location in locations {
+            self.check_availability(location.home)?;
+        }
+        // Loads count too, because they outlive a cancelled operation.
+        let limit = self.config.max_open_operations;
+        if self.scheduler.get_open_count().max(self.open_load_count) >= limit {
+            return Err(VolumeError::Overloaded(Overload::OpenOperations { limit }));
+        }
+        Ok(())
+    }
+
+    /// Refuses at once what would otherwise hold an operation's slot until its timeout.
+    pub(super) fn check_availability(&self, array: usize) -> Result<(), VolumeError> {
+        let state = &self.arrays[array];
+        if state.is_refusing || (!state.is_attached && self.now >= self.attach.deadline) {
+            return Err(VolumeError::Unavailable(self.explain_attach_timeout(array)));
+        }
+        Ok(())
+    }
+}

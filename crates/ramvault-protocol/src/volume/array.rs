@@ -1,0 +1,116 @@
+//! What the volume knows about one array, and the writes that it has open there.
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+
+use super::barrier::Barrier;
+use super::sectors::{EntryKey, WritePosition};
+use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
+use crate::{ArrayCommand, Plaintext, SectorIndex, Timestamp, Unavailability};
+
+pub(super) type ArrayWrites = SmallVec<[(SectorIndex, Option<Plaintext>); 1]>;
+
+pub(super) enum WriteKind {
+    /// A caller's write to a line.
+    Line(SectorValue),
+    /// A direct write or a write-back.
+    Home(VolumeVersion),
+    /// The discard of a line.
+    Release,
+}
+
+/// One uncommitted sector of a write command. It outlives the operation's timeout, because the
+/// array may still commit it.
+struct OpenWrite {
+    token: u64,
+    entry: EntryKey,
+    kind: WriteKind,
+}
+
+#[derive(Default)]
+pub(super) struct ArrayState {
+    pub is_attached: bool,
+    /// The last cause that the array writer reported, while it lasts.
+    pub unavailability: Option<Unavailability>,
+    /// Whether that report came after the attach. An earlier one may only mean "still connecting".
+    pub is_refusing: bool,
+    /// Operations that wait until this home and the volume are attached.
+    pub attach_waiters: Vec<OperationId>,
+    pub commits: Barrier,
+    pub stable_waits: Barrier,
+    /// For a home: how many of its sectors have a line.
+    pub line_count: usize,
+    /// For a home: its sectors with a committed line, and when each is due. Oldest first.
+    pub write_back_queue: VecDeque<(Timestamp, EntryKey)>,
+    open_writes: VecDeque<OpenWrite>,
+}
+
+impl ArrayState {
+    pub fn get_open_write_count(&self) -> usize {
+        self.open_writes.len()
+    }
+}
+
+impl<C> VolumeState<C> {
+    pub(super) fn is_committed(&self, position: WritePosition) -> bool {
+        self.arrays[position.array].commits.has_reached(position.token)
+    }
+
+    pub(super) fn wait_for_commit(&mut self, position: WritePosition, id: OperationId) {
+        self.arrays[position.array].commits.wait_for(position.token, id, &mut self.scheduler);
+    }
+
+    pub(super) fn check_write_limit(&self, array: usize) -> Result<(), VolumeError> {
+        let limit = self.config.max_open_writes;
+        if self.arrays[array].open_writes.len() >= limit {
+            let array = self.layout.get_array_name(array);
+            return Err(VolumeError::Overloaded(Overload::OpenWrites { array, limit }));
+        }
+        Ok(())
+    }
+
+    /// The position that the next `send_writes` to `array` will have.
+    pub(super) fn get_next_position(&self, array: usize) -> WritePosition {
+        WritePosition { array, token: self.arrays[array].commits.get_last_token() + 1 }
+    }
+
+    /// Records one sector of the next `send_writes` to `array`.
+    pub(super) fn add_open_write(&mut self, array: usize, entry: EntryKey, kind: WriteKind) {
+        let token = self.get_next_position(array).token;
+        self.sectors.pin(entry);
+        self.arrays[array].open_writes.push_back(OpenWrite { token, entry, kind });
+    }
+
+    /// Sends `writes` as one atomic entry, unless it is empty.
+    pub(super) fn send_writes(&mut self, array: usize, writes: ArrayWrites) {
+        if !writes.is_empty() {
+            let token = self.arrays[array].commits.issue_token();
+            self.commands.push_back((array, ArrayCommand::Write { token, writes }));
+        }
+    }
+
+    pub(super) fn handle_commit(&mut self, array: usize, token: u64) {
+        self.arrays[array].commits.advance_to(token, &mut self.scheduler);
+        let mut releases = ArrayWrites::new();
+        let mut has_committed_release = false;
+        while let Some(write) = self.arrays[array].open_writes.pop_front_if(|write| write.token <= token) {
+            match write.kind {
+                WriteKind::Line(value) => self.handle_line_commit(write.entry, value),
+                WriteKind::Home(version) => self.release_line_if_clean(write.entry, version, &mut releases),
+                WriteKind::Release => has_committed_release = true,
+            }
+            self.sectors.unpin(write.entry);
+        }
+        if Some(array) == self.layout.cache_array() {
+            self.relieve_line_pressure();
+        } else if self.layout.cache_array().is_some() {
+            self.send_releases(releases);
+            self.resume_write_back(array);
+        }
+        // A committed release allows a direct write, which needs no line.
+        if has_committed_release {
+            self.wake_line_waiters();
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! Attach, and its end: fencing.
+
+use std::mem;
+
+use super::array::ArrayState;
+use super::header::decode_value;
+use super::sectors::SectorTable;
+use super::write_back::LinePool;
+use super::{
+    Corruption, UnavailableCause, UnknownCause, VolumeError, VolumeLayout, VolumeState, VolumeStatus,
+};
+use crate::{ArrayCommand, Epoch, ReadError, SectorIndex, StoredValue, Timestamp};
+
+pub(super) struct AttachProgress {
+    pub deadline: Timestamp,
+    next_line: u32,
+    unread_line_count: u32,
+}
+
+impl AttachProgress {
+    pub fn new(layout: &VolumeLayout, deadline: Timestamp) -> Self {
+        Self { deadline, next_line: 0, unread_line_count: layout.line_count().unwrap_or(0) }
+    }
+}
+
+impl<C> VolumeState<C> {
+    /// Whether operations on the sectors of `home` may run. Until `home` is attached, a predecessor
+    /// can still change it.
+    pub(super) fn is_home_ready(&self, home: usize) -> bool {
+        matches!(self.status, VolumeStatus::Serving { .. }) && self.arrays[home].is_attached
+    }
+
+    pub(super) fn handle_attached(&mut self, array: usize, epoch: Epoch) {
+        if mem::replace(&mut self.arrays[array].is_attached, true) {
+            return;
+        }
+        if array == self.layout.deciding_array() {
+            self.next_version.epoch = epoch;
+            // With the decided epoch, never the home's own next one: a stale signer could
+            // otherwise attach a home after its successor and write back an old value.
+            for home in (0..self.layout.home_count()).filter(|&home| home != array) {
+                self.commands.push_back((home, ArrayCommand::Attach { epoch: Some(epoch) }));
+            }
+            for _ in 0..self.config.max_open_line_reads.clamp(1, self.attach.unread_line_count.max(1)) {
+                self.read_next_line(array);
+            }
+        }
+        match self.status {
+            VolumeStatus::Serving { .. } => self.open_home(array),
+            _ => self.finish_attach_if_complete(),
+        }
+    }
+
+    fn read_next_line(&mut self, cache: usize) {
+        let line = self.attach.next_line;
+        if line < self.layout.line_count().unwrap_or(0) {
+            self.attach.next_line += 1;
+            self.commands
+                .push_back((cache, ArrayCommand::Read { token: line.into(), sector: SectorIndex(line) }));
+        }
+    }
+
+    pub(super) fn handle_line_read(
+        &mut self,
+        cache: usize,
+        token: u64,
+        result: Result<StoredValue, ReadError>,
+    ) {
+        // An unreadable line could hide the newest value of any sector, so it is never skipped.
+        if let Err(error) = self.load_line(cache, SectorIndex(token as u32), result) {
+            return self.fail_volume(error);
+        }
+        self.attach.unread_line_count -= 1;
+        self.read_next_line(cache);
+        self.finish_attach_if_complete();
+    }
+
+    fn load_line(
+        &mut self,
+        cache: usize,
+        line: SectorIndex,
+        result: Result<StoredValue, ReadError>,
+    ) -> Result<(), VolumeError> {
+        let stored = result.map_err(|error| self.convert_read_error(cache, line, error))?;
+        let StoredValue::Written(plaintext) = stored else {
+            self.lines.free_lines.push(line);
+            return Ok(());
+        };
+        let invalid_header =
+            Corruption::InvalidHeader { array: self.layout.get_array_name(cache), index: line.0 };
+        let (sector, location, value) = decode_value(plaintext, self.next_version)
+            .and_then(|(sector, value)| Some((sector, self.layout.locate_sector(sector.into())?, value)))
+            .ok_or(VolumeError::Corrupt(invalid_header))?;
+        let key = self.sectors.pin_sector(sector, location);
+        if self.sectors[key].line.is_some() {
+            return Err(VolumeError::Corrupt(Corruption::DuplicateLine { sector: sector.into() }));
+        }
+        self.sectors[key].value = Some(value.clone());
+        self.assign_line(key, line);
+        // Due at once: lines would otherwise accumulate across signers that exit within the delay.
+        self.queue_write_back(key, value, self.now);
+        self.sectors.unpin(key);
+        Ok(())
+    }
+
+    /// An array that must attach before the volume serves, and has not.
+    fn find_blocking_array(&self) -> Option<usize> {
+        match self.layout.cache_array() {
+            Some(cache) => (self.attach.unread_line_count > 0).then_some(cache),
+            None => self.arrays.iter().position(|array| !array.is_attached),
+        }
+    }
+
+    fn finish_attach_if_complete(&mut self) {
+        if self.find_blocking_array().is_none() {
+            self.status = VolumeStatus::Serving { epoch: self.next_version.epoch };
+            for home in 0..self.layout.home_count() {
+                self.open_home(home);
+            }
+        }
+    }
+
+    fn open_home(&mut self, home: usize) {
+        if self.is_home_ready(home) {
+            for id in mem::take(&mut self.arrays[home].attach_waiters) {
+                self.scheduler.wake(id);
+            }
+            self.resume_write_back(home);
+        }
+    }
+
+    /// Why `array` has not attached.
+    pub(super) fn explain_attach_timeout(&self, array: usize) -> UnavailableCause {
+        self.get_reported_cause(array).unwrap_or(UnavailableCause::AttachTimeout {
+            array: self.layout.get_array_name(array),
+            timeout: self.config.attach_timeout,
+        })
+    }
+
+    pub(super) fn expire_attach(&mut self) {
+        if self.status == VolumeStatus::Attaching
+            && self.now >= self.attach.deadline
+            && let Some(array) = self.find_blocking_array()
+        {
+            self.fail_volume(VolumeError::Unavailable(self.explain_attach_timeout(array)));
+        }
+    }
+
+    /// Fails every open and future operation, and wipes every sector in memory.
+    pub(super) fn fail_volume(&mut self, error: VolumeError) {
+        let open: Vec<_> = self.scheduler.iter().map(|(id, operation)| (id, operation.is_sent)).collect();
+        for (id, is_sent) in open {
+            let error = match error {
+                VolumeError::Fenced { epoch } if is_sent => {
+                    VolumeError::OutcomeUnknown(UnknownCause::Fenced { epoch })
+                }
+                _ => error.clone(),
+            };
+            self.fail_operation(id, error);
+        }
+        self.status = VolumeStatus::Failed(error);
+        self.arrays.fill_with(ArrayState::default);
+        self.sectors = SectorTable::new(0, 0);
+        self.lines = LinePool::new(&self.layout);
+        self.commands.clear();
+        self.is_confirmation_requested = false;
+        self.expiry_deadline = None;
+    }
+}

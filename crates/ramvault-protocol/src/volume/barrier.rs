@@ -1,0 +1,61 @@
+//! A sequence of tokens that an array passes in order, and the operations that wait for them.
+
+use std::collections::VecDeque;
+
+use super::OperationId;
+use super::scheduler::Scheduler;
+
+/// Tokens start at 1, so token 0 has always been reached.
+#[derive(Default)]
+pub(super) struct Barrier {
+    issued: u64,
+    reached: u64,
+    /// Sorted by token.
+    waiters: VecDeque<(u64, OperationId)>,
+}
+
+impl Barrier {
+    pub fn issue_token(&mut self) -> u64 {
+        self.issued += 1;
+        self.issued
+    }
+
+    pub fn get_last_token(&self) -> u64 {
+        self.issued
+    }
+
+    pub fn get_open_count(&self) -> u64 {
+        self.issued - self.reached
+    }
+
+    pub fn has_reached(&self, token: u64) -> bool {
+        token <= self.reached
+    }
+
+    /// Blocks operation `id` until `token` is reached, unless it already is.
+    pub fn wait_for<C>(&mut self, token: u64, id: OperationId, scheduler: &mut Scheduler<C>) {
+        if self.has_reached(token) {
+            return;
+        }
+        scheduler.block(id);
+        if self.waiters.back().is_none_or(|&(last, _)| last <= token) {
+            self.waiters.push_back((token, id));
+        } else {
+            let index = self.waiters.partition_point(|&(other, _)| other <= token);
+            self.waiters.insert(index, (token, id));
+        }
+    }
+
+    /// Reaches every token up to `token`.
+    pub fn advance_to<C>(&mut self, token: u64, scheduler: &mut Scheduler<C>) {
+        assert!(token <= self.issued, "the array reported token {token}, but the last is {}", self.issued);
+        self.reached = self.reached.max(token);
+        while let Some((_, id)) = self.waiters.pop_front_if(|(waited, _)| *waited <= token) {
+            scheduler.wake(id);
+        }
+    }
+
+    pub fn remove_closed_waiters<C>(&mut self, scheduler: &Scheduler<C>) {
+        self.waiters.retain(|&(_, id)| scheduler.is_open(id));
+    }
+}

@@ -1,0 +1,68 @@
+//! Limits and tuning of a volume's writer. No setting affects safety.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Where a single-sector write goes when the protocol allows both arrays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum WriteRouting {
+    /// To the cache array, except for discards, bulk traffic and peaks.
+    #[default]
+    Automatic,
+    /// Gains the most group commit. Off because one array then limits throughput. Turn it on to
+    /// measure the cache array alone (journal/volume-write-routing.md).
+    AlwaysCache,
+    /// Stores each sector once instead of twice. Off because every write then wakes a whole home
+    /// array. Turn it on for a bulk load, or to measure (journal/volume-write-routing.md).
+    AlwaysDirect,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct VolumeConfig {
+    /// How long attach may take before it fails.
+    pub attach_timeout: Duration,
+    /// How long an operation may stay open. It fails at most 1/16 of this later.
+    pub operation_timeout: Duration,
+    /// More operations are refused as overloaded.
+    pub max_open_operations: usize,
+    /// Uncommitted sector writes per array, timed-out ones included. More are refused as overloaded.
+    pub max_open_writes: usize,
+    /// Confirmations in flight. Later operations share the next one.
+    pub max_open_confirmations: u64,
+    /// Line reads in flight during attach.
+    pub max_open_line_reads: u32,
+    /// Sectors in the read cache; 0 disables it.
+    pub read_cache_sectors: usize,
+    /// The longest that a line waits for write-back while its home is available.
+    pub write_back_delay: Duration,
+    /// Sectors per write-back batch, at most 64.
+    pub write_back_batch_sectors: usize,
+    pub write_routing: WriteRouting,
+    /// `Automatic` writes directly while the cache array has this many uncommitted sector writes.
+    pub direct_write_backlog: usize,
+    /// `Automatic` writes directly while callers write more sectors per second than this.
+    pub direct_write_rate: u64,
+}
+
+impl Default for VolumeConfig {
+    fn default() -> Self {
+        Self {
+            attach_timeout: Duration::from_secs(8),
+            operation_timeout: Duration::from_secs(5),
+            max_open_operations: 16_384,
+            max_open_writes: 16_384,
+            max_open_confirmations: 16,
+            max_open_line_reads: 2_048,
+            // Three quarters are protected from scans, which covers a hot set of 30,000 sectors.
+            read_cache_sectors: 49_152,
+            write_back_delay: Duration::from_secs(1),
+            write_back_batch_sectors: 64,
+            write_routing: WriteRouting::Automatic,
+            direct_write_backlog: 256,
+            direct_write_rate: 250_000,
+        }
+    }
+}

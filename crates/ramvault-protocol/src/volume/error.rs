@@ -1,0 +1,90 @@
+//! Why a volume operation failed.
+
+use std::time::Duration;
+
+use thiserror::Error;
+
+use super::{ArrayName, VolumeVersion};
+use crate::{Epoch, Unavailability};
+
+/// After every variant but `OutcomeUnknown`, the operation had no effect and never will.
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum VolumeError {
+    /// As reliable as a read: `actual` was committed and current during the operation.
+    #[error("conflict: sector {sector} has version {actual}, expected {expected}")]
+    Conflict { sector: u64, expected: VolumeVersion, actual: VolumeVersion },
+    /// Permanent: every later operation fails the same way.
+    #[error("fenced: another signer attached with epoch {epoch}")]
+    Fenced { epoch: Epoch },
+    #[error("unavailable: {0}")]
+    Unavailable(UnavailableCause),
+    #[error("overloaded: {0}")]
+    Overloaded(Overload),
+    /// The write was sent. It may have committed, or may still commit.
+    #[error("outcome unknown: {0}")]
+    OutcomeUnknown(UnknownCause),
+    #[error("corrupt: {0}")]
+    Corrupt(Corruption),
+    #[error("invalid argument: {0}")]
+    InvalidArgument(InvalidArgument),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum UnavailableCause {
+    #[error("{array}: {cause}")]
+    Array { array: ArrayName, cause: Unavailability },
+    #[error("{array} did not attach within {timeout:?}")]
+    AttachTimeout { array: ArrayName, timeout: Duration },
+    #[error("the operation did not finish within {timeout:?}")]
+    Timeout { timeout: Duration },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum UnknownCause {
+    #[error("another signer attached with epoch {epoch} while the write was open")]
+    Fenced { epoch: Epoch },
+    #[error("the write was sent but not acknowledged: {0}")]
+    Timeout(UnavailableCause),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum Overload {
+    #[error("max_open_operations ({limit}) is reached")]
+    OpenOperations { limit: usize },
+    #[error("max_open_writes ({limit}) is reached on {array}")]
+    OpenWrites { array: ArrayName, limit: usize },
+    #[error("no cache line became free within {timeout:?}")]
+    CacheLines { timeout: Duration },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum Corruption {
+    #[error("index {index} of {array} cannot be decoded")]
+    Undecodable { array: ArrayName, index: u32 },
+    #[error("index {index} of {array} holds a value that the volume cannot have stored there")]
+    InvalidHeader { array: ArrayName, index: u32 },
+    #[error("sector {sector} has more than one cache line")]
+    DuplicateLine { sector: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum InvalidArgument {
+    #[error("sector {sector} is out of range: the capacity is {capacity} sectors")]
+    SectorOutOfRange { sector: u64, capacity: u64 },
+    #[error("the payload has {actual} bytes, and a sector has {expected}")]
+    BodyLength { expected: usize, actual: usize },
+    #[error("the batch has {actual} sectors, expected 1 to {limit}")]
+    BatchLength { actual: usize, limit: usize },
+    #[error("the batch lists sector {sector} twice")]
+    DuplicateSector { sector: u64 },
+    #[error("a batch can span home arrays only on a volume with a cache array")]
+    BatchAcrossHomes,
+    #[error("sector {sector} has version {actual}, which is older than the requested version {requested}")]
+    VersionNotWritten { sector: u64, requested: VolumeVersion, actual: VolumeVersion },
+}
+
+impl From<InvalidArgument> for VolumeError {
+    fn from(cause: InvalidArgument) -> Self {
+        Self::InvalidArgument(cause)
+    }
+}

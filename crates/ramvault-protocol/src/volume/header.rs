@@ -1,0 +1,35 @@
+//! The 16 bytes that a stored value carries inside its encryption.
+//!
+//! Little-endian: the volume sector (4 bytes), the epoch (4), then the counter (8), whose highest
+//! bit marks a tombstone.
+
+use super::{Body, SectorContent, SectorValue, VolumeVersion};
+use crate::Plaintext;
+
+const TOMBSTONE_BIT: u64 = 1 << 63;
+
+/// A tombstone is stored as a write of `zero_body`, because an array's own discard keeps no header.
+pub(super) fn encode_value(sector: u32, value: &SectorValue, zero_body: &Body) -> Plaintext {
+    let (body, flag) = match &value.content {
+        SectorContent::Written(body) => (body, 0),
+        SectorContent::Discarded | SectorContent::Unwritten => (zero_body, TOMBSTONE_BIT),
+    };
+    let header = u128::from(sector)
+        | u128::from(value.version.epoch) << 32
+        | u128::from(value.version.counter | flag) << 64;
+    Plaintext { header: header.to_le_bytes(), body: body.clone() }
+}
+
+/// Returns the volume sector and its value, or `None` unless the version is one that a signer can
+/// have assigned before `next_version`.
+pub(super) fn decode_value(plaintext: Plaintext, next_version: VolumeVersion) -> Option<(u32, SectorValue)> {
+    let header = u128::from_le_bytes(plaintext.header);
+    let flagged_counter = (header >> 64) as u64;
+    let version = VolumeVersion { epoch: (header >> 32) as u32, counter: flagged_counter & !TOMBSTONE_BIT };
+    let content = match flagged_counter & TOMBSTONE_BIT {
+        0 => SectorContent::Written(plaintext.body),
+        _ => SectorContent::Discarded,
+    };
+    (version.counter > 0 && version < next_version)
+        .then_some((header as u32, SectorValue { version, content }))
+}

@@ -1,0 +1,150 @@
+//! The shape of a volume: its arrays, and the home of each sector.
+
+use std::fmt;
+
+use siphasher::sip::SipHasher13;
+use thiserror::Error;
+
+use crate::SectorIndex;
+
+/// The most home arrays in one volume.
+pub const MAX_HOME_COUNT: usize = 4_096;
+
+/// Names an array in errors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ArrayName {
+    Home(usize),
+    Cache,
+}
+
+impl fmt::Display for ArrayName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Home(index) => write!(formatter, "home array {index}"),
+            Self::Cache => formatter.write_str("the cache array"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum LayoutError {
+    #[error("capacity is {0} sectors, expected 1 to {max}", max = u32::MAX)]
+    Capacity(u64),
+    #[error("home_count is {0}, expected 1 to {MAX_HOME_COUNT}")]
+    HomeCount(usize),
+    #[error("line_count is 0, and a cache array needs at least 1 line")]
+    NoLines,
+}
+
+/// Where a sector's home copy is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct HomeLocation {
+    pub home: usize,
+    pub index: SectorIndex,
+}
+
+/// Fixed when the volume is created. Array indexes `0..home_count` are the homes, and
+/// `home_count` is the cache array.
+#[derive(Clone, Debug)]
+pub struct VolumeLayout {
+    capacity: u32,
+    home_count: u32,
+    line_count: Option<u32>,
+    body_bytes: usize,
+    hasher: SipHasher13,
+}
+
+impl VolumeLayout {
+    /// `line_count` is the cache array's `sector_count`, if there is one. Every signer of a volume
+    /// must pass the same `placement_key`. It only balances load, so it need not be secret.
+    pub fn new(
+        capacity: u64,
+        home_count: usize,
+        line_count: Option<u32>,
+        body_bytes: usize,
+        placement_key: [u8; 16],
+    ) -> Result<Self, LayoutError> {
+        let (capacity, home_count) = validate_shape(capacity, home_count)?;
+        if line_count == Some(0) {
+            return Err(LayoutError::NoLines);
+        }
+        let hasher = SipHasher13::new_with_key(&placement_key);
+        Ok(Self { capacity, home_count, line_count, body_bytes, hasher })
+    }
+
+    pub fn capacity(&self) -> u64 {
+        self.capacity.into()
+    }
+
+    pub fn home_count(&self) -> usize {
+        self.home_count as usize
+    }
+
+    pub fn line_count(&self) -> Option<u32> {
+        self.line_count
+    }
+
+    pub fn body_bytes(&self) -> usize {
+        self.body_bytes
+    }
+
+    pub fn array_count(&self) -> usize {
+        self.home_count() + usize::from(self.line_count.is_some())
+    }
+
+    pub fn cache_array(&self) -> Option<usize> {
+        self.line_count.map(|_| self.home_count())
+    }
+
+    /// The array that decides the epoch and gives confirmations.
+    pub fn deciding_array(&self) -> usize {
+        self.cache_array().unwrap_or(0)
+    }
+
+    pub fn get_array_name(&self, array: usize) -> ArrayName {
+        if array < self.home_count() { ArrayName::Home(array) } else { ArrayName::Cache }
+    }
+
+    /// Returns `None` if `sector` is out of range.
+    ///
+    /// Each row of `home_count` consecutive sectors is rotated by a keyed hash of the row number.
+    /// A scan is then spread exactly evenly, and any stride pseudorandomly.
+    pub fn locate_sector(&self, sector: u64) -> Option<HomeLocation> {
+        let sector = u32::try_from(sector).ok().filter(|&sector| sector < self.capacity)?;
+        let (row, column) = (sector / self.home_count, sector % self.home_count);
+        let rotation = (self.hasher.hash(&row.to_le_bytes()) >> 33) as u32;
+        Some(HomeLocation { home: ((column + rotation) % self.home_count) as usize, index: SectorIndex(row) })
+    }
+
+    /// A home with this many lines gets no more: twice its share, but never over half the cache
+    /// if there are other homes.
+    pub(super) fn compute_line_quota(&self) -> usize {
+        let line_count = self.line_count.unwrap_or(0) as usize;
+        match self.home_count() {
+            1 => line_count,
+            home_count => (2 * line_count).div_ceil(home_count.max(4)),
+        }
+    }
+}
+
+fn validate_shape(capacity: u64, home_count: usize) -> Result<(u32, u32), LayoutError> {
+    if !(1..=MAX_HOME_COUNT).contains(&home_count) {
+        return Err(LayoutError::HomeCount(home_count));
+    }
+    match u32::try_from(capacity) {
+        Ok(capacity @ 1..) => Ok((capacity, home_count as u32)),
+        _ => Err(LayoutError::Capacity(capacity)),
+    }
+}
+
+/// The `sector_count` of every home array of a volume with `capacity` sectors.
+pub fn compute_home_sector_count(capacity: u64, home_count: usize) -> Result<u32, LayoutError> {
+    let (capacity, home_count) = validate_shape(capacity, home_count)?;
+    Ok(capacity.div_ceil(home_count))
+}
+
+/// The `sector_count` of the cache array. Attach reads every line and a refill copies every line,
+/// which sets the upper limit (journal/volume-write-routing.md).
+pub fn compute_default_line_count(capacity: u64) -> u32 {
+    (capacity / 8).clamp(1_024, 32_768) as u32
+}

@@ -1,0 +1,43 @@
+//! The FIFO lock of each sector. Writes and updates hold it from their version check until they
+//! are sent, not until they commit, so writes of one sector pipeline. Reads never take it.
+
+use std::mem;
+
+use super::scheduler::Step;
+use super::{OperationId, VolumeState};
+
+impl<C> VolumeState<C> {
+    /// A batch joins all its queues in one step. Every queue then orders any two operations the
+    /// same way, so they cannot deadlock.
+    pub(super) fn acquire_locks(&mut self, id: OperationId, next_step: Step) {
+        for index in 0..self.scheduler[id].targets.len() {
+            let entry = &mut self.sectors[self.scheduler[id].targets[index].entry];
+            if entry.lock_owner.is_none() {
+                entry.lock_owner = Some(id);
+            } else {
+                entry.lock_waiters.push_back(id);
+                self.scheduler.block(id);
+            }
+        }
+        self.scheduler[id].has_locks = true;
+        self.scheduler[id].step = next_step;
+    }
+
+    /// Passes on the locks that the operation owns, and leaves the queues of the others.
+    pub(super) fn release_locks(&mut self, id: OperationId) {
+        if !mem::take(&mut self.scheduler[id].has_locks) {
+            return;
+        }
+        for index in 0..self.scheduler[id].targets.len() {
+            let entry = &mut self.sectors[self.scheduler[id].targets[index].entry];
+            if entry.lock_owner == Some(id) {
+                entry.lock_owner = entry.lock_waiters.pop_front();
+                if let Some(successor) = entry.lock_owner {
+                    self.scheduler.wake(successor);
+                }
+            } else if let Some(position) = entry.lock_waiters.iter().position(|&waiter| waiter == id) {
+                entry.lock_waiters.remove(position);
+            }
+        }
+    }
+}

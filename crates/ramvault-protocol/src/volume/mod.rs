@@ -1,0 +1,44 @@
+//! The volume: sectors `0..capacity` with one exclusive writer, built from arrays.
+//!
+//! `docs/volume.md` is the specification. The code relies on these invariants:
+//!
+//! 1. The value of a sector is its line if it has one, and otherwise its home copy.
+//! 2. A sector's uncommitted caller writes are all in one array. Arrays commit in order, so a
+//!    write may depend on an uncommitted one: if it commits, so did its predecessor.
+//! 3. A sector stays in memory while it has a line, an uncommitted write or release, or a read in
+//!    flight. So the home copy of a sector that is not in memory is its newest value.
+//! 4. A result that reveals a sector's value or version waits for that value's commit, and for
+//!    proof that this writer owned the deciding array after the operation began.
+
+mod admission;
+mod array;
+mod attach;
+mod barrier;
+mod config;
+mod erase;
+mod error;
+mod header;
+mod layout;
+mod lock;
+mod operation;
+mod read;
+mod read_cache;
+mod routing;
+mod scheduler;
+mod sectors;
+mod state;
+mod timeout;
+mod write;
+mod write_back;
+
+pub use config::{VolumeConfig, WriteRouting};
+pub use error::{Corruption, InvalidArgument, Overload, UnavailableCause, UnknownCause, VolumeError};
+pub use layout::{
+    ArrayName, HomeLocation, LayoutError, MAX_HOME_COUNT, VolumeLayout, compute_default_line_count,
+    compute_home_sector_count,
+};
+pub use operation::{
+    Body, Completion, MAX_BATCH_SECTORS, Operation, OperationId, Outcome, SectorContent, SectorValue,
+    SectorWrite, UpdateDecision, UpdateStart, VolumeVersion,
+};
+pub use state::{VolumeCounters, VolumeState, VolumeStatus};

@@ -1,0 +1,127 @@
+//! What callers submit to a volume, and what they get back.
+
+use std::fmt;
+use std::sync::Arc;
+
+use ramvault_codec::SecretBytes;
+use serde::{Deserialize, Serialize};
+
+use super::VolumeError;
+use crate::Epoch;
+
+/// The most sectors in one batch: one array entry, which commits as a whole.
+pub const MAX_BATCH_SECTORS: usize = crate::MAX_ENTRY_WRITES;
+
+/// One sector's bytes, exactly `VolumeLayout::body_bytes` long. The last reference wipes them.
+pub type Body = Arc<SecretBytes>;
+
+/// Identifies one write. A sector's versions increase, also across signers, and never repeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct VolumeVersion {
+    /// The epoch of the signer that wrote it.
+    pub epoch: Epoch,
+    /// Counts that signer's writes, from 1. All sectors of a batch share one value.
+    pub counter: u64,
+}
+
+impl VolumeVersion {
+    /// The version of a sector that was never written.
+    pub const UNWRITTEN: Self = Self { epoch: 0, counter: 0 };
+}
+
+impl fmt::Display for VolumeVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.epoch, self.counter)
+    }
+}
+
+/// What a sector holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SectorContent {
+    /// Never written.
+    Unwritten,
+    /// The last write was a discard.
+    Discarded,
+    /// The bytes of the last write.
+    Written(Body),
+}
+
+/// A sector's content and the version that `write_if` must expect to replace it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SectorValue {
+    pub version: VolumeVersion,
+    pub content: SectorContent,
+}
+
+impl SectorValue {
+    pub const UNWRITTEN: Self = Self { version: VolumeVersion::UNWRITTEN, content: SectorContent::Unwritten };
+}
+
+/// A write, conditional write or discard of one sector.
+#[derive(Clone, Debug)]
+pub struct SectorWrite {
+    pub sector: u64,
+    /// `None` discards the sector.
+    pub body: Option<Body>,
+    /// If set, the operation has no effect unless the sector has this version.
+    pub expected_version: Option<VolumeVersion>,
+}
+
+/// An argument of `VolumeState::submit`.
+#[derive(Clone, Debug)]
+pub enum Operation {
+    /// Completes with `Outcome::Read`.
+    Read { sector: u64 },
+    /// Completes with `Outcome::Written`.
+    Write(SectorWrite),
+    /// 1 to `MAX_BATCH_SECTORS` distinct sectors, all or none. Completes with `Outcome::Written`.
+    WriteBatch(Vec<SectorWrite>),
+    /// Completes with `Outcome::Erased` once no member holds a value of `sector` older than `version`.
+    WaitErased { sector: u64, version: VolumeVersion },
+}
+
+/// Names an open operation. It is never valid for a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OperationId {
+    pub(super) key: u32,
+    pub(super) generation: u32,
+}
+
+/// The result of `VolumeState::begin_update`.
+#[derive(Debug)]
+pub struct UpdateStart {
+    /// For `finish_update` or `cancel_update`.
+    pub id: OperationId,
+    /// The input of the caller's function, if the sector was unlocked and in memory. Otherwise it
+    /// arrives as `Outcome::UpdateReady`. It may be stale or uncommitted until the update succeeds.
+    pub value: Option<SectorValue>,
+}
+
+/// What an update's function decided.
+#[derive(Clone, Debug)]
+pub enum UpdateDecision {
+    /// Completes with `Outcome::Written`.
+    Write(Body),
+    /// Completes with `Outcome::Written`.
+    Discard,
+    /// Completes with `Outcome::Read` of the function's input, once that is committed and confirmed.
+    Keep,
+}
+
+/// A successful result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Read(SectorValue),
+    /// The new version of every sector that the operation wrote.
+    Written(VolumeVersion),
+    Erased,
+    /// See `UpdateStart::value`. The sector stays locked until `finish_update`, `cancel_update` or the timeout.
+    UpdateReady(SectorValue),
+}
+
+/// Returns a caller's context with the result that it waited for.
+#[derive(Debug)]
+pub struct Completion<C> {
+    pub context: C,
+    pub result: Result<Outcome, VolumeError>,
+}

@@ -1,0 +1,56 @@
+//! Chooses which sectors stay in memory when nothing else needs them.
+//!
+//! A new entry joins the probation queue. If it is used again before it reaches the front, it
+//! moves to the protected queue, which evicts by CLOCK. A scan therefore cycles only through
+//! probation. The cache holds pins, not copies, so it cannot be incoherent.
+
+use std::collections::VecDeque;
+
+use slab::Slab;
+
+use super::sectors::{EntryKey, SectorEntry};
+
+/// Bounds the time of one insertion when every entry is referenced.
+const MAX_SECOND_CHANCES: usize = 128;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Residency {
+    Absent,
+    Unreferenced,
+    Referenced,
+}
+
+pub(super) struct ReadCache {
+    capacity: usize,
+    probation: VecDeque<EntryKey>,
+    protected: VecDeque<EntryKey>,
+}
+
+impl ReadCache {
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity, probation: VecDeque::new(), protected: VecDeque::new() }
+    }
+
+    /// Returns the evicted entry, if the cache was full.
+    pub fn insert(&mut self, key: EntryKey, entries: &mut Slab<SectorEntry>) -> Option<EntryKey> {
+        entries[key as usize].residency = Residency::Unreferenced;
+        self.probation.push_back(key);
+        if self.probation.len() + self.protected.len() <= self.capacity {
+            return None;
+        }
+        let mut second_chance_count = 0;
+        loop {
+            let is_probation_full = self.probation.len() > self.capacity / 4;
+            let queue = if is_probation_full { &mut self.probation } else { &mut self.protected };
+            let candidate = queue.pop_front()?;
+            let residency = &mut entries[candidate as usize].residency;
+            if *residency == Residency::Unreferenced || second_chance_count == MAX_SECOND_CHANCES {
+                *residency = Residency::Absent;
+                return Some(candidate);
+            }
+            *residency = Residency::Unreferenced;
+            self.protected.push_back(candidate);
+            second_chance_count += 1;
+        }
+    }
+}

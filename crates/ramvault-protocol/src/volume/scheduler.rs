@@ -1,0 +1,138 @@
+//! The table of open operations. Each has a next step, which runs once nothing blocks it.
+
+use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
+
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::sectors::EntryKey;
+use super::{Body, OperationId, Outcome, VolumeError, VolumeVersion};
+use crate::Timestamp;
+
+pub(super) enum Step {
+    Read,
+    LockForWrite,
+    Write,
+    LockForUpdate,
+    ReadForUpdate,
+    /// The caller's function has the value. Only `finish_update` leaves this step.
+    AwaitDecision,
+    /// The cache array has committed a write that includes a tombstone.
+    WriteBackTombstones(VolumeVersion),
+    CheckErasedVersion(VolumeVersion),
+    WaitStable,
+    Complete(Result<Outcome, VolumeError>),
+}
+
+/// One sector of an operation. It pins `entry` until the operation closes.
+pub(super) struct Target {
+    pub entry: EntryKey,
+    /// Moved to the sector when the write is sent.
+    pub body: Option<Body>,
+    pub is_discard: bool,
+    pub expected_version: Option<VolumeVersion>,
+}
+
+pub(super) struct OpenOperation<C> {
+    /// `None` while an update is in `Step::AwaitDecision`.
+    pub context: Option<C>,
+    pub deadline: Timestamp,
+    pub targets: SmallVec<[Target; 1]>,
+    pub step: Step,
+    /// The token of a confirmation that was requested after the operation began; 0 if none was.
+    pub confirmation_token: u64,
+    /// Whether it owns, or is queued for, the lock of each target.
+    pub has_locks: bool,
+    pub is_waiting_for_lines: bool,
+    /// Once set, every failure is an unknown outcome.
+    pub is_sent: bool,
+    generation: u32,
+    blocker_count: u32,
+}
+
+pub(super) struct Scheduler<C> {
+    operations: Slab<OpenOperation<C>>,
+    runnable: VecDeque<OperationId>,
+    generation: u32,
+}
+
+impl<C> Scheduler<C> {
+    pub fn new() -> Self {
+        Self { operations: Slab::new(), runnable: VecDeque::new(), generation: 0 }
+    }
+
+    pub fn insert(&mut self, deadline: Timestamp, targets: SmallVec<[Target; 1]>, step: Step) -> OperationId {
+        self.generation = self.generation.wrapping_add(1);
+        let key = self.operations.insert(OpenOperation {
+            context: None,
+            deadline,
+            targets,
+            step,
+            confirmation_token: 0,
+            has_locks: false,
+            is_waiting_for_lines: false,
+            is_sent: false,
+            generation: self.generation,
+            blocker_count: 0,
+        });
+        OperationId { key: key as u32, generation: self.generation }
+    }
+
+    pub fn remove(&mut self, id: OperationId) -> OpenOperation<C> {
+        self.operations.remove(id.key as usize)
+    }
+
+    pub fn get_open_count(&self) -> usize {
+        self.operations.len()
+    }
+
+    pub fn is_open(&self, id: OperationId) -> bool {
+        self.operations.get(id.key as usize).is_some_and(|operation| operation.generation == id.generation)
+    }
+
+    pub fn is_blocked(&self, id: OperationId) -> bool {
+        self[id].blocker_count > 0
+    }
+
+    /// The caller stores `id` in a wait list, whose owner later calls `wake` once.
+    pub fn block(&mut self, id: OperationId) {
+        self[id].blocker_count += 1;
+    }
+
+    /// Ignores a closed operation, so that wait lists need not forget one at once.
+    pub fn wake(&mut self, id: OperationId) {
+        if self.is_open(id) {
+            self[id].blocker_count -= 1;
+            if !self.is_blocked(id) {
+                self.runnable.push_back(id);
+            }
+        }
+    }
+
+    pub fn pop_runnable(&mut self) -> Option<OperationId> {
+        self.runnable.pop_front()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (OperationId, &OpenOperation<C>)> {
+        self.operations.iter().map(|(key, operation)| {
+            (OperationId { key: key as u32, generation: operation.generation }, operation)
+        })
+    }
+}
+
+impl<C> Index<OperationId> for Scheduler<C> {
+    type Output = OpenOperation<C>;
+
+    fn index(&self, id: OperationId) -> &Self::Output {
+        debug_assert!(self.is_open(id));
+        &self.operations[id.key as usize]
+    }
+}
+
+impl<C> IndexMut<OperationId> for Scheduler<C> {
+    fn index_mut(&mut self, id: OperationId) -> &mut Self::Output {
+        debug_assert!(self.is_open(id));
+        &mut self.operations[id.key as usize]
+    }
+}

@@ -1,0 +1,161 @@
+//! The sectors that the writer has in memory.
+
+use std::collections::{HashMap, VecDeque};
+use std::hash::BuildHasher;
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+
+use foldhash::fast::FixedState;
+use slab::Slab;
+
+use super::read_cache::{ReadCache, Residency};
+use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue};
+use crate::SectorIndex;
+
+/// The index is split so that one rehash moves 1/256 of the entries.
+const INDEX_SHARD_COUNT: usize = 256;
+/// Beyond this many, released bodies are wiped at once instead of by the caller.
+const MAX_RELEASED_BODIES: usize = 1_024;
+
+pub(super) type EntryKey = u32;
+
+/// A write command, which is committed once that array's `commits` barrier reaches `token`.
+#[derive(Clone, Copy, Default)]
+pub(super) struct WritePosition {
+    pub array: usize,
+    pub token: u64,
+}
+
+pub(super) struct SectorEntry {
+    pub sector: u32,
+    pub location: HomeLocation,
+    /// The newest value that was assigned or read. Once set, it stays set.
+    pub value: Option<SectorValue>,
+    /// The write of `value`. Its token is 0 if `value` was read, and so is committed.
+    pub last_write: WritePosition,
+    /// Set from when the line's write is sent until its release is sent.
+    pub line: Option<SectorIndex>,
+    /// The cache array's token for the last release of a line of this sector.
+    pub release_token: u64,
+    /// The line's newest committed value, if it has not been sent to the home.
+    pub write_back_value: Option<SectorValue>,
+    pub is_queued_for_write_back: bool,
+    pub is_loading: bool,
+    pub load_waiters: Vec<OperationId>,
+    pub lock_owner: Option<OperationId>,
+    pub lock_waiters: VecDeque<OperationId>,
+    pub residency: Residency,
+    /// One each for: an open operation, an uncommitted array write, a line, a position in a
+    /// write-back queue, a load, and the read cache.
+    pin_count: u32,
+}
+
+pub(super) struct SectorTable {
+    entries: Slab<SectorEntry>,
+    index: Vec<HashMap<u32, EntryKey, FixedState>>,
+    read_cache: ReadCache,
+    released_bodies: Vec<Body>,
+}
+
+impl SectorTable {
+    /// Reserves room for `expected_count` entries, so that growth does not copy the table.
+    pub fn new(expected_count: usize, read_cache_sectors: usize) -> Self {
+        Self {
+            entries: Slab::with_capacity(expected_count),
+            index: vec![HashMap::default(); INDEX_SHARD_COUNT],
+            read_cache: ReadCache::new(read_cache_sectors),
+            released_bodies: Vec::new(),
+        }
+    }
+
+    pub fn get_entry_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Finds or creates the entry of `sector`, and pins it.
+    pub fn pin_sector(&mut self, sector: u32, location: HomeLocation) -> EntryKey {
+        let key = *self.index[select_shard(sector)].entry(sector).or_insert_with(|| {
+            self.entries.insert(SectorEntry {
+                sector,
+                location,
+                value: None,
+                last_write: WritePosition::default(),
+                line: None,
+                release_token: 0,
+                write_back_value: None,
+                is_queued_for_write_back: false,
+                is_loading: false,
+                load_waiters: Vec::new(),
+                lock_owner: None,
+                lock_waiters: VecDeque::new(),
+                residency: Residency::Absent,
+                pin_count: 0,
+            }) as EntryKey
+        });
+        self.pin(key);
+        key
+    }
+
+    pub fn pin(&mut self, key: EntryKey) {
+        self[key].pin_count += 1;
+    }
+
+    /// Forgets the sector when nothing else pins it.
+    pub fn unpin(&mut self, key: EntryKey) {
+        self[key].pin_count -= 1;
+        if self[key].pin_count == 0 {
+            let entry = self.entries.remove(key as usize);
+            self.index[select_shard(entry.sector)].remove(&entry.sector);
+            self.release_value(entry.value);
+        }
+    }
+
+    /// Tells the read cache that an operation uses the entry.
+    pub fn record_access(&mut self, key: EntryKey) {
+        if self[key].residency != Residency::Absent {
+            self[key].residency = Residency::Referenced;
+            return;
+        }
+        self.pin(key);
+        if let Some(evicted) = self.read_cache.insert(key, &mut self.entries) {
+            self.unpin(evicted);
+        }
+    }
+
+    /// Drops `value`, but leaves a wipe of its body to `take_released_bodies`.
+    pub fn release_value(&mut self, value: Option<SectorValue>) {
+        if let Some(SectorValue { content: SectorContent::Written(body), .. }) = value
+            && Arc::strong_count(&body) == 1
+            && self.released_bodies.len() < MAX_RELEASED_BODIES
+        {
+            self.released_bodies.push(body);
+        }
+    }
+
+    pub fn take_released_bodies(&mut self, output: &mut Vec<Body>) {
+        output.append(&mut self.released_bodies);
+    }
+
+    pub fn wipe_released_bodies(&mut self) {
+        self.released_bodies.clear();
+    }
+}
+
+fn select_shard(sector: u32) -> usize {
+    // The maps themselves use the lowest and the highest bits of this hash.
+    (FixedState::default().hash_one(sector) >> 32) as usize % INDEX_SHARD_COUNT
+}
+
+impl Index<EntryKey> for SectorTable {
+    type Output = SectorEntry;
+
+    fn index(&self, key: EntryKey) -> &SectorEntry {
+        &self.entries[key as usize]
+    }
+}
+
+impl IndexMut<EntryKey> for SectorTable {
+    fn index_mut(&mut self, key: EntryKey) -> &mut SectorEntry {
+        &mut self.entries[key as usize]
+    }
+}

@@ -1,0 +1,257 @@
+//! The volume's inputs and outputs, and the loop that runs operations.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ramvault_codec::SecretBytes;
+use serde::{Deserialize, Serialize};
+
+use super::array::ArrayState;
+use super::attach::AttachProgress;
+use super::barrier::Barrier;
+use super::routing::RateMeter;
+use super::scheduler::{OpenOperation, Scheduler, Step};
+use super::sectors::SectorTable;
+use super::write_back::LinePool;
+use super::{Body, Completion, OperationId, Outcome, VolumeConfig, VolumeError, VolumeLayout, VolumeVersion};
+use crate::{ArrayCommand, ArrayEvent, Epoch, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum VolumeStatus {
+    /// Operations wait.
+    Attaching,
+    /// Some homes may still be attaching. Operations on their sectors wait.
+    Serving { epoch: Epoch },
+    /// Permanent: the writer is fenced, or its attach failed. Every operation fails with this error.
+    Failed(VolumeError),
+}
+
+/// Totals since attach. Writes, write-backs, releases and reads count sectors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeCounters {
+    pub cache_write_count: u64,
+    pub direct_write_count: u64,
+    pub write_back_count: u64,
+    pub release_count: u64,
+    /// Reads sent to a home.
+    pub home_read_count: u64,
+    /// Reads and updates whose sector was in memory when they were submitted.
+    pub memory_read_count: u64,
+    pub confirmation_count: u64,
+    pub conflict_count: u64,
+    pub overload_count: u64,
+    pub timeout_count: u64,
+}
+
+/// A volume's writer, without I/O.
+///
+/// After any call that takes `now`, drain `poll_command` and `poll_completion`, and read
+/// `poll_timeout` again. Each array's commands must reach its `ArrayWriter` in order.
+///
+/// `C` is the caller's context for an operation, such as a channel. Each context comes back in
+/// exactly one `Completion`, also for a refusal, unless `cancel_update` drops it.
+pub struct VolumeState<C> {
+    pub(super) layout: VolumeLayout,
+    pub(super) config: VolumeConfig,
+    pub(super) status: VolumeStatus,
+    pub(super) now: Timestamp,
+    /// The version of the next write. Its epoch is set when the deciding array attaches.
+    pub(super) next_version: VolumeVersion,
+    pub(super) attach: AttachProgress,
+    pub(super) arrays: Vec<ArrayState>,
+    pub(super) sectors: SectorTable,
+    pub(super) lines: LinePool,
+    pub(super) scheduler: Scheduler<C>,
+    pub(super) confirmations: Barrier,
+    /// Whether an operation waits for a confirmation that has not been sent.
+    pub(super) is_confirmation_requested: bool,
+    pub(super) open_load_count: usize,
+    pub(super) write_rate: RateMeter,
+    /// When to look for expired operations next.
+    pub(super) expiry_deadline: Option<Timestamp>,
+    pub(super) zero_body: Body,
+    pub(super) commands: VecDeque<(usize, ArrayCommand)>,
+    pub(super) completions: VecDeque<Completion<C>>,
+    pub(super) counters: VolumeCounters,
+}
+
+impl<C> VolumeState<C> {
+    /// Starts the attach.
+    pub fn new(layout: VolumeLayout, config: VolumeConfig, now: Timestamp) -> Self {
+        let expected_entry_count = config
+            .read_cache_sectors
+            .saturating_add(config.max_open_operations)
+            .saturating_add(layout.line_count().unwrap_or(0) as usize)
+            .min(layout.capacity() as usize);
+        Self {
+            status: VolumeStatus::Attaching,
+            now,
+            next_version: VolumeVersion { epoch: 0, counter: 1 },
+            attach: AttachProgress::new(&layout, now.saturating_add(config.attach_timeout)),
+            arrays: (0..layout.array_count()).map(|_| ArrayState::default()).collect(),
+            sectors: SectorTable::new(expected_entry_count, config.read_cache_sectors),
+            lines: LinePool::new(&layout),
+            scheduler: Scheduler::new(),
+            confirmations: Barrier::default(),
+            is_confirmation_requested: false,
+            open_load_count: 0,
+            write_rate: RateMeter::default(),
+            expiry_deadline: None,
+            zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes())),
+            commands: VecDeque::from([(layout.deciding_array(), ArrayCommand::Attach { epoch: None })]),
+            completions: VecDeque::new(),
+            counters: VolumeCounters::default(),
+            layout,
+            config,
+        }
+    }
+
+    pub fn get_status(&self) -> &VolumeStatus {
+        &self.status
+    }
+
+    pub fn get_layout(&self) -> &VolumeLayout {
+        &self.layout
+    }
+
+    pub fn get_counters(&self) -> VolumeCounters {
+        self.counters
+    }
+
+    /// The number of lines in use.
+    pub fn get_dirty_count(&self) -> usize {
+        self.lines.used_count
+    }
+
+    pub fn get_open_operation_count(&self) -> usize {
+        self.scheduler.get_open_count()
+    }
+
+    /// The number of sectors in memory, for any reason.
+    pub fn get_resident_count(&self) -> usize {
+        self.sectors.get_entry_count()
+    }
+
+    /// Whether there is no open operation, no uncommitted write and no line.
+    pub fn is_idle(&self) -> bool {
+        self.scheduler.get_open_count() == 0
+            && self.lines.used_count == 0
+            && self.arrays.iter().all(|array| array.get_open_write_count() == 0)
+    }
+
+    /// Takes an event from the `ArrayWriter` of `array`, an index as in `VolumeLayout`.
+    pub fn handle_event(&mut self, now: Timestamp, array: usize, event: ArrayEvent) {
+        if matches!(self.status, VolumeStatus::Failed(_)) {
+            return;
+        }
+        self.advance_clock(now);
+        match event {
+            ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
+            ArrayEvent::Fenced { epoch } => self.fail_volume(VolumeError::Fenced { epoch }),
+            ArrayEvent::Committed { token } => self.handle_commit(array, token),
+            ArrayEvent::Confirmed { token } => self.confirmations.advance_to(token, &mut self.scheduler),
+            ArrayEvent::Stable { token } => {
+                self.arrays[array].stable_waits.advance_to(token, &mut self.scheduler)
+            }
+            ArrayEvent::Read { token, result } if Some(array) == self.layout.cache_array() => {
+                self.handle_line_read(array, token, result);
+            }
+            ArrayEvent::Read { token, result } => self.handle_home_read(token, result),
+            ArrayEvent::Availability(availability) => {
+                let state = &mut self.arrays[array];
+                state.is_refusing = state.is_attached && availability.is_err();
+                state.unavailability = availability.err();
+                self.resume_write_back(array);
+            }
+        }
+        self.run_woken_operations();
+    }
+
+    pub fn poll_command(&mut self) -> Option<(usize, ArrayCommand)> {
+        self.commands.pop_front().or_else(|| self.poll_confirmation())
+    }
+
+    pub fn poll_completion(&mut self) -> Option<Completion<C>> {
+        self.completions.pop_front()
+    }
+
+    /// Moves bodies that the volume no longer needs to `output`, so that the caller can drop, and
+    /// so wipe, them outside its lock. Without this call the volume wipes them itself, but keeps
+    /// up to 1,024 until the next `WaitErased`.
+    pub fn take_released_bodies(&mut self, output: &mut Vec<Body>) {
+        self.sectors.take_released_bodies(output);
+    }
+
+    /// Threads read the clock before they take the lock, so `now` can be slightly behind.
+    pub(super) fn advance_clock(&mut self, now: Timestamp) {
+        self.now = self.now.max(now);
+    }
+
+    pub(super) fn run_woken_operations(&mut self) {
+        while let Some(id) = self.scheduler.pop_runnable() {
+            self.run_operation(id);
+        }
+    }
+
+    /// Runs steps until the operation is blocked or closed. A step that blocks without choosing a
+    /// successor runs again when it is woken.
+    pub(super) fn run_operation(&mut self, id: OperationId) {
+        while self.scheduler.is_open(id) && !self.scheduler.is_blocked(id) {
+            if let Err(error) = self.run_step(id) {
+                self.fail_operation(id, error);
+            }
+        }
+    }
+
+    fn run_step(&mut self, id: OperationId) -> Result<(), VolumeError> {
+        match self.scheduler[id].step {
+            Step::Read => self.run_read(id),
+            Step::LockForWrite => self.acquire_locks(id, Step::Write),
+            Step::Write => self.run_write(id)?,
+            Step::LockForUpdate => self.acquire_locks(id, Step::ReadForUpdate),
+            Step::ReadForUpdate => self.run_read_for_update(id),
+            Step::AwaitDecision => self.scheduler.block(id),
+            Step::WriteBackTombstones(version) => self.write_back_tombstones(id, version),
+            Step::CheckErasedVersion(version) => self.check_erased_version(id, version),
+            Step::WaitStable => self.wait_for_stable(id)?,
+            Step::Complete(_) => {
+                if let OpenOperation { context: Some(context), step: Step::Complete(result), .. } =
+                    self.remove_operation(id)
+                {
+                    self.push_completion(context, result);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn fail_operation(&mut self, id: OperationId, error: VolumeError) {
+        if let Some(context) = self.remove_operation(id).context {
+            self.push_completion(context, Err(error));
+        }
+    }
+
+    pub(super) fn remove_operation(&mut self, id: OperationId) -> OpenOperation<C> {
+        self.release_locks(id);
+        let operation = self.scheduler.remove(id);
+        for target in &operation.targets {
+            self.sectors.unpin(target.entry);
+        }
+        operation
+    }
+
+    pub(super) fn push_completion(&mut self, context: C, result: Result<Outcome, VolumeError>) {
+        if let Err(error) = &result {
+            self.count_error(error);
+        }
+        self.completions.push_back(Completion { context, result });
+    }
+
+    pub(super) fn count_error(&mut self, error: &VolumeError) {
+        match error {
+            VolumeError::Conflict { .. } => self.counters.conflict_count += 1,
+            VolumeError::Overloaded(_) => self.counters.overload_count += 1,
+            _ => {}
+        }
+    }
+}

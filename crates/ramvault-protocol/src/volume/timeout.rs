@@ -1,0 +1,87 @@
+//! Timers. A timeout ends an operation but not its write, which stays open until the array commits it.
+
+use super::scheduler::OpenOperation;
+use super::{Overload, UnavailableCause, UnknownCause, VolumeError, VolumeState, VolumeStatus};
+use crate::Timestamp;
+
+/// Expiry scans all open operations, at most this often per `operation_timeout`. The hot path
+/// then maintains no timer queue.
+const SCANS_PER_TIMEOUT: u32 = 16;
+
+impl<C> VolumeState<C> {
+    /// When to call `handle_timeout`.
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        let attach_deadline = matches!(self.status, VolumeStatus::Attaching).then_some(self.attach.deadline);
+        [attach_deadline, self.expiry_deadline, self.lines.write_back_deadline].into_iter().flatten().min()
+    }
+
+    /// May be called at any time.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.advance_clock(now);
+        self.expire_attach();
+        if self.expiry_deadline.is_some_and(|deadline| deadline <= self.now) {
+            self.expire_operations();
+        }
+        self.run_timed_write_back();
+        self.run_woken_operations();
+    }
+
+    fn expire_operations(&mut self) {
+        let mut expired: Vec<_> = self
+            .scheduler
+            .iter()
+            .filter(|(_, operation)| operation.deadline <= self.now)
+            .map(|(id, operation)| (id, self.explain_timeout(operation)))
+            .collect();
+        if !expired.is_empty() {
+            // Oldest first, so that each is near the front of its lock queues.
+            expired.sort_by_key(|(id, _)| id.generation);
+            for (id, error) in expired {
+                self.counters.timeout_count += 1;
+                self.fail_operation(id, error);
+            }
+            self.remove_closed_waiters();
+        }
+        let next_scan = self.now.saturating_add(self.config.operation_timeout / SCANS_PER_TIMEOUT);
+        let earliest_deadline = self.scheduler.iter().map(|(_, operation)| operation.deadline).min();
+        self.expiry_deadline = earliest_deadline.map(|deadline| deadline.max(next_scan));
+    }
+
+    /// Without this, the wait lists of a silent array would grow with every retry.
+    fn remove_closed_waiters(&mut self) {
+        let scheduler = &self.scheduler;
+        self.confirmations.remove_closed_waiters(scheduler);
+        self.lines.waiters.retain(|&id| scheduler.is_open(id));
+        for array in &mut self.arrays {
+            array.commits.remove_closed_waiters(scheduler);
+            array.stable_waits.remove_closed_waiters(scheduler);
+            array.attach_waiters.retain(|&id| scheduler.is_open(id));
+        }
+    }
+
+    fn explain_timeout(&self, operation: &OpenOperation<C>) -> VolumeError {
+        let timeout = self.config.operation_timeout;
+        let homes = operation.targets.iter().map(|target| self.sectors[target.entry].location.home);
+        let cause = [self.layout.deciding_array()].into_iter().chain(homes).find_map(|array| {
+            self.get_reported_cause(array).or_else(|| {
+                let name = self.layout.get_array_name(array);
+                (!self.arrays[array].is_attached)
+                    .then_some(UnavailableCause::AttachTimeout { array: name, timeout })
+            })
+        });
+        if cause.is_none() && operation.is_waiting_for_lines && !operation.is_sent {
+            return VolumeError::Overloaded(Overload::CacheLines { timeout });
+        }
+        let cause = cause.unwrap_or(UnavailableCause::Timeout { timeout });
+        if operation.is_sent {
+            VolumeError::OutcomeUnknown(UnknownCause::Timeout(cause))
+        } else {
+            VolumeError::Unavailable(cause)
+        }
+    }
+
+    pub(super) fn get_reported_cause(&self, array: usize) -> Option<UnavailableCause> {
+        let cause = self.arrays[array].unavailability?;
+        Some(UnavailableCause::Array { array: self.layout.get_array_name(array), cause })
+    }
+}

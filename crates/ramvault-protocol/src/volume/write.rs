@@ -1,0 +1,82 @@
+//! Writes, batches and discards: check the expected versions, assign a version and send.
+
+use super::array::{ArrayWrites, WriteKind};
+use super::header::encode_value;
+use super::scheduler::Step;
+use super::sectors::EntryKey;
+use super::{OperationId, Outcome, SectorContent, SectorValue, VolumeError, VolumeState};
+
+impl<C> VolumeState<C> {
+    /// Runs with the lock of every target, so a version that matched cannot change before the send.
+    pub(super) fn run_write(&mut self, id: OperationId) -> Result<(), VolumeError> {
+        if let Some((key, conflict)) = self.find_conflict(id) {
+            self.complete_after_proof(id, key, Err(conflict));
+        } else if !self.scheduler.is_blocked(id)
+            && let Some(array) = self.choose_array(id)?
+        {
+            self.send_operation(id, array);
+        }
+        Ok(())
+    }
+
+    /// Blocks the operation on a load of each conditional target that is not in memory.
+    fn find_conflict(&mut self, id: OperationId) -> Option<(EntryKey, VolumeError)> {
+        for index in 0..self.scheduler[id].targets.len() {
+            let target = &self.scheduler[id].targets[index];
+            let key = target.entry;
+            if let Some(expected) = target.expected_version
+                && let Some(actual) = self.get_or_load_value(key, id).map(|value| value.version)
+                && actual != expected
+            {
+                let sector = self.sectors[key].sector.into();
+                return Some((key, VolumeError::Conflict { sector, expected, actual }));
+            }
+        }
+        None
+    }
+
+    fn send_operation(&mut self, id: OperationId, array: usize) {
+        let is_cached = Some(array) == self.layout.cache_array();
+        let position = self.get_next_position(array);
+        let version = self.next_version;
+        self.next_version.counter += 1;
+
+        let sector_count = self.scheduler[id].targets.len();
+        let mut writes = ArrayWrites::with_capacity(sector_count);
+        let mut has_discard = false;
+        for index in 0..sector_count {
+            let target = &mut self.scheduler[id].targets[index];
+            let key = target.entry;
+            has_discard |= target.is_discard;
+            let content = target.body.take().map_or(SectorContent::Discarded, SectorContent::Written);
+            let value = SectorValue { version, content };
+            let plaintext = encode_value(self.sectors[key].sector, &value, &self.zero_body);
+            if is_cached {
+                writes.push((self.get_or_allocate_line(key), Some(plaintext)));
+                self.add_open_write(array, key, WriteKind::Line(value.clone()));
+                self.counters.cache_write_count += 1;
+            } else {
+                writes.push((self.sectors[key].location.index, Some(plaintext)));
+                self.add_open_write(array, key, WriteKind::Home(version));
+                self.counters.direct_write_count += 1;
+            }
+            self.sectors[key].last_write = position;
+            self.set_value(key, value);
+        }
+        self.send_writes(array, writes);
+        self.write_rate.add_sectors(self.now, sector_count as u64);
+
+        self.scheduler[id].is_sent = true;
+        self.release_locks(id);
+        self.wait_for_commit(position, id);
+        // A commit on the deciding array is itself a confirmation.
+        if array != self.layout.deciding_array() {
+            self.wait_for_confirmation(id);
+        }
+        self.scheduler[id].step = if is_cached && has_discard {
+            Step::WriteBackTombstones(version)
+        } else {
+            Step::Complete(Ok(Outcome::Written(version)))
+        };
+    }
+}
