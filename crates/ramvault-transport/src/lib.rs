@@ -1,1 +1,20 @@
-//! The `ramvault-transport` crate.
+//! Connections and sessions on nonblocking sockets, for both members and clients.
+//! [`Endpoint`] documents the calling contract, and `docs/transport.md` the behavior and limits.
+
+#![forbid(unsafe_code)]
+
+mod address;
+mod connection;
+mod dialer;
+mod endpoint;
+mod reader;
+mod sender;
+mod socket;
+mod status;
+
+pub use address::{Address, AddressError};
+pub use endpoint::{Endpoint, EndpointEvent, EndpointSetup};
+pub use ramvault_channel::{MAX_FRAME_BYTES, Preamble, Refusal};
+pub use reader::{FrameReader, ReadError, ReadOutcome};
+pub use socket::Listener;
+pub use status::{SlotStatus, TransportCounters, TransportStatus};

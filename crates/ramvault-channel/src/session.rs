@@ -1,0 +1,118 @@
+//! Seals and opens frames in place with AES-256-GCM. The two directions share no state, so they can
+//! live on different threads.
+
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use ramvault_codec::SecretBytes;
+use ramvault_protocol::{Peer, Slot};
+
+use crate::replay_window::ReplayWindow;
+use crate::{FrameKind, LENGTH_BYTES};
+
+/// The kind and the counter.
+const HEADER_BYTES: usize = 9;
+const TAG_BYTES: usize = 16;
+/// 2^48 bytes are 2^44 AES blocks, which bounds the distinguishing advantage by 2^-40.
+const MAX_BYTES_PER_KEY: u64 = 1 << 48;
+
+/// The result of a handshake.
+pub struct Session {
+    pub peer: Peer,
+    /// The slot that the peer was assigned, or `None` for a client. It does not imply membership.
+    pub slot: Option<Slot>,
+    /// The negotiated protocol version.
+    pub version: u16,
+    /// What the peer passed to its side of the handshake.
+    pub application_data: Vec<u8>,
+    pub sealer: Sealer,
+    pub opener: Opener,
+}
+
+/// The sending direction of a session.
+pub struct Sealer {
+    key: LessSafeKey,
+    next_counter: u64,
+    sealed_bytes: u64,
+}
+
+impl Sealer {
+    pub(crate) fn new(key: &[u8; 32]) -> Self {
+        Self { key: create_key(key), next_counter: 0, sealed_bytes: 0 }
+    }
+
+    /// Appends one frame, with its length prefix, to `output`. `write_payload` appends the plaintext,
+    /// which is then encrypted where it lies.
+    pub fn seal_frame(&mut self, output: &mut SecretBytes, write_payload: impl FnOnce(&mut SecretBytes)) {
+        let start = output.len();
+        output.append_zeroed(LENGTH_BYTES + HEADER_BYTES);
+        write_payload(output);
+        let (prefix, payload) = output[start..].split_at_mut(LENGTH_BYTES + HEADER_BYTES);
+        let frame_bytes = HEADER_BYTES + payload.len() + TAG_BYTES;
+        prefix[..LENGTH_BYTES].copy_from_slice(&(frame_bytes as u32).to_le_bytes());
+        prefix[LENGTH_BYTES] = FrameKind::Sealed as u8;
+        prefix[LENGTH_BYTES + 1..].copy_from_slice(&self.next_counter.to_le_bytes());
+        let tag = self
+            .key
+            .seal_in_place_separate_tag(create_nonce(self.next_counter), Aad::empty(), payload)
+            .expect("a frame is far below the AES-GCM input limit");
+        output.extend_from_slice(tag.as_ref());
+        self.next_counter += 1;
+        self.sealed_bytes += frame_bytes as u64;
+    }
+
+    /// Returns whether the key has reached its usage limit, so that the session must be replaced.
+    pub fn is_exhausted(&self) -> bool {
+        self.sealed_bytes >= MAX_BYTES_PER_KEY
+    }
+}
+
+/// Why a frame did not open. Neither cause affects later frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    #[error("the frame failed authentication")]
+    Tampered,
+    #[error("the frame's counter was already accepted or is below the replay window")]
+    Replayed,
+}
+
+/// The receiving direction of a session.
+pub struct Opener {
+    key: LessSafeKey,
+    window: Box<ReplayWindow>,
+}
+
+impl Opener {
+    pub(crate) fn new(key: &[u8; 32]) -> Self {
+        Self { key: create_key(key), window: Box::new(ReplayWindow::new()) }
+    }
+
+    /// Decrypts `frame` in place and returns its payload. The caller wipes `frame` after use, also
+    /// after an error.
+    pub fn open_frame<'a>(&mut self, frame: &'a mut [u8]) -> Result<&'a mut [u8], OpenError> {
+        let (&mut [kind, counter @ ..], ciphertext) =
+            frame.split_first_chunk_mut::<HEADER_BYTES>().ok_or(OpenError::Tampered)?;
+        if kind != FrameKind::Sealed as u8 {
+            return Err(OpenError::Tampered);
+        }
+        let counter = u64::from_le_bytes(counter);
+        if !self.window.is_fresh(counter) {
+            return Err(OpenError::Replayed);
+        }
+        let payload = self
+            .key
+            .open_in_place(create_nonce(counter), Aad::empty(), ciphertext)
+            .map_err(|_| OpenError::Tampered)?;
+        self.window.record_counter(counter);
+        Ok(payload)
+    }
+}
+
+fn create_key(key: &[u8; 32]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("AES-256 takes 32 bytes"))
+}
+
+/// Noise's nonce encoding for AES-GCM.
+fn create_nonce(counter: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[4..].copy_from_slice(&counter.to_be_bytes());
+    Nonce::assume_unique_for_key(nonce)
+}

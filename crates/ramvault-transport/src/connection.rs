@@ -1,0 +1,308 @@
+//! One connection's handshake, retransmissions and liveness probes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ramvault_channel::{
+    ArrayPolicy, FrameKind, HandshakeError, Initiator, LocalNode, MAX_FRAME_BYTES, MAX_HANDSHAKE_FRAME_BYTES,
+    OpenError, Opener, Refusal, Session, accept_hello, decode_refusal, encode_refusal,
+};
+use ramvault_protocol::{Message, NodeKey, Peer, Slot, Timestamp};
+
+use crate::dialer::AddressHint;
+use crate::sender::SendHalf;
+use crate::{Address, EndpointEvent, TransportCounters};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The first interval between copies of a `Hello` or a probe. It doubles up to `MAX_RETRY_INTERVAL`.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(400);
+/// Probing starts this long after a message that no frame has followed.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Probing starts after this much silence. The listener waits a fifth longer, so one side probes.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+/// About 3 s. Probes are counted, not timed, so a process that was paused keeps its connections.
+const MAX_UNANSWERED_PROBES: u32 = 11;
+/// Each corrupt frame before a session gets an answer, so their number is limited.
+const MAX_CORRUPT_HELLOS: u32 = 8;
+const BUFFER_RELEASE_DELAY: Duration = Duration::from_secs(1);
+
+// The first byte of a sealed payload. A `CONTENT_HINTS` frame answers each probe.
+const CONTENT_MESSAGE: u8 = 0;
+const CONTENT_PROBE: u8 = 1;
+const CONTENT_HINTS: u8 = 2;
+
+/// The state that all connections of an endpoint share.
+pub(crate) struct Context {
+    pub(crate) node: Arc<LocalNode>,
+    pub(crate) policy: ArrayPolicy,
+    /// In text form; empty for a client.
+    pub(crate) advertised_address: String,
+    pub(crate) counters: TransportCounters,
+    pub(crate) events: VecDeque<EndpointEvent>,
+}
+
+/// What frames asked of the endpoint during one read.
+#[derive(Default)]
+pub(crate) struct Effects {
+    pub(crate) is_newly_established: bool,
+    pub(crate) is_probed: bool,
+    pub(crate) hints: Vec<AddressHint>,
+    pub(crate) refusal: Option<Refusal>,
+    pub(crate) must_close: bool,
+}
+
+/// The other side of a session.
+#[derive(Clone)]
+pub(crate) struct Remote {
+    pub(crate) peer: Peer,
+    pub(crate) slot: Option<Slot>,
+    pub(crate) advertised_address: Option<Address>,
+}
+
+impl Remote {
+    pub(crate) fn get_key(&self) -> NodeKey {
+        match self.peer {
+            Peer::Member(identity) => identity.key,
+            Peer::Client(key) => key,
+        }
+    }
+}
+
+enum Phase {
+    AwaitingHello,
+    AwaitingWelcome(Initiator),
+    /// The `Hello` may be a replay until a frame opens.
+    AwaitingConfirmation {
+        hello: Vec<u8>,
+        welcome: Vec<u8>,
+    },
+    Established,
+}
+
+pub(crate) struct Connection {
+    pub(crate) sender: SendHalf,
+    pub(crate) created_at: Timestamp,
+    phase: Phase,
+    session: Option<(Remote, Opener)>,
+    keepalive_interval: Duration,
+    handshake_deadline: Timestamp,
+    /// Copies of the `Hello`, corrupt frames before one, or unanswered probes, depending on `phase`.
+    retry_count: u32,
+    /// When to send the next `Hello` or probe.
+    retry_at: Timestamp,
+    last_message_at: Timestamp,
+}
+
+impl Connection {
+    pub(crate) fn accept(sender: SendHalf, now: Timestamp) -> Self {
+        Self {
+            sender,
+            created_at: now,
+            phase: Phase::AwaitingHello,
+            session: None,
+            keepalive_interval: KEEPALIVE_INTERVAL + KEEPALIVE_INTERVAL / 5,
+            handshake_deadline: now + HANDSHAKE_TIMEOUT,
+            retry_count: 0,
+            retry_at: Timestamp::MAX,
+            last_message_at: now,
+        }
+    }
+
+    pub(crate) fn dial(sender: SendHalf, now: Timestamp, context: &Context) -> Self {
+        let initiator = Initiator::new(&context.node, &context.policy, context.advertised_address.as_bytes());
+        let mut connection = Self {
+            phase: Phase::AwaitingWelcome(initiator),
+            keepalive_interval: KEEPALIVE_INTERVAL,
+            ..Self::accept(sender, now)
+        };
+        connection.send_retry(now);
+        connection
+    }
+
+    /// Returns the authenticated peer, once the session is established.
+    pub(crate) fn get_remote(&self) -> Option<&Remote> {
+        self.session.as_ref().filter(|_| matches!(self.phase, Phase::Established)).map(|(remote, _)| remote)
+    }
+
+    pub(crate) fn get_max_frame_bytes(&self) -> usize {
+        if self.session.is_some() { MAX_FRAME_BYTES } else { MAX_HANDSHAKE_FRAME_BYTES }
+    }
+
+    pub(crate) fn shorten_handshake(&mut self, timeout: Duration) {
+        self.handshake_deadline = self.handshake_deadline.min(self.created_at + timeout);
+    }
+
+    /// Returns false if the message was dropped.
+    pub(crate) fn queue_message(&mut self, now: Timestamp, message: &Message) -> bool {
+        self.retry_at = self.retry_at.min(now + REPLY_TIMEOUT);
+        self.last_message_at = now;
+        self.sender.queue_sealed(|output| {
+            output.extend_from_slice(&[CONTENT_MESSAGE]);
+            message.encode(output);
+        })
+    }
+
+    pub(crate) fn queue_hints(&mut self, hints: &[AddressHint]) {
+        let payload = postcard::to_vec(&(CONTENT_HINTS, hints)).expect("hints are serializable");
+        self.sender.queue_sealed(|output| output.extend_from_slice(&payload));
+    }
+
+    pub(crate) fn get_deadline(&self) -> Timestamp {
+        match self.phase {
+            Phase::Established if self.sender.has_unused_buffers() => {
+                self.retry_at.min(self.last_message_at + BUFFER_RELEASE_DELAY)
+            }
+            Phase::Established => self.retry_at,
+            _ => self.retry_at.min(self.handshake_deadline),
+        }
+    }
+
+    /// Returns false if the connection is dead.
+    pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> bool {
+        let is_dead = match self.phase {
+            Phase::Established => now >= self.retry_at && self.retry_count >= MAX_UNANSWERED_PROBES,
+            _ => now >= self.handshake_deadline,
+        };
+        if now >= self.last_message_at + BUFFER_RELEASE_DELAY {
+            self.sender.release_unused_buffers();
+        }
+        if !is_dead && now >= self.retry_at {
+            self.send_retry(now);
+        }
+        !is_dead
+    }
+
+    fn send_retry(&mut self, now: Timestamp) {
+        // Bytes that are still queued will do the same job when they leave.
+        let is_queue_empty = self.sender.get_queued_bytes() == 0;
+        match &self.phase {
+            Phase::AwaitingWelcome(initiator) if is_queue_empty => {
+                self.sender.queue_cleartext(initiator.get_hello())
+            }
+            Phase::Established => {
+                self.sender.queue_sealed(|output| output.extend_from_slice(&[CONTENT_PROBE]));
+            }
+            _ => {}
+        }
+        self.retry_at = now + (MIN_RETRY_INTERVAL * (1 << self.retry_count.min(8))).min(MAX_RETRY_INTERVAL);
+        self.retry_count += 1;
+    }
+
+    pub(crate) fn handle_frame(
+        &mut self,
+        now: Timestamp,
+        frame: &mut [u8],
+        context: &mut Context,
+        effects: &mut Effects,
+    ) {
+        if effects.must_close {
+            return;
+        }
+        match (FrameKind::decode(frame), &mut self.phase) {
+            (Some(FrameKind::Sealed), Phase::Established | Phase::AwaitingConfirmation { .. }) => {
+                self.handle_sealed(now, frame, context, effects);
+            }
+            (Some(FrameKind::Refusal), Phase::AwaitingWelcome(_) | Phase::AwaitingConfirmation { .. }) => {
+                match decode_refusal(frame) {
+                    // The listener got a corrupt copy of the `Hello` and waits for the next one.
+                    Some(Refusal::MalformedFrame) | None => context.counters.tampered_count += 1,
+                    Some(refusal) => (effects.refusal, effects.must_close) = (Some(refusal), true),
+                }
+            }
+            (_, Phase::AwaitingHello) => self.handle_hello(frame, context, effects),
+            (_, Phase::AwaitingWelcome(initiator)) => {
+                match initiator.accept_welcome(&context.node, &mut context.policy, frame) {
+                    Ok(session) => {
+                        self.install_session(session);
+                        (self.phase, self.retry_count) = (Phase::Established, 0);
+                        effects.is_newly_established = true;
+                        // The probe confirms the session to the listener.
+                        self.send_retry(now);
+                    }
+                    Err(HandshakeError::Corrupt) => context.counters.tampered_count += 1,
+                    Err(HandshakeError::Refused(refusal)) => self.refuse_peer(refusal, effects),
+                }
+            }
+            (_, Phase::AwaitingConfirmation { hello, welcome }) if frame == &hello[..] => {
+                self.sender.queue_cleartext(welcome);
+            }
+            // Late copies of handshake frames.
+            (Some(FrameKind::Hello | FrameKind::Welcome | FrameKind::Refusal), Phase::Established) => {}
+            _ => context.counters.tampered_count += 1,
+        }
+    }
+
+    pub(crate) fn refuse_peer(&mut self, refusal: Refusal, effects: &mut Effects) {
+        self.sender.queue_cleartext(&encode_refusal(&refusal));
+        (effects.refusal, effects.must_close) = (Some(refusal), true);
+    }
+
+    fn handle_hello(&mut self, frame: &[u8], context: &mut Context, effects: &mut Effects) {
+        match accept_hello(&context.node, &mut context.policy, context.advertised_address.as_bytes(), frame) {
+            Ok((session, welcome)) => {
+                self.install_session(session);
+                self.sender.queue_cleartext(&welcome);
+                self.phase = Phase::AwaitingConfirmation { hello: frame.to_vec(), welcome };
+            }
+            Err(HandshakeError::Corrupt) if self.retry_count < MAX_CORRUPT_HELLOS => {
+                context.counters.tampered_count += 1;
+                self.retry_count += 1;
+                self.sender.queue_cleartext(&encode_refusal(&Refusal::MalformedFrame));
+            }
+            Err(HandshakeError::Corrupt) => self.refuse_peer(Refusal::MalformedFrame, effects),
+            Err(HandshakeError::Refused(refusal)) => self.refuse_peer(refusal, effects),
+        }
+    }
+
+    fn install_session(&mut self, session: Session) {
+        let advertised_address =
+            str::from_utf8(&session.application_data).ok().and_then(|text| text.parse().ok());
+        self.sender.set_sealer(session.sealer);
+        self.session =
+            Some((Remote { peer: session.peer, slot: session.slot, advertised_address }, session.opener));
+    }
+
+    fn handle_sealed(
+        &mut self,
+        now: Timestamp,
+        frame: &mut [u8],
+        context: &mut Context,
+        effects: &mut Effects,
+    ) {
+        let Some((remote, opener)) = &mut self.session else { return };
+        let counters = &mut context.counters;
+        let payload = match opener.open_frame(frame) {
+            Ok(payload) => payload,
+            Err(OpenError::Tampered) => return counters.tampered_count += 1,
+            Err(OpenError::Replayed) => return counters.replayed_count += 1,
+        };
+        if !matches!(self.phase, Phase::Established) {
+            // The minimum may have risen since the `Hello`.
+            let min_release = context.policy.get_min_release();
+            if matches!(remote.peer, Peer::Member(identity) if identity.release < min_release) {
+                return effects.must_close = true;
+            }
+            self.phase = Phase::Established;
+            effects.is_newly_established = true;
+        }
+        (self.retry_count, self.retry_at) = (0, now + self.keepalive_interval);
+        match &*payload {
+            [CONTENT_MESSAGE, bytes @ ..] => match Message::decode(bytes) {
+                Ok(message) => {
+                    counters.received_message_count += 1;
+                    context.events.push_back(EndpointEvent::Message { from: remote.peer, message });
+                }
+                Err(_) => counters.malformed_count += 1,
+            },
+            [CONTENT_PROBE, ..] => effects.is_probed = true,
+            [CONTENT_HINTS, bytes @ ..] => match postcard::from_bytes(bytes) {
+                Ok(hints) if remote.slot.is_some() => effects.hints = hints,
+                Ok(_) => {}
+                Err(_) => counters.malformed_count += 1,
+            },
+            _ => counters.malformed_count += 1,
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Decides when and where to dial one slot.
+
+use std::time::Duration;
+
+use ramvault_channel::Refusal;
+use ramvault_protocol::{NodeKey, Slot, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+
+const MIN_BACKOFF: Duration = Duration::from_millis(4);
+const MAX_HINTS: usize = 4;
+
+/// The longest delay between dials. It can be long because a restarted member dials its peers, and
+/// they tell the clients.
+#[derive(Clone, Copy)]
+pub(crate) struct BackoffLimits {
+    idle: Duration,
+    with_traffic: Duration,
+}
+
+impl BackoffLimits {
+    pub(crate) const CLIENT: Self =
+        Self { idle: Duration::from_secs(2), with_traffic: Duration::from_millis(250) };
+    /// A machine has about ten times as many links between members as links from a client.
+    pub(crate) const MEMBER: Self =
+        Self { idle: Duration::from_secs(8), with_traffic: Duration::from_secs(1) };
+}
+
+/// A member's report that it has a session with `key`, which was assigned `slot` and advertises `address`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct AddressHint {
+    pub(crate) slot: Slot,
+    pub(crate) key: NodeKey,
+    pub(crate) address: Address,
+}
+
+#[derive(Default)]
+pub(crate) struct SlotDialer {
+    pub(crate) configured_address: Option<Address>,
+    /// The next address to dial, even if the slot has a session.
+    pub(crate) requested_address: Option<Address>,
+    /// The key that the state machine last addressed in this slot.
+    pub(crate) expected_key: Option<NodeKey>,
+    /// The index of the connection that is in its handshake.
+    pub(crate) pending_connection: Option<usize>,
+    /// Whether a message found no session since the last dial.
+    pub(crate) has_traffic: bool,
+    pub(crate) last_refusal: Option<Refusal>,
+    /// Newest first.
+    hints: Vec<(NodeKey, Address)>,
+    attempt_count: u32,
+    last_attempt: Timestamp,
+}
+
+impl SlotDialer {
+    pub(crate) fn get_dial_time(&self, has_session: bool, limits: BackoffLimits) -> Option<Timestamp> {
+        let has_address = self.configured_address.is_some() || !self.hints.is_empty();
+        let is_needed = self.requested_address.is_some() || (!has_session && has_address);
+        let limit = if self.has_traffic && !has_session { limits.with_traffic } else { limits.idle };
+        let backoff = match self.attempt_count {
+            0 => Duration::ZERO,
+            count => (MIN_BACKOFF * (1 << count.min(16))).min(limit),
+        };
+        (is_needed && self.pending_connection.is_none()).then_some(self.last_attempt + backoff)
+    }
+
+    /// Records an attempt and returns its address. Successive attempts rotate through the candidates.
+    pub(crate) fn start_attempt(&mut self, now: Timestamp) -> Option<Address> {
+        let mut candidates = Vec::new();
+        let expected_address = self.expected_key.and_then(|key| self.find_hint(key));
+        let newest_address = self.hints.first().map(|(_, address)| address);
+        for address in
+            [expected_address, newest_address, self.configured_address.as_ref()].into_iter().flatten()
+        {
+            if !candidates.contains(address) {
+                candidates.push(address.clone());
+            }
+        }
+        let index = self.attempt_count as usize % candidates.len().max(1);
+        self.attempt_count = self.attempt_count.wrapping_add(1);
+        self.last_attempt = now;
+        self.has_traffic = false;
+        self.requested_address.take().or(candidates.into_iter().nth(index))
+    }
+
+    pub(crate) fn reset_backoff(&mut self) {
+        self.attempt_count = 0;
+    }
+
+    /// Returns whether `key` is new.
+    pub(crate) fn record_hint(&mut self, key: NodeKey, address: &Address) -> bool {
+        if let Some((_, known_address)) = self.hints.iter_mut().find(|(known_key, _)| *known_key == key) {
+            known_address.clone_from(address);
+            return false;
+        }
+        self.hints.truncate(MAX_HINTS - 1);
+        self.hints.insert(0, (key, address.clone()));
+        true
+    }
+
+    pub(crate) fn find_hint(&self, key: NodeKey) -> Option<&Address> {
+        self.hints.iter().find(|(known_key, _)| *known_key == key).map(|(_, address)| address)
+    }
+}

@@ -1,0 +1,275 @@
+//! All connections of one node to one array.
+
+mod io;
+mod routing;
+
+use std::collections::VecDeque;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+
+use mio::event::Event;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use ramvault_channel::{ArrayPolicy, LocalNode, Refusal};
+use ramvault_protocol::{Genesis, Message, NodeKey, Peer, Release, Slot, Timestamp, Transmit};
+
+use self::io::Link;
+use self::routing::Route;
+use crate::connection::Context;
+use crate::dialer::{BackoffLimits, SlotDialer};
+use crate::{Address, Listener, SlotStatus, TransportCounters, TransportStatus};
+
+/// A token is the endpoint's index, followed by this many bits for the connection's.
+const CONNECTION_TOKEN_BITS: u32 = 16;
+const LISTENER_INDEX: usize = (1 << CONNECTION_TOKEN_BITS) - 1;
+/// The most that one read takes, which bounds how long one connection delays the others.
+const SCRATCH_BYTES: usize = 128 * 1024;
+
+/// The inputs of [`Endpoint::new`].
+pub struct EndpointSetup<'a> {
+    pub node: Arc<LocalNode>,
+    pub genesis: &'a Genesis,
+    /// Untrusted hints, by slot. Missing ones are learned from the members that answer.
+    pub addresses: Vec<Option<Address>>,
+    /// A member's listener, and the address at which others reach it. `None` for a client.
+    pub listener: Option<(Listener, Address)>,
+    /// The registry of the `Poll` that serves this endpoint, from `Registry::try_clone`.
+    pub registry: Arc<Registry>,
+    /// Distinguishes the endpoints of one `Poll`. See [`Endpoint::get_endpoint_index`].
+    pub endpoint_index: usize,
+}
+
+/// An output of [`Endpoint::poll_event`].
+#[derive(Debug)]
+pub enum EndpointEvent {
+    /// An authenticated message.
+    Message { from: Peer, message: Message },
+    /// The slot has a new session. Messages sent on an earlier one may be lost.
+    Connected(Slot),
+    /// The slot's last session has closed.
+    Disconnected(Slot),
+    /// A dial was refused, for another cause than the previous one. The host can forge this.
+    Refused { slot: Slot, refusal: Refusal },
+}
+
+/// Dials every other slot of an array, accepts connections if it is a member, and carries messages
+/// without any delivery guarantee. Each iteration of the caller's loop does this:
+///
+/// 1. Poll until [`poll_timeout`](Self::poll_timeout), and pass each event to
+///    [`handle_event`](Self::handle_event).
+/// 2. Call [`poll_event`](Self::poll_event) until it returns `None`.
+/// 3. Call [`handle_timeout`](Self::handle_timeout).
+/// 4. [`send`](Self::send) the state machine's output, then [`flush`](Self::flush).
+///
+/// An iteration reads a bounded amount. If input remains, `poll_timeout` is in the past.
+pub struct Endpoint {
+    context: Context,
+    registry: Arc<Registry>,
+    endpoint_index: usize,
+    listener: Option<Listener>,
+    /// When to call `accept`, if connections may be waiting.
+    accept_at: Option<Timestamp>,
+    links: Vec<Option<Link>>,
+    /// The established sessions, oldest first.
+    routes: Vec<Route>,
+    dialers: Vec<SlotDialer>,
+    backoff_limits: BackoffLimits,
+    /// Readable links between a client and a member.
+    foreground_reads: VecDeque<usize>,
+    /// Readable links between members, and accepted links in their handshake.
+    background_reads: VecDeque<usize>,
+    /// The links that remain to be read in this iteration, once it has begun.
+    iteration_reads: Option<usize>,
+    is_background_iteration: bool,
+    pending_writes: Vec<usize>,
+    scratch: Box<[u8]>,
+    /// No timer expires before this. It may be early, so that traffic does not have to update it.
+    deadline: Timestamp,
+    last_inbound_refusal: Option<Refusal>,
+}
+
+impl Endpoint {
+    /// Creates an endpoint, which starts to dial in its first `handle_timeout`.
+    pub fn new(setup: EndpointSetup<'_>) -> std::io::Result<Self> {
+        let mut dialers: Vec<_> =
+            (0..setup.genesis.geometry.slot_count()).map(|_| SlotDialer::default()).collect();
+        for (dialer, address) in dialers.iter_mut().zip(setup.addresses) {
+            dialer.configured_address = address;
+        }
+        let (listener, advertised_address) = setup.listener.unzip();
+        let endpoint = Self {
+            backoff_limits: if listener.is_some() { BackoffLimits::MEMBER } else { BackoffLimits::CLIENT },
+            context: Context {
+                node: setup.node,
+                policy: ArrayPolicy::new(setup.genesis),
+                advertised_address: advertised_address.map(String::from).unwrap_or_default(),
+                counters: TransportCounters::default(),
+                events: VecDeque::new(),
+            },
+            registry: setup.registry,
+            endpoint_index: setup.endpoint_index,
+            listener,
+            accept_at: None,
+            links: Vec::new(),
+            routes: Vec::new(),
+            dialers,
+            foreground_reads: VecDeque::new(),
+            background_reads: VecDeque::new(),
+            iteration_reads: None,
+            is_background_iteration: false,
+            pending_writes: Vec::new(),
+            scratch: vec![0; SCRATCH_BYTES].into(),
+            deadline: Timestamp::ZERO,
+            last_inbound_refusal: None,
+        };
+        if let Some(listener) = &endpoint.listener {
+            let token = endpoint.get_token(LISTENER_INDEX);
+            endpoint.registry.register(&mut SourceFd(&listener.as_raw_fd()), token, Interest::READABLE)?;
+        }
+        Ok(endpoint)
+    }
+
+    /// Returns the `endpoint_index` of the endpoint that registered `token`. Tokens near `usize::MAX`
+    /// are free for the caller's own sources.
+    pub fn get_endpoint_index(token: Token) -> usize {
+        token.0 >> CONNECTION_TOKEN_BITS
+    }
+
+    fn get_token(&self, link_index: usize) -> Token {
+        Token(self.endpoint_index << CONNECTION_TOKEN_BITS | link_index)
+    }
+
+    /// Records a readiness event of one of this endpoint's sockets. It does no I/O.
+    pub fn handle_event(&mut self, event: &Event) {
+        match event.token().0 & LISTENER_INDEX {
+            LISTENER_INDEX => (self.accept_at, self.deadline) = (Some(Timestamp::ZERO), Timestamp::ZERO),
+            index => self.record_readiness(index, event),
+        }
+    }
+
+    /// Returns the next event of this iteration, reading from sockets as needed.
+    pub fn poll_event(&mut self, now: Timestamp) -> Option<EndpointEvent> {
+        loop {
+            if let Some(event) = self.context.events.pop_front() {
+                return Some(event);
+            }
+            let index = self.pop_readable_link()?;
+            self.read_link(now, index);
+        }
+    }
+
+    /// Returns when the next iteration is due.
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        let is_idle = self.context.events.is_empty()
+            && self.foreground_reads.is_empty()
+            && self.background_reads.is_empty()
+            && self.pending_writes.is_empty();
+        if is_idle {
+            Some(self.deadline).filter(|deadline| *deadline != Timestamp::MAX)
+        } else {
+            Some(Timestamp::ZERO)
+        }
+    }
+
+    /// Accepts, dials, retransmits handshakes and probes silent links. It returns at once if nothing is due.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        if now < self.deadline {
+            return;
+        }
+        if self.accept_at.is_some_and(|accept_at| accept_at <= now) {
+            self.accept_links(now);
+        }
+        self.handle_link_timeouts(now);
+        self.dial_due_slots(now);
+        let link_deadlines = self.links.iter().flatten().map(|link| link.connection.get_deadline());
+        let dial_times = (0..self.dialers.len()).filter_map(|slot| self.get_dial_time(Slot(slot as u8)));
+        self.deadline =
+            link_deadlines.chain(dial_times).chain(self.accept_at).min().unwrap_or(Timestamp::MAX);
+    }
+
+    /// Encrypts a message into its link's queue. Returns false if it was dropped, because the
+    /// destination has no session or its queue is full.
+    pub fn send(&mut self, now: Timestamp, transmit: &Transmit) -> bool {
+        let Some(index) = self.find_link(transmit.destination) else {
+            self.context.counters.unroutable_count += 1;
+            return false;
+        };
+        let is_queued = self.get_link(index).connection.queue_message(now, &transmit.message);
+        let counters = &mut self.context.counters;
+        *if is_queued { &mut counters.sent_message_count } else { &mut counters.dropped_count } += 1;
+        self.schedule_write(index);
+        is_queued
+    }
+
+    /// Writes queued frames, with one system call for each link that has any.
+    pub fn flush(&mut self, now: Timestamp) {
+        let mut indexes = std::mem::take(&mut self.pending_writes);
+        for index in indexes.drain(..) {
+            self.write_link(now, index);
+        }
+        indexes.append(&mut self.pending_writes);
+        self.pending_writes = indexes;
+    }
+
+    /// Replaces a slot's configured address, and dials it unless a session is at that address.
+    /// Returns false if the array has no such slot.
+    pub fn set_address(&mut self, slot: Slot, address: Address) -> bool {
+        let Some(dialer) = self.dialers.get_mut(usize::from(slot.0)) else { return false };
+        dialer.configured_address = Some(address.clone());
+        if !self.has_session_at(slot, &address) {
+            self.request_dial(slot, address);
+        }
+        true
+    }
+
+    /// Refuses members below `min_release` from now on, and closes their sessions.
+    pub fn raise_min_release(&mut self, now: Timestamp, min_release: Release) {
+        if min_release <= self.context.policy.get_min_release() {
+            return;
+        }
+        self.context.policy.raise_min_release(min_release);
+        self.close_routes(
+            now,
+            |route| matches!(route.remote.peer, Peer::Member(identity) if identity.release < min_release),
+        );
+    }
+
+    /// Returns whether `key` has an established session.
+    pub fn has_session(&self, key: NodeKey) -> bool {
+        self.routes.iter().any(|route| route.key == key)
+    }
+
+    /// Returns whether an enclave that was assigned `slot` has an established session.
+    pub fn is_connected(&self, slot: Slot) -> bool {
+        self.get_slot_routes(slot).next().is_some()
+    }
+
+    /// Returns why the last dial of `slot` was refused, unless a session followed. The host can forge this.
+    pub fn get_last_refusal(&self, slot: Slot) -> Option<&Refusal> {
+        self.dialers.get(usize::from(slot.0))?.last_refusal.as_ref()
+    }
+
+    /// Returns the totals since creation.
+    pub fn get_counters(&self) -> TransportCounters {
+        self.context.counters
+    }
+
+    /// Returns the counters and the state of each slot's link.
+    pub fn get_status(&self) -> TransportStatus {
+        let slots = (0..).map(Slot).zip(&self.dialers).map(|(slot, dialer)| {
+            let session_address = self.get_slot_routes(slot).find_map(|route| route.address.as_ref());
+            SlotStatus {
+                address: session_address.or(dialer.configured_address.as_ref()).cloned(),
+                is_connected: self.is_connected(slot),
+                last_refusal: dialer.last_refusal.clone(),
+            }
+        });
+        TransportStatus {
+            counters: self.context.counters,
+            slots: slots.collect(),
+            connection_count: self.links.iter().flatten().count(),
+            client_count: self.routes.iter().filter(|route| route.remote.slot.is_none()).count(),
+            last_inbound_refusal: self.last_inbound_refusal.clone(),
+        }
+    }
+}

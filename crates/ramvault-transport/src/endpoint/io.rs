@@ -1,0 +1,271 @@
+//! Opens, reads, writes and closes an endpoint's sockets.
+
+use std::io::{self, Read};
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::Interest;
+use mio::event::Event;
+use mio::unix::SourceFd;
+use ramvault_channel::Refusal;
+use ramvault_protocol::{Slot, Timestamp};
+use socket2::Socket;
+
+use super::Endpoint;
+use crate::connection::{Connection, Effects};
+use crate::sender::SendHalf;
+use crate::{Address, FrameReader, ReadError, ReadOutcome};
+
+/// Beyond this many accepted connections without a session, the oldest is closed.
+const MAX_UNAUTHENTICATED_LINKS: usize = 32;
+/// Beyond this many connections, new ones are closed at once. Dials are not limited by it.
+const MAX_LINKS: usize = 256;
+const MAX_ACCEPTS_PER_ITERATION: usize = 16;
+/// After an error such as `EMFILE`, no new readiness event announces the waiting connections.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A connection with its socket and readiness.
+pub(super) struct Link {
+    pub(super) connection: Connection,
+    /// The slot and address that were dialed, or `None` if the link was accepted.
+    pub(super) dial_target: Option<(Slot, Address)>,
+    socket: Arc<Socket>,
+    reader: FrameReader,
+    is_read_scheduled: bool,
+    is_write_scheduled: bool,
+    /// The socket's buffer is full, and `Interest::WRITABLE` is registered. It is not registered
+    /// otherwise, because a Unix socket would wake this process each time that the peer reads.
+    is_blocked: bool,
+    /// No further event will come, so a short read does not end the reading.
+    is_closing: bool,
+}
+
+/// Counts the bytes that it reads.
+struct CountingReader<'a>(&'a Socket, &'a mut u64);
+
+impl Read for CountingReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer).inspect(|count| *self.1 += *count as u64)
+    }
+
+    fn read_vectored(&mut self, buffers: &mut [io::IoSliceMut<'_>]) -> io::Result<usize> {
+        self.0.read_vectored(buffers).inspect(|count| *self.1 += *count as u64)
+    }
+}
+
+impl Endpoint {
+    pub(super) fn get_link(&mut self, index: usize) -> &mut Link {
+        self.links[index].as_mut().expect("close_link removes every reference to a link")
+    }
+
+    pub(super) fn add_link(
+        &mut self,
+        now: Timestamp,
+        socket: Socket,
+        dial_target: Option<(Slot, Address)>,
+    ) -> io::Result<usize> {
+        let index = self.links.iter().position(Option::is_none).unwrap_or_else(|| {
+            self.links.push(None);
+            self.links.len() - 1
+        });
+        self.registry.register(
+            &mut SourceFd(&socket.as_raw_fd()),
+            self.get_token(index),
+            Interest::READABLE,
+        )?;
+        let socket = Arc::new(socket);
+        let sender = SendHalf::new(Arc::clone(&socket));
+        self.links[index] = Some(Link {
+            connection: match dial_target {
+                Some(_) => Connection::dial(sender, now, &self.context),
+                None => Connection::accept(sender, now),
+            },
+            dial_target,
+            socket,
+            reader: FrameReader::default(),
+            is_read_scheduled: false,
+            is_write_scheduled: false,
+            is_blocked: false,
+            is_closing: false,
+        });
+        self.schedule_write(index);
+        Ok(index)
+    }
+
+    pub(super) fn close_link(&mut self, now: Timestamp, index: usize) {
+        let Some(link) = self.links[index].take() else { return };
+        // Closing alone would leave the registration while a forked child holds the descriptor.
+        let _ = self.registry.deregister(&mut SourceFd(&link.socket.as_raw_fd()));
+        self.foreground_reads.retain(|other| *other != index);
+        self.background_reads.retain(|other| *other != index);
+        self.pending_writes.retain(|other| *other != index);
+        self.remove_route(now, index, &link);
+    }
+
+    pub(super) fn accept_links(&mut self, now: Timestamp) {
+        for _ in 0..MAX_ACCEPTS_PER_ITERATION {
+            let Some(listener) = &self.listener else { return };
+            let result = listener.accept_socket().and_then(|socket| self.admit_socket(now, socket));
+            match result.map_err(|error| error.kind()) {
+                Ok(()) | Err(io::ErrorKind::ConnectionAborted) => {}
+                Err(io::ErrorKind::WouldBlock) => return self.accept_at = None,
+                Err(_) => return self.accept_at = Some(now + ACCEPT_RETRY_DELAY),
+            }
+        }
+    }
+
+    fn admit_socket(&mut self, now: Timestamp, socket: Socket) -> io::Result<()> {
+        let unauthenticated = self.links.iter().enumerate().filter_map(|(index, link)| {
+            let link = link.as_ref()?;
+            (link.dial_target.is_none() && link.connection.get_remote().is_none())
+                .then_some((link.connection.created_at, index))
+        });
+        if unauthenticated.clone().count() >= MAX_UNAUTHENTICATED_LINKS
+            && let Some((_, oldest_index)) = unauthenticated.min()
+        {
+            self.close_link(now, oldest_index);
+        }
+        if self.links.iter().flatten().count() < MAX_LINKS {
+            self.add_link(now, socket, None)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_link_timeouts(&mut self, now: Timestamp) {
+        for index in 0..self.links.len() {
+            let Some(link) = self.links[index].as_mut().filter(|link| link.connection.get_deadline() <= now)
+            else {
+                continue;
+            };
+            if link.connection.handle_timeout(now) {
+                self.schedule_write(index);
+            } else {
+                self.close_link(now, index);
+            }
+        }
+    }
+
+    pub(super) fn record_readiness(&mut self, index: usize, event: &Event) {
+        let Some(Some(link)) = self.links.get_mut(index) else { return };
+        link.is_closing |= event.is_read_closed() || event.is_error();
+        if event.is_writable() && !std::mem::replace(&mut link.is_write_scheduled, true) {
+            self.pending_writes.push(index);
+        }
+        if event.is_readable() || link.is_closing {
+            self.schedule_read(index);
+        }
+    }
+
+    fn schedule_read(&mut self, index: usize) {
+        let is_client = self.listener.is_none();
+        let link = self.get_link(index);
+        if !std::mem::replace(&mut link.is_read_scheduled, true) {
+            let is_foreground =
+                is_client || link.connection.get_remote().is_some_and(|remote| remote.slot.is_none());
+            if is_foreground { &mut self.foreground_reads } else { &mut self.background_reads }
+                .push_back(index);
+        }
+    }
+
+    /// An iteration reads every foreground link once, or one background link. The two alternate while
+    /// both have input, so a writer's acknowledgment waits for at most one read of refill traffic.
+    pub(super) fn pop_readable_link(&mut self) -> Option<usize> {
+        let remaining = self.iteration_reads.take().unwrap_or_else(|| {
+            self.is_background_iteration = self.foreground_reads.is_empty()
+                || (!self.is_background_iteration && !self.background_reads.is_empty());
+            if self.is_background_iteration { 1 } else { self.foreground_reads.len() }
+        });
+        let remaining = remaining.checked_sub(1)?;
+        let queue = if self.is_background_iteration {
+            &mut self.background_reads
+        } else {
+            &mut self.foreground_reads
+        };
+        let Some(index) = queue.pop_front() else {
+            // Nothing was read, so the foreground keeps its precedence.
+            self.is_background_iteration = true;
+            return None;
+        };
+        self.iteration_reads = Some(remaining);
+        Some(index)
+    }
+
+    pub(super) fn read_link(&mut self, now: Timestamp, index: usize) {
+        let Some(link) = &mut self.links[index] else { return };
+        link.is_read_scheduled = false;
+        let (mut effects, mut read_bytes) = (Effects::default(), 0);
+        let result = link.reader.read_frames(
+            CountingReader(&link.socket, &mut read_bytes),
+            &mut self.scratch,
+            link.connection.get_max_frame_bytes(),
+            |frame| link.connection.handle_frame(now, frame, &mut self.context, &mut effects),
+        );
+        self.context.counters.read_call_count += 1;
+        self.context.counters.received_bytes += read_bytes;
+        match result {
+            Ok(ReadOutcome::Full) => self.schedule_read(index),
+            Ok(ReadOutcome::Short) if link.is_closing => self.schedule_read(index),
+            Ok(ReadOutcome::Short | ReadOutcome::Empty) => {}
+            Err(ReadError::Oversized { .. }) => {
+                self.context.counters.malformed_count += 1;
+                link.connection.refuse_peer(Refusal::MalformedFrame, &mut effects);
+            }
+            Err(ReadError::Closed | ReadError::Io(_)) => effects.must_close = true,
+        }
+        self.apply_effects(now, index, effects);
+    }
+
+    fn apply_effects(&mut self, now: Timestamp, index: usize, effects: Effects) {
+        if let Some(refusal) = effects.refusal {
+            self.record_refusal(index, refusal);
+            self.write_link(now, index);
+        }
+        if effects.must_close {
+            return self.close_link(now, index);
+        }
+        if effects.is_newly_established {
+            self.add_route(now, index);
+        }
+        effects.hints.into_iter().for_each(|hint| self.handle_hint(hint));
+        // `add_route` closes a link that turns out to be redundant.
+        if self.links[index].is_some() {
+            if effects.is_probed {
+                self.send_hints(index);
+            }
+            self.schedule_write(index);
+        }
+    }
+
+    /// Call after anything that may have queued a frame or advanced the connection's deadline.
+    pub(super) fn schedule_write(&mut self, index: usize) {
+        let link = self.get_link(index);
+        let deadline = link.connection.get_deadline();
+        if !link.is_write_scheduled && !link.is_blocked && link.connection.sender.get_queued_bytes() > 0 {
+            link.is_write_scheduled = true;
+            self.pending_writes.push(index);
+        }
+        self.deadline = self.deadline.min(deadline);
+    }
+
+    pub(super) fn write_link(&mut self, now: Timestamp, index: usize) {
+        let token = self.get_token(index);
+        let Some(link) = &mut self.links[index] else { return };
+        link.is_write_scheduled = false;
+        self.context.counters.write_call_count += 1;
+        let result = link.connection.sender.write_queued().and_then(|sent_bytes| {
+            self.context.counters.sent_bytes += sent_bytes as u64;
+            let is_blocked = link.connection.sender.get_queued_bytes() > 0;
+            if is_blocked == std::mem::replace(&mut link.is_blocked, is_blocked) {
+                return Ok(());
+            }
+            let interest =
+                if is_blocked { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
+            self.registry.reregister(&mut SourceFd(&link.socket.as_raw_fd()), token, interest)
+        });
+        match result {
+            Ok(()) => self.deadline = self.deadline.min(link.connection.get_deadline()),
+            Err(_) => self.close_link(now, index),
+        }
+    }
+}

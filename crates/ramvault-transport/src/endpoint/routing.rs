@@ -1,0 +1,241 @@
+//! Maps destinations to sessions, keeps one connection per peer, and exchanges address hints.
+
+use std::time::Duration;
+
+use ramvault_channel::Refusal;
+use ramvault_protocol::{Destination, NodeKey, Slot, Timestamp};
+
+use super::io::Link;
+use super::{Endpoint, EndpointEvent};
+use crate::Address;
+use crate::connection::Remote;
+use crate::dialer::AddressHint;
+use crate::socket::connect_socket;
+
+/// A shorter session does not reset the backoff, so a link that keeps breaking causes no handshake storm.
+const STABLE_SESSION_AGE: Duration = Duration::from_secs(1);
+/// How long a dial may take once another dial of its slot is waiting.
+const SUPERSEDED_DIAL_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// An established session.
+pub(super) struct Route {
+    pub(super) key: NodeKey,
+    pub(super) remote: Remote,
+    /// The dialed address, or else the advertised one.
+    pub(super) address: Option<Address>,
+    link_index: usize,
+    is_dialed: bool,
+}
+
+impl Endpoint {
+    /// Newest first.
+    pub(super) fn get_slot_routes(&self, slot: Slot) -> impl Iterator<Item = &Route> {
+        self.routes.iter().rev().filter(move |route| route.remote.slot == Some(slot))
+    }
+
+    pub(super) fn has_session_at(&self, slot: Slot, address: &Address) -> bool {
+        self.get_slot_routes(slot).any(|route| route.address.as_ref() == Some(address))
+    }
+
+    /// Returns the link to `destination`, or arranges a dial.
+    pub(super) fn find_link(&mut self, destination: Destination) -> Option<usize> {
+        let find_key =
+            |key| self.routes.iter().rev().find(|route| route.key == key).map(|route| route.link_index);
+        let (slot, key, index) = match destination {
+            Destination::Node(key) => return find_key(key),
+            Destination::Member(slot, key) => (slot, Some(key), find_key(key)),
+            Destination::Address(slot) => {
+                // A second enclave for a slot, at another address, must not capture the slot's traffic.
+                let address = &self.dialers.get(usize::from(slot.0))?.configured_address;
+                let route = self
+                    .get_slot_routes(slot)
+                    .min_by_key(|route| (!route.is_dialed, route.address != *address));
+                (slot, None, route.map(|route| route.link_index))
+            }
+        };
+        let dialer = self.dialers.get_mut(usize::from(slot.0))?;
+        dialer.expected_key = key.or(dialer.expected_key);
+        if index.is_none() {
+            dialer.has_traffic = true;
+            let address =
+                key.and_then(|key| dialer.find_hint(key)).or(dialer.configured_address.as_ref()).cloned();
+            // Another enclave holds the slot's session, and the expected one may be elsewhere.
+            if self.is_connected(slot)
+                && let Some(address) = address.filter(|address| !self.has_session_at(slot, address))
+            {
+                self.dialers[usize::from(slot.0)].requested_address = Some(address);
+            }
+            self.schedule_dial(slot);
+        }
+        index
+    }
+
+    pub(super) fn get_dial_time(&self, slot: Slot) -> Option<Timestamp> {
+        let dial_time =
+            self.dialers[usize::from(slot.0)].get_dial_time(self.is_connected(slot), self.backoff_limits);
+        dial_time.filter(|_| self.context.node.get_slot() != Some(slot))
+    }
+
+    fn schedule_dial(&mut self, slot: Slot) {
+        self.deadline = self.deadline.min(self.get_dial_time(slot).unwrap_or(Timestamp::MAX));
+    }
+
+    /// Dials `address` without backoff.
+    pub(super) fn request_dial(&mut self, slot: Slot, address: Address) {
+        let dialer = &mut self.dialers[usize::from(slot.0)];
+        dialer.requested_address = Some(address);
+        dialer.reset_backoff();
+        if let Some(index) = dialer.pending_connection {
+            self.get_link(index).connection.shorten_handshake(SUPERSEDED_DIAL_TIMEOUT);
+            self.schedule_write(index);
+        }
+        self.schedule_dial(slot);
+    }
+
+    pub(super) fn dial_due_slots(&mut self, now: Timestamp) {
+        for slot_index in 0..self.dialers.len() {
+            let slot = Slot(slot_index as u8);
+            if self.get_dial_time(slot).is_some_and(|dial_time| dial_time <= now)
+                && let Some(address) = self.dialers[slot_index].start_attempt(now)
+            {
+                self.context.counters.dial_count += 1;
+                self.dialers[slot_index].pending_connection = connect_socket(&address)
+                    .and_then(|socket| self.add_link(now, socket, Some((slot, address))))
+                    .inspect_err(|error| tracing::debug!(slot = slot.0, %error, "dial failed"))
+                    .ok();
+            }
+        }
+    }
+
+    pub(super) fn add_route(&mut self, now: Timestamp, index: usize) {
+        self.context.counters.handshake_count += 1;
+        let link = self.get_link(index);
+        let Some(remote) = link.connection.get_remote().cloned() else { return };
+        let (dialed_slot, dialed_address) = link.dial_target.clone().unzip();
+        let (key, slot, is_dialed) = (remote.get_key(), remote.slot, dialed_slot.is_some());
+        let address = dialed_address.or_else(|| remote.advertised_address.clone());
+        if is_dialed && dialed_slot != slot {
+            // The address list is wrong, but it has revealed where another slot is.
+            self.close_link(now, index);
+            return slot
+                .zip(address)
+                .into_iter()
+                .for_each(|(slot, address)| self.handle_hint(AddressHint { slot, key, address }));
+        }
+        if is_dialed
+            && self
+                .routes
+                .iter()
+                .any(|route| route.key == key && (route.is_dialed || self.must_yield_to(key)))
+        {
+            return self.close_link(now, index);
+        }
+        self.routes.push(Route { key, remote, address: address.clone(), link_index: index, is_dialed });
+
+        let must_yield = self.must_yield_to(key);
+        let expected_key = slot.and_then(|slot| self.dialers[usize::from(slot.0)].expected_key);
+        self.close_routes(now, |route| match route {
+            _ if route.link_index == index => false,
+            _ if route.key == key => !is_dialed && (!route.is_dialed || must_yield),
+            // One dialed link per slot, and a second only while it leads to the expected member.
+            _ => {
+                is_dialed
+                    && route.is_dialed
+                    && route.remote.slot == slot
+                    && (Some(route.key) != expected_key || route.address == address)
+            }
+        });
+        if let Some(slot) = slot {
+            self.handle_member_session(slot, key, address, is_dialed);
+        }
+    }
+
+    /// When two members have dialed each other, the one with the higher key closes the link that it dialed.
+    fn must_yield_to(&self, key: NodeKey) -> bool {
+        self.context.node.get_key().0 > key.0
+    }
+
+    fn handle_member_session(&mut self, slot: Slot, key: NodeKey, address: Option<Address>, is_dialed: bool) {
+        let dialer = &mut self.dialers[usize::from(slot.0)];
+        dialer.last_refusal = None;
+        if is_dialed {
+            dialer.pending_connection = None;
+        }
+        if dialer.requested_address == address {
+            dialer.requested_address = None;
+        }
+        if address.is_some_and(|address| dialer.record_hint(key, &address)) {
+            dialer.reset_backoff();
+        }
+        self.schedule_dial(slot);
+        self.context.events.push_back(EndpointEvent::Connected(slot));
+        let client_routes = self.routes.iter().filter(|route| route.remote.slot.is_none());
+        for index in client_routes.map(|route| route.link_index).collect::<Vec<_>>() {
+            self.send_hints(index);
+        }
+    }
+
+    pub(super) fn close_routes(&mut self, now: Timestamp, predicate: impl Fn(&Route) -> bool) {
+        while let Some(route) = self.routes.iter().find(|route| predicate(route)) {
+            self.close_link(now, route.link_index);
+        }
+    }
+
+    pub(super) fn remove_route(&mut self, now: Timestamp, index: usize, link: &Link) {
+        if let Some((slot, _)) = link.dial_target {
+            self.dialers[usize::from(slot.0)].pending_connection.take_if(|pending| *pending == index);
+            self.schedule_dial(slot);
+        }
+        let Some(position) = self.routes.iter().position(|route| route.link_index == index) else { return };
+        if let Some(slot) = self.routes.remove(position).remote.slot.filter(|slot| !self.is_connected(*slot))
+        {
+            if now >= link.connection.created_at + STABLE_SESSION_AGE {
+                self.dialers[usize::from(slot.0)].reset_backoff();
+            }
+            self.schedule_dial(slot);
+            self.context.events.push_back(EndpointEvent::Disconnected(slot));
+        }
+    }
+
+    /// Tells the peer where this member's sessions lead. A client sends an empty list.
+    pub(super) fn send_hints(&mut self, index: usize) {
+        let hints = self.routes.iter().filter(|_| self.listener.is_some()).filter_map(|route| {
+            Some(AddressHint {
+                slot: route.remote.slot?,
+                key: route.key,
+                address: route.remote.advertised_address.clone()?,
+            })
+        });
+        let hints: Vec<_> = hints.collect();
+        self.get_link(index).connection.queue_hints(&hints);
+        self.schedule_write(index);
+    }
+
+    pub(super) fn handle_hint(&mut self, AddressHint { slot, key, address }: AddressHint) {
+        if self.has_session(key) {
+            return;
+        }
+        let is_new =
+            self.dialers.get_mut(usize::from(slot.0)).is_some_and(|dialer| dialer.record_hint(key, &address));
+        // A new key at the address of a session suggests that the session's peer is gone.
+        if is_new && (!self.is_connected(slot) || self.has_session_at(slot, &address)) {
+            self.request_dial(slot, address);
+        }
+    }
+
+    /// Reports a refusal only when its cause changes, so that retries do not fill the log.
+    pub(super) fn record_refusal(&mut self, index: usize, refusal: Refusal) {
+        self.context.counters.refusal_count += 1;
+        let slot = self.get_link(index).dial_target.as_ref().map(|(slot, _)| *slot);
+        let last_refusal = match slot {
+            Some(slot) => &mut self.dialers[usize::from(slot.0)].last_refusal,
+            None => &mut self.last_inbound_refusal,
+        };
+        if last_refusal.replace(refusal.clone()).as_ref() != Some(&refusal) {
+            match slot {
+                Some(slot) => self.context.events.push_back(EndpointEvent::Refused { slot, refusal }),
+                None => tracing::warn!(%refusal, "an accepted connection ended in a refusal"),
+            }
+        }
+    }
+}

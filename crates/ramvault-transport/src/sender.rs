@@ -1,0 +1,114 @@
+//! The sending half of a connection. It is `Send` and shares only the socket with the receiving half.
+
+use std::io::{self, IoSlice};
+use std::sync::Arc;
+
+use ramvault_channel::{LENGTH_BYTES, MAX_FRAME_BYTES, Sealer};
+use ramvault_codec::SecretBytes;
+use socket2::Socket;
+
+/// Messages are dropped while this much waits for the socket. It holds 16 messages of the largest size.
+const MAX_QUEUED_BYTES: usize = 4 << 20;
+/// An idle connection keeps at most this much buffer capacity.
+const RETAINED_BYTES: usize = 4096;
+
+/// Frames are encrypted as they are appended, so both buffers hold only ciphertext.
+pub(crate) struct SendHalf {
+    socket: Arc<Socket>,
+    sealer: Option<Sealer>,
+    /// Frames that the socket has taken up to `written_bytes`. A second buffer avoids moving them.
+    draining: SecretBytes,
+    written_bytes: usize,
+    filling: SecretBytes,
+}
+
+impl SendHalf {
+    pub(crate) fn new(socket: Arc<Socket>) -> Self {
+        Self {
+            socket,
+            sealer: None,
+            draining: SecretBytes::default(),
+            written_bytes: 0,
+            filling: SecretBytes::default(),
+        }
+    }
+
+    pub(crate) fn set_sealer(&mut self, sealer: Sealer) {
+        self.sealer = Some(sealer);
+    }
+
+    pub(crate) fn get_queued_bytes(&self) -> usize {
+        self.draining.len() - self.written_bytes + self.filling.len()
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.get_queued_bytes() >= MAX_QUEUED_BYTES
+    }
+
+    pub(crate) fn queue_cleartext(&mut self, frame: &[u8]) {
+        if !self.is_full() {
+            self.filling.extend_from_slice(&(frame.len() as u32).to_le_bytes());
+            self.filling.extend_from_slice(frame);
+        }
+    }
+
+    /// Returns false if the frame was dropped.
+    pub(crate) fn queue_sealed(&mut self, write_payload: impl FnOnce(&mut SecretBytes)) -> bool {
+        let is_full = self.is_full();
+        let Some(sealer) = self.sealer.as_mut().filter(|_| !is_full) else { return false };
+        let start = self.filling.len();
+        sealer.seal_frame(&mut self.filling, write_payload);
+        // The receiver would close the connection on an oversized frame.
+        let is_valid = self.filling.len() - start <= LENGTH_BYTES + MAX_FRAME_BYTES;
+        if !is_valid {
+            self.filling.truncate(start);
+        }
+        is_valid
+    }
+
+    /// Makes at most one system call, and returns the number of bytes that the socket took.
+    pub(crate) fn write_queued(&mut self) -> io::Result<usize> {
+        if self.sealer.as_ref().is_some_and(Sealer::is_exhausted) {
+            return Err(io::Error::other("the session key reached its usage limit"));
+        }
+        if self.get_queued_bytes() == 0 {
+            return Ok(0);
+        }
+        let result = if self.draining.is_empty() {
+            self.socket.send_with_flags(&self.filling, libc::MSG_NOSIGNAL)
+        } else {
+            let slices = [IoSlice::new(&self.draining[self.written_bytes..]), IoSlice::new(&self.filling)];
+            self.socket.send_vectored_with_flags(&slices, libc::MSG_NOSIGNAL)
+        };
+        let sent_bytes = match result {
+            Ok(sent_bytes) => sent_bytes,
+            // A vsock socket that is still connecting reports NotConnected.
+            Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::NotConnected) => {
+                0
+            }
+            Err(error) => return Err(error),
+        };
+        self.written_bytes += sent_bytes;
+        if self.written_bytes >= self.draining.len() {
+            self.written_bytes -= self.draining.len();
+            self.draining.clear();
+            if self.written_bytes == self.filling.len() {
+                self.written_bytes = 0;
+                self.filling.clear();
+            } else {
+                std::mem::swap(&mut self.draining, &mut self.filling);
+            }
+        }
+        Ok(sent_bytes)
+    }
+
+    pub(crate) fn has_unused_buffers(&self) -> bool {
+        self.get_queued_bytes() == 0 && self.draining.capacity() + self.filling.capacity() > RETAINED_BYTES
+    }
+
+    pub(crate) fn release_unused_buffers(&mut self) {
+        if self.has_unused_buffers() {
+            (self.draining, self.filling) = Default::default();
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! What an endpoint reports about itself. None of it is secret.
+
+use ramvault_channel::Refusal;
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+
+/// Totals since the endpoint was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TransportCounters {
+    /// Connection attempts.
+    pub dial_count: u64,
+    /// Sessions established, dialed or accepted.
+    pub handshake_count: u64,
+    /// Handshakes that either side refused.
+    pub refusal_count: u64,
+    /// Frames that failed their checksum or authentication.
+    pub tampered_count: u64,
+    /// Frames that were already received, or below the replay window.
+    pub replayed_count: u64,
+    /// Oversized frames, and authentic frames that did not decode.
+    pub malformed_count: u64,
+    /// Outgoing messages dropped at a full queue.
+    pub dropped_count: u64,
+    /// Outgoing messages dropped because the destination had no session.
+    pub unroutable_count: u64,
+    pub sent_message_count: u64,
+    pub received_message_count: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub write_call_count: u64,
+    pub read_call_count: u64,
+}
+
+/// The link to one slot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotStatus {
+    /// The address of the newest session, or else the configured one.
+    pub address: Option<Address>,
+    pub is_connected: bool,
+    /// The last refusal of a dial since the last session. The host can forge it.
+    pub last_refusal: Option<Refusal>,
+}
+
+/// A snapshot of an endpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TransportStatus {
+    pub counters: TransportCounters,
+    pub slots: Vec<SlotStatus>,
+    /// Open connections, including those still in their handshake.
+    pub connection_count: usize,
+    pub client_count: usize,
+    /// The last refusal on an accepted connection.
+    pub last_inbound_refusal: Option<Refusal>,
+}
