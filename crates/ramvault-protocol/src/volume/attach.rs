@@ -114,6 +114,8 @@ impl<C> VolumeState<C> {
     fn finish_attach_if_complete(&mut self) {
         if self.find_blocking_array().is_none() {
             self.status = VolumeStatus::Serving { epoch: self.next_version.epoch };
+            // The loaded lines are overdue. Without this, all homes would take their turns at once.
+            self.lines.next_turn = self.now;
             for home in 0..self.layout.home_count() {
                 self.open_home(home);
             }

@@ -21,7 +21,7 @@ pub(super) struct LinePool {
     /// When the next timed write-back starts.
     pub write_back_deadline: Option<Timestamp>,
     /// The earliest start of the next timed write-back, which spreads the homes over time.
-    next_turn: Timestamp,
+    pub next_turn: Timestamp,
     quota: usize,
     /// A home whose queue is this long writes back without waiting: three quarters of its share.
     pressure_threshold: usize,

@@ -1,0 +1,99 @@
+//! The model of an array and of one signer's connection to it.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use ramvault_protocol::{ArrayCommand, ArrayEvent, Epoch, Plaintext, ReadError, StoredValue, Unavailability};
+
+pub const UNAVAILABILITY: Unavailability = Unavailability {
+    slot_count: 13,
+    required_count: 10,
+    voter_count: 9,
+    blank_count: 4,
+    refilling_count: 0,
+    unreachable_count: 0,
+};
+
+pub struct ModelArray {
+    pub owner_epoch: Epoch,
+    pub cells: Vec<StoredValue>,
+    /// Replaced values, which members may hold until a `WaitStable` finishes.
+    pub superseded: Vec<Plaintext>,
+    /// Reads of this index fail with this error.
+    pub read_fault: Option<(u32, ReadError)>,
+}
+
+#[derive(Default)]
+pub struct Connection {
+    epoch: Option<Epoch>,
+    is_fenced: bool,
+    /// `Attach`, `Write` and `WaitStable`, which execute in order.
+    pub ordered_commands: VecDeque<ArrayCommand>,
+    /// `Read` and `Confirm`, which execute in any order.
+    pub unordered_commands: Vec<ArrayCommand>,
+    /// Delivered in any order.
+    pub events: Vec<ArrayEvent>,
+}
+
+impl Connection {
+    pub fn send(&mut self, command: ArrayCommand) {
+        match command {
+            ArrayCommand::Read { .. } | ArrayCommand::Confirm { .. } => self.unordered_commands.push(command),
+            _ => self.ordered_commands.push_back(command),
+        }
+    }
+}
+
+impl ModelArray {
+    pub fn new(sector_count: u32) -> Self {
+        let cells = vec![StoredValue::Unwritten; sector_count as usize];
+        Self { owner_epoch: 0, cells, superseded: Vec::new(), read_fault: None }
+    }
+
+    pub fn execute(&mut self, connection: &mut Connection, command: ArrayCommand) {
+        if connection.is_fenced {
+            return;
+        }
+        let is_owner = match command {
+            ArrayCommand::Attach { epoch } => epoch.is_none_or(|epoch| epoch > self.owner_epoch),
+            _ => connection.epoch.expect("a command was sent before its array attached") == self.owner_epoch,
+        };
+        connection.is_fenced = !is_owner;
+        let event = match command {
+            _ if !is_owner => ArrayEvent::Fenced { epoch: self.owner_epoch },
+            ArrayCommand::Attach { epoch } => {
+                self.owner_epoch = epoch.unwrap_or(self.owner_epoch + 1);
+                connection.epoch = Some(self.owner_epoch);
+                ArrayEvent::Attached { epoch: self.owner_epoch }
+            }
+            ArrayCommand::Write { token, writes } => {
+                assert!(writes.len() <= ramvault_protocol::MAX_ENTRY_WRITES);
+                for (index, plaintext) in writes {
+                    let value = plaintext.map_or(StoredValue::Discarded, StoredValue::Written);
+                    if let StoredValue::Written(old) = mem::replace(&mut self.cells[index.0 as usize], value)
+                    {
+                        self.superseded.push(old);
+                    }
+                }
+                ArrayEvent::Committed { token }
+            }
+            ArrayCommand::Read { token, sector } => match self.read_fault {
+                Some((index, error)) if index == sector.0 => ArrayEvent::Read { token, result: Err(error) },
+                _ => ArrayEvent::Read { token, result: Ok(self.cells[sector.0 as usize].clone()) },
+            },
+            ArrayCommand::Confirm { token } => ArrayEvent::Confirmed { token },
+            ArrayCommand::WaitStable { token } => {
+                self.superseded.clear();
+                ArrayEvent::Stable { token }
+            }
+        };
+        connection.events.push(event);
+    }
+
+    pub fn iter_plaintexts(&self) -> impl Iterator<Item = &Plaintext> {
+        self.cells.iter().filter_map(|cell| match cell {
+            StoredValue::Written(plaintext) => Some(plaintext),
+            _ => None,
+        })
+    }
+}

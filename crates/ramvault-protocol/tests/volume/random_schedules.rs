@@ -1,0 +1,273 @@
+//! Seeded schedules of operations, delays, timeouts, crashes and competing signers.
+//!
+//! `RAMVAULT_VOLUME_SEEDS=1000000` runs a longer sweep.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use ramvault_protocol::volume::{
+    InvalidArgument, Operation, Outcome, Overload, SectorWrite, UnknownCause, UpdateDecision, VolumeConfig,
+    VolumeError, VolumeStatus, VolumeVersion, WriteRouting,
+};
+use ramvault_protocol::{ArrayEvent, ReadError};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::checker::OperationResult;
+use crate::model::UNAVAILABILITY;
+use crate::world::World;
+
+const STEP_COUNT: usize = 1_200;
+
+struct Schedule {
+    world: World,
+    random: ChaCha8Rng,
+    has_faults: bool,
+    /// A crashed signer gets no input, but its commands can still execute.
+    live_signers: Vec<usize>,
+    /// An array that currently executes and delivers nothing.
+    stalled_array: Option<usize>,
+}
+
+impl Schedule {
+    fn new(seed: u64, has_faults: bool) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let routings = [WriteRouting::Automatic, WriteRouting::AlwaysCache, WriteRouting::AlwaysDirect];
+        let mut config = VolumeConfig {
+            max_open_confirmations: random.random_range(1..4),
+            max_open_line_reads: random.random_range(1..4),
+            read_cache_sectors: *[0, 0, 2, 16].choose(&mut random).unwrap(),
+            write_back_delay: Duration::from_millis(*[0, 20, 1_000].choose(&mut random).unwrap()),
+            write_back_batch_sectors: random.random_range(1..4),
+            write_routing: *routings.choose(&mut random).unwrap(),
+            direct_write_backlog: random.random_range(1..6),
+            direct_write_rate: *[200, 250_000].choose(&mut random).unwrap(),
+            ..VolumeConfig::default()
+        };
+        if has_faults {
+            config.operation_timeout = Duration::from_millis(*[100, 5_000].choose(&mut random).unwrap());
+            config.max_open_operations = *[4, 1_000].choose(&mut random).unwrap();
+            config.max_open_writes = *[3, 1_000].choose(&mut random).unwrap();
+        }
+        let line_count = random.random_bool(0.8).then(|| random.random_range(1..8));
+        let mut world = World::new(random.random_range(2..8), random.random_range(1..4), line_count, config);
+        let live_signers = vec![world.start_signer()];
+        Self { world, random, has_faults, live_signers, stalled_array: None }
+    }
+
+    fn run_step(&mut self) {
+        let signer = *self.live_signers.choose(&mut self.random).unwrap();
+        match self.random.random_range(0..1_000) {
+            0..90 => self.submit_operation(signer),
+            90..140 => self.decide_update(),
+            140..160 => {
+                self.world.advance_time(signer, Duration::from_millis(self.random.random_range(0..30)))
+            }
+            160..165 => {
+                let array = self.random.random_range(0..self.world.arrays.len());
+                self.stalled_array = self.random.random_bool(0.4).then_some(array);
+            }
+            165..180 if self.has_faults => self.inject_fault(signer),
+            _ => self.step_connection(signer),
+        }
+    }
+
+    fn step_connection(&mut self, live_signer: usize) {
+        let any_signer = self.random.random_range(0..self.world.signers.len());
+        let signer = if self.random.random_bool(0.9) { live_signer } else { any_signer };
+        let array = self.random.random_range(0..self.world.arrays.len());
+        if self.stalled_array == Some(array) {
+            return;
+        }
+        let connection = &mut self.world.signers[signer].connections[array];
+        let command = match self.random.random_range(0..4) {
+            0 => connection.ordered_commands.pop_front(),
+            1 => remove_random(&mut connection.unordered_commands, &mut self.random),
+            _ => {
+                if self.live_signers.contains(&signer)
+                    && let Some(event) = remove_random(&mut connection.events, &mut self.random)
+                {
+                    self.world.deliver_event(signer, array, event);
+                }
+                None
+            }
+        };
+        if let Some(command) = command {
+            self.world.execute_command(signer, array, command);
+        }
+    }
+
+    fn inject_fault(&mut self, signer: usize) {
+        let array = self.random.random_range(0..self.world.arrays.len());
+        match self.random.random_range(0..20) {
+            0..4 => {
+                let is_crash = self.random.random_bool(0.5);
+                let signers = &self.world.signers;
+                self.live_signers.retain(|&other| {
+                    let has_failed = matches!(signers[other].state.get_status(), VolumeStatus::Failed(_));
+                    !(has_failed || (is_crash && other == signer))
+                });
+                self.world.updates.retain(|update| self.live_signers.contains(&update.signer));
+                self.live_signers.push(self.world.start_signer());
+            }
+            4 => self.world.deliver_event(signer, array, ArrayEvent::Availability(Err(UNAVAILABILITY))),
+            5 => {
+                let index = self.random.random_range(0..self.world.arrays[array].cells.len() as u32);
+                let errors = [ReadError::Corrupt, ReadError::Unavailable(UNAVAILABILITY)];
+                self.world.arrays[array].read_fault =
+                    Some((index, *errors.choose(&mut self.random).unwrap()));
+            }
+            _ => {
+                self.world.arrays[array].read_fault = None;
+                self.world.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
+            }
+        }
+    }
+
+    /// Usually the current version; otherwise a neighbor, which is stale or still uncommitted.
+    fn choose_version(&mut self, sector: u64) -> VolumeVersion {
+        let version = self.world.checker.get_current_value(sector).version;
+        let offset = *[0, 0, 0, -1, 1, 2].choose(&mut self.random).unwrap();
+        VolumeVersion { counter: version.counter.saturating_add_signed(offset), ..version }
+    }
+
+    fn create_write(&mut self, sector: u64) -> SectorWrite {
+        let expected_version = self.random.random_bool(0.4).then(|| self.choose_version(sector));
+        let body = self.random.random_bool(0.85).then(|| self.world.create_body());
+        SectorWrite { sector, body, expected_version }
+    }
+
+    fn submit_operation(&mut self, signer: usize) {
+        let mut sectors: Vec<u64> = (0..self.world.layout.capacity()).collect();
+        sectors.shuffle(&mut self.random);
+        let sector = sectors[0];
+        let operation = match self.random.random_range(0..12) {
+            0..3 => Operation::Read { sector },
+            3..6 => Operation::Write(self.create_write(sector)),
+            6..8 => {
+                sectors.truncate(self.random.random_range(2..4));
+                Operation::WriteBatch(sectors.iter().map(|&sector| self.create_write(sector)).collect())
+            }
+            8 => Operation::WaitErased { sector, version: self.choose_version(sector) },
+            _ => {
+                self.world.begin_update(signer, sector);
+                return;
+            }
+        };
+        self.world.submit(signer, operation);
+    }
+
+    fn decide_update(&mut self) {
+        let Some(update) = self.world.updates.choose(&mut self.random) else { return };
+        let record = update.record;
+        let decision = match self.random.random_range(0..12) {
+            0 if self.has_faults => return self.world.cancel_update(record),
+            _ if update.input.is_none() => return,
+            1 => UpdateDecision::Discard,
+            2..5 => UpdateDecision::Keep,
+            _ => UpdateDecision::Write(self.world.create_body()),
+        };
+        self.world.finish_update(record, decision);
+    }
+
+    /// Stops the faults. Without a timeout, every operation must finish. Then every line must be
+    /// released and every sector unpinned.
+    fn drain_signer(&mut self, signer: usize) {
+        for array in 0..self.world.arrays.len() {
+            self.world.arrays[array].read_fault = None;
+            self.world.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
+        }
+        self.world.run_all_arrays(signer);
+        while self.world.updates.iter().any(|update| update.signer == signer && update.input.is_some()) {
+            self.decide_update();
+            self.world.run_all_arrays(signer);
+        }
+        assert_eq!(self.world.signers[signer].state.get_open_operation_count(), 0);
+        for _ in 0..3 {
+            self.world.advance_time(signer, self.world.config.write_back_delay);
+            self.world.run_all_arrays(signer);
+        }
+        self.world.advance_time(signer, Duration::from_secs(10));
+        let state = &self.world.signers[signer].state;
+        assert!(state.is_idle());
+        assert!(state.get_resident_count() <= self.world.config.read_cache_sectors);
+        assert_eq!(state.poll_timeout(), None);
+    }
+
+    fn run(mut self) -> World {
+        for _ in 0..STEP_COUNT {
+            self.run_step();
+        }
+        if self.random.random_bool(0.5) || !self.has_faults {
+            for signer in self.live_signers.clone() {
+                self.drain_signer(signer);
+            }
+        }
+        for array in &mut self.world.arrays {
+            array.read_fault = None;
+        }
+        let successor = self.world.attach_signer();
+        for sector in 0..self.world.layout.capacity() {
+            let read = self.world.read(successor, sector);
+            self.world.run_all_arrays(successor);
+            assert!(matches!(self.world.get_result(read), Some(Ok(_))));
+        }
+        self.drain_signer(successor);
+        for record in &self.world.records {
+            self.world.checker.check_failed_write(record);
+        }
+        self.world
+    }
+}
+
+fn remove_random<T>(items: &mut Vec<T>, random: &mut ChaCha8Rng) -> Option<T> {
+    (!items.is_empty()).then(|| items.swap_remove(random.random_range(0..items.len())))
+}
+
+fn classify_result(result: Option<&OperationResult>) -> &'static str {
+    match result {
+        None => "abandoned",
+        Some(Ok(Outcome::Read(_) | Outcome::UpdateReady(_))) => "read",
+        Some(Ok(Outcome::Written(_))) => "written",
+        Some(Ok(Outcome::Erased)) => "erased",
+        Some(Err(VolumeError::Conflict { .. })) => "conflict",
+        Some(Err(VolumeError::Corrupt(_))) => "corrupt",
+        Some(Err(VolumeError::Fenced { .. })) => "fenced",
+        Some(Err(VolumeError::InvalidArgument(InvalidArgument::VersionNotWritten { .. }))) => "not written",
+        Some(Err(VolumeError::InvalidArgument(_))) => "invalid",
+        Some(Err(VolumeError::OutcomeUnknown(UnknownCause::Fenced { .. }))) => "unknown: fenced",
+        Some(Err(VolumeError::OutcomeUnknown(UnknownCause::Timeout(_)))) => "unknown: timeout",
+        Some(Err(VolumeError::Overloaded(Overload::CacheLines { .. }))) => "overloaded: lines",
+        Some(Err(VolumeError::Overloaded(Overload::OpenOperations { .. }))) => "overloaded: operations",
+        Some(Err(VolumeError::Overloaded(Overload::OpenWrites { .. }))) => "overloaded: writes",
+        Some(Err(VolumeError::Unavailable(_))) => "unavailable",
+    }
+}
+
+/// Returns the kinds of result that occurred, in alphabetical order.
+fn run_sweep(has_faults: bool) -> Vec<&'static str> {
+    let seed_count = std::env::var("RAMVAULT_VOLUME_SEEDS").map_or(10_000, |text| text.parse().unwrap());
+    let mut result_counts = BTreeMap::new();
+    for seed in 0..seed_count {
+        let world = catch_unwind(AssertUnwindSafe(|| Schedule::new(seed, has_faults).run()))
+            .unwrap_or_else(|_| panic!("seed {seed} failed"));
+        for record in &world.records {
+            *result_counts.entry(classify_result(record.result.as_ref())).or_insert(0_u64) += 1;
+        }
+    }
+    println!("{result_counts:?}");
+    result_counts.into_keys().collect()
+}
+
+#[test]
+fn delays_alone_fail_no_valid_operation() {
+    assert_eq!(run_sweep(false), ["conflict", "erased", "invalid", "not written", "read", "written"]);
+}
+
+#[test]
+fn faults_never_cause_a_wrong_result_and_reach_every_error() {
+    let kinds = run_sweep(true);
+    assert_eq!(kinds.len(), 15, "some kind of result never occurred: {kinds:?}");
+}
