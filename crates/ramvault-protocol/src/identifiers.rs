@@ -132,6 +132,20 @@ impl SlotSet {
         Self(self.0 | other.0)
     }
 
+    pub fn intersection(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    /// Returns the `count` lowest slots.
+    pub fn take_first(self, count: usize) -> Self {
+        self.iter().take(count).collect()
+    }
+
+    /// Returns the `count` highest slots.
+    pub fn take_last(self, count: usize) -> Self {
+        self.iter().skip(self.len().saturating_sub(count)).collect()
+    }
+
     pub fn difference(self, other: Self) -> Self {
         Self(self.0 & !other.0)
     }

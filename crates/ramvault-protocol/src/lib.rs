@@ -4,20 +4,31 @@
 #![forbid(unsafe_code)]
 
 mod array_interface;
+mod backoff;
+mod gather;
 mod identifiers;
+mod member;
 pub mod message;
 mod record;
 mod shard_batch;
 pub mod volume;
+mod writer;
 
 pub use array_interface::{ArrayCommand, ArrayEvent, Plaintext, ReadError, StoredValue, Unavailability};
 pub use identifiers::{
     ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,
     Timestamp, Version,
 };
+pub use member::{
+    CellLayout, Counters, Member, MemberConfig, MemberSetup, MemberStatus, RefillMode, Role, SetupError,
+    TableMemory,
+};
+#[cfg(feature = "inspection")]
+pub use member::{HeldShard, ShardLocation};
 pub use message::{MAX_MESSAGE_BYTES, Message, MessageError, Transmit};
 pub use record::{Genesis, GenesisError, Occupancy, Owner, Record};
 pub use shard_batch::{Content, SectorShards, ShardBatch};
+pub use writer::{ArrayWriter, WriterConfig, WriterSetup};
 
 /// The most sector writes in one entry, which commits as a whole.
 pub const MAX_ENTRY_WRITES: usize = 64;

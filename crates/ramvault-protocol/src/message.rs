@@ -136,6 +136,21 @@ pub enum Body {
     },
 }
 
+impl Body {
+    /// Returns the sender's progress, if this message reports it.
+    pub(crate) fn get_progress(&self) -> Option<Progress> {
+        match *self {
+            Self::Ack(Ack { progress, .. })
+            | Self::FetchReply { progress, .. }
+            | Self::Status { progress, .. }
+            | Self::ProbeReply { progress, .. }
+            | Self::CatchUpReply { progress, .. }
+            | Self::RefillReply { progress, .. } => Some(progress),
+            _ => None,
+        }
+    }
+}
+
 /// One slot's part of an entry.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {

@@ -1,0 +1,192 @@
+//! Collects a read quorum's shards and decodes them. Reads, refill, repair and scrub all use it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ramvault_codec::{ErasureCode, Geometry, SecretBytes, StripeId, VerifiedStripe};
+use smallvec::SmallVec;
+
+use crate::message::Fetch;
+use crate::{Content, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Version};
+
+/// The newest version of a sector among a read quorum.
+pub(crate) enum Resolution {
+    /// Too many of the answers had a bad tag to tell which version is newest.
+    Unknown,
+    /// Discarded, or at version 0 never written.
+    Empty(Version),
+    Decoded(Version, VerifiedStripe),
+    /// The version is known and its shards do not suffice. A lower version is never used instead.
+    Undecodable(Version),
+}
+
+impl Resolution {
+    pub fn is_complete(&self) -> bool {
+        matches!(self, Self::Empty(_) | Self::Decoded(..))
+    }
+}
+
+/// Decodes one version from what several slots have of it.
+pub(crate) fn decode_version<'a>(
+    geometry: Geometry,
+    code: &mut ErasureCode,
+    sector: SectorIndex,
+    version: Version,
+    answers: impl Iterator<Item = (Slot, SectorShards<'a>)>,
+) -> Resolution {
+    let mut shards = SmallVec::<[(usize, &[u8]); 32]>::new();
+    for (slot, answer) in answers.filter(|(_, answer)| answer.version == version) {
+        match answer.content {
+            Content::Unknown => {}
+            Content::Empty => return Resolution::Empty(version),
+            Content::Data { primary, spare } => {
+                shards.extend(primary.map(|bytes| (slot.index(), bytes)));
+                shards.extend(spare.map(|bytes| (geometry.slot_count() + slot.index(), bytes)));
+            }
+        }
+    }
+    match code.decode(StripeId { sector: sector.0, version: version.0 }, &shards) {
+        Ok(stripe) => Resolution::Decoded(version, stripe),
+        Err(_) => Resolution::Undecodable(version),
+    }
+}
+
+/// Appends `slot`'s shards of a resolved sector to `output`, with the spare if the version is above `stable`.
+pub(crate) fn encode_resolution(
+    geometry: Geometry,
+    code: &ErasureCode,
+    (slot, stable): (Slot, Version),
+    (sector, resolution): (SectorIndex, &Resolution),
+    output: &mut ShardBatch,
+) {
+    let (version, content) = match *resolution {
+        Resolution::Unknown => (Version(0), Content::Unknown),
+        Resolution::Empty(version) => (version, Content::Empty),
+        Resolution::Undecodable(version) => (version, Content::MISSING),
+        Resolution::Decoded(version, ref stripe) => {
+            let shards = output.reserve_shards(geometry, sector, version, version > stable);
+            for (copy_index, shard) in shards.chunks_mut(geometry.shard_bytes()).enumerate() {
+                code.encode_shard(stripe, copy_index * geometry.slot_count() + slot.index(), shard);
+            }
+            return;
+        }
+    };
+    output.push(SectorShards { sector, version, content });
+}
+
+/// One [`Fetch`] and its answers, all from voters of one segment.
+pub(crate) struct Gather {
+    geometry: Geometry,
+    pub request: Fetch,
+    pub asked: SlotSet,
+    replies: Vec<(Slot, ShardBatch)>,
+}
+
+impl Gather {
+    /// `sectors` must be ascending.
+    pub fn new(geometry: Geometry, request_id: u64, position: Version, sectors: Arc<[SectorIndex]>) -> Self {
+        Self {
+            geometry,
+            request: Fetch { request_id, position, sectors },
+            asked: SlotSet::default(),
+            replies: Vec::with_capacity(geometry.slot_count()),
+        }
+    }
+
+    pub fn find_index(&self, sector: SectorIndex) -> Option<usize> {
+        self.request.sectors.binary_search(&sector).ok()
+    }
+
+    pub fn get_answered_slots(&self) -> SlotSet {
+        self.replies.iter().map(|&(slot, _)| slot).collect()
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.replies.len() >= self.geometry.read_quorum()
+    }
+
+    /// Returns false, and ignores `shards`, for a repeated answer or one that lists other sectors.
+    pub fn add_reply(&mut self, slot: Slot, shards: ShardBatch) -> bool {
+        let is_usable = !self.get_answered_slots().contains(slot)
+            && shards.iter_sectors().eq(self.request.sectors.iter().copied());
+        if is_usable {
+            self.replies.push((slot, shards));
+        }
+        is_usable
+    }
+
+    fn iter_answers(&self, index: usize) -> impl Iterator<Item = (Slot, SectorShards<'_>)> {
+        let answers =
+            self.replies.iter().map(move |(slot, shards)| (*slot, shards.get(self.geometry, index)));
+        answers.filter(|(_, answer)| answer.content != Content::Unknown)
+    }
+
+    /// Returns `None` without a read quorum, or unless the intact answers intersect every write quorum.
+    pub fn find_newest_version(&self, index: usize) -> Option<Version> {
+        let (intact_count, newest) = self
+            .iter_answers(index)
+            .fold((0, Version(0)), |(count, newest), (_, answer)| (count + 1, newest.max(answer.version)));
+        let has_intersection = intact_count + self.geometry.write_quorum() > self.geometry.slot_count();
+        (self.has_quorum() && has_intersection).then_some(newest)
+    }
+
+    pub fn resolve(&self, code: &mut ErasureCode, index: usize) -> Resolution {
+        let Some(version) = self.find_newest_version(index) else { return Resolution::Unknown };
+        decode_version(self.geometry, code, self.request.sectors[index], version, self.iter_answers(index))
+    }
+
+    /// Returns the slots that answered with a valid tag, yet with a stale version or a wrong shard.
+    fn find_faulty_slots(&self, code: &ErasureCode, index: usize, resolution: &Resolution) -> SlotSet {
+        let (version, stripe) = match resolution {
+            Resolution::Unknown => return SlotSet::default(),
+            Resolution::Empty(version) | Resolution::Undecodable(version) => (*version, None),
+            Resolution::Decoded(version, stripe) => (*version, Some(stripe)),
+        };
+        let mut expected = SecretBytes::zeroed(self.geometry.shard_bytes());
+        let mut is_wrong = |shard_index: usize, shard: Option<&[u8]>| {
+            stripe.zip(shard).is_some_and(|(stripe, shard)| {
+                code.encode_shard(stripe, shard_index, &mut expected);
+                *expected != *shard
+            })
+        };
+        self.iter_answers(index)
+            .filter(|(slot, answer)| match answer.content {
+                // Above `position`, a slot may simply not have applied the version yet.
+                _ if answer.version < version => version <= self.request.position,
+                Content::Data { primary, spare } => {
+                    is_wrong(slot.index(), primary)
+                        || is_wrong(self.geometry.slot_count() + slot.index(), spare)
+                }
+                Content::Unknown | Content::Empty => false,
+            })
+            .map(|(slot, _)| slot)
+            .collect()
+    }
+
+    /// Returns the sectors that each slot should repair, given the resolutions at some indexes.
+    pub fn list_faults<'a>(
+        &self,
+        code: &ErasureCode,
+        resolutions: impl Iterator<Item = (usize, &'a Resolution)>,
+    ) -> BTreeMap<Slot, Vec<SectorIndex>> {
+        let mut faults = BTreeMap::<_, Vec<_>>::new();
+        for (index, resolution) in resolutions {
+            for slot in self.find_faulty_slots(code, index, resolution).iter() {
+                faults.entry(slot).or_default().push(self.request.sectors[index]);
+            }
+        }
+        faults
+    }
+
+    /// Erases the collected shards of the sector at `index` that are older than the committed `version`.
+    pub fn supersede(&mut self, index: usize, version: Version) {
+        for (_, shards) in &mut self.replies {
+            shards.supersede(self.geometry, index, version);
+        }
+    }
+
+    #[cfg(feature = "inspection")]
+    pub fn iter_replies(&self) -> impl Iterator<Item = &(Slot, ShardBatch)> {
+        self.replies.iter()
+    }
+}

@@ -1,0 +1,75 @@
+//! A voter's side of the Paxos instance that picks the next record.
+
+use std::sync::Arc;
+
+use super::Member;
+use crate::message::{Ballot, Body};
+use crate::{Record, Slot, Timestamp, Version};
+
+#[derive(Clone, Copy)]
+pub(super) struct LevelRequest {
+    ballot: Ballot,
+    pub start: Version,
+    pub is_forced: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Acceptor {
+    pub promised: Option<Ballot>,
+    accepted: Option<(Ballot, Arc<Record>)>,
+    pub sealed_since: Option<Timestamp>,
+    /// Waits for catch-up to reach its `start`.
+    pub level_request: Option<LevelRequest>,
+}
+
+impl Member {
+    /// A sealed member acknowledges no write and answers no read until it installs the next record.
+    pub fn is_sealed(&self) -> bool {
+        self.acceptor.promised.is_some()
+    }
+
+    /// Returns false, and tells the proposer, if a higher ballot was promised.
+    fn promise(&mut self, from: Slot, ballot: Ballot) -> bool {
+        if let Some(promised) = self.acceptor.promised.filter(|&promised| promised > ballot) {
+            self.send_to_slot(from, Body::Rejected { promised });
+            return false;
+        }
+        self.acceptor.promised = Some(ballot);
+        self.acceptor.sealed_since.get_or_insert(self.now);
+        if from != self.slot {
+            self.yield_to_ballot(ballot);
+        }
+        true
+    }
+
+    pub(super) fn handle_prepare(&mut self, from: Slot, ballot: Ballot) {
+        if self.promise(from, ballot) {
+            let accepted = self.acceptor.accepted.clone();
+            self.send_to_slot(from, Body::Promise { ballot, last: self.sequence.last(), accepted });
+        }
+    }
+
+    pub(super) fn handle_level(&mut self, from: Slot, ballot: Ballot, start: Version, is_forced: bool) {
+        if ballot.proposer == from && self.promise(from, ballot) {
+            self.acceptor.level_request = Some(LevelRequest { ballot, start, is_forced });
+            self.expedite_catch_up();
+        }
+    }
+
+    pub(super) fn answer_level_request(&mut self) {
+        let last = self.sequence.last();
+        if let Some(LevelRequest { ballot, .. }) =
+            self.acceptor.level_request.take_if(|request| last >= request.start)
+        {
+            self.send_to_slot(ballot.proposer, Body::Leveled { ballot });
+        }
+    }
+
+    pub(super) fn handle_accept(&mut self, from: Slot, ballot: Ballot, record: Arc<Record>) {
+        // Accepting also promises. Otherwise a voter that missed the Prepare could still accept a lower ballot.
+        if self.promise(from, ballot) {
+            self.acceptor.accepted = Some((ballot, record));
+            self.send_to_slot(from, Body::Accepted { ballot });
+        }
+    }
+}

@@ -1,0 +1,220 @@
+//! Fills a gap in the log from the peers' primaries and spares.
+
+use std::collections::BTreeMap;
+
+use super::Member;
+use crate::backoff::{compute_backoff, is_due};
+use crate::gather::{Resolution, decode_version, encode_resolution};
+use crate::message::{Body, TARGET_MESSAGE_BYTES};
+use crate::{SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
+
+/// The attempts that every peer gets to supply a shard before a write is stored without one.
+const UNDECODABLE_ATTEMPTS: u32 = 3;
+
+pub(super) struct Reply {
+    pub from: Slot,
+    pub commit: Version,
+    pub through: Version,
+    pub shards: ShardBatch,
+}
+
+struct Request {
+    request_id: u64,
+    replies: Vec<Reply>,
+}
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    pub deadline: Option<Timestamp>,
+    /// The frontier that the deadline and the request refer to.
+    after: Version,
+    request: Option<Request>,
+    attempt_count: u32,
+    /// Refill could not tell the version of some sector, so this member's log is incomplete through here.
+    pub incomplete_through: Version,
+}
+
+impl CatchUp {
+    pub fn restart(&mut self) {
+        *self = Self { incomplete_through: self.incomplete_through, ..Self::default() };
+    }
+
+    #[cfg(feature = "inspection")]
+    pub fn iter_replies(&self) -> impl Iterator<Item = &Reply> {
+        self.request.iter().flat_map(|request| &request.replies)
+    }
+}
+
+impl Member {
+    /// Returns the end of the first gap that is known to exist.
+    fn find_catch_up_target(&self) -> Option<Version> {
+        let level_start = self.acceptor.level_request.map(|request| request.start).unwrap_or_default();
+        let target = self.sequence.find_gap_end().unwrap_or(self.sequence.commit().max(level_start));
+        (target > self.sequence.frontier()).then_some(target)
+    }
+
+    /// The writer's resend gets the first `retry_timeout` to close a gap, because it is cheaper.
+    pub(super) fn schedule_catch_up(&mut self) {
+        let has_gap = self.find_catch_up_target().is_some();
+        if !has_gap || self.catch_up.after != self.sequence.frontier() {
+            self.catch_up.restart();
+            self.catch_up.after = self.sequence.frontier();
+        }
+        if has_gap {
+            self.catch_up.deadline.get_or_insert(self.now + self.config.retry_timeout);
+        }
+    }
+
+    /// Asks at once, for a seal or for the next part of a long gap.
+    pub(super) fn expedite_catch_up(&mut self) {
+        self.schedule_catch_up();
+        if self.catch_up.request.is_none() {
+            self.request_log_range();
+        }
+    }
+
+    pub(super) fn handle_catch_up_timeout(&mut self) {
+        if is_due(self.catch_up.deadline, self.now) && !self.store_decodable_prefix() {
+            self.request_log_range();
+        }
+    }
+
+    fn request_log_range(&mut self) {
+        let Some(until) = self.find_catch_up_target() else { return };
+        let after = self.catch_up.after;
+        let attempt_count = self.catch_up.attempt_count;
+        self.catch_up.attempt_count = attempt_count.saturating_add(1);
+        self.catch_up.deadline = Some(self.now + compute_backoff(self.config.retry_timeout, attempt_count));
+
+        // One peer more than decoding needs hides a slow one, at half the traffic of asking all.
+        let source_count = self.geometry.decode_quorum() + 1;
+        let holders = self.peers.select(|peer| peer.last > after).intersection(self.find_responsive_voters());
+        let mut sources = holders.intersection(self.get_other_slots()).take_last(source_count);
+        if attempt_count > 0 || sources.len() < source_count || self.is_sealed() {
+            sources = self.get_other_slots();
+        }
+        // A retry keeps the earlier answers, so that a lossy network still assembles a quorum.
+        let new_request_id = self.create_request_id();
+        let request =
+            self.catch_up.request.get_or_insert(Request { request_id: new_request_id, replies: Vec::new() });
+        let request_id = request.request_id;
+        self.send_request(sources, &Body::CatchUp { request_id, after, until });
+    }
+
+    pub(super) fn handle_catch_up(&mut self, from: Slot, request_id: u64, after: Version, until: Version) {
+        let mut through = until.min(self.sequence.last());
+        if after < self.catch_up.incomplete_through {
+            through = after;
+        }
+        let (mut shards, mut damaged, mut previous) = (ShardBatch::default(), Vec::new(), after);
+        for write in self.storage.iter_log(after) {
+            let SectorShards { sector, version, .. } = write.shards;
+            if version > previous && shards.estimate_encoded_bytes() >= TARGET_MESSAGE_BYTES {
+                through = through.min(version.previous());
+            }
+            if version > through {
+                break;
+            }
+            previous = version;
+            shards.push(write.shards);
+            damaged.extend(write.has_bad_tag.then_some(sector));
+        }
+        self.report_bad_tags(&damaged);
+        self.send_to_slot(
+            from,
+            Body::CatchUpReply { request_id, progress: self.get_progress(), through, shards },
+        );
+    }
+
+    pub(super) fn handle_catch_up_reply(&mut self, request_id: u64, reply: Reply) {
+        let Some(request) = self.catch_up.request.as_mut().filter(|request| request.request_id == request_id)
+        else {
+            return;
+        };
+        if reply.shards.iter_sectors().all(|sector| self.ranges.contains(sector)) {
+            request.replies.retain(|earlier| earlier.from != reply.from);
+            request.replies.push(reply);
+            self.store_decodable_prefix();
+        }
+    }
+
+    /// Stores the entries that the replies determine, in order. Returns true if the frontier moved.
+    fn store_decodable_prefix(&mut self) -> bool {
+        let Some(request) = self.catch_up.request.take() else { return false };
+        let through = self.store_entries(&request.replies);
+        if through <= self.catch_up.after {
+            self.catch_up.request = Some(request);
+            return false;
+        }
+        // A write that no reply lists is skipped too, so the barrier applies whether or not a skip was seen.
+        let skip_barrier = request.replies.iter().map(|reply| reply.commit).max().unwrap_or_default();
+        self.sequence.advance(through, skip_barrier);
+        self.writer.is_ack_pending = true;
+        self.expedite_catch_up();
+        true
+    }
+
+    /// Returns the sequence number through which every write is now stored or known to be superseded.
+    fn store_entries(&mut self, replies: &[Reply]) -> Version {
+        let mut ends: Vec<_> = replies.iter().map(|reply| reply.through).collect();
+        ends.sort_unstable();
+        let Some(&through) = ends.iter().nth_back(self.geometry.decode_quorum() - 1) else {
+            return Version(0);
+        };
+
+        let mut entries = BTreeMap::<Version, BTreeMap<SectorIndex, Vec<(Slot, SectorShards<'_>)>>>::new();
+        for reply in replies {
+            for write in reply.shards.iter(self.geometry) {
+                if write.version <= through.min(reply.through) && !self.sequence.contains(write.version) {
+                    entries
+                        .entry(write.version)
+                        .or_default()
+                        .entry(write.sector)
+                        .or_default()
+                        .push((reply.from, write));
+                }
+            }
+        }
+        for (version, writes) in entries {
+            let holder_count = replies.iter().filter(|reply| reply.through >= version).count();
+            let mut entry = ShardBatch::default();
+            for (sector, answers) in writes {
+                // Only a peer's word that the write is superseded permits a skip. Silence never does.
+                if answers.len() < holder_count {
+                    self.counters.catch_up_skips += 1;
+                    continue;
+                }
+                let resolution =
+                    decode_version(self.geometry, &mut self.code, sector, version, answers.into_iter());
+                if matches!(resolution, Resolution::Undecodable(_))
+                    && !self.may_store_undecodable(version, replies)
+                {
+                    return version.previous();
+                }
+                encode_resolution(
+                    self.geometry,
+                    &self.code,
+                    (self.slot, Version(0)),
+                    (sector, &resolution),
+                    &mut entry,
+                );
+            }
+            self.counters.catch_up_writes += entry.len() as u64;
+            for write in entry.iter(self.geometry) {
+                self.store_logged_write(write);
+            }
+        }
+        through
+    }
+
+    /// An uncommitted write is stored without shards only for a seal that cannot otherwise finish, so
+    /// the writer never counts such a member toward a commit.
+    fn may_store_undecodable(&self, version: Version, replies: &[Reply]) -> bool {
+        let is_forced =
+            self.acceptor.level_request.is_some_and(|request| request.is_forced && version <= request.start);
+        let answered: SlotSet = replies.iter().map(|reply| reply.from).collect();
+        (version <= self.sequence.commit() || is_forced)
+            && self.catch_up.attempt_count >= UNDECODABLE_ATTEMPTS
+            && answered.len() + 1 >= self.geometry.read_quorum()
+    }
+}

@@ -1,0 +1,126 @@
+//! The stored form of one shard, and its tag.
+
+use std::ops::Range;
+
+use ramvault_codec::{Geometry, ShardTagger, wipe};
+
+use crate::{SectorIndex, Version};
+
+/// The byte layout of a cell. The table is an array of cells, indexed by sector. A cell whose header is
+/// all zeros was never written.
+pub struct CellLayout;
+
+impl CellLayout {
+    /// Covers the rest of the cell and, through its nonce, the sector and the shard index.
+    pub const TAG: Range<usize> = 0..16;
+    /// Little endian.
+    pub const VERSION: Range<usize> = 16..24;
+    /// Makes each tag's nonce unique, because a rollback repeats versions.
+    const COUNTER: Range<usize> = 24..31;
+    const KIND: usize = 31;
+    /// The shard follows the header.
+    pub const HEADER_BYTES: usize = 32;
+
+    pub const fn get_cell_bytes(geometry: Geometry) -> usize {
+        Self::HEADER_BYTES + geometry.shard_bytes()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CellValue<'a> {
+    /// Discarded, or at version 0 never written.
+    Empty,
+    Shard(&'a [u8]),
+    /// Written, and the shard could not be decoded yet.
+    Missing,
+}
+
+impl<'a> CellValue<'a> {
+    pub fn get_shard(self) -> Option<&'a [u8]> {
+        match self {
+            Self::Shard(shard) => Some(shard),
+            Self::Empty | Self::Missing => None,
+        }
+    }
+}
+
+const KIND_EMPTY: u8 = 1;
+const KIND_SHARD: u8 = 2;
+const KIND_MISSING: u8 = 3;
+const KIND_INVALID: u8 = 4;
+
+/// What a tag binds a cell to, so that it is invalid anywhere else.
+#[derive(Clone, Copy)]
+pub(super) struct CellAddress {
+    pub sector: SectorIndex,
+    pub is_spare: bool,
+}
+
+pub(super) struct CellCodec {
+    tagger: ShardTagger,
+    tag_count: u64,
+}
+
+impl CellCodec {
+    pub fn new(key: [u8; 32]) -> Self {
+        Self { tagger: ShardTagger::new(key), tag_count: 0 }
+    }
+
+    fn compute_nonce(address: CellAddress, cell: &[u8]) -> [u8; 12] {
+        let mut nonce = [0; 12];
+        nonce[..7].copy_from_slice(&cell[CellLayout::COUNTER]);
+        nonce[7] = address.is_spare.into();
+        nonce[8..].copy_from_slice(&address.sector.0.to_le_bytes());
+        nonce
+    }
+
+    /// Overwrites all of `cell`, and so erases the shard that it held.
+    pub fn write(&mut self, cell: &mut [u8], address: CellAddress, version: Version, value: CellValue<'_>) {
+        match value {
+            CellValue::Shard(shard) => cell[CellLayout::HEADER_BYTES..].copy_from_slice(shard),
+            CellValue::Empty | CellValue::Missing => wipe(&mut cell[CellLayout::HEADER_BYTES..]),
+        }
+        cell[CellLayout::KIND] = match value {
+            CellValue::Empty => KIND_EMPTY,
+            CellValue::Shard(_) => KIND_SHARD,
+            CellValue::Missing => KIND_MISSING,
+        };
+        self.tag_count += 1;
+        cell[CellLayout::VERSION].copy_from_slice(&version.0.to_le_bytes());
+        cell[CellLayout::COUNTER].copy_from_slice(&self.tag_count.to_le_bytes()[..CellLayout::COUNTER.len()]);
+        let tag = self.tagger.compute_tag(Self::compute_nonce(address, cell), &cell[CellLayout::TAG.end..]);
+        cell[CellLayout::TAG].copy_from_slice(&tag);
+    }
+
+    /// Returns `None` if the tag is bad. The version is then as untrustworthy as the shard.
+    pub fn read<'a>(&self, cell: &'a [u8], address: CellAddress) -> Option<(Version, CellValue<'a>)> {
+        if is_unwritten(cell) {
+            return Some((Version(0), CellValue::Empty));
+        }
+        let (tag, covered) = cell.split_first_chunk()?;
+        let value = match cell[CellLayout::KIND] {
+            KIND_EMPTY => CellValue::Empty,
+            KIND_SHARD => CellValue::Shard(&cell[CellLayout::HEADER_BYTES..]),
+            KIND_MISSING => CellValue::Missing,
+            _ => return None,
+        };
+        self.tagger
+            .verify_tag(Self::compute_nonce(address, cell), covered, tag)
+            .then(|| (peek_version(cell), value))
+    }
+}
+
+pub(super) fn is_unwritten(cell: &[u8]) -> bool {
+    cell[..CellLayout::HEADER_BYTES] == [0; CellLayout::HEADER_BYTES]
+}
+
+/// Makes `cell` fail every check, for a sector whose version is not known.
+pub(super) fn invalidate(cell: &mut [u8]) {
+    wipe(cell);
+    cell[CellLayout::KIND] = KIND_INVALID;
+}
+
+/// Does not check the tag.
+pub(super) fn peek_version(cell: &[u8]) -> Version {
+    Version(u64::from_le_bytes(cell[CellLayout::VERSION].try_into().expect("the range has 8 bytes")))
+}

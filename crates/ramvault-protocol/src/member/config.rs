@@ -1,0 +1,75 @@
+//! A member's tuning. The host supplies it, so no safety rule depends on any of these values.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// Where a joiner's shards are decoded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RefillMode {
+    /// Each range is decoded by one voter, once for all joiners.
+    #[default]
+    Declustered,
+    /// The joiner pulls every input itself. It spares the voters the decoding, but moves `data_count`
+    /// times the bytes through one link and one core, so it is off. Use it only for comparison
+    /// (journal/refill.md).
+    Joiner,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberConfig {
+    /// The first timeout of a request to a peer. Later attempts double it.
+    pub retry_timeout: Duration,
+    /// How long a proposer waits for a member before it may replace that member.
+    pub probe_timeout: Duration,
+    /// Slot `i` proposes `i` times this long after slot 0 would.
+    pub proposal_stagger: Duration,
+    /// How long the writer is silent before provisional entries are resolved without it.
+    pub orphan_timeout: Duration,
+    /// How long `stable` stays behind before members exchange their progress.
+    pub status_timeout: Duration,
+    /// How long a slot leaves requests unanswered before it may be declared vacant.
+    pub vacancy_timeout: Duration,
+    /// The spare count at which the writer must pause. At three quarters of it, silent slots become vacant.
+    /// `None` selects [`MemberConfig::get_spare_limit`]'s default.
+    pub spare_limit: Option<u64>,
+    /// The time for one pass of the scrub over the array, unless `min_scrub_interval` makes it longer.
+    pub scrub_period: Duration,
+    /// The shortest time between two ranges that one member scrubs.
+    pub min_scrub_interval: Duration,
+    pub refill_mode: RefillMode,
+    /// The ranges that a joiner requests at a time.
+    pub refill_window: u32,
+    /// A refill is paced to take this long, so that many small ones at once leave the CPUs to commits.
+    /// A large enclave cannot keep this pace and refills as fast as it can.
+    pub refill_duration: Duration,
+    /// Pacing never slows a refill below this many sectors per second.
+    pub min_refill_rate: u32,
+}
+
+impl Default for MemberConfig {
+    fn default() -> Self {
+        Self {
+            retry_timeout: Duration::from_millis(20),
+            probe_timeout: Duration::from_millis(40),
+            proposal_stagger: Duration::from_millis(3),
+            orphan_timeout: Duration::from_secs(1),
+            status_timeout: Duration::from_millis(100),
+            vacancy_timeout: Duration::from_millis(500),
+            spare_limit: None,
+            scrub_period: Duration::from_secs(15 * 60),
+            min_scrub_interval: Duration::from_millis(100),
+            refill_mode: RefillMode::default(),
+            refill_window: 32,
+            refill_duration: Duration::from_secs(3),
+            min_refill_rate: 16_000,
+        }
+    }
+}
+
+impl MemberConfig {
+    /// By default an array of up to 196,608 sectors can keep a spare of each, and never gives up on a slot.
+    pub fn get_spare_limit(&self, sector_count: u32) -> u64 {
+        self.spare_limit.unwrap_or(u64::from(sector_count / 32).max(1 << 18))
+    }
+}

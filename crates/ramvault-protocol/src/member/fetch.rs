@@ -1,0 +1,183 @@
+//! Serves the table to the owner and to peers, and runs this member's own gathers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Member;
+use crate::backoff::compute_backoff;
+use crate::gather::{Gather, Resolution};
+use crate::message::{Body, Fetch, MAX_FETCH_SECTORS};
+use crate::{Destination, NodeKey, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
+
+/// A gather with a quorum stops waiting for the other voters after this many timeouts.
+const FINAL_ATTEMPT: u32 = 3;
+
+/// A gather without a quorum is dropped after this many timeouts. Whoever needs it asks again.
+const MAX_ATTEMPTS: u32 = 6;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Refill { range: u32 },
+    Repair,
+    Scrub,
+}
+
+pub(super) struct GatherTask {
+    pub gather: Gather,
+    pub purpose: Purpose,
+    pub deadline: Timestamp,
+    attempt_count: u32,
+}
+
+impl Member {
+    pub(super) fn handle_read(&mut self, owner: NodeKey, fetch: &Fetch) {
+        self.writer.last_message_time = self.now;
+        // Unsealed answers from a read quorum prove that no later segment has begun.
+        match if self.is_voter() && !self.is_sealed() { self.create_fetch_reply(fetch) } else { None } {
+            Some(reply) => self.send(Destination::Node(owner), reply),
+            None => self.writer.is_ack_pending = true,
+        }
+    }
+
+    pub(super) fn handle_peer_fetch(&mut self, from: Slot, fetch: &Fetch) {
+        match self.create_fetch_reply(fetch) {
+            Some(reply) => self.send_to_slot(from, reply),
+            None => self.send_status(from),
+        }
+    }
+
+    /// Returns `None` until this member has applied the request's position. The requester retries, so
+    /// no read waits here.
+    fn create_fetch_reply(&mut self, fetch: &Fetch) -> Option<Body> {
+        if fetch.sectors.len() > MAX_FETCH_SECTORS
+            || !fetch.sectors.iter().all(|&sector| self.ranges.contains(sector))
+        {
+            self.counters.refused_messages += 1;
+            return None;
+        }
+        self.raise_commit(fetch.position);
+        if self.sequence.last() < fetch.position {
+            return None;
+        }
+        let mut shards =
+            ShardBatch::with_capacity(fetch.sectors.len(), fetch.sectors.len() * self.geometry.shard_bytes());
+        let mut damaged = Vec::new();
+        for &sector in fetch.sectors.iter() {
+            let checked = self.storage.read_table(sector);
+            shards.push(checked.shards);
+            damaged.extend(checked.has_bad_tag.then_some(sector));
+        }
+        self.report_bad_tags(&damaged);
+        Some(Body::FetchReply { request_id: fetch.request_id, progress: self.get_progress(), shards })
+    }
+
+    /// Allows for a few large replies queued on a slow link.
+    pub(super) fn get_fetch_timeout(&self, attempt_count: u32) -> Duration {
+        compute_backoff(self.config.retry_timeout * 5, attempt_count)
+    }
+
+    pub(super) fn has_gather(&self, purpose: Purpose) -> bool {
+        self.gathers.iter().any(|task| task.purpose == purpose)
+    }
+
+    pub(super) fn start_gather(
+        &mut self,
+        purpose: Purpose,
+        position: Version,
+        sectors: Arc<[SectorIndex]>,
+        sources: SlotSet,
+    ) {
+        let gather = Gather::new(self.geometry, self.create_request_id(), position, sectors);
+        let mut task =
+            GatherTask { gather, purpose, deadline: self.now + self.get_fetch_timeout(0), attempt_count: 0 };
+        self.ask_sources(&mut task.gather, sources);
+        self.gathers.push(task);
+    }
+
+    fn ask_sources(&mut self, gather: &mut Gather, sources: SlotSet) {
+        gather.asked = gather.asked.union(sources);
+        self.send_request(sources, &Body::Fetch(gather.request.clone()));
+    }
+
+    /// A gather may outlive a write, and must not keep the shards that the write erases.
+    pub(super) fn supersede_gathered_shards(&mut self, sector: SectorIndex, version: Version) {
+        for task in &mut self.gathers {
+            if let Some(index) = task.gather.find_index(sector) {
+                task.gather.supersede(index, version);
+            }
+        }
+    }
+
+    pub(super) fn handle_fetch_reply(&mut self, from: Slot, request_id: u64, mut shards: ShardBatch) {
+        let Some(task_index) =
+            self.gathers.iter().position(|task| task.gather.request.request_id == request_id)
+        else {
+            return;
+        };
+        // The reply may have been delayed past a write that this member has applied since.
+        for (index, &sector) in
+            self.gathers[task_index].gather.request.sectors.iter().enumerate().take(shards.len())
+        {
+            if let Some(version) =
+                self.storage.find_newer_version(sector, shards.get(self.geometry, index).version)
+            {
+                shards.supersede(self.geometry, index, version);
+            }
+        }
+        if self.gathers[task_index].gather.add_reply(from, shards) {
+            let task = self.gathers.swap_remove(task_index);
+            self.advance_gather(task);
+        }
+    }
+
+    pub(super) fn handle_gather_timeouts(&mut self) {
+        while let Some(index) = self.gathers.iter().position(|task| task.deadline <= self.now) {
+            let mut task = self.gathers.swap_remove(index);
+            task.attempt_count += 1;
+            task.deadline =
+                self.now + self.get_fetch_timeout(task.attempt_count).max(Duration::from_nanos(1));
+            task.gather.asked = task.gather.get_answered_slots();
+            if task.attempt_count <= MAX_ATTEMPTS {
+                self.ask_remaining_sources(&mut task.gather);
+                self.advance_gather(task);
+            }
+        }
+    }
+
+    fn ask_remaining_sources(&mut self, gather: &mut Gather) {
+        self.ask_sources(gather, self.record.get_occupied_slots().difference(gather.asked));
+    }
+
+    /// Finishes `task` if its answers suffice or no more are expected, and otherwise keeps it.
+    fn advance_gather(&mut self, mut task: GatherTask) {
+        let unanswered = self.peers.select(|peer| peer.is_voter).difference(task.gather.get_answered_slots());
+        let is_exhausted = unanswered.is_empty() && task.gather.asked == self.record.get_occupied_slots();
+        let is_final = is_exhausted || task.attempt_count >= FINAL_ATTEMPT;
+        if !task.gather.has_quorum() || (task.purpose == Purpose::Scrub && !is_final) {
+            return self.gathers.push(task);
+        }
+        // Above this version a sector is being written, and the log delivers it.
+        let position = task.gather.request.position;
+        let resolutions: Vec<_> = (0..task.gather.request.sectors.len())
+            .map(|index| match task.gather.find_newest_version(index) {
+                Some(version) if version > position && task.purpose != Purpose::Repair => {
+                    Resolution::Undecodable(version)
+                }
+                _ => task.gather.resolve(&mut self.code, index),
+            })
+            .collect();
+        let needs_more_shards = |resolution: &Resolution| match *resolution {
+            Resolution::Undecodable(version) => version <= position,
+            _ => !resolution.is_complete(),
+        };
+        if !is_final && resolutions.iter().any(needs_more_shards) {
+            self.ask_remaining_sources(&mut task.gather);
+            return self.gathers.push(task);
+        }
+        match task.purpose {
+            Purpose::Refill { range } => self.send_refill_replies(range, &task.gather, &resolutions),
+            Purpose::Repair => self.finish_repair(&task.gather, &resolutions, is_exhausted),
+            Purpose::Scrub => self.finish_scrub(&task.gather, &resolutions),
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! The simulator's view of a member's memory.
+
+use super::Member;
+use super::cell::{self, CellAddress, CellLayout};
+use crate::message::Progress;
+use crate::{Content, SectorIndex, ShardBatch, Slot, Version};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShardLocation {
+    Table,
+    /// The spare of a committed write.
+    Spare,
+    Provisional,
+    /// A peer's shard, buffered for a decode.
+    Buffer,
+}
+
+/// One stored cell or buffered shard.
+#[derive(Clone, Copy, Debug)]
+pub struct HeldShard<'a> {
+    pub location: ShardLocation,
+    pub sector: SectorIndex,
+    /// As stored, which is meaningless unless `is_valid`.
+    pub version: Version,
+    pub shard_index: usize,
+    /// `None` for a discard, for a version stored without shards, and for an invalid cell.
+    pub bytes: Option<&'a [u8]>,
+    pub is_discard: bool,
+    pub is_valid: bool,
+}
+
+impl Member {
+    pub fn progress(&self) -> Progress {
+        self.get_progress()
+    }
+
+    /// Visits every written cell and every buffered shard, and checks the cells' tags.
+    pub fn visit_shards<'a>(&'a self, mut visit: impl FnMut(HeldShard<'a>)) {
+        let storage = &self.storage;
+        let get_shard_index =
+            |slot: Slot, is_spare| slot.index() + usize::from(is_spare) * self.geometry.slot_count();
+        let mut visit_cell = |location, sector, is_spare, cell: &'a [u8]| {
+            let value = storage.codec.read(cell, CellAddress { sector, is_spare }).map(|(_, value)| value);
+            visit(HeldShard {
+                location,
+                sector,
+                version: cell::peek_version(cell),
+                shard_index: get_shard_index(self.slot, is_spare),
+                bytes: value.and_then(cell::CellValue::get_shard),
+                is_discard: value == Some(cell::CellValue::Empty),
+                is_valid: value.is_some(),
+            });
+        };
+        let cells = (*storage.table).as_ref().chunks_exact(CellLayout::get_cell_bytes(self.geometry));
+        for (index, cell) in (0..).zip(cells).filter(|(_, cell)| !cell::is_unwritten(cell)) {
+            visit_cell(ShardLocation::Table, SectorIndex(index), false, cell);
+        }
+        for (&(_, sector), cell) in &storage.spares {
+            visit_cell(ShardLocation::Spare, sector, true, cell);
+        }
+        for write in storage.provisional.values().flatten() {
+            visit_cell(ShardLocation::Provisional, write.sector, false, &write.primary);
+            visit_cell(ShardLocation::Provisional, write.sector, true, &write.spare);
+        }
+
+        let gathered = self
+            .gathers
+            .iter()
+            .flat_map(|task| task.gather.iter_replies())
+            .map(|(slot, shards)| (*slot, shards));
+        let caught_up = self.catch_up.iter_replies().map(|reply| (reply.from, &reply.shards));
+        for (slot, shards) in gathered.chain(caught_up) {
+            for write in ShardBatch::iter(shards, self.geometry) {
+                let Content::Data { primary, spare } = write.content else { continue };
+                for (is_spare, bytes) in
+                    [(false, primary), (true, spare)].into_iter().filter(|(_, bytes)| bytes.is_some())
+                {
+                    visit(HeldShard {
+                        location: ShardLocation::Buffer,
+                        sector: write.sector,
+                        version: write.version,
+                        shard_index: get_shard_index(slot, is_spare),
+                        bytes,
+                        is_discard: false,
+                        is_valid: true,
+                    });
+                }
+            }
+        }
+    }
+
+    /// Returns the table, in the layout of [`CellLayout`].
+    pub fn table_mut(&mut self) -> &mut [u8] {
+        (*self.storage.table).as_mut()
+    }
+
+    /// Returns the spare and provisional cells.
+    pub fn iter_log_cells_mut(&mut self) -> impl Iterator<Item = (SectorIndex, &mut [u8])> {
+        let spares = self.storage.spares.iter_mut().map(|(&(_, sector), cell)| (sector, &mut **cell));
+        let provisional = self.storage.provisional.values_mut().flatten();
+        spares.chain(
+            provisional
+                .flat_map(|write| [(write.sector, &mut *write.primary), (write.sector, &mut *write.spare)]),
+        )
+    }
+}

@@ -1,0 +1,112 @@
+//! Moves a member into a decided record's segment, and gets a blank enclave into a record.
+
+use std::sync::Arc;
+
+use super::replication::WriterLink;
+use super::sequence::Sequence;
+use super::{Member, Role};
+use crate::backoff::{compute_backoff, is_due};
+use crate::message::Body;
+use crate::{Destination, Record, Slot, Timestamp};
+
+/// Repeats a blank enclave's `Join`, or a listed member's record to the addresses of vacant slots.
+#[derive(Default)]
+pub(super) struct Announcer {
+    pub deadline: Option<Timestamp>,
+    attempt_count: u32,
+}
+
+impl Member {
+    pub(super) fn learn_record(&mut self, record: Arc<Record>) {
+        if !record.can_follow(&self.record) {
+            return;
+        }
+        let old_record = std::mem::replace(&mut self.record, record);
+        let (old_slot, new_slot) =
+            (old_record.slots[self.slot.index()], self.record.slots[self.slot.index()]);
+        self.peers.install(&old_record, &self.record);
+        match self.role {
+            Role::Blank if new_slot.member == Some(self.identity) => {
+                self.role = Role::Refilling;
+                self.sequence = Sequence::start_at(new_slot.join_start);
+                self.start_refill();
+                self.enter_segment(&old_record);
+            }
+            Role::Blank | Role::Retired => {}
+            Role::Refilling | Role::Voter if old_slot == new_slot => {
+                self.resolve_provisional_entries(&old_record);
+                self.enter_segment(&old_record);
+            }
+            Role::Refilling | Role::Voter => self.retire(),
+        }
+        self.schedule_announcement();
+    }
+
+    fn resolve_provisional_entries(&mut self, old_record: &Record) {
+        if self.record.segment == old_record.segment.next() {
+            self.counters.roll_forwards += self.raise_commit(self.record.start);
+        } else {
+            // The segments in between may have rolled these entries back and reused their numbers.
+            self.counters.distant_installs += 1;
+        }
+        self.counters.rollbacks += self.storage.roll_back();
+        self.sequence.truncate_to_commit();
+    }
+
+    /// Restarts everything that counts answers, because an answer is valid in one segment only.
+    fn enter_segment(&mut self, old_record: &Record) {
+        self.counters.installs += 1;
+        self.raise_commit(self.record.start);
+        self.writer = WriterLink::new(self.now);
+        self.acceptor = Default::default();
+        self.proposer = Default::default();
+        self.reasons.install(&self.record, self.now);
+        self.catch_up.restart();
+        self.gathers.clear();
+        self.restart_refill_requests();
+        self.repair.restart(self.now);
+
+        // The owner waits for this record, and its predecessor should stop.
+        let predecessor = old_record.owner.filter(|&owner| Some(owner) != self.record.owner);
+        for owner in [self.record.owner, predecessor].into_iter().flatten() {
+            self.send(Destination::Node(owner.key), Body::Record(self.record.clone()));
+        }
+    }
+
+    fn retire(&mut self) {
+        self.role = Role::Retired;
+        self.storage.wipe();
+        self.catch_up.restart();
+        self.gathers.clear();
+        self.loopback.clear();
+    }
+
+    fn iter_slots(&self) -> impl Iterator<Item = Slot> + use<> {
+        (0..self.geometry.slot_count() as u8).map(Slot)
+    }
+
+    pub(super) fn schedule_announcement(&mut self) {
+        let has_vacancy = self.record.slots.iter().any(|occupancy| occupancy.member.is_none());
+        let is_needed = self.role == Role::Blank || (self.is_listed() && has_vacancy);
+        self.announcer = Announcer { deadline: is_needed.then_some(self.now), attempt_count: 0 };
+    }
+
+    pub(super) fn handle_announcement_timeout(&mut self) {
+        if !is_due(self.announcer.deadline, self.now) {
+            return;
+        }
+        self.announcer.deadline =
+            Some(self.now + compute_backoff(self.config.retry_timeout, self.announcer.attempt_count));
+        self.announcer.attempt_count = self.announcer.attempt_count.saturating_add(1);
+        let (own_slot, occupied) = (self.slot, self.record.get_occupied_slots());
+        for slot in self.iter_slots().filter(|&slot| slot != own_slot) {
+            if self.role == Role::Blank {
+                let replaces = self.record.slots[own_slot.index()].join_segment;
+                self.send(Destination::Address(slot), Body::Join { slot: own_slot, replaces });
+            } else if !occupied.contains(slot) {
+                // Nothing else is sent to a vacant slot. Its old member must exit before a new one can join.
+                self.send(Destination::Address(slot), Body::Record(self.record.clone()));
+            }
+        }
+    }
+}

@@ -1,0 +1,338 @@
+//! One storage enclave's part of the array protocol. This file routes inputs; each phase has its own.
+
+mod acceptor;
+mod catch_up;
+mod cell;
+mod config;
+mod fetch;
+#[cfg(feature = "inspection")]
+mod inspection;
+mod install;
+mod peers;
+mod proposal_reasons;
+mod proposer;
+mod ranges;
+mod refill;
+mod refill_decoder;
+mod repair;
+mod replication;
+mod scrub;
+mod sequence;
+mod status;
+mod storage;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ramvault_codec::{ErasureCode, Geometry};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+pub use self::cell::CellLayout;
+pub use self::config::{MemberConfig, RefillMode};
+#[cfg(feature = "inspection")]
+pub use self::inspection::{HeldShard, ShardLocation};
+pub use self::status::{Counters, MemberStatus, Role};
+pub use self::storage::TableMemory;
+use crate::backoff::find_earliest;
+use crate::message::Body;
+use crate::{Destination, Genesis, GenesisError, Identity, Message, Peer, Record, Slot, Timestamp, Transmit};
+
+pub struct MemberSetup {
+    pub genesis: Genesis,
+    pub identity: Identity,
+    pub slot: Slot,
+    /// Zeroed, and at least [`Member::get_table_bytes`] long.
+    pub memory: Box<dyn TableMemory>,
+    /// Secret and fresh: the key of the shard tags derives from it.
+    pub seed: [u8; 32],
+    pub config: MemberConfig,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SetupError {
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error("slot {slot} does not exist, the array has {slot_count} slots")]
+    SlotOutOfRange { slot: Slot, slot_count: usize },
+    #[error("the genesis lists this enclave in slot {expected}, not in slot {actual}")]
+    WrongSlot { expected: Slot, actual: Slot },
+    #[error("table memory has {actual} bytes, expected at least {expected}")]
+    TableTooSmall { expected: usize, actual: usize },
+}
+
+/// Call [`Member::handle_message`] and [`Member::handle_timeout`] with a batch of inputs, then drain
+/// [`Member::poll_transmit`], then sleep until [`Member::poll_timeout`].
+pub struct Member {
+    geometry: Geometry,
+    identity: Identity,
+    slot: Slot,
+    config: MemberConfig,
+    spare_limit: u64,
+    ranges: ranges::Ranges,
+    code: ErasureCode,
+    random: ChaCha8Rng,
+    /// The time of the input being handled.
+    now: Timestamp,
+
+    role: Role,
+    record: Arc<Record>,
+    sequence: sequence::Sequence,
+    storage: storage::Storage,
+
+    peers: peers::Peers,
+    writer: replication::WriterLink,
+    acceptor: acceptor::Acceptor,
+    proposer: proposer::Proposer,
+    reasons: proposal_reasons::Reasons,
+    announcer: install::Announcer,
+    catch_up: catch_up::CatchUp,
+    gathers: Vec<fetch::GatherTask>,
+    refill: Option<refill::Refill>,
+    repair: repair::Repair,
+    scrub: scrub::Scrub,
+
+    request_count: u64,
+    /// Messages to this member's own slot, which take the same path as a peer's.
+    loopback: VecDeque<Message>,
+    outbox: VecDeque<Transmit>,
+    counters: Counters,
+}
+
+impl Member {
+    pub fn get_table_bytes(genesis: &Genesis) -> usize {
+        genesis.sector_count as usize * CellLayout::get_cell_bytes(genesis.geometry)
+    }
+
+    /// Starts as a voter if the genesis lists this enclave's key, and otherwise as a blank joiner.
+    pub fn new(setup: MemberSetup, now: Timestamp) -> Result<Self, SetupError> {
+        let MemberSetup { genesis, identity, slot, memory, seed, config } = setup;
+        genesis.validate()?;
+        let geometry = genesis.geometry;
+        if slot.index() >= geometry.slot_count() {
+            return Err(SetupError::SlotOutOfRange { slot, slot_count: geometry.slot_count() });
+        }
+        let (expected, actual) = (Self::get_table_bytes(&genesis), (*memory).as_ref().len());
+        if actual < expected {
+            return Err(SetupError::TableTooSmall { expected, actual });
+        }
+        let record = Arc::new(genesis.create_first_record());
+        let role = match record.find_slot(identity.key) {
+            None => Role::Blank,
+            Some(expected) if expected == slot => Role::Voter,
+            Some(expected) => return Err(SetupError::WrongSlot { expected, actual: slot }),
+        };
+        let mut member = Self {
+            geometry,
+            identity,
+            slot,
+            spare_limit: config.get_spare_limit(genesis.sector_count),
+            config,
+            ranges: ranges::Ranges::new(genesis.sector_count),
+            code: ErasureCode::new(geometry),
+            random: ChaCha8Rng::from_seed(ramvault_codec::compute_digest(&seed)),
+            now,
+            role,
+            sequence: sequence::Sequence::default(),
+            storage: storage::Storage::new(geometry, memory, seed),
+            peers: peers::Peers::new(&record),
+            record,
+            writer: replication::WriterLink::new(now),
+            acceptor: acceptor::Acceptor::default(),
+            proposer: proposer::Proposer::default(),
+            reasons: proposal_reasons::Reasons::default(),
+            announcer: install::Announcer::default(),
+            catch_up: catch_up::CatchUp::default(),
+            gathers: Vec::new(),
+            refill: None,
+            repair: repair::Repair::default(),
+            scrub: scrub::Scrub::default(),
+            request_count: 0,
+            loopback: VecDeque::new(),
+            outbox: VecDeque::new(),
+            counters: Counters::default(),
+        };
+        member.schedule_announcement();
+        member.start_scrub();
+        Ok(member)
+    }
+
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    pub fn record(&self) -> &Arc<Record> {
+        &self.record
+    }
+
+    pub fn handle_message(&mut self, now: Timestamp, from: Peer, message: Message) {
+        self.now = now;
+        self.route_message(from, message);
+        self.finish_input();
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.now = now;
+        self.handle_announcement_timeout();
+        if self.is_listed() {
+            self.storage.remove_spares(self.sequence.stable());
+            self.handle_status_timeout();
+            self.handle_catch_up_timeout();
+            self.handle_gather_timeouts();
+            self.drive_refill();
+            self.handle_repair_timeout();
+            self.handle_scrub_timeout();
+            self.handle_proposer_timeout();
+        }
+        self.finish_input();
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        if !self.is_listed() {
+            return self.announcer.deadline;
+        }
+        find_earliest([
+            self.announcer.deadline,
+            self.storage.has_removable_spares(self.sequence.stable()).then_some(self.now),
+            self.peers.status_deadline,
+            self.catch_up.deadline,
+            self.gathers.iter().map(|task| task.deadline).min(),
+            self.get_refill_deadline(),
+            self.repair.deadline,
+            self.scrub.deadline,
+            self.get_proposer_deadline(),
+        ])
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.take_ack().or_else(|| self.outbox.pop_front())
+    }
+
+    fn is_listed(&self) -> bool {
+        matches!(self.role, Role::Refilling | Role::Voter)
+    }
+
+    fn is_voter(&self) -> bool {
+        self.role == Role::Voter
+    }
+
+    /// Handles the messages that this member sent to itself, and reacts to whatever progress it made.
+    fn finish_input(&mut self) {
+        while self.is_listed() {
+            self.update_stable();
+            self.finish_refill();
+            self.answer_level_request();
+            self.schedule_catch_up();
+            self.schedule_status_exchange();
+            let Some(message) = self.loopback.pop_front() else { return };
+            if message.segment == self.record.segment {
+                self.handle_peer_message(self.slot, message.body);
+            }
+        }
+    }
+
+    fn route_message(&mut self, from: Peer, Message { segment, body }: Message) {
+        if self.role == Role::Retired {
+            return;
+        }
+        let sender = Destination::Node(from.key());
+        let is_retired_build =
+            matches!(from, Peer::Member(member) if member.release < self.record.min_release);
+        match body {
+            Body::Record(record) if !is_retired_build => self.learn_record(record),
+            Body::Record(_) => self.counters.refused_messages += 1,
+            _ if segment < self.record.segment || is_retired_build => {
+                self.counters.refused_messages += 1;
+                self.send(sender, Body::Record(self.record.clone()));
+            }
+            _ if segment > self.record.segment => self.send(sender, Body::GetRecord),
+            body => match from {
+                Peer::Client(_) if !self.is_listed() => self.send(sender, Body::Blank),
+                Peer::Member(_) if !self.is_listed() => {}
+                Peer::Client(key) => self.handle_client_message(key, body),
+                Peer::Member(identity) => match (self.record.find_slot(identity.key), body) {
+                    (Some(slot), body) => self.handle_peer_message(slot, body),
+                    (None, Body::Join { slot, replaces }) => self.handle_join(identity, slot, replaces),
+                    (None, _) => self.counters.refused_messages += 1,
+                },
+            },
+        }
+    }
+
+    fn handle_client_message(&mut self, key: crate::NodeKey, body: Body) {
+        match body {
+            Body::Attach { epoch } => self.handle_attach(key, epoch),
+            Body::GetRecord => {}
+            _ if !self.record.is_owner(key) => self.counters.refused_messages += 1,
+            Body::Write(write) => self.handle_write(write),
+            Body::Fetch(fetch) => self.handle_read(key, &fetch),
+            Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
+            _ => self.counters.refused_messages += 1,
+        }
+    }
+
+    fn handle_peer_message(&mut self, from: Slot, body: Body) {
+        self.peers.record_answer(from);
+        if let Some(progress) = body.get_progress() {
+            self.adopt_progress(from, progress);
+        }
+        match body {
+            Body::Status { is_request: true, .. } => self.send_status(from),
+            Body::Status { is_request: false, .. } | Body::GetRecord => {}
+            Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
+            Body::FetchReply { request_id, shards, .. } => self.handle_fetch_reply(from, request_id, shards),
+            Body::CatchUpReply { request_id, progress, through, shards } => {
+                self.handle_catch_up_reply(
+                    request_id,
+                    catch_up::Reply { from, commit: progress.commit, through, shards },
+                );
+            }
+            Body::RefillReply { range, shards, .. } => self.handle_refill_reply(range, &shards),
+            Body::Refill { range, first_needed_range } if self.is_voter() || from == self.slot => {
+                self.handle_refill_request(from, range, first_needed_range);
+            }
+            Body::Probe { probe_id } => self.handle_probe(from, probe_id),
+            // A member that is still refilling cannot tell "never written" from "not copied yet".
+            _ if !self.is_voter() => self.send_status(from),
+            Body::Fetch(fetch) => self.handle_peer_fetch(from, &fetch),
+            Body::CatchUp { request_id, after, until } => {
+                self.handle_catch_up(from, request_id, after, until)
+            }
+            Body::Prepare { ballot } => self.handle_prepare(from, ballot),
+            Body::Level { ballot, start, is_forced } => self.handle_level(from, ballot, start, is_forced),
+            Body::Accept { ballot, record } => self.handle_accept(from, ballot, record),
+            body => self.handle_proposal_reply(from, body),
+        }
+    }
+
+    fn create_request_id(&mut self) -> u64 {
+        self.request_count += 1;
+        self.request_count
+    }
+
+    /// Returns a random duration below `limit`, which spreads the timers of different members.
+    fn draw_jitter(&mut self, limit: std::time::Duration) -> std::time::Duration {
+        limit.mul_f64(self.random.random())
+    }
+
+    fn send(&mut self, destination: Destination, body: Body) {
+        self.outbox
+            .push_back(Transmit { destination, message: Message { segment: self.record.segment, body } });
+    }
+
+    fn send_to_slot(&mut self, slot: Slot, body: Body) {
+        if slot == self.slot {
+            self.loopback.push_back(Message { segment: self.record.segment, body });
+        } else if let Some(destination) = self.record.get_destination(slot) {
+            self.send(destination, body);
+        }
+    }
+
+    /// Sends a message that expects an answer, so that silence counts against the slot.
+    fn send_request(&mut self, slots: crate::SlotSet, body: &Body) {
+        for slot in slots.iter() {
+            self.peers.record_request(slot, self.now);
+            self.send_to_slot(slot, body.clone());
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Why and when a voter ends the segment, and what it changes in the next record.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Member;
+use crate::backoff::find_earliest;
+use crate::message::Body;
+use crate::{
+    Destination, Epoch, Identity, NodeKey, Occupancy, Owner, Record, Release, Segment, Slot, SlotSet,
+    Timestamp, Version,
+};
+
+/// A joiner repeats its request at least once a second, so an older request is from a dead one.
+const JOIN_LIFETIME: Duration = Duration::from_secs(3);
+
+struct JoinRequest {
+    joiner: Identity,
+    replaces: Segment,
+    last_received: Timestamp,
+}
+
+/// Authenticated requests that wait for a record.
+#[derive(Default)]
+pub(super) struct Reasons {
+    owner: Option<Owner>,
+    joins: BTreeMap<Slot, JoinRequest>,
+    min_release: Option<Release>,
+    /// When the oldest of them arrived.
+    since: Option<Timestamp>,
+}
+
+impl Reasons {
+    /// Keeps the requests that `record` neither grants nor outdates.
+    pub fn install(&mut self, record: &Record, now: Timestamp) {
+        self.owner.take_if(|owner| owner.epoch <= record.get_epoch());
+        self.min_release.take_if(|release| *release <= record.min_release);
+        self.joins.retain(|slot, join| {
+            join.replaces == record.slots[slot.index()].join_segment
+                && join.joiner.release >= record.min_release
+        });
+        self.since = self.has_request().then_some(now);
+    }
+
+    fn has_request(&self) -> bool {
+        self.owner.is_some() || self.min_release.is_some() || !self.joins.is_empty()
+    }
+}
+
+/// What the voters answered to a probe.
+#[derive(Clone, Default)]
+pub(super) struct ProbeResult {
+    /// Every member that answered, voter or not. None of them is replaced.
+    pub answered: SlotSet,
+    pub voters: SlotSet,
+    pub writer_silent_voters: SlotSet,
+    /// For each voter, the slots that it finds silent.
+    pub silent_slots: Vec<SlotSet>,
+    /// Whether the others had `probe_timeout` to answer.
+    pub has_waited: bool,
+}
+
+impl ProbeResult {
+    fn is_absent(&self, slot: Slot) -> bool {
+        self.has_waited && !self.answered.contains(slot)
+    }
+}
+
+impl Member {
+    pub(super) fn handle_attach(&mut self, key: NodeKey, epoch: Epoch) {
+        // The answer lets the signer name the cause if the attach fails.
+        self.send(Destination::Node(key), Body::Status { progress: self.get_progress(), is_request: false });
+        if epoch > self.reasons.owner.map_or(self.record.get_epoch(), |owner| owner.epoch) {
+            self.reasons.owner = Some(Owner { key, epoch });
+            self.add_request();
+        }
+    }
+
+    pub(super) fn handle_join(&mut self, joiner: Identity, slot: Slot, replaces: Segment) {
+        // `replaces` ties the request to one occupancy, so a delayed one cannot replace a later member.
+        if self.record.slots.get(slot.index()).is_none_or(|occupancy| occupancy.join_segment != replaces) {
+            self.counters.refused_messages += 1;
+        } else if self
+            .reasons
+            .joins
+            .insert(slot, JoinRequest { joiner, replaces, last_received: self.now })
+            .is_none()
+        {
+            self.add_request();
+        }
+    }
+
+    /// Asks for a record with `min_release`. The caller has checked the release key's signature.
+    /// It is ignored while a member of the current record runs an older release.
+    pub fn request_min_release(&mut self, now: Timestamp, min_release: Release) {
+        self.now = now;
+        let is_satisfied = self.record.iter_members().all(|(_, member)| member.release >= min_release);
+        if is_satisfied && min_release > self.reasons.min_release.unwrap_or(self.record.min_release) {
+            self.reasons.min_release = Some(min_release);
+            self.add_request();
+        }
+    }
+
+    fn add_request(&mut self) {
+        self.reasons.since.get_or_insert(self.now);
+        if !self.is_sealed() {
+            // The backoff of probes that found no reason must not delay a new one.
+            self.proposer.hold_until = self.proposer.hold_until.min(self.now);
+        }
+    }
+
+    pub(super) fn handle_probe(&mut self, from: Slot, probe_id: u64) {
+        let reply = Body::ProbeReply {
+            probe_id,
+            progress: self.get_progress(),
+            // Half the timeout, because the proposer may have heard the writer a little earlier.
+            is_writer_silent: self.writer.last_message_time + self.config.orphan_timeout / 2 <= self.now,
+            silent_slots: self.find_silent_slots(self.config.vacancy_timeout),
+        };
+        self.send_to_slot(from, reply);
+    }
+
+    fn has_spare_pressure(&self) -> bool {
+        self.storage.spare_count() > self.spare_limit - self.spare_limit / 4 - self.spare_limit.min(1)
+    }
+
+    /// Returns when this member has had a reason to propose, if it has or will have one.
+    pub(super) fn find_reason_time(&self) -> Option<Timestamp> {
+        let has_provisional = self.storage.provisional_count() > 0;
+        let oldest_request = if self.has_spare_pressure() { self.peers.find_oldest_request() } else { None };
+        find_earliest([
+            self.reasons.since,
+            self.acceptor.sealed_since,
+            has_provisional.then(|| self.writer.last_message_time + self.config.orphan_timeout),
+            oldest_request.map(|since| since + self.config.vacancy_timeout),
+        ])
+    }
+
+    /// Returns true if the next record might remove a member that has not answered the probe yet.
+    /// An attach does not wait for that: failover is more urgent, and the joiner asks again.
+    pub(super) fn must_wait_for_probe(&self, probe: &ProbeResult) -> bool {
+        let unanswered = self.record.get_occupied_slots().difference(probe.answered);
+        let is_removal_possible =
+            unanswered.iter().any(|slot| self.reasons.joins.contains_key(&slot) || self.has_spare_pressure());
+        !probe.has_waited && self.reasons.owner.is_none() && is_removal_possible
+    }
+
+    /// Drops the requests that the probe refutes, and returns true if a reason to seal remains.
+    pub(super) fn confirm_reasons(&mut self, probe: &ProbeResult) -> bool {
+        let now = self.now;
+        self.reasons
+            .joins
+            .retain(|&slot, join| !probe.answered.contains(slot) && now < join.last_received + JOIN_LIFETIME);
+        let record = &self.record;
+        self.reasons
+            .min_release
+            .take_if(|release| record.iter_members().any(|(_, member)| member.release < *release));
+        if !self.reasons.has_request() {
+            self.reasons.since = None;
+        }
+        let has_orphans = self.storage.provisional_count() > 0
+            && probe.writer_silent_voters.len() >= self.geometry.read_quorum();
+        self.is_sealed()
+            || has_orphans
+            || self.reasons.has_request()
+            || self.record.iter_members().any(|(slot, _)| self.is_vacancy_justified(probe, slot))
+    }
+
+    fn is_vacancy_justified(&self, probe: &ProbeResult, slot: Slot) -> bool {
+        let witness_count = probe.silent_slots.iter().filter(|silent| silent.contains(slot)).count();
+        self.has_spare_pressure() && probe.is_absent(slot) && witness_count >= self.geometry.read_quorum()
+    }
+
+    /// No slot that promised is removed, so the record keeps at least a read quorum of voters.
+    pub(super) fn create_next_record(&mut self, start: Version, probe: &ProbeResult) -> Record {
+        let segment = self.record.segment.next();
+        let owner = self.reasons.owner.or(self.record.owner);
+        let mut record = Record { segment, start, owner, ..Record::clone(&self.record) };
+        for index in 0..record.slots.len() {
+            let (slot, is_vacant) = (Slot(index as u8), record.slots[index].member.is_none());
+            let joiner = self.reasons.joins.get(&slot).map(|join| join.joiner);
+            let joiner = joiner.filter(|joiner| record.find_slot(joiner.key).is_none());
+            if joiner.is_some() && (is_vacant || probe.is_absent(slot)) {
+                record.slots[index] = Occupancy { member: joiner, join_segment: segment, join_start: start };
+            } else if !is_vacant && self.is_vacancy_justified(probe, slot) {
+                self.counters.vacancies += 1;
+                record.slots[index] = Occupancy { member: None, join_segment: segment, join_start: start };
+            }
+        }
+        let is_satisfied =
+            |release: &Release| record.iter_members().all(|(_, member)| member.release >= *release);
+        record.min_release = self.reasons.min_release.filter(is_satisfied).unwrap_or(record.min_release);
+        record
+    }
+}

@@ -1,0 +1,265 @@
+//! Ends a segment: probe, prepare, level, accept.
+
+use std::sync::Arc;
+
+use super::Member;
+use super::proposal_reasons::ProbeResult;
+use crate::backoff::{compute_backoff, is_due};
+use crate::message::{Ballot, Body};
+use crate::{Destination, Record, Slot, SlotSet, Timestamp, Version};
+
+/// A phase is abandoned after this many retransmissions without a new answer.
+const MAX_PHASE_RETRIES: u32 = 3;
+
+/// Leveling is forced only after this many attempts in which every voter had time to promise.
+const FORCED_LEVEL_FAILURES: u32 = 3;
+
+enum Phase {
+    Probe {
+        probe_id: u64,
+        result: ProbeResult,
+    },
+    Prepare {
+        ballot: Ballot,
+        probe: ProbeResult,
+        lasts: Vec<Version>,
+        adopted: Option<(Ballot, Arc<Record>)>,
+    },
+    /// Brings a write quorum up to the record's `start`, so that it survives before anything depends on it.
+    Level {
+        ballot: Ballot,
+        record: Arc<Record>,
+    },
+    Accept {
+        ballot: Ballot,
+        record: Arc<Record>,
+    },
+}
+
+struct Proposal {
+    phase: Phase,
+    answered: SlotSet,
+    started: Timestamp,
+    deadline: Timestamp,
+    retry_count: u32,
+}
+
+impl Proposal {
+    fn get_ballot(&self) -> Option<Ballot> {
+        match self.phase {
+            Phase::Probe { .. } => None,
+            Phase::Prepare { ballot, .. } | Phase::Level { ballot, .. } | Phase::Accept { ballot, .. } => {
+                Some(ballot)
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Proposer {
+    proposal: Option<Proposal>,
+    /// No proposal starts before this, so that another proposer can finish.
+    pub hold_until: Timestamp,
+    failure_count: u32,
+    level_failure_count: u32,
+    highest_round: u64,
+}
+
+impl Member {
+    pub(super) fn get_proposer_deadline(&self) -> Option<Timestamp> {
+        match &self.proposer.proposal {
+            Some(proposal) => Some(proposal.deadline),
+            None if self.is_voter() => {
+                let stagger = self.config.proposal_stagger * u32::from(self.slot.0);
+                Some(self.find_reason_time()?.max(self.proposer.hold_until) + stagger)
+            }
+            None => None,
+        }
+    }
+
+    pub(super) fn handle_proposer_timeout(&mut self) {
+        if !is_due(self.get_proposer_deadline(), self.now) {
+            return;
+        }
+        let Some(proposal) = &mut self.proposer.proposal else {
+            let probe_id = self.create_request_id();
+            return self.start_phase(Phase::Probe { probe_id, result: ProbeResult::default() });
+        };
+        if let Phase::Probe { result, .. } = &mut proposal.phase {
+            result.has_waited = proposal.started + self.config.probe_timeout <= self.now;
+        }
+        proposal.retry_count += 1;
+        let is_exhausted = proposal.retry_count > MAX_PHASE_RETRIES;
+        if self.advance_phase() {
+            return;
+        }
+        if is_exhausted { self.abandon_proposal() } else { self.send_phase_requests() }
+    }
+
+    fn start_phase(&mut self, phase: Phase) {
+        let (started, deadline) = (self.now, self.now);
+        self.proposer.proposal =
+            Some(Proposal { phase, answered: SlotSet::default(), started, deadline, retry_count: 0 });
+        self.send_phase_requests();
+    }
+
+    fn send_phase_requests(&mut self) {
+        let Some(proposal) = &mut self.proposer.proposal else { return };
+        let attempt_count = proposal.retry_count + self.proposer.failure_count.min(3);
+        proposal.deadline = self.now + compute_backoff(self.config.retry_timeout, attempt_count);
+        let request = match proposal.phase {
+            Phase::Probe { probe_id, ref result } => {
+                if !result.has_waited {
+                    proposal.deadline = proposal.deadline.min(proposal.started + self.config.probe_timeout);
+                }
+                Body::Probe { probe_id }
+            }
+            Phase::Prepare { ballot, .. } => Body::Prepare { ballot },
+            Phase::Level { ballot, ref record } => {
+                let is_forced = self.proposer.level_failure_count >= FORCED_LEVEL_FAILURES;
+                Body::Level { ballot, start: record.start, is_forced }
+            }
+            Phase::Accept { ballot, ref record } => Body::Accept { ballot, record: record.clone() },
+        };
+        let unanswered = self.record.get_occupied_slots().difference(proposal.answered);
+        self.send_request(unanswered, &request);
+    }
+
+    fn abandon_proposal(&mut self) {
+        if let Some(proposal) = self.proposer.proposal.take() {
+            self.proposer.failure_count = self.proposer.failure_count.saturating_add(1);
+            self.proposer.level_failure_count += u32::from(matches!(proposal.phase, Phase::Level { .. }));
+        }
+        self.hold_proposals();
+    }
+
+    fn hold_proposals(&mut self) {
+        let backoff = compute_backoff(self.config.retry_timeout * 2, self.proposer.failure_count);
+        self.proposer.hold_until = self.now + backoff + self.draw_jitter(backoff);
+    }
+
+    /// Leaves the segment's end to the proposer of `ballot`, which this member has just promised.
+    pub(super) fn yield_to_ballot(&mut self, ballot: Ballot) {
+        match self.proposer.proposal.as_ref().map(Proposal::get_ballot) {
+            Some(Some(own_ballot)) if own_ballot > ballot => {}
+            Some(Some(_)) => self.abandon_proposal(),
+            Some(None) | None => {
+                self.proposer.proposal = None;
+                self.hold_proposals();
+            }
+        }
+    }
+
+    pub(super) fn handle_proposal_reply(&mut self, from: Slot, reply: Body) {
+        let Some(proposal) =
+            self.proposer.proposal.as_mut().filter(|proposal| !proposal.answered.contains(from))
+        else {
+            return;
+        };
+        let own_ballot = proposal.get_ballot();
+        match (&mut proposal.phase, reply) {
+            (
+                Phase::Probe { probe_id: expected, result },
+                Body::ProbeReply { probe_id, progress, is_writer_silent, silent_slots },
+            ) if probe_id == *expected => {
+                result.answered.insert(from);
+                if progress.is_voter {
+                    result.voters.insert(from);
+                    result.silent_slots.push(silent_slots);
+                    if is_writer_silent {
+                        result.writer_silent_voters.insert(from);
+                    }
+                }
+            }
+            (Phase::Prepare { probe, lasts, adopted, .. }, Body::Promise { ballot, last, accepted })
+                if Some(ballot) == own_ballot =>
+            {
+                probe.answered.insert(from);
+                lasts.push(last);
+                let get_ballot =
+                    |accepted: &Option<(Ballot, _)>| accepted.as_ref().map(|&(ballot, _)| ballot);
+                if get_ballot(&accepted) > get_ballot(adopted) {
+                    *adopted = accepted;
+                }
+            }
+            (Phase::Level { .. }, Body::Leveled { ballot })
+            | (Phase::Accept { .. }, Body::Accepted { ballot })
+                if Some(ballot) == own_ballot => {}
+            (_, Body::Rejected { promised }) if own_ballot.is_some_and(|ballot| ballot < promised) => {
+                self.proposer.highest_round = self.proposer.highest_round.max(promised.round);
+                return self.abandon_proposal();
+            }
+            _ => return,
+        }
+        proposal.answered.insert(from);
+        self.advance_phase();
+    }
+
+    /// Returns true if the phase had its quorum and has ended.
+    fn advance_phase(&mut self) -> bool {
+        let Some(proposal) = self.proposer.proposal.take() else { return true };
+        if !self.is_phase_complete(&proposal) {
+            self.proposer.proposal = Some(proposal);
+            return false;
+        }
+        match proposal.phase {
+            Phase::Probe { result, .. } if self.confirm_reasons(&result) => {
+                let promised_round = self.acceptor.promised.map_or(0, |ballot| ballot.round);
+                self.proposer.highest_round =
+                    self.proposer.highest_round.max(promised_round).saturating_add(1);
+                let ballot = Ballot { round: self.proposer.highest_round, proposer: self.slot };
+                self.start_phase(Phase::Prepare { ballot, probe: result, lasts: Vec::new(), adopted: None });
+            }
+            Phase::Probe { .. } => {
+                let backoff = self.config.orphan_timeout / 4;
+                self.proposer.hold_until = self.now + backoff + self.draw_jitter(backoff);
+            }
+            Phase::Prepare { ballot, adopted: Some((_, record)), .. } => {
+                self.counters.adopted_records += 1;
+                self.start_phase(Phase::Level { ballot, record });
+            }
+            Phase::Prepare { ballot, probe, lasts, adopted: None } => {
+                let record = Arc::new(self.create_next_record(self.choose_start(lasts), &probe));
+                self.start_phase(Phase::Level { ballot, record });
+            }
+            Phase::Level { ballot, record } => self.start_phase(Phase::Accept { ballot, record }),
+            Phase::Accept { record, .. } => self.announce_decision(record),
+        }
+        true
+    }
+
+    fn is_phase_complete(&self, proposal: &Proposal) -> bool {
+        let answer_count = proposal.answered.len();
+        match &proposal.phase {
+            Phase::Probe { result, .. } => {
+                result.voters.len() >= self.geometry.read_quorum() && !self.must_wait_for_probe(result)
+            }
+            Phase::Prepare { .. } => {
+                // After leveling failed, more promises may show that the undecodable write never committed.
+                let has_waited =
+                    proposal.retry_count > 0 || answer_count == self.record.get_occupied_slots().len();
+                answer_count >= self.geometry.read_quorum()
+                    && (self.proposer.level_failure_count == 0 || has_waited)
+            }
+            Phase::Level { .. } | Phase::Accept { .. } => answer_count >= self.geometry.write_quorum(),
+        }
+    }
+
+    /// At most `slot_count - write_quorum` slots lack a committed write, so it is at or below the next
+    /// `last` in ascending order. At least `decode_quorum` of the promises hold everything through that.
+    fn choose_start(&self, mut lasts: Vec<Version>) -> Version {
+        lasts.sort_unstable();
+        lasts[self.geometry.slot_count() - self.geometry.write_quorum()].max(self.record.start)
+    }
+
+    fn announce_decision(&mut self, record: Arc<Record>) {
+        let joiners = record.iter_members().filter(|(_, member)| self.record.find_slot(member.key).is_none());
+        let others = self.record.iter_members().filter(|&(slot, _)| slot != self.slot);
+        let receivers: Vec<_> =
+            others.chain(joiners).map(|(slot, member)| Destination::Member(slot, member.key)).collect();
+        for destination in receivers {
+            self.send(destination, Body::Record(record.clone()));
+        }
+        self.learn_record(record);
+    }
+}

@@ -1,0 +1,155 @@
+//! A joiner's side of refill: requests every range, stores its shards, and becomes a voter.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::storage::Origin;
+use super::{Member, RefillMode, Role};
+use crate::backoff::find_earliest;
+use crate::message::Body;
+use crate::{Content, ShardBatch, Slot, SlotSet, Timestamp, Version};
+
+/// Keeps the replies in flight within the transport's queues, whatever the host configures.
+const MAX_REFILL_WINDOW: u32 = 256;
+
+#[derive(Clone, Copy)]
+struct OpenRange {
+    deadline: Timestamp,
+    attempt_count: u32,
+}
+
+pub(super) struct Refill {
+    is_done: Vec<bool>,
+    done_count: u32,
+    /// Every lower range is done or open.
+    next_range: u32,
+    open_ranges: BTreeMap<u32, OpenRange>,
+    /// The highest version that was left to the log.
+    skipped: Version,
+    started: Timestamp,
+    range_interval: Duration,
+}
+
+impl Refill {
+    pub fn done_count(&self) -> u32 {
+        self.done_count
+    }
+
+    /// Returns when pacing and the window allow the next range, if one remains.
+    fn find_next_range_time(&self, window: u32) -> Option<Timestamp> {
+        let has_room = self.open_ranges.len() < window.clamp(1, MAX_REFILL_WINDOW) as usize;
+        let has_next = (self.next_range as usize) < self.is_done.len();
+        (has_room && has_next).then(|| self.started + self.range_interval * self.next_range)
+    }
+}
+
+impl Member {
+    pub(super) fn start_refill(&mut self) {
+        let range_count = self.ranges.count();
+        let slowest =
+            Duration::from_secs(self.ranges.sector_count().into()) / self.config.min_refill_rate.max(1);
+        self.peers.get_mut(self.slot).is_voter = false;
+        self.refill = Some(Refill {
+            is_done: vec![false; range_count as usize],
+            done_count: 0,
+            next_range: 0,
+            open_ranges: BTreeMap::new(),
+            skipped: Version(0),
+            started: self.now,
+            range_interval: self.config.refill_duration.min(slowest) / range_count,
+        });
+    }
+
+    /// A new record has cancelled the decoders' gathers. Finished ranges stay valid.
+    pub(super) fn restart_refill_requests(&mut self) {
+        for open_range in self.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut()) {
+            *open_range = OpenRange { deadline: self.now, attempt_count: 0 };
+        }
+    }
+
+    pub(super) fn get_refill_deadline(&self) -> Option<Timestamp> {
+        let refill = self.refill.as_ref()?;
+        let retry_time = refill.open_ranges.values().map(|open_range| open_range.deadline).min();
+        find_earliest([retry_time, refill.find_next_range_time(self.config.refill_window)])
+    }
+
+    pub(super) fn drive_refill(&mut self) {
+        let Some(mut refill) = self.refill.take() else { return };
+        while refill.find_next_range_time(self.config.refill_window).is_some_and(|time| time <= self.now) {
+            // Another joiner's request may have delivered this range already.
+            if !refill.is_done[refill.next_range as usize] {
+                refill
+                    .open_ranges
+                    .insert(refill.next_range, OpenRange { deadline: self.now, attempt_count: 0 });
+            }
+            refill.next_range += 1;
+        }
+        let first_needed_range = refill.open_ranges.first_key_value().map_or(0, |(&range, _)| range);
+        for (&range, open_range) in &mut refill.open_ranges {
+            if open_range.deadline <= self.now {
+                let decoder = self.choose_decoder(range, open_range.attempt_count);
+                self.send_request(decoder.into_iter().collect(), &Body::Refill { range, first_needed_range });
+                // Longer than the decoder's own first timeout, after which it replaces a dead source.
+                open_range.deadline =
+                    self.now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(2));
+                open_range.attempt_count = open_range.attempt_count.saturating_add(1);
+            }
+        }
+        self.refill = Some(refill);
+    }
+
+    /// Joiners that know the same voters choose the same decoder, which then decodes once for all.
+    fn choose_decoder(&self, range: u32, attempt_count: u32) -> Option<Slot> {
+        if self.config.refill_mode == RefillMode::Joiner {
+            return Some(self.slot);
+        }
+        let responsive: SlotSet = self.find_responsive_voters().intersection(self.get_other_slots());
+        let candidates =
+            if responsive.is_empty() || attempt_count > 1 { self.get_other_slots() } else { responsive };
+        candidates.iter().nth((range as usize + attempt_count as usize).checked_rem(candidates.len())?)
+    }
+
+    pub(super) fn handle_refill_reply(&mut self, range: u32, shards: &ShardBatch) {
+        let is_valid = shards.iter_sectors().all(|sector| self.ranges.contains(sector));
+        let is_needed = |refill: &mut Refill| is_valid && refill.is_done.get(range as usize) == Some(&false);
+        let Some(mut refill) = self.refill.take_if(is_needed) else { return };
+        let join_start = self.record.slots[self.slot.index()].join_start;
+        for write in shards.iter(self.geometry) {
+            if write.content == Content::Unknown {
+                if self.storage.invalidate_unwritten(write.sector) {
+                    self.catch_up.incomplete_through = join_start;
+                    self.mark_damaged(write.sector);
+                }
+            } else if write.version > join_start {
+                self.counters.refill_skips += 1;
+                refill.skipped = refill.skipped.max(write.version);
+            } else {
+                self.counters.refill_writes += 1;
+                self.store_committed(write, Origin::Log);
+            }
+        }
+        refill.is_done[range as usize] = true;
+        refill.done_count += 1;
+        refill.open_ranges.remove(&range);
+        self.refill = Some(refill);
+        self.drive_refill();
+    }
+
+    /// A joiner votes once it has *applied* every version that it skipped. With `last` alone it could
+    /// omit an older write from a peer's catch-up while its `commit` does not cover the newer one.
+    pub(super) fn finish_refill(&mut self) {
+        let (range_count, applied) = (self.ranges.count(), self.sequence.applied());
+        if self
+            .refill
+            .take_if(|refill| refill.done_count == range_count && applied >= refill.skipped)
+            .is_none()
+        {
+            return;
+        }
+        self.role = Role::Voter;
+        self.writer.is_ack_pending = true;
+        for slot in self.record.get_occupied_slots().iter() {
+            self.send_status(slot);
+        }
+    }
+}

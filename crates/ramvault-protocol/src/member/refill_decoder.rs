@@ -1,0 +1,53 @@
+//! A decoder's side of refill: gathers one range and sends every joiner its finished shards.
+
+use super::Member;
+use super::fetch::Purpose;
+use crate::gather::{Gather, Resolution, encode_resolution};
+use crate::message::Body;
+use crate::{ShardBatch, Slot, Version};
+
+/// Bounds a decoder's memory to about 0.6 MB for each. A joiner retries what is refused beyond it.
+const MAX_REFILL_GATHERS: usize = 64;
+
+impl Member {
+    pub(super) fn handle_refill_request(&mut self, joiner: Slot, range: u32, first_needed_range: u32) {
+        if range >= self.ranges.count() {
+            self.counters.refused_messages += 1;
+            return;
+        }
+        self.peers.get_mut(joiner).first_needed_range = Some(first_needed_range.min(range));
+        let purpose = Purpose::Refill { range };
+        if self.has_gather(purpose) || self.gathers.len() >= MAX_REFILL_GATHERS {
+            return;
+        }
+        // The lowest slots hold the data shards, which need no arithmetic.
+        let mut sources = self.find_responsive_voters().take_first(self.geometry.read_quorum());
+        if sources.len() < self.geometry.read_quorum() {
+            sources = self.record.get_occupied_slots();
+        }
+        // Every joiner's `join_start` is at or below `start`, so each source has applied all that they need.
+        self.start_gather(purpose, self.record.start, self.ranges.list_sectors(range), sources);
+    }
+
+    pub(super) fn send_refill_replies(&mut self, range: u32, gather: &Gather, resolutions: &[Resolution]) {
+        let joiners = self.peers.select(|peer| peer.first_needed_range.is_some_and(|first| first <= range));
+        self.counters.shared_refill_ranges += u64::from(joiners.len() > 1);
+        let progress = self.get_progress();
+        for joiner in joiners.iter() {
+            let mut shards =
+                ShardBatch::with_capacity(resolutions.len(), resolutions.len() * self.geometry.shard_bytes());
+            for (&sector, resolution) in gather.request.sectors.iter().zip(resolutions) {
+                if !matches!(resolution, Resolution::Empty(Version(0))) {
+                    encode_resolution(
+                        self.geometry,
+                        &self.code,
+                        (joiner, progress.stable),
+                        (sector, resolution),
+                        &mut shards,
+                    );
+                }
+            }
+            self.send_to_slot(joiner, Body::RefillReply { range, progress, shards });
+        }
+    }
+}

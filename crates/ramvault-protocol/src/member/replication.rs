@@ -1,0 +1,117 @@
+//! Stores the owner's entries, acknowledges them, and applies them once they commit.
+
+use super::Member;
+use super::storage::{Origin, Outcome};
+use crate::message::{Ack, Body, Entry, Write};
+use crate::{Destination, MAX_WINDOW, Message, SectorIndex, SectorShards, Timestamp, Transmit, Version};
+
+/// What the owner has sent in this segment.
+pub(super) struct WriterLink {
+    pub last_message_time: Timestamp,
+    stamp: u64,
+    sent_through: Version,
+    /// One acknowledgment covers a whole batch of inputs.
+    pub is_ack_pending: bool,
+}
+
+impl WriterLink {
+    pub fn new(now: Timestamp) -> Self {
+        Self { last_message_time: now, stamp: 0, sent_through: Version(0), is_ack_pending: false }
+    }
+}
+
+impl Member {
+    pub(super) fn handle_write(&mut self, write: Write) {
+        self.writer.last_message_time = self.now;
+        self.writer.is_ack_pending = true;
+        self.writer.stamp = self.writer.stamp.max(write.stamp);
+        self.writer.sent_through = self.writer.sent_through.max(write.sent_through);
+        self.raise_commit(write.commit);
+        if !self.is_sealed() {
+            for entry in &write.entries {
+                self.store_entry(entry);
+            }
+        }
+        self.raise_stable(write.stable);
+    }
+
+    fn store_entry(&mut self, Entry { version, shards }: &Entry) {
+        // A repeated entry must not bring back a shard that a later write has erased.
+        if self.sequence.contains(*version) {
+            self.counters.duplicate_entries += 1;
+            return;
+        }
+        let is_valid = shards
+            .iter(self.geometry)
+            .all(|write| write.version == *version && self.ranges.contains(write.sector));
+        let is_in_window = *version <= self.sequence.commit()
+            || self.storage.provisional_count() + shards.len() <= MAX_WINDOW;
+        if !(is_valid && is_in_window && self.sequence.insert(*version)) {
+            self.counters.refused_messages += 1;
+            return;
+        }
+        for write in shards.iter(self.geometry) {
+            self.store_logged_write(write);
+        }
+    }
+
+    /// Stores a write from the writer or from catch-up.
+    pub(super) fn store_logged_write(&mut self, write: SectorShards<'_>) {
+        if write.version > self.sequence.commit() {
+            self.storage.store_provisional(write);
+        } else {
+            self.store_committed(write, Origin::Log);
+        }
+    }
+
+    pub(super) fn store_committed(&mut self, write: SectorShards<'_>, origin: Origin) -> Outcome {
+        let outcome = self.storage.store_committed(write, self.sequence.stable(), origin);
+        self.finish_store(write.sector, write.version, outcome, origin);
+        outcome
+    }
+
+    fn finish_store(&mut self, sector: SectorIndex, version: Version, outcome: Outcome, origin: Origin) {
+        self.supersede_gathered_shards(sector, version);
+        self.track_damage(sector, version, outcome, origin);
+    }
+
+    /// Applies the provisional entries through `commit`, and returns their number.
+    pub(super) fn raise_commit(&mut self, commit: Version) -> u64 {
+        self.sequence.raise_commit(commit);
+        let (mut entry_count, mut outcomes) = (0, Vec::new());
+        while let Some((version, writes)) = self.storage.take_committed_entry(commit) {
+            self.storage.apply_entry(version, writes, self.sequence.stable(), &mut outcomes);
+            entry_count += 1;
+        }
+        for (sector, version, outcome) in outcomes {
+            self.finish_store(sector, version, outcome, Origin::Log);
+        }
+        entry_count
+    }
+
+    pub(super) fn raise_stable(&mut self, stable: Version) {
+        self.sequence.raise_stable(stable);
+        self.storage.remove_spares(self.sequence.stable());
+    }
+
+    /// Builds the acknowledgment at the last moment, so that it never claims "unsealed" after a promise.
+    pub(super) fn take_ack(&mut self) -> Option<Transmit> {
+        if !std::mem::take(&mut self.writer.is_ack_pending) || !self.is_listed() {
+            return None;
+        }
+        let body = if self.is_sealed() {
+            Body::Sealed
+        } else {
+            let gap_start = self.sequence.frontier().next();
+            let gap_end = self.sequence.find_gap_end().unwrap_or(self.writer.sent_through);
+            Body::Ack(Ack {
+                stamp: self.writer.stamp,
+                progress: self.get_progress(),
+                gap: (gap_start <= gap_end).then_some((gap_start, gap_end)),
+                is_spare_memory_full: self.storage.spare_count() >= self.spare_limit,
+            })
+        };
+        let destination = Destination::Node(self.record.owner?.key);
+        Some(Transmit { destination, message: Message { segment: self.record.segment, body } })
+    }
+}

@@ -1,0 +1,118 @@
+//! What a member reports to its host. None of it is secret.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::Member;
+use crate::{Record, Version};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// No record lists this enclave yet.
+    Blank,
+    /// Takes live writes, and counts in no quorum.
+    Refilling,
+    Voter,
+    /// Replaced and wiped. The enclave must exit.
+    Retired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub role: Role,
+    /// The newest record that the member knows.
+    pub record: Arc<Record>,
+    pub is_sealed: bool,
+    pub commit: Version,
+    pub last: Version,
+    pub stable: Version,
+    /// Sector writes above `commit`.
+    pub provisional_count: u64,
+    pub spare_count: u64,
+    pub spare_limit: u64,
+    /// Sectors that wait for repair.
+    pub damaged_count: u64,
+    pub refilled_range_count: u32,
+    pub range_count: u32,
+    pub counters: Counters,
+}
+
+macro_rules! define_counters {
+    ($($(#[$documentation:meta])* $name:ident,)*) => {
+        /// Events since the member started. The simulator fails a sweep that misses a rare one.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct Counters {
+            $($(#[$documentation])* pub $name: u64,)*
+        }
+
+        impl Counters {
+            pub fn iter(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+                [$((stringify!($name), self.$name),)*].into_iter()
+            }
+        }
+    };
+}
+
+define_counters! {
+    /// Records installed.
+    installs,
+    /// Installs that skipped at least one segment.
+    distant_installs,
+    /// Provisional entries erased by an install.
+    rollbacks,
+    /// Provisional entries committed by an install.
+    roll_forwards,
+    /// Proposals that adopted a record accepted under an earlier ballot.
+    adopted_records,
+    /// Slots declared vacant by this member's proposals.
+    vacancies,
+    /// Entries that arrived again.
+    duplicate_entries,
+    /// Messages from an older segment, or from a sender that the record does not allow.
+    refused_messages,
+    /// Writes decoded by catch-up.
+    catch_up_writes,
+    /// Writes that catch-up skipped because a peer reported them superseded.
+    catch_up_skips,
+    /// Sectors stored by refill.
+    refill_writes,
+    /// Sectors that refill left to the log because they were written after the join.
+    refill_skips,
+    /// Ranges that were decoded once for several joiners.
+    shared_refill_ranges,
+    /// Cells that failed their tag check.
+    bad_tags,
+    /// Sectors that a peer or the writer reported as stale or inconsistent.
+    repair_hints,
+    /// Sectors rebuilt from parity.
+    repairs,
+    /// Versions stored without shards.
+    undecodable_writes,
+    scrubbed_ranges,
+}
+
+impl Member {
+    /// Takes constant time.
+    pub fn get_status(&self) -> MemberStatus {
+        let range_count = self.ranges.count();
+        MemberStatus {
+            role: self.role,
+            record: self.record.clone(),
+            is_sealed: self.is_sealed(),
+            commit: self.sequence.commit(),
+            last: self.sequence.last(),
+            stable: self.sequence.stable(),
+            provisional_count: self.storage.provisional_count() as u64,
+            spare_count: self.storage.spare_count(),
+            spare_limit: self.spare_limit,
+            damaged_count: self.repair.damaged_count() as u64,
+            refilled_range_count: match (self.role, &self.refill) {
+                (Role::Voter, _) => range_count,
+                (_, refill) => refill.as_ref().map_or(0, |refill| refill.done_count()),
+            },
+            range_count,
+            counters: self.counters,
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Becoming the owner, following the records, and being fenced.
+
+use std::sync::Arc;
+
+use super::ArrayWriter;
+use super::link::{Link, Tally};
+use crate::backoff::{compute_backoff, find_earliest};
+use crate::message::Body;
+use crate::{ArrayEvent, Destination, Epoch, Record, Slot};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum State {
+    Idle,
+    /// Without `fixed_epoch`, the writer asks for the epoch after that of the newest record it knows.
+    Attaching {
+        fixed_epoch: Option<Epoch>,
+    },
+    Attached,
+    Fenced,
+}
+
+impl ArrayWriter {
+    pub(super) fn start_attach(&mut self, fixed_epoch: Option<Epoch>) {
+        if self.state == State::Idle {
+            self.state = State::Attaching { fixed_epoch };
+            self.links.iter_mut().for_each(|link| link.retry_now(self.now));
+            self.check_owner();
+        }
+    }
+
+    pub(super) fn send_attach_requests(&mut self) {
+        let State::Attaching { fixed_epoch } = self.state else { return };
+        let epoch = fixed_epoch.unwrap_or(self.record.get_epoch().saturating_add(1));
+        let timeout = self.get_retry_timeout() * 2;
+        let get_retry_time = |link: &Link| {
+            link.early_retry_time.unwrap_or(link.last_send_time + compute_backoff(timeout, link.retry_count))
+        };
+        for index in 0..self.links.len() {
+            let link = &mut self.links[index];
+            if get_retry_time(link) <= self.now {
+                link.retry_count = if link.early_retry_time.take().is_some() {
+                    0
+                } else {
+                    link.retry_count.saturating_add(1)
+                };
+                link.last_send_time = self.now;
+                link.record_request(self.now);
+                self.send(Destination::Address(Slot(index as u8)), Body::Attach { epoch });
+            }
+        }
+        self.send_deadline = find_earliest(self.links.iter().map(|link| Some(get_retry_time(link))));
+    }
+
+    pub(super) fn learn_record(&mut self, record: Arc<Record>) {
+        // While this writer is the owner, every sequence number comes from it.
+        let is_plausible =
+            !(self.is_attached() && record.is_owner(self.key) && record.start > self.log.assigned);
+        if !record.can_follow(&self.record) || !is_plausible {
+            return;
+        }
+        let old_record = std::mem::replace(&mut self.record, record);
+        for (link, (old_slot, new_slot)) in
+            self.links.iter_mut().zip(old_record.slots.iter().zip(&self.record.slots))
+        {
+            if old_slot != new_slot {
+                *link = Link::default();
+            }
+            // Members have erased the entries above `start`, so those are sent again.
+            link.tally = Tally { sent_through: self.record.start, ..Tally::default() };
+            link.retry_now(self.now);
+        }
+        self.check_owner();
+        if self.is_attached() {
+            // A member that is still in the old segment would drop the messages that follow.
+            for slot in self.record.get_occupied_slots().iter() {
+                self.send_to_slot(slot, Body::Record(self.record.clone()));
+            }
+            self.restart_reads();
+            self.raise_commit(self.record.start);
+        }
+    }
+
+    fn check_owner(&mut self) {
+        let (epoch, is_owner) = (self.record.get_epoch(), self.record.is_owner(self.key));
+        match self.state {
+            State::Attaching { .. } if is_owner => {
+                self.state = State::Attached;
+                self.log.start_at(self.record.start);
+                self.events.push_back(ArrayEvent::Attached { epoch });
+            }
+            State::Attaching { fixed_epoch: Some(own_epoch) } if own_epoch <= epoch => self.fence(epoch),
+            State::Attached if !is_owner => self.fence(epoch),
+            _ => {}
+        }
+    }
+
+    fn fence(&mut self, epoch: Epoch) {
+        self.state = State::Fenced;
+        self.log = Default::default();
+        self.reads = Default::default();
+        self.waiters = Default::default();
+        self.outbox.clear();
+        self.events.push_back(ArrayEvent::Fenced { epoch });
+    }
+}

@@ -1,0 +1,113 @@
+//! Turns acknowledgments into commits, confirmations and stability.
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+
+use super::ArrayWriter;
+use super::link::Tally;
+use crate::message::Ack;
+use crate::{ArrayEvent, Slot, Timestamp, Version};
+
+pub(super) struct Confirmation {
+    /// Only a message with at least this stamp was sent after the request.
+    pub stamp: u64,
+    token: u64,
+    pub requested: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct Waiters {
+    pub confirmations: VecDeque<Confirmation>,
+    /// Each token waits for `stable` to reach its version.
+    pub stable: VecDeque<(Version, u64)>,
+}
+
+impl ArrayWriter {
+    pub(super) fn queue_confirmation(&mut self, token: u64) {
+        let stamp = self.last_stamp + 1;
+        match self.waiters.confirmations.back_mut() {
+            Some(newest) if newest.stamp == stamp => newest.token = token,
+            _ => self.waiters.confirmations.push_back(Confirmation { stamp, token, requested: self.now }),
+        }
+    }
+
+    pub(super) fn handle_ack(&mut self, slot: Slot, ack: &Ack) {
+        let link = &mut self.links[slot.index()];
+        let tally = &mut link.tally;
+        if ack.stamp > tally.sent_stamp || ack.progress.last > self.log.assigned {
+            return;
+        }
+        if ack.progress.last > tally.last || ack.progress.applied > tally.applied {
+            link.retry_count = 0;
+        }
+        if ack.stamp > tally.acknowledged_stamp {
+            self.round_trip.add_sample(self.now, ack.stamp);
+        }
+        if ack.stamp >= tally.acknowledged_stamp {
+            tally.acknowledged_stamp = ack.stamp;
+            tally.is_spare_memory_full = ack.is_spare_memory_full;
+        }
+        if ack.stamp >= tally.resend_stamp {
+            tally.gap = ack.gap;
+        }
+        tally.last = tally.last.max(ack.progress.last);
+        tally.applied = tally.applied.max(ack.progress.applied);
+        if tally.acknowledged_stamp < tally.sent_stamp {
+            link.record_request(self.now);
+        }
+
+        self.raise_commit(self.find_quorum_value(self.config.commit_quorum, |tally| tally.last));
+        self.complete_confirmations();
+        self.raise_stable(ack.progress.stable);
+    }
+
+    /// Returns the highest value that `quorum` voters have reached in this segment.
+    fn find_quorum_value<T: Copy + Ord + Default>(
+        &self,
+        quorum: usize,
+        get_value: impl Fn(&Tally) -> T,
+    ) -> T {
+        let voters = self.iter_links().filter(|(_, link)| link.is_voter);
+        let mut values: SmallVec<[T; 16]> = voters.map(|(_, link)| get_value(&link.tally)).collect();
+        values.sort_unstable();
+        values.iter().nth_back(quorum - 1).copied().unwrap_or_default()
+    }
+
+    pub(super) fn raise_commit(&mut self, commit: Version) {
+        let mut last_token = None;
+        while self.log.commit < commit {
+            self.log.commit = self.log.commit.next();
+            let index = self.log.find_index(self.log.commit).expect("the tail holds every uncommitted entry");
+            let entry = &mut self.log.tail[index];
+            self.log.uncommitted_weight -= entry.weight;
+            self.log.committed_weight += entry.weight;
+            last_token = entry.last_write_token.or(last_token);
+            self.reads.record_commit(std::mem::take(&mut entry.writes));
+        }
+        self.events.extend(last_token.map(|token| ArrayEvent::Committed { token }));
+        let held_by_all = self.iter_links().map(|(_, link)| link.tally.last).min().unwrap_or_default();
+        self.log.trim_tail(held_by_all, self.config.tail_limit);
+    }
+
+    /// A seal needs a read quorum of promises, so it cannot have missed all of `confirm_quorum` voters.
+    fn complete_confirmations(&mut self) {
+        if self.waiters.confirmations.is_empty() {
+            return;
+        }
+        let stamp = self.find_quorum_value(self.geometry.confirm_quorum(), |tally| tally.acknowledged_stamp);
+        let confirmed =
+            std::iter::from_fn(|| self.waiters.confirmations.pop_front_if(|waiter| waiter.stamp <= stamp));
+        self.events.extend(confirmed.last().map(|waiter| ArrayEvent::Confirmed { token: waiter.token }));
+    }
+
+    fn raise_stable(&mut self, reported: Version) {
+        let applied_by_all = self.iter_links().map(|(_, link)| link.tally.applied).min().unwrap_or_default();
+        let stable = self.log.stable.max(applied_by_all.max(reported).min(self.log.commit));
+        self.log.stable = stable;
+        self.log.trim_tail(stable, self.config.tail_limit);
+        let reached =
+            std::iter::from_fn(|| self.waiters.stable.pop_front_if(|(version, _)| *version <= stable));
+        self.events.extend(reached.last().map(|(_, token)| ArrayEvent::Stable { token }));
+    }
+}

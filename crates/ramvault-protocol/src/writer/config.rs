@@ -1,0 +1,50 @@
+//! An array writer's tuning. No safety rule depends on any of these values.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WriterConfig {
+    /// The most uncommitted sector writes, between `MAX_ENTRY_WRITES` and `MAX_WINDOW`.
+    pub window: usize,
+    /// The most committed sector writes that are kept for resending. Catch-up covers older ones.
+    pub tail_limit: usize,
+    /// Acknowledgments that commit an entry, between the write quorum and the read quorum.
+    pub commit_quorum: usize,
+    /// The members that get an entry at once. The others get it after `lazy_delay`, with later entries,
+    /// which saves their wakeups and also covers for an eager member that has stopped.
+    pub eager_count: usize,
+    pub lazy_delay: Duration,
+    /// New writes wait, and so share an entry, while this many entries are uncommitted. A full entry never waits.
+    pub max_open_entries: usize,
+    /// How long a commit waits for another message to carry it to the members.
+    pub notice_delay: Duration,
+    /// The shortest timeout after which a read asks the remaining members too.
+    pub min_hedge_timeout: Duration,
+    /// The shortest timeout after which an unanswered message is repeated.
+    pub min_retry_timeout: Duration,
+    /// A member that is silent this long gets no entries until it answers again.
+    pub stall_timeout: Duration,
+    /// A member that is silent this long does not count as reachable. An array with too few reachable
+    /// voters for this long is reported as unavailable.
+    pub unreachable_timeout: Duration,
+    pub read_timeout: Duration,
+}
+
+impl Default for WriterConfig {
+    fn default() -> Self {
+        Self {
+            window: crate::MAX_WINDOW,
+            tail_limit: 512,
+            commit_quorum: 0,
+            eager_count: usize::MAX,
+            lazy_delay: Duration::from_millis(1),
+            max_open_entries: usize::MAX,
+            notice_delay: Duration::from_millis(10),
+            min_hedge_timeout: Duration::from_millis(1),
+            min_retry_timeout: Duration::from_millis(10),
+            stall_timeout: Duration::from_millis(100),
+            unreachable_timeout: Duration::from_secs(2),
+            read_timeout: Duration::from_secs(5),
+        }
+    }
+}

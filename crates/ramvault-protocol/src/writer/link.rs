@@ -1,0 +1,111 @@
+//! What the writer has sent to one slot, and what it has heard back.
+
+use std::time::Duration;
+
+use super::ArrayWriter;
+use crate::message::Progress;
+use crate::{Slot, SlotSet, Timestamp, Version};
+
+/// What one member has been sent and has acknowledged, all in the current segment.
+#[derive(Clone, Default)]
+pub(super) struct Tally {
+    pub last: Version,
+    pub applied: Version,
+    pub acknowledged_stamp: u64,
+    pub is_spare_memory_full: bool,
+
+    pub sent_stamp: u64,
+    pub sent_through: Version,
+    pub sent_commit: Version,
+    pub sent_stable: Version,
+    /// A reported gap that the next message fills.
+    pub gap: Option<(Version, Version)>,
+    /// An acknowledgment below this stamp predates the last resend, so its gap is out of date.
+    pub resend_stamp: u64,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Link {
+    pub tally: Tally,
+    pub has_answered: bool,
+    /// Never reverts for one member, so it outlives a segment.
+    pub is_voter: bool,
+    is_disconnected: bool,
+    /// Since when an answer has been outstanding.
+    pub awaiting_since: Option<Timestamp>,
+    pub last_send_time: Timestamp,
+    /// Overrides the backoff.
+    pub early_retry_time: Option<Timestamp>,
+    pub retry_count: u32,
+}
+
+impl Link {
+    pub fn record_request(&mut self, now: Timestamp) {
+        self.awaiting_since.get_or_insert(now);
+    }
+
+    pub fn record_answer(&mut self, progress: Option<Progress>) {
+        self.has_answered = true;
+        self.is_voter |= progress.is_some_and(|progress| progress.is_voter);
+        self.is_disconnected = false;
+        self.awaiting_since = None;
+    }
+
+    pub fn record_disconnect(&mut self, now: Timestamp) {
+        self.is_disconnected = true;
+        self.record_request(now);
+    }
+
+    pub fn retry_now(&mut self, now: Timestamp) {
+        self.early_retry_time = Some(now);
+        self.retry_count = 0;
+    }
+
+    pub fn is_silent(&self, now: Timestamp, timeout: Duration) -> bool {
+        self.is_disconnected || self.awaiting_since.is_some_and(|since| since + timeout <= now)
+    }
+}
+
+/// A moving average of the members' response times, which include their queueing.
+#[derive(Default)]
+pub(super) struct RoundTrip(Duration);
+
+impl RoundTrip {
+    pub fn add_sample(&mut self, now: Timestamp, stamp: u64) {
+        // The cap keeps a member that resumes after a pause from inflating every timeout.
+        let cap = self.0 * 4 + Duration::from_millis(1);
+        let sample = now.saturating_sub(Duration::from_nanos(stamp)).min(cap);
+        self.0 = (self.0 * 15 + sample) / 16;
+    }
+}
+
+impl ArrayWriter {
+    pub(super) fn get_hedge_timeout(&self) -> Duration {
+        (self.round_trip.0 * 3).max(self.config.min_hedge_timeout)
+    }
+
+    pub(super) fn get_retry_timeout(&self) -> Duration {
+        (self.round_trip.0 * 4).max(self.config.min_retry_timeout)
+    }
+
+    /// Returns the occupied slots whose links satisfy `predicate`.
+    pub(super) fn select_slots(&self, predicate: impl Fn(&Link) -> bool) -> SlotSet {
+        self.iter_links().filter(|(_, link)| predicate(link)).map(|(slot, _)| slot).collect()
+    }
+
+    pub(super) fn iter_links(&self) -> impl Iterator<Item = (Slot, &Link)> {
+        self.record.iter_members().map(|(slot, _)| (slot, &self.links[slot.index()]))
+    }
+
+    /// Returns `count` voters that answer promptly, or every occupied slot if there are fewer.
+    /// The lowest slots come first, because their shards need no decoding.
+    pub(super) fn choose_voters(&self, count: usize) -> SlotSet {
+        let timeout = self.get_hedge_timeout();
+        let responsive = self.select_slots(|link| link.is_voter && !link.is_silent(self.now, timeout));
+        if responsive.len() >= count {
+            responsive.take_first(count)
+        } else {
+            self.record.get_occupied_slots()
+        }
+    }
+}

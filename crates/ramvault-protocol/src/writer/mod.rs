@@ -1,0 +1,243 @@
+//! The owner's part of the array protocol. This file routes inputs; each job has its own.
+
+mod attach;
+mod availability;
+mod commit;
+mod config;
+mod link;
+mod log;
+mod read;
+mod send;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ramvault_codec::{DataKey, ErasureCode, Geometry, SectorCipher};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+pub use self::config::WriterConfig;
+use crate::backoff::find_earliest;
+use crate::message::Body;
+use crate::{
+    ArrayCommand, ArrayEvent, Destination, Genesis, MAX_ENTRY_WRITES, MAX_WINDOW, Message, NodeKey, Peer,
+    Record, Slot, Timestamp, Transmit, Version,
+};
+
+pub struct WriterSetup {
+    pub genesis: Genesis,
+    /// This signer's fresh boot key, as its sessions prove it.
+    pub key: NodeKey,
+    pub data_key: DataKey,
+    /// Secret and fresh: every encryption nonce derives from it.
+    pub seed: [u8; 32],
+    pub config: WriterConfig,
+}
+
+/// Give it a batch of inputs, call [`ArrayWriter::flush`], drain [`ArrayWriter::poll_transmit`] and
+/// [`ArrayWriter::poll_event`], then sleep until [`ArrayWriter::poll_timeout`].
+pub struct ArrayWriter {
+    geometry: Geometry,
+    sector_count: u32,
+    key: NodeKey,
+    config: WriterConfig,
+    cipher: SectorCipher,
+    code: ErasureCode,
+    nonces: ChaCha20Rng,
+    /// The time of the input being handled.
+    now: Timestamp,
+
+    state: attach::State,
+    record: Arc<Record>,
+    links: Vec<link::Link>,
+    round_trip: link::RoundTrip,
+    availability: availability::Availability,
+    log: log::Log,
+    waiters: commit::Waiters,
+    reads: read::Reads,
+
+    last_stamp: u64,
+    /// When a link next needs a message, as the last flush computed it.
+    send_deadline: Option<Timestamp>,
+    outbox: VecDeque<Transmit>,
+    events: VecDeque<ArrayEvent>,
+}
+
+impl ArrayWriter {
+    pub fn new(setup: WriterSetup, now: Timestamp) -> Self {
+        let WriterSetup { genesis, key, data_key, seed, mut config } = setup;
+        let geometry = genesis.geometry;
+        config.window = config.window.clamp(1, MAX_WINDOW);
+        config.commit_quorum = config.commit_quorum.min(geometry.read_quorum()).max(geometry.write_quorum());
+        config.eager_count = config.eager_count.max(config.commit_quorum);
+        config.max_open_entries = config.max_open_entries.max(1);
+        let record = Arc::new(genesis.create_first_record());
+        Self {
+            geometry,
+            sector_count: genesis.sector_count,
+            key,
+            config,
+            cipher: SectorCipher::new(&data_key, genesis.compute_id().0),
+            code: ErasureCode::new(geometry),
+            nonces: ChaCha20Rng::from_seed(seed),
+            now,
+            state: attach::State::Idle,
+            links: vec![link::Link::default(); record.slots.len()],
+            record,
+            round_trip: link::RoundTrip::default(),
+            availability: availability::Availability::default(),
+            log: log::Log::default(),
+            waiters: commit::Waiters::default(),
+            reads: read::Reads::default(),
+            last_stamp: 0,
+            send_deadline: None,
+            outbox: VecDeque::new(),
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn record(&self) -> &Arc<Record> {
+        &self.record
+    }
+
+    pub fn commit(&self) -> Version {
+        self.log.commit
+    }
+
+    pub fn stable(&self) -> Version {
+        self.log.stable
+    }
+
+    /// Commands other than `Attach` wait until the array is attached.
+    ///
+    /// # Panics
+    /// If a sector is out of range, a body has the wrong length or a write has too many sectors. The
+    /// volume has refused such input already.
+    pub fn handle_command(&mut self, now: Timestamp, command: ArrayCommand) {
+        self.now = now;
+        match command {
+            _ if self.state == attach::State::Fenced => {}
+            ArrayCommand::Attach { epoch } => self.start_attach(epoch),
+            ArrayCommand::Write { token, writes } => {
+                assert!(writes.len() <= MAX_ENTRY_WRITES, "an entry cannot hold {} writes", writes.len());
+                for (sector, value) in &writes {
+                    assert!(sector.0 < self.sector_count, "sector {sector} is out of range");
+                    assert!(
+                        value.as_ref().is_none_or(|value| value.body.len() == self.geometry.body_bytes())
+                    );
+                }
+                self.log.queue.push_back(log::QueuedWrite { token: log::Token::Write(token), writes });
+            }
+            ArrayCommand::Read { token, sector } => {
+                assert!(sector.0 < self.sector_count, "sector {sector} is out of range");
+                self.queue_read(token, sector);
+            }
+            ArrayCommand::Confirm { token } => self.queue_confirmation(token),
+            ArrayCommand::WaitStable { token } => {
+                self.log.queue.push_back(log::QueuedWrite {
+                    token: log::Token::Stable(token),
+                    writes: Default::default(),
+                });
+            }
+        }
+    }
+
+    pub fn handle_message(&mut self, now: Timestamp, from: Peer, Message { segment, body }: Message) {
+        self.now = now;
+        let Peer::Member(member) = from else { return };
+        if self.state == attach::State::Fenced || member.release < self.record.min_release {
+            return;
+        }
+        let sender = Destination::Node(member.key);
+        match (self.record.find_slot(member.key), body) {
+            (_, Body::Record(record)) => self.learn_record(record),
+            _ if segment < self.record.segment => self.send(sender, Body::Record(self.record.clone())),
+            _ if segment > self.record.segment => self.send(sender, Body::GetRecord),
+            (None, Body::Blank) => self.availability.record_blank(member.key, now, self.links.len()),
+            (None, _) => {}
+            (Some(slot), body) => {
+                self.links[slot.index()].record_answer(body.get_progress());
+                match body {
+                    Body::Ack(ack) if self.is_attached() => self.handle_ack(slot, &ack),
+                    Body::FetchReply { request_id, shards, .. } => {
+                        self.handle_read_reply(slot, request_id, shards)
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// A hint that a session to the slot's address has just been established.
+    pub fn handle_connect(&mut self, now: Timestamp, slot: Slot) {
+        self.now = now;
+        if let Some(link) = self.links.get_mut(slot.index()) {
+            link.retry_now(now);
+        }
+    }
+
+    /// A hint that the slot's member will not answer soon.
+    pub fn handle_disconnect(&mut self, now: Timestamp, slot: Slot) {
+        self.now = now;
+        if let Some(link) = self.links.get_mut(slot.index()) {
+            link.record_disconnect(now);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.flush(now);
+    }
+
+    /// Packs the queued commands into entries and read batches, and sends whatever is due.
+    pub fn flush(&mut self, now: Timestamp) {
+        self.now = now;
+        match self.state {
+            attach::State::Idle | attach::State::Fenced => return,
+            attach::State::Attaching { .. } => self.send_attach_requests(),
+            attach::State::Attached => {
+                self.create_entries();
+                self.send_reads();
+                self.send_writes();
+            }
+        }
+        self.expire_reads();
+        self.update_availability();
+    }
+
+    /// Valid after [`ArrayWriter::flush`].
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        if matches!(self.state, attach::State::Idle | attach::State::Fenced) {
+            return None;
+        }
+        find_earliest([self.send_deadline, self.reads.find_deadline(), self.availability.deadline])
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.outbox.pop_front()
+    }
+
+    pub fn poll_event(&mut self) -> Option<ArrayEvent> {
+        self.events.pop_front()
+    }
+
+    fn is_attached(&self) -> bool {
+        self.state == attach::State::Attached
+    }
+
+    /// Returns the time in nanoseconds, raised if necessary so that no two stamps are equal.
+    fn create_stamp(&mut self) -> u64 {
+        self.last_stamp = (self.last_stamp + 1).max(self.now.as_nanos() as u64);
+        self.last_stamp
+    }
+
+    fn send(&mut self, destination: Destination, body: Body) {
+        self.outbox
+            .push_back(Transmit { destination, message: Message { segment: self.record.segment, body } });
+    }
+
+    fn send_to_slot(&mut self, slot: Slot, body: Body) {
+        if let Some(destination) = self.record.get_destination(slot) {
+            self.send(destination, body);
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Quorum reads, in batches.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use ramvault_codec::StripeId;
+
+use super::ArrayWriter;
+use super::log::SectorWrite;
+use crate::backoff::{compute_backoff, find_earliest};
+use crate::gather::{Gather, Resolution};
+use crate::message::{Body, MAX_FETCH_SECTORS};
+use crate::{
+    ArrayEvent, Plaintext, ReadError, SectorIndex, ShardBatch, Slot, SlotSet, StoredValue, Timestamp, Version,
+};
+
+/// Bounds the replies in flight to about 1 MB for each member. Further reads wait in the queue.
+const MAX_OPEN_BATCHES: usize = 16;
+
+struct Read {
+    token: u64,
+    sector: SectorIndex,
+    deadline: Timestamp,
+    /// The value of a write that committed after the request was sent. Members may have erased the older
+    /// shards, so the read returns this instead and a hot sector cannot starve it.
+    overtaking_value: Option<StoredValue>,
+}
+
+struct ReadBatch {
+    gather: Gather,
+    /// The unanswered reads, ascending by sector.
+    reads: Vec<Read>,
+    retry_time: Timestamp,
+    retry_count: u32,
+    /// Set once a decode has failed, after which the answers are checked for the slot at fault.
+    is_suspect: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Reads {
+    /// Ascending by deadline.
+    queue: VecDeque<Read>,
+    batches: Vec<ReadBatch>,
+}
+
+impl Reads {
+    pub fn find_deadline(&self) -> Option<Timestamp> {
+        let retry_time = self.batches.iter().map(|batch| batch.retry_time).min();
+        find_earliest([retry_time, self.queue.front().map(|read| read.deadline)])
+    }
+
+    pub fn record_commit(&mut self, writes: Vec<SectorWrite>) {
+        for batch in &mut self.batches {
+            for (sector, value) in &writes {
+                let first = batch.reads.partition_point(|read| read.sector < *sector);
+                for read in batch.reads[first..].iter_mut().take_while(|read| read.sector == *sector) {
+                    read.overtaking_value =
+                        Some(value.clone().map_or(StoredValue::Discarded, StoredValue::Written));
+                }
+            }
+        }
+    }
+}
+
+impl ArrayWriter {
+    pub(super) fn queue_read(&mut self, token: u64, sector: SectorIndex) {
+        let deadline = self.now + self.config.read_timeout;
+        self.reads.queue.push_back(Read { token, sector, deadline, overtaking_value: None });
+    }
+
+    /// Answers count in one segment only.
+    pub(super) fn restart_reads(&mut self) {
+        let open_reads = self.reads.batches.drain(..).flat_map(|batch| batch.reads);
+        self.reads.queue.extend(open_reads.map(|read| Read { overtaking_value: None, ..read }));
+        self.reads.queue.make_contiguous().sort_by_key(|read| read.deadline);
+    }
+
+    pub(super) fn expire_reads(&mut self) {
+        while let Some(read) = self.reads.queue.pop_front_if(|read| read.deadline <= self.now) {
+            let result = Err(ReadError::Unavailable(self.describe_unavailability()));
+            self.events.push_back(ArrayEvent::Read { token: read.token, result });
+        }
+    }
+
+    pub(super) fn send_reads(&mut self) {
+        while let Some(index) = self.reads.batches.iter().position(|batch| batch.retry_time <= self.now) {
+            let batch = self.reads.batches.swap_remove(index);
+            self.retry_batch(batch);
+        }
+        while !self.reads.queue.is_empty() && self.reads.batches.len() < MAX_OPEN_BATCHES {
+            let read_count = self.reads.queue.len().min(MAX_FETCH_SECTORS);
+            let mut reads: Vec<_> = self.reads.queue.drain(..read_count).collect();
+            reads.sort_by_key(|read| read.sector);
+            let mut sectors: Vec<_> = reads.iter().map(|read| read.sector).collect();
+            sectors.dedup();
+            let gather = Gather::new(self.geometry, self.create_stamp(), self.log.commit, sectors.into());
+            let retry_time = self.now + self.get_hedge_timeout();
+            let mut batch = ReadBatch { gather, reads, retry_time, retry_count: 0, is_suspect: false };
+            self.ask_slots(&mut batch.gather, self.choose_voters(self.geometry.read_quorum()));
+            self.reads.batches.push(batch);
+        }
+    }
+
+    fn ask_slots(&mut self, gather: &mut Gather, slots: SlotSet) {
+        gather.asked = gather.asked.union(slots);
+        for slot in slots.iter() {
+            self.links[slot.index()].record_request(self.now);
+            self.send_to_slot(slot, Body::Fetch(gather.request.clone()));
+        }
+    }
+
+    fn retry_batch(&mut self, mut batch: ReadBatch) {
+        // A quorum has answered and the rest is silent, so only damaged shards can explain the wait.
+        let error = if batch.is_suspect {
+            ReadError::Corrupt
+        } else {
+            ReadError::Unavailable(self.describe_unavailability())
+        };
+        for read in batch.reads.extract_if(.., |read| read.deadline <= self.now) {
+            self.events.push_back(ArrayEvent::Read { token: read.token, result: Err(error) });
+        }
+        let Some(deadline) = batch.reads.iter().map(|read| read.deadline).min() else { return };
+
+        // The first retry only hedges: the members that were asked are more likely slow than unaware.
+        let occupied = self.record.get_occupied_slots();
+        let unasked = occupied.difference(batch.gather.asked);
+        let is_hedge = batch.retry_count == 0 && !unasked.is_empty();
+        let slots = if is_hedge { unasked } else { occupied.difference(batch.gather.get_answered_slots()) };
+        self.ask_slots(&mut batch.gather, slots);
+        batch.retry_count += 1;
+        let backoff = compute_backoff(self.get_hedge_timeout(), batch.retry_count)
+            .max(std::time::Duration::from_nanos(1));
+        batch.retry_time = deadline.min(self.now + backoff);
+        self.reads.batches.push(batch);
+    }
+
+    pub(super) fn handle_read_reply(&mut self, slot: Slot, request_id: u64, shards: ShardBatch) {
+        let Some(index) =
+            self.reads.batches.iter().position(|batch| batch.gather.request.request_id == request_id)
+        else {
+            return;
+        };
+        let batch = &mut self.reads.batches[index];
+        if !batch.gather.add_reply(slot, shards) {
+            return;
+        }
+        if batch.retry_count <= 1 {
+            self.round_trip.add_sample(self.now, request_id);
+        }
+        if batch.gather.has_quorum() {
+            let batch = self.reads.batches.swap_remove(index);
+            self.complete_reads(batch);
+        }
+    }
+
+    /// A read quorum of unsealed answers to this request proves that no later segment had begun.
+    fn complete_reads(&mut self, mut batch: ReadBatch) {
+        let gather = &batch.gather;
+        let occupied = self.record.get_occupied_slots();
+        let is_exhausted =
+            self.select_slots(|link| link.is_voter).difference(gather.get_answered_slots()).is_empty();
+        let mut faults = Vec::new();
+        for Read { token, sector, deadline, overtaking_value } in std::mem::take(&mut batch.reads) {
+            let value = overtaking_value.or_else(|| {
+                let index = gather.find_index(sector)?;
+                let resolution = gather.resolve(&mut self.code, index);
+                if batch.is_suspect {
+                    faults.extend(gather.list_faults(&self.code, [(index, &resolution)].into_iter()));
+                }
+                self.decrypt_resolution(sector, resolution)
+            });
+            match value {
+                None if !is_exhausted => {
+                    batch.reads.push(Read { token, sector, deadline, overtaking_value: None })
+                }
+                value => {
+                    self.events.push_back(ArrayEvent::Read { token, result: value.ok_or(ReadError::Corrupt) })
+                }
+            }
+        }
+        for (slot, sectors) in faults {
+            self.send_to_slot(slot, Body::RepairHint { sectors });
+        }
+        if !batch.reads.is_empty() {
+            batch.is_suspect = true;
+            let unasked = occupied.difference(batch.gather.asked);
+            self.ask_slots(&mut batch.gather, unasked);
+            self.reads.batches.push(batch);
+        }
+    }
+
+    fn decrypt_resolution(&self, sector: SectorIndex, resolution: Resolution) -> Option<StoredValue> {
+        match resolution {
+            Resolution::Unknown | Resolution::Undecodable(_) => None,
+            Resolution::Empty(Version(0)) => Some(StoredValue::Unwritten),
+            Resolution::Empty(_) => Some(StoredValue::Discarded),
+            Resolution::Decoded(version, stripe) => {
+                let (header, body) =
+                    self.cipher.decrypt(StripeId { sector: sector.0, version: version.0 }, stripe).ok()?;
+                Some(StoredValue::Written(Plaintext { header, body: Arc::new(body) }))
+            }
+        }
+    }
+}
