@@ -1,1 +1,4 @@
-//! The `ramvault-harness` crate.
+//! Untrusted tools that test and measure ramvault.
+
+pub mod history;
+pub mod proxy;
