@@ -1,1 +1,10 @@
-//! The `ramvault-enclave` crate.
+//! A storage enclave: one thread that runs a `Member` between its sockets and its table memory.
+//! The host starts the `ramvault-enclave` binary and drives it through [`control`].
+
+pub mod control;
+mod event_loop;
+mod memory;
+mod service;
+
+pub use event_loop::run_enclave;
+pub use memory::{MAX_TABLE_BYTES, disable_core_dumps};

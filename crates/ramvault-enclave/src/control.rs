@@ -1,0 +1,160 @@
+//! The host's interface to an enclave. Nothing on it is secret or trusted.
+//!
+//! The enclave's standard input is a Unix stream socket. The host writes one JSON request per line and
+//! gets one response for each, in order. A refused request changes nothing. The enclave exits when the
+//! socket closes. JSON lets a host and an enclave of adjacent releases ignore each other's new fields.
+
+mod client;
+pub(crate) mod server;
+
+use std::fmt;
+use std::time::Duration;
+
+use ramvault_channel::{Evidence, MinReleaseOrder, Refusal};
+use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemberStatus, NodeKey, Release, Slot};
+use ramvault_transport::{Address, TransportStatus};
+use serde::{Deserialize, Serialize};
+
+pub use self::client::{ControlClient, ControlError};
+
+/// The longest request or response line.
+pub const MAX_LINE_BYTES: usize = 128 * 1024;
+/// The largest [`Assignment::polling_time`].
+pub const MAX_POLLING_TIME: Duration = Duration::from_secs(1);
+
+/// A request from the host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with [`Response::BootKey`].
+    GetBootKey,
+    /// Binds the listener; TCP port 0 picks a port. Answered with [`Response::Listening`].
+    /// Connections wait in the backlog until `Assign`.
+    Listen(Address),
+    /// Makes the enclave a founder or a joiner of one array, once in its life. It requires `Listen`.
+    Assign(Box<Assignment>),
+    /// Tells the enclave where a slot has moved.
+    SetAddress { slot: Slot, address: Address },
+    /// Answered with [`Response::Status`].
+    GetStatus,
+    /// Makes the member propose a record with a higher `min_release`. The status shows the outcome.
+    RaiseMinRelease(MinReleaseOrder),
+}
+
+/// Everything that an enclave needs to serve one slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub genesis: Genesis,
+    pub slot: Slot,
+    /// Covers this enclave's boot key.
+    pub evidence: Evidence,
+    /// The advertised addresses, by slot. The entry at `slot` is what this enclave advertises; without
+    /// one it advertises its listen address.
+    pub addresses: Vec<Option<Address>>,
+    #[serde(default)]
+    pub member_config: MemberConfig,
+    /// How long to poll after a client's message before sleeping. That saves the next message a
+    /// wakeup, and costs up to a core per enclave, so it is zero by default. Set it only for an array
+    /// that is busy and has cores of its own. See `journal/transport.md`.
+    #[serde(default)]
+    pub polling_time: Duration,
+    /// A limit on the table below [`MAX_TABLE_BYTES`](crate::MAX_TABLE_BYTES).
+    #[serde(default)]
+    pub table_budget_bytes: Option<u64>,
+}
+
+impl Assignment {
+    /// Returns an assignment with default settings.
+    pub fn new(genesis: Genesis, slot: Slot, evidence: Evidence, addresses: Vec<Option<Address>>) -> Self {
+        Self {
+            genesis,
+            slot,
+            evidence,
+            addresses,
+            member_config: MemberConfig::default(),
+            polling_time: Duration::ZERO,
+            table_budget_bytes: None,
+        }
+    }
+}
+
+/// The answer to one [`Request`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    BootKey(NodeKey),
+    Listening(Address),
+    Status(Box<EnclaveStatus>),
+    Refused(RequestError),
+}
+
+/// The state of an assigned enclave.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EnclaveStatus {
+    pub key: NodeKey,
+    pub release: Release,
+    pub array_id: ArrayId,
+    pub slot: Slot,
+    pub member: MemberStatus,
+    pub transport: TransportStatus,
+    /// Whether the owner in the member's record has a session.
+    pub is_owner_connected: bool,
+    pub table_bytes: u64,
+    pub memory_lock: MemoryLock,
+    /// Iterations of the event loop that followed a sleep.
+    pub wakeup_count: u64,
+}
+
+/// What is protected from being swapped to disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemoryLock {
+    /// The whole process.
+    Locked,
+    /// Nothing, because `RLIMIT_MEMLOCK` is too low and the process lacks `CAP_IPC_LOCK`.
+    Unlocked { required_bytes: u64, limit_bytes: Option<u64>, cause: String },
+}
+
+impl fmt::Display for MemoryLock {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self::Unlocked { required_bytes, limit_bytes, cause } = self else {
+            return formatter.write_str("memory is locked");
+        };
+        let limit = limit_bytes.map_or("unlimited".to_owned(), |bytes| format!("{bytes} bytes"));
+        write!(
+            formatter,
+            "memory is not locked and may be swapped to disk: {cause}; locking needs {required_bytes} bytes, \
+             RLIMIT_MEMLOCK is {limit}"
+        )
+    }
+}
+
+/// Why an enclave refused a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RequestError {
+    #[error("malformed request: {cause}")]
+    Malformed { cause: String },
+    #[error("cannot listen at {address}: {cause}")]
+    CannotListen { address: Address, cause: String },
+    #[error("the enclave already listens at {address}")]
+    AlreadyListening { address: Address },
+    #[error("the enclave has no listener: send Listen before Assign")]
+    NotListening,
+    #[error("the enclave already serves slot {slot} of array {array_id}, and takes one array in its life")]
+    AlreadyAssigned { array_id: ArrayId, slot: Slot },
+    #[error("the enclave has no array: send Assign first")]
+    NotAssigned,
+    #[error("invalid assignment: {cause}")]
+    InvalidAssignment { cause: String },
+    /// The array's members would refuse this enclave for the same cause.
+    #[error(transparent)]
+    InvalidEvidence(Refusal),
+    #[error("the table needs {table_bytes} bytes, and the budget is {budget_bytes} bytes")]
+    TableExceedsBudget { table_bytes: u64, budget_bytes: u64 },
+    #[error("the table needs {table_bytes} bytes, and the machine has {available_bytes} bytes available")]
+    TableExceedsMemory { table_bytes: u64, available_bytes: u64 },
+    #[error("cannot {operation}: {cause}")]
+    SystemCall { operation: String, cause: String },
+    #[error("slot {slot} does not exist, the array has {slot_count} slots")]
+    SlotOutOfRange { slot: Slot, slot_count: usize },
+    #[error("this array's release key did not sign the order to raise min_release to {min_release}")]
+    UnsignedOrder { min_release: Release },
+}

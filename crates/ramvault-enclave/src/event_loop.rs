@@ -1,0 +1,133 @@
+//! The enclave's only thread: waits for sockets and timers, and serves the host's requests.
+
+use std::io;
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll, Registry};
+use ramvault_channel::BootKey;
+use ramvault_protocol::{NodeKey, Timestamp};
+use ramvault_transport::{Address, Listener};
+
+use crate::control::server::{CONTROL_TOKEN, ControlServer, ControlState};
+use crate::control::{Assignment, Request, RequestError, Response};
+use crate::service::{PreparedMember, Service};
+
+const MAX_EVENTS: usize = 64;
+
+struct Enclave {
+    key: NodeKey,
+    /// Moves into `service` at the assignment, like `listener`.
+    boot_key: Option<BootKey>,
+    listener: Option<Listener>,
+    service: Option<Service>,
+    registry: Arc<Registry>,
+    wakeup_count: u64,
+}
+
+/// Runs an enclave until `control_socket` closes or a record replaces its member.
+pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
+    let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(MAX_EVENTS));
+    let registry = Arc::new(poll.registry().try_clone()?);
+    let mut control = ControlServer::new(control_socket, &registry)?;
+    let boot_key = BootKey::generate();
+    let key = boot_key.get_public_key();
+    let mut enclave =
+        Enclave { key, boot_key: Some(boot_key), listener: None, service: None, registry, wakeup_count: 0 };
+    let mut control_state = ControlState::Ready;
+    let origin = Instant::now();
+    loop {
+        let now = origin.elapsed();
+        let is_polling = enclave.service.as_ref().is_some_and(|service| service.is_polling(now));
+        let timeout = match &enclave.service {
+            _ if is_polling || control_state == ControlState::Ready => Some(Duration::ZERO),
+            service => {
+                service.as_ref().and_then(Service::get_deadline).map(|deadline| deadline.saturating_sub(now))
+            }
+        };
+        match poll.poll(&mut events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+            result => result?,
+        }
+        enclave.wakeup_count += u64::from(timeout != Some(Duration::ZERO));
+        for event in &events {
+            match &mut enclave.service {
+                Some(service) if event.token() != CONTROL_TOKEN => service.endpoint.handle_event(event),
+                _ => control_state = ControlState::Ready,
+            }
+        }
+
+        let now = origin.elapsed();
+        if let Some(service) = &mut enclave.service {
+            service.run_iteration(now);
+            if service.is_retired() {
+                tracing::info!(array_id = %service.array_id, slot = %service.slot, "exiting: the member was replaced");
+                return Ok(());
+            }
+        }
+        if control_state == ControlState::Ready {
+            control_state =
+                control.serve_request(poll.registry(), |request| enclave.handle_request(now, request));
+        }
+        if control_state == ControlState::Closed {
+            tracing::debug!("exiting: the control socket closed");
+            return Ok(());
+        }
+        if is_polling && events.is_empty() {
+            // Enclaves outnumber cores, so polling must not keep a runnable process waiting.
+            std::thread::yield_now();
+        }
+    }
+}
+
+impl Enclave {
+    fn handle_request(&mut self, now: Timestamp, request: Request) -> Result<Response, RequestError> {
+        match (request, &mut self.service) {
+            (Request::GetBootKey, _) => Ok(Response::BootKey(self.key)),
+            (Request::Listen(address), None) => self.bind_listener(address),
+            (Request::Assign(assignment), None) => self.start_service(now, *assignment),
+            (Request::Listen(_) | Request::Assign(_), Some(service)) => {
+                Err(RequestError::AlreadyAssigned { array_id: service.array_id, slot: service.slot })
+            }
+            (_, None) => Err(RequestError::NotAssigned),
+            (Request::GetStatus, Some(service)) => {
+                Ok(Response::Status(Box::new(service.get_status(self.wakeup_count))))
+            }
+            (Request::SetAddress { slot, address }, Some(service)) => {
+                service.set_address(slot, address).map(|()| Response::Done)
+            }
+            (Request::RaiseMinRelease(order), Some(service)) => {
+                service.raise_min_release(now, &order).map(|()| Response::Done)
+            }
+        }
+    }
+
+    fn bind_listener(&mut self, address: Address) -> Result<Response, RequestError> {
+        if let Some(listener) = &self.listener {
+            return Err(RequestError::AlreadyListening { address: listener.get_address().clone() });
+        }
+        let listener = Listener::bind(&address)
+            .map_err(|error| RequestError::CannotListen { address, cause: error.to_string() })?;
+        Ok(Response::Listening(self.listener.insert(listener).get_address().clone()))
+    }
+
+    fn start_service(&mut self, now: Timestamp, assignment: Assignment) -> Result<Response, RequestError> {
+        let member = PreparedMember::new(self.key, &assignment, now)?;
+        let listener = self.listener.take().ok_or(RequestError::NotListening)?;
+        // `Service::start` fails only if the kernel cannot register the listener. The boot key is gone
+        // then, so the host must start another enclave.
+        let service = self
+            .boot_key
+            .take()
+            .ok_or_else(|| io::Error::other("an earlier assignment consumed the boot key"))
+            .and_then(|boot_key| {
+                Service::start(member, assignment, boot_key, listener, Arc::clone(&self.registry), now)
+            });
+        self.service = Some(service.map_err(|error| RequestError::SystemCall {
+            operation: "start the endpoint".to_owned(),
+            cause: error.to_string(),
+        })?);
+        Ok(Response::Done)
+    }
+}

@@ -1,0 +1,108 @@
+//! Maps the table, and keeps the process's memory out of core dumps and swap.
+
+use std::path::Path;
+use std::{fs, io};
+
+use memmap2::{Advice, MmapMut, MmapOptions};
+use rustix::mm::{MlockAllFlags, mlockall};
+use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
+
+use crate::control::{MemoryLock, RequestError};
+
+/// The largest table: 32 GiB, about 76 million cells of the standard geometry.
+pub const MAX_TABLE_BYTES: u64 = 32 << 30;
+/// What the lock limit must allow beyond the table and the spares, for send queues and other buffers.
+const HEAP_ALLOWANCE_BYTES: u64 = 256 << 20;
+
+/// Excludes this process from core dumps. It also denies `ptrace` and `/proc/PID/mem` to processes
+/// without `CAP_SYS_PTRACE`.
+pub fn disable_core_dumps() -> io::Result<()> {
+    setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
+    Ok(set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
+}
+
+/// Maps zeroed memory in constant time. The kernel backs each page when it is first written.
+pub(crate) fn map_table(table_bytes: u64, budget_bytes: Option<u64>) -> Result<MmapMut, RequestError> {
+    let budget_bytes = budget_bytes.unwrap_or(MAX_TABLE_BYTES).min(MAX_TABLE_BYTES);
+    if table_bytes > budget_bytes {
+        return Err(RequestError::TableExceedsBudget { table_bytes, budget_bytes });
+    }
+    if let Some(available_bytes) =
+        read_available_bytes().filter(|available_bytes| *available_bytes < table_bytes)
+    {
+        return Err(RequestError::TableExceedsMemory { table_bytes, available_bytes });
+    }
+    let table = MmapMut::map_anon(table_bytes as usize)
+        .and_then(|table| table.advise(Advice::DontDump).map(|()| table));
+    let table = table.map_err(|error| RequestError::SystemCall {
+        operation: format!("map a table of {table_bytes} bytes"),
+        cause: error.to_string(),
+    })?;
+    if let Err(error) = table.advise(Advice::HugePage) {
+        tracing::info!(%error, "the table uses small pages");
+    }
+    Ok(table)
+}
+
+/// Returns the least of the machine's available memory and the limits of this process's cgroups (v2).
+fn read_available_bytes() -> Option<u64> {
+    let meminfo = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let machine_bytes = meminfo.lines().find_map(|line| {
+        Some(line.strip_prefix("MemAvailable:")?.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1024)
+    });
+    let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let cgroup = cgroups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
+    let cgroup_limits = Path::new(cgroup).ancestors().filter_map(|cgroup| {
+        fs::read_to_string(Path::new("/sys/fs/cgroup").join(cgroup).join("memory.max"))
+            .ok()?
+            .trim()
+            .parse()
+            .ok()
+    });
+    cgroup_limits.chain(machine_bytes).min()
+}
+
+/// Locks all current and future pages as they are touched, if the limit allows the heap to grow by
+/// `spare_bytes` and more. With a lower limit, a later allocation would fail and abort the enclave.
+pub(crate) fn lock_memory(table_bytes: u64, spare_bytes: u64) -> MemoryLock {
+    let limit_bytes = getrlimit(Resource::Memlock).maximum;
+    let heap_bytes = spare_bytes.saturating_add(HEAP_ALLOWANCE_BYTES);
+    let lock_all = || -> io::Result<()> {
+        setrlimit(Resource::Memlock, Rlimit { current: limit_bytes, maximum: limit_bytes })?;
+        // `mlockall` compares the whole address space, including this untouched mapping, with the limit.
+        let _reservation = MmapOptions::new().len(heap_bytes as usize).no_reserve_swap().map_anon()?;
+        Ok(mlockall(MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT)?)
+    };
+    match lock_all() {
+        Ok(()) => MemoryLock::Locked,
+        Err(error) => MemoryLock::Unlocked {
+            required_bytes: table_bytes.saturating_add(heap_bytes),
+            limit_bytes,
+            cause: error.to_string(),
+        },
+    }
+}
+
+/// Returns free heap pages to the kernel after a burst.
+pub(crate) fn trim_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `malloc_trim` has no preconditions.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_a_table_above_its_budget() {
+        let expected = RequestError::TableExceedsBudget { table_bytes: 4097, budget_bytes: 4096 };
+        assert_eq!(map_table(4097, Some(4096)).err(), Some(expected));
+        let expected =
+            RequestError::TableExceedsBudget { table_bytes: 33 << 30, budget_bytes: MAX_TABLE_BYTES };
+        assert_eq!(map_table(33 << 30, Some(u64::MAX)).err(), Some(expected));
+        assert_eq!(map_table(4096, Some(4096)).unwrap()[..], [0; 4096]);
+    }
+}

@@ -1,0 +1,234 @@
+//! An assigned enclave: a `Member` connected to an `Endpoint`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mio::Registry;
+use ramvault_channel::{BootKey, EvidenceVerifier, LocalNode, MinReleaseOrder, generate_random_bytes};
+use ramvault_protocol::{
+    ArrayId, CellLayout, Identity, Member, MemberSetup, NodeKey, Peer, Role, Segment, Slot, Timestamp,
+};
+use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
+
+use crate::control::{Assignment, EnclaveStatus, MAX_POLLING_TIME, MemoryLock, RequestError};
+use crate::memory::{lock_memory, map_table, trim_heap};
+
+/// The heap is trimmed once, this long after the last message. It exceeds the transport's buffer
+/// release delay.
+const TRIM_DELAY: Duration = Duration::from_secs(3);
+/// A joiner's first announcement would be dropped without sessions, so its timers wait for them this long.
+const MAX_JOIN_DELAY: Duration = Duration::from_millis(20);
+
+/// The part of an assignment that can be refused. Building it leaves the enclave unchanged.
+pub(crate) struct PreparedMember {
+    member: Member,
+    identity: Identity,
+}
+
+impl PreparedMember {
+    pub(crate) fn new(key: NodeKey, assignment: &Assignment, now: Timestamp) -> Result<Self, RequestError> {
+        let Assignment { genesis, addresses, polling_time, .. } = assignment;
+        let create_error = |cause: String| RequestError::InvalidAssignment { cause };
+        genesis.validate().map_err(|error| create_error(error.to_string()))?;
+        let slot_count = genesis.geometry.slot_count();
+        if addresses.len() > slot_count {
+            return Err(create_error(format!("{} addresses for {slot_count} slots", addresses.len())));
+        }
+        if *polling_time > MAX_POLLING_TIME {
+            return Err(create_error(format!("polling_time {polling_time:?} exceeds {MAX_POLLING_TIME:?}")));
+        }
+        let identity =
+            EvidenceVerifier::simulated(genesis.platform_key, genesis.release_key, genesis.min_release)
+                .verify_evidence(key, &assignment.evidence)
+                .map_err(RequestError::InvalidEvidence)?;
+        let setup = MemberSetup {
+            genesis: genesis.clone(),
+            identity,
+            slot: assignment.slot,
+            memory: Box::new(map_table(
+                Member::get_table_bytes(genesis) as u64,
+                assignment.table_budget_bytes,
+            )?),
+            seed: generate_random_bytes(),
+            config: assignment.member_config.clone(),
+        };
+        Ok(Self {
+            member: Member::new(setup, now).map_err(|error| create_error(error.to_string()))?,
+            identity,
+        })
+    }
+}
+
+pub(crate) struct Service {
+    member: Member,
+    pub(crate) endpoint: Endpoint,
+    identity: Identity,
+    pub(crate) array_id: ArrayId,
+    pub(crate) slot: Slot,
+    release_key: [u8; 32],
+    table_bytes: u64,
+    memory_lock: MemoryLock,
+    polling_time: Duration,
+    polling_deadline: Timestamp,
+    /// The member's timers are held until this time, or until a read quorum of peers is connected.
+    timers_held_until: Timestamp,
+    read_quorum: usize,
+    trim_at: Option<Timestamp>,
+    logged_state: (Role, Segment),
+}
+
+impl Service {
+    pub(crate) fn start(
+        PreparedMember { member, identity }: PreparedMember,
+        Assignment { genesis, slot, evidence, addresses, polling_time, .. }: Assignment,
+        boot_key: BootKey,
+        listener: Listener,
+        registry: Arc<Registry>,
+        now: Timestamp,
+    ) -> std::io::Result<Self> {
+        let advertised_address = addresses.get(slot.index()).cloned().flatten();
+        let advertised_address = advertised_address.unwrap_or_else(|| listener.get_address().clone());
+        let (array_id, role) = (genesis.compute_id(), member.role());
+        let table_bytes = Member::get_table_bytes(&genesis) as u64;
+        tracing::info!(%array_id, %slot, ?role, release = identity.release, table_bytes, %advertised_address, "assigned");
+        let endpoint = Endpoint::new(EndpointSetup {
+            node: Arc::new(LocalNode::member(boot_key, slot, evidence)),
+            genesis: &genesis,
+            addresses,
+            listener: Some((listener, advertised_address)),
+            registry,
+            endpoint_index: 0,
+        })?;
+        // Twice a cell for each spare covers its bookkeeping and the allocator's overhead.
+        let spare_count = member.get_status().spare_limit.min(genesis.sector_count.into());
+        let memory_lock =
+            lock_memory(table_bytes, spare_count * 2 * CellLayout::get_cell_bytes(genesis.geometry) as u64);
+        if memory_lock != MemoryLock::Locked {
+            tracing::warn!(%array_id, %slot, "{memory_lock}");
+        }
+        Ok(Self {
+            logged_state: (role, member.record().segment),
+            member,
+            endpoint,
+            identity,
+            array_id,
+            slot,
+            release_key: genesis.release_key,
+            table_bytes,
+            memory_lock,
+            polling_time,
+            polling_deadline: now,
+            timers_held_until: if role == Role::Blank { now + MAX_JOIN_DELAY } else { Timestamp::ZERO },
+            read_quorum: genesis.geometry.read_quorum(),
+            trim_at: None,
+        })
+    }
+
+    pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
+        [self.get_member_deadline(), self.endpoint.poll_timeout(), self.trim_at].into_iter().flatten().min()
+    }
+
+    fn get_member_deadline(&self) -> Option<Timestamp> {
+        self.member.poll_timeout().map(|deadline| deadline.max(self.timers_held_until))
+    }
+
+    pub(crate) fn is_polling(&self, now: Timestamp) -> bool {
+        now < self.polling_deadline
+    }
+
+    pub(crate) fn is_retired(&self) -> bool {
+        self.member.role() == Role::Retired
+    }
+
+    /// Handles one batch of input, and sends its answers before any timer's work can delay them.
+    pub(crate) fn run_iteration(&mut self, now: Timestamp) {
+        while let Some(event) = self.endpoint.poll_event(now) {
+            self.handle_event(now, event);
+        }
+        self.endpoint.handle_timeout(now);
+        self.flush_output(now);
+        if self.get_member_deadline().is_some_and(|deadline| deadline <= now) {
+            self.member.handle_timeout(now);
+            self.flush_output(now);
+        }
+        if self.trim_at.take_if(|trim_at| *trim_at <= now).is_some() {
+            trim_heap();
+        }
+    }
+
+    fn handle_event(&mut self, now: Timestamp, event: EndpointEvent) {
+        match event {
+            EndpointEvent::Message { from, message } => {
+                if matches!(from, Peer::Client(_)) {
+                    self.polling_deadline = now + self.polling_time;
+                }
+                self.trim_at = Some(now + TRIM_DELAY);
+                self.member.handle_message(now, from, message);
+            }
+            EndpointEvent::Connected(_) if now < self.timers_held_until => {
+                let slots = (0..self.member.record().slots.len()).map(|index| Slot(index as u8));
+                if slots.filter(|slot| self.endpoint.is_connected(*slot)).count() >= self.read_quorum {
+                    self.timers_held_until = Timestamp::ZERO;
+                }
+            }
+            EndpointEvent::Connected(_) | EndpointEvent::Disconnected(_) => {}
+            EndpointEvent::Refused { slot, refusal } => {
+                tracing::warn!(array_id = %self.array_id, slot = %self.slot, peer_slot = %slot, %refusal, "a dial was refused");
+            }
+        }
+    }
+
+    fn flush_output(&mut self, now: Timestamp) {
+        let (role, record) = (self.member.role(), self.member.record());
+        if self.logged_state != (role, record.segment) {
+            self.logged_state = (role, record.segment);
+            // Before the output, so that a retired release receives none of it.
+            self.endpoint.raise_min_release(now, record.min_release);
+            let (segment, epoch) = (record.segment.0, record.get_epoch());
+            tracing::info!(array_id = %self.array_id, slot = %self.slot, ?role, segment, epoch, "role or segment changed");
+        }
+        while let Some(transmit) = self.member.poll_transmit() {
+            self.endpoint.send(now, &transmit);
+        }
+        self.endpoint.flush(now);
+    }
+
+    pub(crate) fn set_address(&mut self, slot: Slot, address: Address) -> Result<(), RequestError> {
+        let slot_count = self.member.record().slots.len();
+        self.endpoint
+            .set_address(slot, address)
+            .then_some(())
+            .ok_or(RequestError::SlotOutOfRange { slot, slot_count })
+    }
+
+    pub(crate) fn raise_min_release(
+        &mut self,
+        now: Timestamp,
+        order: &MinReleaseOrder,
+    ) -> Result<(), RequestError> {
+        if !order.is_signed_by(&self.release_key) {
+            return Err(RequestError::UnsignedOrder { min_release: order.min_release });
+        }
+        self.member.request_min_release(now, order.min_release);
+        Ok(())
+    }
+
+    pub(crate) fn get_status(&self, wakeup_count: u64) -> EnclaveStatus {
+        EnclaveStatus {
+            key: self.identity.key,
+            release: self.identity.release,
+            array_id: self.array_id,
+            slot: self.slot,
+            member: self.member.get_status(),
+            transport: self.endpoint.get_status(),
+            is_owner_connected: self
+                .member
+                .record()
+                .owner
+                .is_some_and(|owner| self.endpoint.has_session(owner.key)),
+            table_bytes: self.table_bytes,
+            memory_lock: self.memory_lock.clone(),
+            wakeup_count,
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! Endpoints on real sockets.
+
+mod network;
+mod relay;
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use ramvault_channel::testing::TestKeys;
+use ramvault_channel::{LocalNode, decode_refusal};
+use ramvault_protocol::{Destination, Slot};
+use ramvault_transport::{Address, Listener, Refusal};
+
+use crate::network::{Network, SLOT_COUNT, bind_loopback};
+use crate::relay::Relay;
+
+fn count_handshakes(network: &mut Network, index: usize) -> u64 {
+    network.get_node(index).endpoint.get_counters().handshake_count
+}
+
+#[test]
+fn members_keep_one_connection_per_pair_while_idle() {
+    let mut network = Network::start();
+    network.advance_time(Duration::from_secs(5));
+    let handshake_count = count_handshakes(&mut network, 0);
+    network.advance_time(Duration::from_secs(60));
+    assert_eq!(count_handshakes(&mut network, 0), handshake_count);
+    for index in 0..SLOT_COUNT {
+        assert_eq!(network.get_node(index).endpoint.get_status().connection_count, SLOT_COUNT - 1);
+    }
+}
+
+#[test]
+fn carries_messages_of_all_sizes_in_order_over_tcp_and_unix_sockets() {
+    let directory = tempfile::tempdir().unwrap();
+    let bind_unix =
+        |index: usize| Listener::bind(&Address::Unix(directory.path().join(index.to_string()))).unwrap();
+    for mut network in [Network::start(), Network::start_with(bind_unix, Address::clone)] {
+        let client = network.connect_client();
+        let (client_key, member_key) = (network.get_node(client).key, network.get_node(1).key);
+        for id in 0..19 {
+            assert!(network.send_message(
+                client,
+                Destination::Member(Slot(1), member_key),
+                id,
+                (1 << id).min(260_000)
+            ));
+        }
+        assert!(
+            !network.send_message(client, Destination::Address(Slot(1)), 99, 300_000),
+            "oversized message"
+        );
+        network.wait_until(|network| network.get_node(1).received.len() == 19);
+        assert_eq!(network.get_node(1).received, (0..19).map(|id| (client_key, id)).collect::<Vec<_>>());
+        network.deliver_message(1, Destination::Node(client_key), client, 7);
+    }
+}
+
+#[test]
+fn a_batch_costs_one_write_and_one_read() {
+    let mut network = Network::start();
+    let client = network.connect_client();
+    network.advance_time(Duration::from_secs(4));
+    let get_call_counts = |network: &mut Network| {
+        (
+            network.get_node(client).endpoint.get_counters().write_call_count,
+            network.get_node(0).endpoint.get_counters().read_call_count,
+        )
+    };
+    let (write_count, read_count) = get_call_counts(&mut network);
+    for id in 0..10 {
+        network.send_message(client, Destination::Address(Slot(0)), id, 900);
+    }
+    network.wait_until(|network| network.get_node(0).received.len() == 10);
+    assert_eq!(get_call_counts(&mut network), (write_count + 1, read_count + 1));
+}
+
+#[test]
+fn damaged_frames_cost_no_handshake() {
+    let relay = Relay::new(0.05);
+    let mut network = Network::start_with(|_| bind_loopback(), |address| relay.add_target(address));
+    let client = network.connect_client();
+    for id in 0..500 {
+        let slot = id as usize % SLOT_COUNT;
+        network.deliver_message(client, Destination::Address(Slot(slot as u8)), slot, id);
+    }
+    let counters = network.get_node(client).endpoint.get_counters();
+    assert_eq!((counters.handshake_count, counters.refusal_count), (SLOT_COUNT as u64, 0));
+    let members: Vec<_> =
+        (0..SLOT_COUNT).map(|index| network.get_node(index).endpoint.get_counters()).collect();
+    assert!(members.iter().any(|counters| counters.tampered_count > 0 && counters.replayed_count > 0));
+    assert!(members.iter().all(|counters| counters.refusal_count == 0));
+}
+
+#[test]
+fn delivers_each_message_at_most_once() {
+    let relay = Relay::new(0.05);
+    let mut network = Network::start_with(|_| bind_loopback(), |address| relay.add_target(address));
+    let client = network.connect_client();
+    for id in 0..2000 {
+        network.send_message(client, Destination::Address(Slot(0)), id, 50);
+    }
+    network.deliver_message(client, Destination::Address(Slot(0)), 0, 2000);
+    let mut ids: Vec<_> =
+        network.get_node(0).received.iter().map(|(_, id)| *id).filter(|id| *id < 2000).collect();
+    ids.sort_unstable();
+    assert!(ids.len() > 1600 && ids.windows(2).all(|pair| pair[0] < pair[1]), "received {ids:?}");
+}
+
+#[test]
+fn replaces_idle_black_holed_connections() {
+    let relay = Relay::new(0.0);
+    let mut network = Network::start_with(|_| bind_loopback(), |address| relay.add_target(address));
+    let client = network.connect_client();
+    relay.black_hole_open_connections();
+    network.advance_time(Duration::from_secs(30));
+    assert!(network.get_node(client).endpoint.get_counters().dial_count >= 2 * SLOT_COUNT as u64);
+    network.deliver_message(client, Destination::Address(Slot(3)), 3, 1);
+    network.deliver_message(0, Destination::Address(Slot(4)), 4, 2);
+    network.deliver_message(4, Destination::Address(Slot(0)), 0, 3);
+}
+
+#[test]
+fn a_restart_ends_the_backoff_of_peers_and_clients() {
+    let directory = tempfile::tempdir().unwrap();
+    let bind_unix =
+        |index: usize| Listener::bind(&Address::Unix(directory.path().join(index.to_string()))).unwrap();
+    let mut network = Network::start_with(bind_unix, Address::clone);
+    let client = network.connect_client();
+    network.kill_node(2);
+    network.advance_time(Duration::from_secs(60));
+    assert_eq!(network.count_connected(client), SLOT_COUNT - 1);
+    let dial_count = network.get_node(0).endpoint.get_counters().dial_count;
+    assert!(dial_count < 30, "{dial_count} dials in 60 s");
+
+    let restarted = network.add_member(Slot(2), 1, bind_unix(2));
+    network.advance_time(Duration::from_millis(1));
+    let key = network.get_node(restarted).key;
+    assert!([0, 1, 3, 4, client].into_iter().all(|index| network.get_node(index).endpoint.has_session(key)));
+}
+
+#[test]
+fn finds_members_from_one_address_and_after_a_move() {
+    let mut network = Network::start();
+    // The only address is listed under the wrong slot.
+    let client = network.add_node(
+        LocalNode::client(&network.keys.credential_key),
+        None,
+        vec![network.addresses[3].clone()],
+    );
+    network.wait_until(|network| network.count_connected(client) == SLOT_COUNT);
+    network.kill_node(1);
+    let moved = network.add_member(Slot(1), 1, bind_loopback());
+    network.deliver_message(client, Destination::Address(Slot(1)), moved, 1);
+    network.deliver_message(0, Destination::Address(Slot(1)), moved, 2);
+}
+
+#[test]
+fn a_second_enclave_of_a_slot_gets_only_messages_for_its_key() {
+    let mut network = Network::start();
+    let client = network.connect_client();
+    let clone = network.add_member(Slot(2), 1, bind_loopback());
+    network.advance_time(Duration::from_secs(1));
+    let (clone_key, founder_key) = (network.get_node(clone).key, network.get_node(2).key);
+    for from in [0, 1, 3, 4, client] {
+        network.deliver_message(from, Destination::Address(Slot(2)), 2, 1);
+        network.deliver_message(from, Destination::Member(Slot(2), clone_key), clone, 2);
+        network.deliver_message(from, Destination::Member(Slot(2), founder_key), 2, 3);
+    }
+    assert!(network.get_node(clone).received.iter().all(|(_, id)| *id == 2));
+    assert!(network.get_node(2).received.iter().all(|(_, id)| *id != 2));
+}
+
+#[test]
+fn a_refused_client_learns_the_cause() {
+    let mut network = Network::start();
+    let client = network.add_node(
+        LocalNode::client(&TestKeys::generate().credential_key),
+        None,
+        network.addresses.clone(),
+    );
+    network.wait_until(|network| {
+        network.get_node(client).endpoint.get_last_refusal(Slot(4)) == Some(&Refusal::WrongCredential)
+    });
+
+    let actual = network.genesis.compute_id();
+    network.genesis = network.keys.create_array().0;
+    let expected = Refusal::WrongArray { expected: network.genesis.compute_id(), actual };
+    let client =
+        network.add_node(LocalNode::client(&network.keys.credential_key), None, network.addresses.clone());
+    network
+        .wait_until(|network| network.get_node(client).endpoint.get_last_refusal(Slot(0)) == Some(&expected));
+    assert_eq!(network.count_connected(client), 0);
+}
+
+#[test]
+fn raising_min_release_disconnects_older_members() {
+    let mut network = Network::start();
+    network.kill_node(0);
+    let upgraded = network.add_member(Slot(0), 2, bind_loopback());
+    network.wait_until(|network| network.count_connected(upgraded) == SLOT_COUNT - 1);
+    let now = network.get_time();
+    network.get_node(upgraded).endpoint.raise_min_release(now, 2);
+    assert!(!network.send_message(upgraded, Destination::Address(Slot(1)), 1, 0));
+    let expected = Refusal::RetiredRelease { release: 1, min_release: 2 };
+    network.wait_until(|network| network.get_node(1).endpoint.get_last_refusal(Slot(0)) == Some(&expected));
+    assert_eq!(network.count_connected(upgraded), 0);
+}
+
+#[test]
+fn refuses_malformed_frames() {
+    let mut network = Network::start();
+    for input in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[3, 0, 0, 0, 1, 2, 3].repeat(9), &[0; 36]] {
+        let mut stream =
+            TcpStream::connect(network.addresses[0].as_ref().unwrap().as_tcp().unwrap()).unwrap();
+        let refusal_count = network.get_node(0).endpoint.get_counters().refusal_count;
+        stream.write_all(input).unwrap();
+        network
+            .wait_until(|network| network.get_node(0).endpoint.get_counters().refusal_count > refusal_count);
+        let mut response = Vec::new();
+        stream.read_to_end(&mut response).unwrap();
+        assert_eq!(decode_refusal(&response[4..][..response[0].into()]), Some(Refusal::MalformedFrame));
+    }
+    assert_eq!(network.count_connected(0), SLOT_COUNT - 1);
+}
+
+#[test]
+fn limits_unauthenticated_connections() {
+    let mut network = Network::start();
+    network.advance_time(Duration::from_secs(1));
+    let address = network.addresses[0].as_ref().unwrap().as_tcp().unwrap();
+    let _streams: Vec<_> = (0..100).map(|_| TcpStream::connect(address).unwrap()).collect();
+    network.connect_client();
+    assert!(network.get_node(0).endpoint.get_status().connection_count <= SLOT_COUNT + 32);
+    network.advance_time(Duration::from_secs(4));
+    assert_eq!(network.get_node(0).endpoint.get_status().connection_count, SLOT_COUNT);
+}
+
+#[test]
+fn drops_whole_messages_at_a_full_queue() {
+    let mut network = Network::start();
+    let client = network.connect_client();
+    network.advance_time(Duration::from_millis(1));
+    network.get_node(0).is_paused = true;
+    let mut sent_count = 0;
+    while network.send_message(client, Destination::Address(Slot(0)), sent_count, 200_000) {
+        sent_count += 1;
+        assert!(sent_count < 200, "40 MB were queued");
+        network.run_iteration();
+    }
+    assert_eq!(network.get_node(client).endpoint.get_counters().dropped_count, 1);
+    network.get_node(0).is_paused = false;
+    network.wait_until(|network| network.get_node(0).received.len() == sent_count as usize);
+    assert!(network.get_node(0).received.iter().map(|(_, id)| *id).eq(0..sent_count));
+}
+
+#[test]
+fn a_client_overtakes_a_backlog_between_members() {
+    let mut network = Network::start();
+    let client = network.connect_client();
+    network.advance_time(Duration::from_secs(1));
+    network.get_node(0).is_paused = true;
+    for from in 1..SLOT_COUNT {
+        network.send_message(from, Destination::Address(Slot(0)), 1, 20_000);
+    }
+    network.run_iteration();
+    network.send_message(client, Destination::Address(Slot(0)), 2, 0);
+    network.advance_time(Duration::from_millis(1));
+    network.get_node(0).is_paused = false;
+    network.wait_until(|network| network.get_node(0).received.len() == SLOT_COUNT);
+    assert!(network.get_node(0).received[..2].iter().any(|(_, id)| *id == 2));
+}

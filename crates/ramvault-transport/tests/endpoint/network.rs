@@ -1,0 +1,195 @@
+//! Runs the endpoints of one (4, 1) array on one `Poll`, with a clock that tests can advance.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll};
+use ramvault_channel::LocalNode;
+use ramvault_channel::testing::TestKeys;
+use ramvault_protocol::message::Body;
+use ramvault_protocol::{
+    Destination, Genesis, Message, NodeKey, SectorIndex, Segment, Slot, Timestamp, Transmit,
+};
+use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
+
+pub const SLOT_COUNT: usize = 5;
+
+pub struct Node {
+    pub endpoint: Endpoint,
+    pub key: NodeKey,
+    /// The sender and id of each received message.
+    pub received: Vec<(NodeKey, u32)>,
+    pub is_paused: bool,
+}
+
+pub struct Network {
+    pub keys: TestKeys,
+    pub genesis: Genesis,
+    /// The advertised addresses of the founders, which are nodes `0..SLOT_COUNT`.
+    pub addresses: Vec<Option<Address>>,
+    nodes: Vec<Option<Node>>,
+    poll: Poll,
+    origin: Instant,
+    skipped_time: Duration,
+}
+
+pub fn bind_loopback() -> Listener {
+    Listener::bind(&"127.0.0.1:0".parse().unwrap()).unwrap()
+}
+
+impl Network {
+    pub fn start() -> Self {
+        Self::start_with(|_| bind_loopback(), Address::clone)
+    }
+
+    /// Returns once all founders are connected. `advertise` maps a listen address to the advertised one.
+    pub fn start_with(
+        bind: impl Fn(usize) -> Listener,
+        mut advertise: impl FnMut(&Address) -> Address,
+    ) -> Self {
+        let keys = TestKeys::generate();
+        let (genesis, founders) = keys.create_array();
+        let listeners: Vec<_> = (0..SLOT_COUNT).map(bind).collect();
+        let addresses: Vec<_> =
+            listeners.iter().map(|listener| Some(advertise(listener.get_address()))).collect();
+        let mut network = Self {
+            keys,
+            genesis,
+            addresses: addresses.clone(),
+            nodes: Vec::new(),
+            poll: Poll::new().unwrap(),
+            origin: Instant::now(),
+            skipped_time: Duration::ZERO,
+        };
+        for ((founder, listener), address) in founders.into_iter().zip(listeners).zip(&addresses) {
+            network.add_node(founder, Some((listener, address.clone().unwrap())), addresses.clone());
+        }
+        network.wait_until(|network| {
+            (0..SLOT_COUNT).all(|index| network.count_connected(index) == SLOT_COUNT - 1)
+        });
+        network
+    }
+
+    pub fn add_node(
+        &mut self,
+        node: LocalNode,
+        listener: Option<(Listener, Address)>,
+        addresses: Vec<Option<Address>>,
+    ) -> usize {
+        let (key, endpoint_index) = (node.get_key(), self.nodes.len());
+        let registry = Arc::new(self.poll.registry().try_clone().unwrap());
+        let setup = EndpointSetup {
+            node: Arc::new(node),
+            genesis: &self.genesis,
+            addresses,
+            listener,
+            registry,
+            endpoint_index,
+        };
+        let endpoint = Endpoint::new(setup).unwrap();
+        self.nodes.push(Some(Node { endpoint, key, received: Vec::new(), is_paused: false }));
+        endpoint_index
+    }
+
+    pub fn add_member(&mut self, slot: Slot, release: u32, listener: Listener) -> usize {
+        let address = listener.get_address().clone();
+        self.add_node(
+            self.keys.create_member(slot, release),
+            Some((listener, address)),
+            self.addresses.clone(),
+        )
+    }
+
+    /// Returns once the client is connected to every slot.
+    pub fn connect_client(&mut self) -> usize {
+        let client =
+            self.add_node(LocalNode::client(&self.keys.credential_key), None, self.addresses.clone());
+        self.wait_until(|network| network.count_connected(client) == SLOT_COUNT);
+        client
+    }
+
+    pub fn kill_node(&mut self, index: usize) {
+        self.nodes[index] = None;
+    }
+
+    pub fn get_node(&mut self, index: usize) -> &mut Node {
+        self.nodes[index].as_mut().unwrap()
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.origin.elapsed() + self.skipped_time
+    }
+
+    pub fn count_connected(&mut self, index: usize) -> usize {
+        self.get_node(index).endpoint.get_status().slots.iter().filter(|slot| slot.is_connected).count()
+    }
+
+    /// Sends a message of about `padding_bytes` that carries `id`.
+    pub fn send_message(
+        &mut self,
+        from: usize,
+        destination: Destination,
+        id: u32,
+        padding_bytes: usize,
+    ) -> bool {
+        let body = Body::RepairHint { sectors: vec![SectorIndex(u32::MAX); padding_bytes / 5] };
+        let (now, message) = (self.get_time(), Message { segment: Segment(id.into()), body });
+        self.get_node(from).endpoint.send(now, &Transmit { destination, message })
+    }
+
+    /// Retransmits a message until node `to` has it.
+    pub fn deliver_message(&mut self, from: usize, destination: Destination, to: usize, id: u32) {
+        let expected = (self.get_node(from).key, id);
+        self.wait_until(|network| {
+            network.send_message(from, destination, id, 0);
+            network.get_node(to).received.contains(&expected)
+        });
+    }
+
+    /// Returns whether any socket had an event.
+    pub fn run_iteration(&mut self) -> bool {
+        let mut events = Events::with_capacity(256);
+        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        for event in &events {
+            if let Some(node) = &mut self.nodes[Endpoint::get_endpoint_index(event.token())] {
+                node.endpoint.handle_event(event);
+            }
+        }
+        let now = self.get_time();
+        for node in self.nodes.iter_mut().flatten().filter(|node| !node.is_paused) {
+            while let Some(event) = node.endpoint.poll_event(now) {
+                if let EndpointEvent::Message { from, message } = event {
+                    node.received.push((from.key(), message.segment.0.try_into().unwrap()));
+                }
+            }
+            node.endpoint.handle_timeout(now);
+            node.endpoint.flush(now);
+        }
+        !events.is_empty()
+    }
+
+    pub fn wait_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !condition(self) {
+            assert!(Instant::now() < deadline, "the condition did not hold within 60 s");
+            self.run_iteration();
+        }
+    }
+
+    /// Advances the clock by `duration` in small steps, and handles all input between them.
+    pub fn advance_time(&mut self, duration: Duration) {
+        let end = self.get_time() + duration;
+        while self.get_time() < end {
+            // An iteration without events may still write, so it takes a second one to find none.
+            while self.run_iteration() || self.run_iteration() || self.has_unread_input() {}
+            self.skipped_time += Duration::from_millis(50);
+        }
+    }
+
+    fn has_unread_input(&self) -> bool {
+        self.nodes
+            .iter()
+            .flatten()
+            .any(|node| !node.is_paused && node.endpoint.poll_timeout() == Some(Duration::ZERO))
+    }
+}
