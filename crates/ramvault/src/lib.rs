@@ -1,1 +1,45 @@
-//! The `ramvault` crate.
+//! Durable, rollback-proof 4 KiB sectors, stored in the RAM of other enclaves.
+//!
+//! A [`Volume`] has one writer, the signer. [`Volume::attach`] makes this process that writer and
+//! fences the previous one. The futures work on any executor, because the volume does its I/O on
+//! threads of its own. `docs/integration.md` is the guide.
+
+#![warn(missing_docs)]
+#![deny(unsafe_code)]
+
+mod addresses;
+mod creation;
+mod credential;
+mod driver;
+mod error;
+mod metrics;
+mod operation;
+mod options;
+mod sector;
+mod volume;
+
+pub use pollster::block_on;
+pub use ramvault_channel::{Evidence, Refusal};
+pub use ramvault_codec::Geometry;
+pub use ramvault_protocol::volume::{
+    ArrayName, Corruption, InvalidArgument, MAX_BATCH_SECTORS, Overload, UnavailableCause, UnknownCause,
+    VolumeVersion as Version, WriteRouting,
+};
+pub use ramvault_protocol::{Genesis, NodeKey, Release, WriterConfig};
+pub use ramvault_transport::Address;
+
+pub use addresses::Addresses;
+pub use creation::{
+    ArraySpec, CreateError, DEFAULT_CACHE_LINE_COUNT, VolumeSpec, create_volume, get_cache_line_count,
+    get_home_sector_count,
+};
+pub use credential::{Credential, CredentialError};
+pub use error::{ConnectionFailures, Error};
+pub use metrics::MetricsSnapshot;
+pub use operation::Operation;
+pub use options::Options;
+pub use sector::{BatchWrite, Sector, SectorState};
+pub use volume::Volume;
+
+/// The size of a sector. A shorter payload is padded with zeros.
+pub const SECTOR_BYTES: usize = 4096;

@@ -45,6 +45,9 @@ pub enum UnknownCause {
     Fenced { epoch: Epoch },
     #[error("the write was sent but not acknowledged: {0}")]
     Timeout(UnavailableCause),
+    /// Reported by the code that drives the volume, if it fails with operations open.
+    #[error("the signer's I/O thread failed while the operation was open")]
+    WriterFailed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]

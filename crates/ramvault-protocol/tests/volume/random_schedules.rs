@@ -238,7 +238,9 @@ fn classify_result(result: Option<&OperationResult>) -> &'static str {
         Some(Err(VolumeError::InvalidArgument(InvalidArgument::VersionNotWritten { .. }))) => "not written",
         Some(Err(VolumeError::InvalidArgument(_))) => "invalid",
         Some(Err(VolumeError::OutcomeUnknown(UnknownCause::Fenced { .. }))) => "unknown: fenced",
-        Some(Err(VolumeError::OutcomeUnknown(UnknownCause::Timeout(_)))) => "unknown: timeout",
+        Some(Err(VolumeError::OutcomeUnknown(UnknownCause::Timeout(_) | UnknownCause::WriterFailed))) => {
+            "unknown: timeout"
+        }
         Some(Err(VolumeError::Overloaded(Overload::CacheLines { .. }))) => "overloaded: lines",
         Some(Err(VolumeError::Overloaded(Overload::OpenOperations { .. }))) => "overloaded: operations",
         Some(Err(VolumeError::Overloaded(Overload::OpenWrites { .. }))) => "overloaded: writes",

@@ -1,0 +1,111 @@
+//! Creates a volume from blank enclaves. It does no I/O.
+
+use std::collections::HashSet;
+
+use ramvault_channel::{CredentialKey, EvidenceVerifier, Refusal, generate_random_bytes};
+use ramvault_codec::DataKey;
+use ramvault_protocol::volume::{LayoutError, compute_default_line_count, compute_home_sector_count};
+use ramvault_protocol::{GenesisError, NodeKey};
+
+use crate::{ArrayName, Credential, Evidence, Genesis, Geometry, Release, SECTOR_BYTES};
+
+/// The default of [`VolumeSpec::cache_line_count`].
+pub const DEFAULT_CACHE_LINE_COUNT: u32 = 32_768;
+
+/// What a volume is created from. None of it is secret.
+#[derive(Clone, Debug)]
+pub struct VolumeSpec {
+    /// The number of sectors.
+    pub capacity: u64,
+    /// The public key of the attestation platform. It must come from a trusted source, not the host.
+    pub platform_key: [u8; 32],
+    /// The public key that signs enclave builds. It must come from a trusted source, not the host.
+    pub release_key: [u8; 32],
+    /// The oldest enclave release that may hold shards.
+    pub min_release: Release,
+    /// The arrays that hold the sectors.
+    pub homes: Vec<ArraySpec>,
+    /// The array that commits recent writes. Without it, a batch cannot span homes.
+    pub cache: Option<ArraySpec>,
+    /// The most lines in the cache array. See [`get_cache_line_count`].
+    pub cache_line_count: u32,
+}
+
+/// The blank enclaves of one array.
+#[derive(Clone, Debug)]
+pub struct ArraySpec {
+    /// The numbers of data and parity slots. Its body size must be [`SECTOR_BYTES`].
+    pub geometry: Geometry,
+    /// The boot key and evidence of each slot's first member.
+    pub founders: Vec<(NodeKey, Evidence)>,
+}
+
+/// Why [`create_volume`] refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum CreateError {
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    #[error("the geometry of {array} holds {actual} bytes per sector, expected {SECTOR_BYTES}")]
+    SectorSize { array: ArrayName, actual: usize },
+    #[error("the enclave for slot {slot} of {array} is refused: {refusal}")]
+    Evidence { array: ArrayName, slot: usize, refusal: Refusal },
+    #[error("the enclave for slot {slot} of {array} is already listed for another slot")]
+    DuplicateEnclave { array: ArrayName, slot: usize },
+    #[error("{array}: {cause}")]
+    Genesis { array: ArrayName, cause: GenesisError },
+}
+
+/// Verifies every enclave's evidence and generates the volume's keys.
+///
+/// The host must then hand each array's [`Genesis`], from [`Credential::homes`] and
+/// [`Credential::cache`], to that array's enclaves. The credential itself goes only to signers.
+pub fn create_volume(spec: &VolumeSpec) -> Result<Credential, CreateError> {
+    let home_sector_count = compute_home_sector_count(spec.capacity, spec.homes.len())?;
+    let line_count = get_cache_line_count(spec.capacity, spec.cache_line_count);
+    let credential_key = CredentialKey::generate();
+    let mut verifier = EvidenceVerifier::simulated(spec.platform_key, spec.release_key, spec.min_release);
+    let mut boot_keys = HashSet::new();
+
+    let mut create_genesis = |array, ArraySpec { geometry, founders }: &ArraySpec, sector_count| {
+        if geometry.body_bytes() != SECTOR_BYTES {
+            return Err(CreateError::SectorSize { array, actual: geometry.body_bytes() });
+        }
+        let identities = founders.iter().enumerate().map(|(slot, (boot_key, evidence))| {
+            if !boot_keys.insert(*boot_key) {
+                return Err(CreateError::DuplicateEnclave { array, slot });
+            }
+            let result = verifier.verify_evidence(*boot_key, evidence);
+            result.map_err(|refusal| CreateError::Evidence { array, slot, refusal })
+        });
+        let genesis = Genesis {
+            geometry: *geometry,
+            sector_count,
+            platform_key: spec.platform_key,
+            release_key: spec.release_key,
+            credential_key: credential_key.get_public_key(),
+            min_release: spec.min_release,
+            founders: identities.collect::<Result<_, _>>()?,
+        };
+        genesis.validate().map_err(|cause| CreateError::Genesis { array, cause })?;
+        Ok(genesis)
+    };
+
+    let homes = (spec.homes.iter().enumerate())
+        .map(|(index, home)| create_genesis(ArrayName::Home(index), home, home_sector_count))
+        .collect::<Result<_, _>>()?;
+    let cache =
+        spec.cache.as_ref().map(|cache| create_genesis(ArrayName::Cache, cache, line_count)).transpose()?;
+    let data_key = DataKey::from_bytes(generate_random_bytes());
+    Ok(Credential { data_key, credential_key, capacity: spec.capacity, homes, cache })
+}
+
+/// Returns the number of sectors in each home array, for a memory check before creation.
+pub fn get_home_sector_count(capacity: u64, home_count: usize) -> u64 {
+    capacity.div_ceil(home_count.max(1) as u64)
+}
+
+/// Returns the number of lines in the cache array: `cache_line_count`, or fewer for a small volume.
+pub fn get_cache_line_count(capacity: u64, cache_line_count: u32) -> u32 {
+    cache_line_count.min(compute_default_line_count(capacity))
+}

@@ -1,0 +1,197 @@
+//! The secret that identifies a volume and admits its signer, and its file format.
+//!
+//! The format is [`MAGIC`], a little-endian `u32` format version, the postcard encoding of
+//! [`Contents`], the data key, the signing key, and the SHA-256 of all that, which detects
+//! truncation and accidental damage.
+
+use std::fmt;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use ramvault_channel::CredentialKey;
+use ramvault_codec::{DataKey, SecretBytes, compute_digest};
+use ramvault_protocol::volume::{LayoutError, VolumeLayout, compute_home_sector_count};
+use serde::{Deserialize, Serialize};
+
+use crate::{Genesis, SECTOR_BYTES};
+
+const MAGIC: &[u8; 20] = b"ramvault credential\n";
+const FORMAT_VERSION: u32 = 1;
+const DIGEST_BYTES: usize = 32;
+const KEY_BYTES: usize = 32;
+
+/// The most home arrays, with 16 slots each, need under 3 MiB.
+const MAX_FILE_BYTES: u64 = 4 << 20;
+
+/// A volume's data key, its signer's signing key, and the genesis of each array.
+///
+/// Whoever holds it can read, write and fence. It pins the array ids, so a host cannot substitute
+/// blank arrays. The keys are wiped on drop, and `Debug` omits them.
+#[derive(Clone)]
+pub struct Credential {
+    pub(crate) data_key: DataKey,
+    pub(crate) credential_key: CredentialKey,
+    pub(crate) capacity: u64,
+    pub(crate) homes: Vec<Genesis>,
+    pub(crate) cache: Option<Genesis>,
+}
+
+/// The public part. The two keys follow it as raw bytes, so that no serializer copies them.
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    capacity: u64,
+    homes: Vec<Genesis>,
+    cache: Option<Genesis>,
+}
+
+/// Why a credential could not be loaded or saved.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum CredentialError {
+    #[error("cannot access the credential {}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("the credential {} has mode {mode:04o}, expected access by its owner only (chmod 600)", path.display())]
+    Permissions { path: PathBuf, mode: u32 },
+    #[error("not a ramvault credential")]
+    NotACredential,
+    #[error("the credential has format version {actual}, and this build reads version {FORMAT_VERSION}")]
+    UnsupportedVersion { actual: u32 },
+    #[error("the credential is damaged: {cause}")]
+    Damaged { cause: String },
+}
+
+impl CredentialError {
+    fn from_damage(cause: impl fmt::Display) -> Self {
+        Self::Damaged { cause: cause.to_string() }
+    }
+}
+
+impl Credential {
+    /// Reads a file that [`save`](Self::save) wrote. Refuses one that its group or others can access.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, CredentialError> {
+        let path = path.as_ref();
+        let convert_error = |cause| CredentialError::Io { path: path.to_owned(), cause };
+        let mut file = File::open(path).map_err(convert_error)?;
+        let metadata = file.metadata().map_err(convert_error)?;
+        if !metadata.is_file() || metadata.len() > MAX_FILE_BYTES {
+            return Err(CredentialError::NotACredential);
+        }
+        let mode = metadata.permissions().mode() & 0o7777;
+        if mode & 0o077 != 0 {
+            return Err(CredentialError::Permissions { path: path.to_owned(), mode });
+        }
+        let mut bytes = SecretBytes::zeroed(metadata.len() as usize);
+        file.read_exact(&mut bytes).map_err(convert_error)?;
+        Self::from_bytes(&bytes)
+    }
+
+    /// Durably writes a new file with mode 0600. Refuses to overwrite, because a volume is lost
+    /// with its credential.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<(), CredentialError> {
+        let path = path.as_ref();
+        let directory =
+            path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        let write_file = || {
+            let mut file = tempfile::NamedTempFile::new_in(directory)?;
+            file.write_all(&self.to_bytes())?;
+            file.as_file().sync_all()?;
+            file.persist_noclobber(path)?;
+            File::open(directory)?.sync_all()
+        };
+        write_file().map_err(|cause| CredentialError::Io { path: path.to_owned(), cause })
+    }
+
+    /// Returns the file's contents, for delivery over an attested channel.
+    pub fn to_bytes(&self) -> SecretBytes {
+        let contents =
+            Contents { capacity: self.capacity, homes: self.homes.clone(), cache: self.cache.clone() };
+        let mut bytes = SecretBytes::from_slice(MAGIC);
+        bytes.extend_from_slice(&FORMAT_VERSION.to_le_bytes());
+        bytes.extend_from_slice(&postcard::to_vec(&contents).expect("a vector accepts any credential"));
+        bytes.extend_from_slice(self.data_key.expose_bytes());
+        bytes.extend_from_slice(self.credential_key.expose_bytes());
+        let digest = compute_digest(&bytes);
+        bytes.extend_from_slice(&digest);
+        bytes
+    }
+
+    /// Parses the output of [`to_bytes`](Self::to_bytes).
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, CredentialError> {
+        let create_truncation_error = || CredentialError::from_damage("it is truncated");
+        let rest = bytes.strip_prefix(MAGIC).ok_or(CredentialError::NotACredential)?;
+        let (version, rest) = rest.split_first_chunk().ok_or_else(create_truncation_error)?;
+        let actual = u32::from_le_bytes(*version);
+        if actual != FORMAT_VERSION {
+            return Err(CredentialError::UnsupportedVersion { actual });
+        }
+        let (rest, digest) = rest.split_last_chunk::<DIGEST_BYTES>().ok_or_else(create_truncation_error)?;
+        if compute_digest(&bytes[..bytes.len() - DIGEST_BYTES]) != *digest {
+            return Err(CredentialError::from_damage("its checksum does not match"));
+        }
+        let (rest, credential_key) =
+            rest.split_last_chunk::<KEY_BYTES>().ok_or_else(create_truncation_error)?;
+        let (rest, data_key) = rest.split_last_chunk::<KEY_BYTES>().ok_or_else(create_truncation_error)?;
+        let Contents { capacity, homes, cache } =
+            postcard::from_bytes_exact(rest).map_err(CredentialError::from_damage)?;
+        let (data_key, credential_key) =
+            (DataKey::from_bytes(*data_key), CredentialKey::from_bytes(*credential_key));
+        let credential = Self { data_key, credential_key, capacity, homes, cache };
+        credential.validate()?;
+        Ok(credential)
+    }
+
+    fn validate(&self) -> Result<(), CredentialError> {
+        let home_sector_count = compute_home_sector_count(self.capacity, self.homes.len())
+            .map_err(CredentialError::from_damage)?;
+        self.iter_arrays().try_for_each(Genesis::validate).map_err(CredentialError::from_damage)?;
+        if self.homes.iter().any(|home| home.sector_count != home_sector_count)
+            || self.iter_arrays().any(|genesis| genesis.geometry.body_bytes() != SECTOR_BYTES)
+        {
+            return Err(CredentialError::from_damage("its arrays do not match its capacity and sector size"));
+        }
+        Ok(())
+    }
+
+    /// Returns the number of sectors.
+    pub fn capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    /// Returns the genesis of each home array. A genesis is public.
+    pub fn homes(&self) -> &[Genesis] {
+        &self.homes
+    }
+
+    /// Returns the genesis of the cache array, if the volume has one.
+    pub fn cache(&self) -> Option<&Genesis> {
+        self.cache.as_ref()
+    }
+
+    /// Returns the arrays in the order of their indexes in [`VolumeLayout`].
+    pub(crate) fn iter_arrays(&self) -> impl Iterator<Item = &Genesis> {
+        self.homes.iter().chain(&self.cache)
+    }
+
+    /// Returns the mapping from sectors to home arrays. It is public.
+    pub fn create_layout(&self) -> VolumeLayout {
+        let create_layout = || -> Result<_, LayoutError> {
+            let array_id = self.homes[0].compute_id();
+            let placement_key = *array_id.0.first_chunk().expect("an array id has 32 bytes");
+            let line_count = self.cache.as_ref().map(|cache| cache.sector_count);
+            VolumeLayout::new(self.capacity, self.homes.len(), line_count, SECTOR_BYTES, placement_key)
+        };
+        create_layout().expect("creation and parsing validate the shape")
+    }
+}
+
+impl fmt::Debug for Credential {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        (formatter.debug_struct("Credential"))
+            .field("capacity", &self.capacity)
+            .field("home_count", &self.homes.len())
+            .field("has_cache", &self.cache.is_some())
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,90 @@
+//! One array's writer, joined to its sockets.
+
+use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayWriter, Slot, Timestamp};
+use ramvault_transport::{Endpoint, EndpointEvent};
+
+use super::shared_state::ArrayLinks;
+use crate::ConnectionFailures;
+
+pub(super) struct ArrayConnection {
+    /// The array's index in the volume.
+    pub index: usize,
+    /// When this array next needs an iteration. Zero after any input.
+    pub deadline: Timestamp,
+    slot_count: u8,
+    writer: ArrayWriter,
+    endpoint: Endpoint,
+    have_links_changed: bool,
+    has_written: bool,
+}
+
+impl ArrayConnection {
+    pub fn new(index: usize, slot_count: usize, writer: ArrayWriter, endpoint: Endpoint) -> Self {
+        let (deadline, slot_count) = (Timestamp::ZERO, slot_count as u8);
+        Self { index, deadline, slot_count, writer, endpoint, have_links_changed: true, has_written: false }
+    }
+
+    pub fn handle_readiness(&mut self, event: &mio::event::Event) {
+        self.endpoint.handle_event(event);
+        self.deadline = Timestamp::ZERO;
+    }
+
+    pub fn handle_command(&mut self, now: Timestamp, command: ArrayCommand) {
+        self.has_written |= matches!(command, ArrayCommand::Write { .. });
+        self.writer.handle_command(now, command);
+        self.deadline = Timestamp::ZERO;
+    }
+
+    /// Reads from the sockets, runs the timers, and appends the writer's events to `events`.
+    pub fn receive(&mut self, now: Timestamp, events: &mut Vec<(usize, ArrayEvent)>) {
+        while let Some(event) = self.endpoint.poll_event(now) {
+            self.have_links_changed |= !matches!(event, EndpointEvent::Message { .. });
+            match event {
+                EndpointEvent::Message { from, message } => self.writer.handle_message(now, from, message),
+                EndpointEvent::Connected(slot) => self.writer.handle_connect(now, slot),
+                EndpointEvent::Disconnected(slot) => self.writer.handle_disconnect(now, slot),
+                EndpointEvent::Refused { .. } => {}
+            }
+        }
+        self.endpoint.handle_timeout(now);
+        if self.writer.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.writer.handle_timeout(now);
+        }
+        self.collect_events(events);
+    }
+
+    /// Group-commits the queued commands, writes to the sockets, and sets the next deadline.
+    pub fn send(&mut self, now: Timestamp, events: &mut Vec<(usize, ArrayEvent)>) {
+        self.writer.flush(now);
+        while let Some(transmit) = self.writer.poll_transmit() {
+            self.endpoint.send(now, &transmit);
+        }
+        self.endpoint.flush(now);
+        self.collect_events(events);
+        let deadlines = [self.writer.poll_timeout(), self.endpoint.poll_timeout()];
+        self.deadline = deadlines.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
+    }
+
+    fn collect_events(&mut self, events: &mut Vec<(usize, ArrayEvent)>) {
+        events.extend(std::iter::from_fn(|| self.writer.poll_event()).map(|event| (self.index, event)));
+    }
+
+    pub fn take_changed_links(&mut self) -> Option<ArrayLinks> {
+        if !std::mem::take(&mut self.have_links_changed) {
+            return None;
+        }
+        let slots = (0..self.slot_count).map(Slot);
+        let failures: ConnectionFailures = (slots.filter(|&slot| !self.endpoint.is_connected(slot)))
+            .map(|slot| (slot.index(), self.endpoint.get_last_refusal(slot).cloned()))
+            .collect();
+        Some(ArrayLinks { connected_count: usize::from(self.slot_count) - failures.iter().count(), failures })
+    }
+
+    /// Sends the final `commit`. Members would otherwise keep the last entries provisional until they seal.
+    pub fn send_final_commit(&mut self, now: Timestamp) {
+        if self.has_written {
+            self.writer.handle_command(now, ArrayCommand::Confirm { token: u64::MAX });
+            self.send(now, &mut Vec::new());
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Assigns the arrays to worker threads and starts them.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_channel::oneshot;
+use mio::{Poll, Waker};
+use parking_lot::Mutex;
+use ramvault_channel::{LocalNode, generate_random_bytes};
+use ramvault_protocol::volume::VolumeState;
+use ramvault_protocol::{ArrayWriter, Epoch, Timestamp, WriterSetup};
+use ramvault_transport::{Endpoint, EndpointSetup};
+
+use super::Driver;
+use super::array::ArrayConnection;
+use super::descriptors::reserve_descriptors;
+use super::shared_state::SharedState;
+use super::signal::WorkerSignal;
+use super::worker::{ExitGuard, WAKER_TOKEN, Worker};
+use crate::{Addresses, Credential, Error, Options};
+
+/// An epoll instance, its clone for the endpoints, and an eventfd.
+const DESCRIPTORS_PER_WORKER: usize = 3;
+
+/// How long the cache array's worker polls after its last traffic.
+const POLLING_DURATION: Duration = Duration::from_micros(500);
+
+type AttachReceiver = oneshot::Receiver<Result<Epoch, Error>>;
+
+impl Driver {
+    /// Starts the attach, whose result arrives through the receiver. `addresses` must be validated.
+    pub fn start(
+        credential: &Credential,
+        addresses: &Addresses,
+        options: &Options,
+    ) -> Result<(Arc<Self>, AttachReceiver), Error> {
+        let layout = credential.create_layout();
+        let home_worker_count = options.get_home_thread_count(layout.home_count());
+        let worker_count = home_worker_count + usize::from(layout.cache_array().is_some());
+        let array_workers: Vec<_> = (0..layout.home_count())
+            .map(|home| home % home_worker_count)
+            .chain(layout.cache_array().map(|_| home_worker_count))
+            .collect();
+        let socket_count: usize = addresses.iter_arrays().map(Vec::len).sum();
+        reserve_descriptors(socket_count + DESCRIPTORS_PER_WORKER * worker_count)?;
+
+        let convert_error = |error: io::Error| Error::System(format!("cannot start an I/O thread: {error}"));
+        let create_poll = |_| {
+            let poll = Poll::new()?;
+            let registry = Arc::new(poll.registry().try_clone()?);
+            let signal = WorkerSignal::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
+            Ok((poll, (registry, signal)))
+        };
+        let (polls, (registries, signals)): (Vec<_>, (Vec<_>, Vec<_>)) =
+            (0..worker_count).map(create_poll).collect::<io::Result<_>>().map_err(convert_error)?;
+
+        let node = Arc::new(LocalNode::client(&credential.credential_key));
+        let mut worker_arrays: Vec<Vec<ArrayConnection>> = polls.iter().map(|_| Vec::new()).collect();
+        for (array, (genesis, addresses)) in credential.iter_arrays().zip(addresses.iter_arrays()).enumerate()
+        {
+            let worker = array_workers[array];
+            let endpoint = Endpoint::new(EndpointSetup {
+                node: Arc::clone(&node),
+                genesis,
+                addresses: addresses.iter().cloned().map(Some).collect(),
+                listener: None,
+                registry: Arc::clone(&registries[worker]),
+                endpoint_index: worker_arrays[worker].len(),
+            });
+            let config =
+                if worker < home_worker_count { &options.home_writer } else { &options.cache_writer };
+            let setup = WriterSetup {
+                genesis: genesis.clone(),
+                key: node.get_key(),
+                data_key: credential.data_key.clone(),
+                seed: generate_random_bytes(),
+                config: config.clone(),
+            };
+            let writer = ArrayWriter::new(setup, Timestamp::ZERO);
+            let endpoint = endpoint.map_err(convert_error)?;
+            worker_arrays[worker].push(ArrayConnection::new(array, addresses.len(), writer, endpoint));
+        }
+
+        let (attach_sender, attach_receiver) = oneshot::channel();
+        let volume = VolumeState::new(layout.clone(), options.create_volume_config(), Timestamp::ZERO);
+        let state = Mutex::new(SharedState::new(volume, array_workers, attach_sender));
+        let driver = Arc::new(Self { clock_origin: Instant::now(), layout, state, signals });
+
+        // All workers exist before the first spawn, so that a failed spawn drops the others' guards too.
+        let workers: Vec<_> = (polls.into_iter().zip(worker_arrays).enumerate())
+            .map(|(index, (poll, arrays))| {
+                let is_polling = options.polling && index == home_worker_count;
+                let polling_duration = if is_polling { POLLING_DURATION } else { Duration::ZERO };
+                (Worker::new(index, poll, arrays, polling_duration), ExitGuard::new(Arc::clone(&driver)))
+            })
+            .collect();
+        // In reverse, because the attach begins at the cache array.
+        for (index, (worker, guard)) in workers.into_iter().enumerate().rev() {
+            let name = if index < home_worker_count {
+                format!("ramvault-home{index}")
+            } else {
+                "ramvault-cache".into()
+            };
+            std::thread::Builder::new()
+                .name(name)
+                .spawn(|| guard.run_worker(worker))
+                .map_err(convert_error)?;
+        }
+        Ok((driver, attach_receiver))
+    }
+}

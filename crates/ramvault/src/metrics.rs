@@ -1,0 +1,192 @@
+//! Counters and latency histograms of one attachment. They contain no sector index and no data.
+
+use std::fmt;
+use std::sync::Weak;
+use std::time::Duration;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
+use ramvault_protocol::volume::{Outcome, VolumeCounters};
+use serde::Serialize;
+
+use crate::Error;
+use crate::driver::Driver;
+
+/// The upper bounds of the latency buckets. One more bucket has no bound.
+const BUCKET_BOUNDS_US: [u64; 17] = [
+    100, 200, 300, 500, 800, 1_200, 2_000, 3_000, 5_000, 10_000, 20_000, 50_000, 100_000, 250_000, 500_000,
+    1_000_000, 5_000_000,
+];
+
+/// A volume's counters since attach, and its current queue lengths.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct MetricsSnapshot {
+    /// Acknowledged writes, batches, discards and updates that wrote.
+    pub commit_count: u64,
+    /// Successful reads, and updates that declined to write.
+    pub read_count: u64,
+    /// Operations that failed with [`Error::Conflict`].
+    pub conflict_count: u64,
+    /// Operations that failed with [`Error::Fenced`].
+    pub fenced_count: u64,
+    /// Operations that failed with [`Error::Unavailable`].
+    pub unavailable_count: u64,
+    /// Operations that failed with [`Error::Overloaded`].
+    pub overloaded_count: u64,
+    /// Operations that failed with [`Error::OutcomeUnknown`].
+    pub outcome_unknown_count: u64,
+    /// Operations that failed with [`Error::Corrupt`].
+    pub corrupt_count: u64,
+    /// Operations that failed with [`Error::InvalidArgument`].
+    pub invalid_argument_count: u64,
+    /// Writes sent to the cache array.
+    pub cache_write_count: u64,
+    /// Writes sent directly to a home array.
+    pub direct_write_count: u64,
+    /// Sectors copied from the cache array to a home array.
+    pub write_back_count: u64,
+    /// Reads answered by a home array.
+    pub home_read_count: u64,
+    /// Reads answered from the signer's memory.
+    pub memory_read_count: u64,
+    /// Operations that have not finished.
+    pub open_operation_count: u64,
+    /// Cache lines in use.
+    pub dirty_line_count: u64,
+    /// Members that have a session with this signer.
+    pub connected_member_count: u64,
+    /// Whether a successor has attached.
+    pub is_fenced: bool,
+}
+
+impl MetricsSnapshot {
+    pub(crate) fn set_volume_counters(&mut self, counters: VolumeCounters) {
+        self.cache_write_count = counters.cache_write_count;
+        self.direct_write_count = counters.direct_write_count;
+        self.write_back_count = counters.write_back_count;
+        self.home_read_count = counters.home_read_count;
+        self.memory_read_count = counters.memory_read_count;
+    }
+}
+
+/// Plain integers, updated under the driver's lock. `prometheus_client`'s histogram would add a
+/// second lock to each operation.
+#[derive(Clone, Default)]
+pub(crate) struct LatencyHistogram {
+    bucket_counts: [u64; BUCKET_BOUNDS_US.len() + 1],
+    sum: Duration,
+}
+
+impl LatencyHistogram {
+    fn record_latency(&mut self, latency: Duration) {
+        let index = BUCKET_BOUNDS_US.partition_point(|&bound| Duration::from_micros(bound) < latency);
+        self.bucket_counts[index] += 1;
+        self.sum += latency;
+    }
+
+    fn encode(&self, encoder: &mut DescriptorEncoder, name: &str, help: &str) -> fmt::Result {
+        let bounds = BUCKET_BOUNDS_US.iter().map(|&bound| bound as f64 / 1e6).chain([f64::MAX]);
+        let buckets: Vec<_> = bounds.zip(self.bucket_counts).collect();
+        let count = self.bucket_counts.iter().sum();
+        let mut encoder = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
+        encoder.encode_histogram::<NoLabelSet>(self.sum.as_secs_f64(), count, &buckets, None)
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Latencies {
+    commit: LatencyHistogram,
+    read: LatencyHistogram,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Metrics(pub MetricsSnapshot, pub Latencies);
+
+impl Metrics {
+    pub(crate) fn record_success(&mut self, outcome: &Outcome, latency: Duration) {
+        let Self(counters, latencies) = self;
+        let (count, histogram) = match outcome {
+            Outcome::Written(_) => (&mut counters.commit_count, &mut latencies.commit),
+            Outcome::Read(_) => (&mut counters.read_count, &mut latencies.read),
+            Outcome::Erased | Outcome::UpdateReady(_) => return,
+        };
+        *count += 1;
+        histogram.record_latency(latency);
+    }
+
+    pub(crate) fn record_error(&mut self, error: &Error) {
+        let counters = &mut self.0;
+        *match error {
+            Error::Conflict { .. } => &mut counters.conflict_count,
+            Error::Fenced { .. } => &mut counters.fenced_count,
+            Error::Unavailable { .. } => &mut counters.unavailable_count,
+            Error::Overloaded { .. } => &mut counters.overloaded_count,
+            Error::OutcomeUnknown { .. } => &mut counters.outcome_unknown_count,
+            Error::Corrupt { .. } => &mut counters.corrupt_count,
+            Error::InvalidArgument(_) => &mut counters.invalid_argument_count,
+            Error::InvalidConfiguration(_) | Error::Closed | Error::System(_) => return,
+        } += 1;
+    }
+
+    fn encode(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let Self(counters, latencies) = self;
+        let help = "Time from the submission of a write to its commit acknowledgment.";
+        latencies.commit.encode(encoder, "ramvault_commit_latency_seconds", help)?;
+        let help = "Time from the submission of a read to its confirmed answer.";
+        latencies.read.encode(encoder, "ramvault_read_latency_seconds", help)?;
+
+        let errors = [
+            ("conflict", counters.conflict_count),
+            ("fenced", counters.fenced_count),
+            ("unavailable", counters.unavailable_count),
+            ("overloaded", counters.overloaded_count),
+            ("outcome_unknown", counters.outcome_unknown_count),
+            ("corrupt", counters.corrupt_count),
+            ("invalid_argument", counters.invalid_argument_count),
+        ];
+        encode_counters(encoder, "ramvault_client_errors", "Failed operations.", "kind", &errors)?;
+        let writes = [
+            ("cache", counters.cache_write_count),
+            ("direct", counters.direct_write_count),
+            ("write_back", counters.write_back_count),
+        ];
+        encode_counters(encoder, "ramvault_client_writes", "Writes sent to an array.", "route", &writes)?;
+        let reads = [("home", counters.home_read_count), ("memory", counters.memory_read_count)];
+        encode_counters(encoder, "ramvault_client_reads", "Sector values loaded.", "source", &reads)?;
+
+        let gauges = [
+            ("ramvault_client_open_operations", "Unfinished operations.", counters.open_operation_count),
+            ("ramvault_client_dirty_lines", "Cache lines in use.", counters.dirty_line_count),
+            ("ramvault_client_connected_members", "Members with a session.", counters.connected_member_count),
+            ("ramvault_client_fenced", "1 once a successor has attached.", counters.is_fenced.into()),
+        ];
+        gauges.into_iter().try_for_each(|(name, help, value)| {
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&(value as i64))
+        })
+    }
+}
+
+fn encode_counters(
+    encoder: &mut DescriptorEncoder,
+    name: &str,
+    help: &str,
+    label_name: &str,
+    counts: &[(&str, u64)],
+) -> fmt::Result {
+    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+    counts.iter().try_for_each(|&(label, count)| {
+        family.encode_family(&[(label_name, label)])?.encode_counter::<NoLabelSet, _, u64>(&count, None)
+    })
+}
+
+/// Reads the metrics at each scrape, and reports none once the volume is gone.
+#[derive(Debug)]
+pub(crate) struct VolumeCollector(pub Weak<Driver>);
+
+impl Collector for VolumeCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        self.0.upgrade().map_or(Ok(()), |driver| driver.get_metrics().encode(&mut encoder))
+    }
+}

@@ -1,0 +1,110 @@
+//! Limits and tuning of an attached volume.
+
+use std::num::NonZero;
+use std::time::Duration;
+
+use ramvault_protocol::volume::VolumeConfig;
+
+use crate::{Error, WriteRouting, WriterConfig};
+
+/// With fewer cores, a polling thread takes its core from the signer's other threads.
+const MIN_POLLING_CORE_COUNT: usize = 8;
+const CORES_PER_HOME_THREAD: usize = 4;
+const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Limits and tuning for [`Volume::attach_with_options`](crate::Volume::attach_with_options).
+/// No option affects safety.
+///
+/// ```
+/// use std::time::Duration;
+///
+/// let options = ramvault::Options { operation_timeout: Duration::from_secs(1), ..Default::default() };
+/// ```
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// How long attach may take. The default is 8 s.
+    pub attach_timeout: Duration,
+    /// How long an operation may stay open. The default is 5 s.
+    pub operation_timeout: Duration,
+    /// More operations are refused as [`Error::Overloaded`]. The default is 16,384.
+    pub max_open_operations: usize,
+    /// The most sectors that the signer caches, at 4 KiB each. 0 disables the cache. The default is 49,152.
+    pub read_cache_sectors: usize,
+    /// The threads that serve the home arrays. `None` is one per 4 cores. The cache array has its own.
+    pub home_thread_count: Option<usize>,
+    /// Lets the cache array's thread poll instead of sleep while it has traffic, which lowers
+    /// latency and costs up to one core. The default is on with 8 cores or more.
+    pub polling: bool,
+    /// Whether a write goes to the cache array or to its home.
+    pub write_routing: WriteRouting,
+    /// The longest that a write stays only in the cache array. The default is 1 s.
+    pub write_back_delay: Duration,
+    /// Timers and batching for the cache array.
+    pub cache_writer: WriterConfig,
+    /// Timers and batching for each home array.
+    pub home_writer: WriterConfig,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        let config = VolumeConfig::default();
+        Self {
+            attach_timeout: config.attach_timeout,
+            operation_timeout: config.operation_timeout,
+            max_open_operations: config.max_open_operations,
+            read_cache_sectors: config.read_cache_sectors,
+            home_thread_count: None,
+            polling: get_core_count() >= MIN_POLLING_CORE_COUNT,
+            write_routing: config.write_routing,
+            write_back_delay: config.write_back_delay,
+            cache_writer: WriterConfig::default(),
+            home_writer: WriterConfig::default(),
+        }
+    }
+}
+
+impl Options {
+    pub(crate) fn validate(&self) -> Result<(), Error> {
+        let durations = [
+            ("attach_timeout", self.attach_timeout),
+            ("operation_timeout", self.operation_timeout),
+            ("write_back_delay", self.write_back_delay),
+        ];
+        if let Some((name, value)) =
+            durations.iter().find(|(_, value)| value.is_zero() || *value > MAX_TIMEOUT)
+        {
+            let message = format!("{name} is {value:?}, expected more than 0 and at most {MAX_TIMEOUT:?}");
+            return Err(Error::InvalidConfiguration(message));
+        }
+        let counts = [
+            ("max_open_operations", Some(self.max_open_operations)),
+            ("home_thread_count", self.home_thread_count),
+        ];
+        match counts.iter().find(|(_, value)| *value == Some(0)) {
+            Some((name, _)) => Err(Error::InvalidConfiguration(format!("{name} is 0, expected at least 1"))),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn create_volume_config(&self) -> VolumeConfig {
+        let defaults = VolumeConfig::default();
+        VolumeConfig {
+            attach_timeout: self.attach_timeout,
+            operation_timeout: self.operation_timeout,
+            max_open_operations: self.max_open_operations,
+            max_open_writes: self.max_open_operations.max(defaults.max_open_writes),
+            read_cache_sectors: self.read_cache_sectors,
+            write_routing: self.write_routing,
+            write_back_delay: self.write_back_delay,
+            ..defaults
+        }
+    }
+
+    pub(crate) fn get_home_thread_count(&self, home_count: usize) -> usize {
+        self.home_thread_count.unwrap_or(get_core_count() / CORES_PER_HOME_THREAD).clamp(1, home_count)
+    }
+}
+
+fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}

@@ -1,0 +1,75 @@
+//! A sector as callers read and write it.
+
+use std::sync::Arc;
+
+use ramvault_codec::SecretBytes;
+use ramvault_protocol::volume::{Body, SectorContent, SectorValue, SectorWrite};
+
+use crate::{Error, InvalidArgument, SECTOR_BYTES, Version};
+
+/// One version of a sector. Clones share the bytes, and the last one wipes them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Sector(pub(crate) SectorValue);
+
+/// What the last write of a sector was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SectorState {
+    /// There was none. The version is [`Version::UNWRITTEN`].
+    Unwritten,
+    /// A discard.
+    Discarded,
+    /// A write of data.
+    Written,
+}
+
+impl Sector {
+    /// Returns the version that [`Volume::write_if`](crate::Volume::write_if) must expect.
+    pub fn version(&self) -> Version {
+        self.0.version
+    }
+
+    /// Tells a sector that was never written from a discarded one.
+    pub fn state(&self) -> SectorState {
+        match self.0.content {
+            SectorContent::Unwritten => SectorState::Unwritten,
+            SectorContent::Discarded => SectorState::Discarded,
+            SectorContent::Written(_) => SectorState::Written,
+        }
+    }
+
+    /// Returns [`SECTOR_BYTES`] bytes if the state is [`SectorState::Written`].
+    pub fn data(&self) -> Option<&[u8]> {
+        match &self.0.content {
+            SectorContent::Written(body) => Some(body),
+            SectorContent::Unwritten | SectorContent::Discarded => None,
+        }
+    }
+}
+
+/// One sector of a [`Volume::write_batch`](crate::Volume::write_batch).
+#[derive(Clone, Copy)]
+pub struct BatchWrite<'a> {
+    /// The sector's index.
+    pub sector: u64,
+    /// If set, the whole batch has no effect unless the sector has this version.
+    pub expected: Option<Version>,
+    /// At most [`SECTOR_BYTES`] bytes, padded with zeros. `None` discards the sector.
+    pub data: Option<&'a [u8]>,
+}
+
+impl BatchWrite<'_> {
+    pub(crate) fn copy_to_write(&self) -> Result<SectorWrite, Error> {
+        let body = self.data.map(copy_to_body).transpose()?;
+        Ok(SectorWrite { sector: self.sector, body, expected_version: self.expected })
+    }
+}
+
+pub(crate) fn copy_to_body(data: &[u8]) -> Result<Body, Error> {
+    let Some(padding_bytes) = SECTOR_BYTES.checked_sub(data.len()) else {
+        return Err(InvalidArgument::BodyLength { expected: SECTOR_BYTES, actual: data.len() }.into());
+    };
+    let mut body = SecretBytes::with_capacity(SECTOR_BYTES);
+    body.extend_from_slice(data);
+    body.append_zeroed(padding_bytes);
+    Ok(Arc::new(body))
+}

@@ -1,0 +1,211 @@
+//! The handle through which a signer uses an attached volume.
+
+use std::fmt;
+use std::sync::Arc;
+
+use prometheus_client::registry::Registry;
+use ramvault_protocol::volume::{Operation as Request, OperationId, Outcome, UpdateDecision};
+
+use crate::driver::{Driver, UpdateInput};
+use crate::metrics::VolumeCollector;
+use crate::sector::copy_to_body;
+use crate::{
+    Addresses, BatchWrite, Credential, Error, InvalidArgument, MAX_BATCH_SECTORS, MetricsSnapshot, Operation,
+    Options, Sector, Version,
+};
+
+/// An attached volume: sectors `0..capacity`, with this process as their only writer.
+///
+/// Operations are linearizable. Those that return an [`Operation`] are submitted by the call
+/// itself, not by the first poll. Clones share one attachment, and dropping the last one starts
+/// [`close`](Self::close).
+#[derive(Clone)]
+pub struct Volume {
+    attachment: Arc<Attachment>,
+    epoch: u32,
+}
+
+struct Attachment(Arc<Driver>);
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        drop(self.0.start_close());
+    }
+}
+
+impl Volume {
+    /// Becomes the volume's writer, with default [`Options`], and fences the previous one for good.
+    ///
+    /// It never creates a volume: it fails unless the arrays named in `credential` prove their state.
+    /// A home array that is unavailable fails only the operations on its own sectors.
+    pub async fn attach(credential: &Credential, addresses: &Addresses) -> Result<Self, Error> {
+        Self::attach_with_options(credential, addresses, Options::default()).await
+    }
+
+    /// Like [`attach`](Self::attach). An attach that fails or is dropped may still have fenced
+    /// the previous writer.
+    pub async fn attach_with_options(
+        credential: &Credential,
+        addresses: &Addresses,
+        options: Options,
+    ) -> Result<Self, Error> {
+        options.validate()?;
+        addresses.validate(credential)?;
+        let (driver, attach_result) = Driver::start(credential, addresses, &options)?;
+        let attachment = Arc::new(Attachment(driver));
+        let epoch = attach_result.await.unwrap_or_else(|_| Err(Error::from_thread_failure()))?;
+        Ok(Self { attachment, epoch })
+    }
+
+    fn get_driver(&self) -> &Arc<Driver> {
+        &self.attachment.0
+    }
+
+    /// Returns the number of sectors.
+    pub fn capacity(&self) -> u64 {
+        self.get_driver().capacity()
+    }
+
+    /// Returns this writer's epoch, which is greater than that of every earlier writer.
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    /// Returns the latest acknowledged write of `sector`, or a newer one.
+    pub fn read(&self, sector: u64) -> Operation<Sector> {
+        Operation::new(self.get_driver().submit(Ok(Request::Read { sector })), extract_sector)
+    }
+
+    /// Replaces `sector` with `data`, padded with zeros, and returns the new version once it has committed.
+    pub fn write(&self, sector: u64, data: &[u8]) -> Operation<Version> {
+        self.submit_write(BatchWrite { sector, expected: None, data: Some(data) })
+    }
+
+    /// Like [`write`](Self::write), but fails with [`Error::Conflict`] unless `sector` has version `expected`.
+    pub fn write_if(&self, sector: u64, expected: Version, data: &[u8]) -> Operation<Version> {
+        self.submit_write(BatchWrite { sector, expected: Some(expected), data: Some(data) })
+    }
+
+    /// Replaces `sector` with a versioned tombstone. See also [`wait_erased`](Self::wait_erased).
+    pub fn discard(&self, sector: u64) -> Operation<Version> {
+        self.submit_write(BatchWrite { sector, expected: None, data: None })
+    }
+
+    fn submit_write(&self, write: BatchWrite<'_>) -> Operation<Version> {
+        Operation::new(self.get_driver().submit(write.copy_to_write().map(Request::Write)), extract_version)
+    }
+
+    /// Writes 1 to [`MAX_BATCH_SECTORS`] distinct sectors, all or none. Each gets the returned version.
+    pub fn write_batch(&self, writes: &[BatchWrite<'_>]) -> Operation<Version> {
+        let request = match writes.len() {
+            1..=MAX_BATCH_SECTORS => writes.iter().map(BatchWrite::copy_to_write).collect(),
+            actual => Err(InvalidArgument::BatchLength { actual, limit: MAX_BATCH_SECTORS }.into()),
+        };
+        Operation::new(self.get_driver().submit(request.map(Request::WriteBatch)), extract_version)
+    }
+
+    /// Waits until no member holds a shard of `sector` that is older than `version`.
+    pub fn wait_erased(&self, sector: u64, version: Version) -> Operation<()> {
+        let receiver = self.get_driver().submit(Ok(Request::WaitErased { sector, version }));
+        Operation::new(receiver, |outcome| (outcome == Outcome::Erased).then_some(()))
+    }
+
+    /// Reads `sector`, calls `change`, and writes what it returns, with no other write in between.
+    ///
+    /// Returns the new version, or `None` if `change` returned `None`. Updates of one sector queue
+    /// behind each other and never conflict. The update starts when first polled, and `change` runs
+    /// at most once, in the polling task.
+    ///
+    /// What `change` sees is proven current only when the update returns `Ok`, so release nothing
+    /// that depends on it before then. Dropping the future before `change` has run writes nothing.
+    pub fn update<F, B>(
+        &self,
+        sector: u64,
+        change: F,
+    ) -> impl Future<Output = Result<Option<Version>, Error>> + use<F, B>
+    where
+        F: FnOnce(&Sector) -> Option<B>,
+        B: AsRef<[u8]>,
+    {
+        let driver = Arc::clone(self.get_driver());
+        async move {
+            let (id, input) = driver.begin_update(sector)?;
+            let guard = UpdateGuard { driver: &driver, id };
+            let current = match input {
+                UpdateInput::Ready(value) => Sector(value),
+                UpdateInput::Pending(receiver) => Operation::new(receiver, extract_sector).await?,
+            };
+            let decision = match change(&current) {
+                Some(data) => UpdateDecision::Write(copy_to_body(data.as_ref())?),
+                None => UpdateDecision::Keep,
+            };
+            drop(current);
+            let receiver = driver.finish_update(id, decision);
+            std::mem::forget(guard);
+            Operation::new(receiver, |outcome| Some(extract_version(outcome))).await
+        }
+    }
+
+    /// Refuses new operations with [`Error::Closed`], waits for the open ones, and disconnects.
+    ///
+    /// Closing is optional: an acknowledged write is durable without it. It fails only if an I/O
+    /// thread has failed.
+    pub async fn close(&self) -> Result<(), Error> {
+        self.get_driver().start_close().await.map_err(|_| Error::from_thread_failure())
+    }
+
+    /// Returns the current counters.
+    pub fn get_metrics(&self) -> MetricsSnapshot {
+        self.get_driver().get_metrics().0
+    }
+
+    /// Adds this volume's metrics, named `ramvault_*`, to `registry`. That does not keep the volume open.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        registry.register_collector(Box::new(VolumeCollector(Arc::downgrade(self.get_driver()))));
+    }
+
+    /// Returns this volume's metrics in the OpenMetrics text format, which Prometheus scrapes.
+    pub fn encode_metrics(&self) -> String {
+        let mut registry = Registry::default();
+        self.register_metrics(&mut registry);
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string accepts any text");
+        text
+    }
+}
+
+impl fmt::Debug for Volume {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Volume")
+            .field("capacity", &self.capacity())
+            .field("epoch", &self.epoch)
+            .finish()
+    }
+}
+
+/// Unlocks the sector if the update's future is dropped, or its function panics, before the write.
+struct UpdateGuard<'a> {
+    driver: &'a Driver,
+    id: OperationId,
+}
+
+impl Drop for UpdateGuard<'_> {
+    fn drop(&mut self) {
+        self.driver.cancel_update(self.id);
+    }
+}
+
+fn extract_sector(outcome: Outcome) -> Option<Sector> {
+    match outcome {
+        Outcome::Read(value) | Outcome::UpdateReady(value) => Some(Sector(value)),
+        Outcome::Written(_) | Outcome::Erased => None,
+    }
+}
+
+fn extract_version(outcome: Outcome) -> Option<Version> {
+    match outcome {
+        Outcome::Written(version) => Some(version),
+        Outcome::Read(_) | Outcome::UpdateReady(_) | Outcome::Erased => None,
+    }
+}
