@@ -50,7 +50,7 @@ impl ErasureCode {
         Self { geometry, kernels, matrix, parity_tables, decode_plans: BTreeMap::new() }
     }
 
-    /// Writes shard `i`, then shard `slot_count + i`, to `slot_outputs[i]`.
+    /// Writes shard `i`, to `slot_outputs[i]`, then shard `slot_count + i` if the outputs have room for two.
     ///
     /// # Panics
     /// If the stripe or the outputs do not have the lengths that the geometry defines.
@@ -60,17 +60,20 @@ impl ErasureCode {
         let sources = self.split_stripe(stripe);
         let mut parity_outputs = Outputs::new();
         let mut spare_outputs = Outputs::new();
+        let has_spares = slot_outputs[0].len() > shard_bytes;
         for (slot, output) in slot_outputs.iter_mut().enumerate() {
-            assert_eq!(output.len(), 2 * shard_bytes, "slot_outputs[{slot}] must hold two shards");
+            let expected_bytes = shard_bytes * (1 + usize::from(has_spares));
+            assert_eq!(output.len(), expected_bytes, "slot_outputs[{slot}] has the wrong length");
             let (primary, spare) = output.split_at_mut(shard_bytes);
             match sources.get(slot) {
                 Some(source) => primary.copy_from_slice(source),
                 None => parity_outputs.push(primary),
             }
-            spare_outputs.push(spare);
+            spare_outputs.extend(has_spares.then_some(spare));
         }
         parity_outputs.extend(spare_outputs);
-        (self.kernels.encode)(&self.parity_tables, &sources, &mut parity_outputs);
+        let table_bytes = parity_outputs.len() * sources.len() * self.kernels.table_bytes;
+        (self.kernels.encode)(&self.parity_tables[..table_bytes], &sources, &mut parity_outputs);
     }
 
     /// Writes one shard to `output`.

@@ -82,6 +82,7 @@ pub enum Body {
     Promise {
         ballot: Ballot,
         last: Version,
+        protected: Version,
         accepted: Option<(Ballot, Arc<Record>)>,
     },
     /// Asks a voter to catch up through `start`. With `is_forced` it may store an undecodable write without shards.
@@ -193,6 +194,8 @@ pub struct Fetch {
 pub struct Progress {
     pub is_voter: bool,
     pub last: Version,
+    /// `last`, or less if the member holds an entry above `stable` without its spares.
+    pub protected: Version,
     pub commit: Version,
     /// `min(last, commit)`, or less while the member needs its peers' spares for a repair.
     pub applied: Version,

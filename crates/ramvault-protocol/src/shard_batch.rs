@@ -125,6 +125,10 @@ impl ShardBatch {
         (0..self.len()).map(move |index| self.get(geometry, index))
     }
 
+    pub(crate) fn lacks_spares(&self) -> bool {
+        self.items.iter().any(|item| matches!(item.location, Location::Data { spare: None, .. }))
+    }
+
     pub(crate) fn iter_sectors(&self) -> impl Iterator<Item = SectorIndex> {
         self.items.iter().map(|item| item.sector)
     }

@@ -45,7 +45,8 @@ impl Member {
     pub(super) fn handle_prepare(&mut self, from: Slot, ballot: Ballot) {
         if self.promise(from, ballot) {
             let accepted = self.acceptor.accepted.clone();
-            self.send_to_slot(from, Body::Promise { ballot, last: self.sequence.last(), accepted });
+            let (last, protected) = (self.sequence.last(), self.sequence.protected());
+            self.send_to_slot(from, Body::Promise { ballot, last, protected, accepted });
         }
     }
 
@@ -57,9 +58,9 @@ impl Member {
     }
 
     pub(super) fn answer_level_request(&mut self) {
-        let last = self.sequence.last();
+        let protected = self.sequence.protected();
         if let Some(LevelRequest { ballot, .. }) =
-            self.acceptor.level_request.take_if(|request| last >= request.start)
+            self.acceptor.level_request.take_if(|request| protected >= request.start)
         {
             self.send_to_slot(ballot.proposer, Body::Leveled { ballot });
         }

@@ -1,9 +1,9 @@
-//! Fills a gap in the log from the peers' primaries and spares.
+//! Fills a gap in the log, or the spares that an entry arrived without, from the peers' logs.
 
 use std::collections::BTreeMap;
 
 use super::Member;
-use crate::backoff::{compute_backoff, is_due};
+use crate::backoff::{compute_backoff, find_earliest, is_due};
 use crate::gather::{Resolution, decode_version, encode_resolution};
 use crate::message::{Body, TARGET_MESSAGE_BYTES};
 use crate::{SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
@@ -23,13 +23,25 @@ struct Request {
     replies: Vec<Reply>,
 }
 
+/// The log range `(after, until]` that the member needs next.
+#[derive(Clone, Copy)]
+struct Need {
+    after: Version,
+    until: Version,
+    /// The member holds the range and lacks only its spares.
+    is_for_spares: bool,
+}
+
 #[derive(Default)]
 pub(super) struct CatchUp {
-    pub deadline: Option<Timestamp>,
-    /// The frontier that the deadline and the request refer to.
+    deadline: Option<Timestamp>,
+    /// The start of the range that the deadline and the request refer to.
     after: Version,
     request: Option<Request>,
     attempt_count: u32,
+    /// The oldest entry without spares, and when the member stops waiting for `stable` to pass it.
+    spare_timer: Option<(Version, Timestamp)>,
+    spares_needed_through: Version,
     /// Refill could not tell the version of some sector, so this member's log is incomplete through here.
     pub incomplete_through: Version,
 }
@@ -39,6 +51,10 @@ impl CatchUp {
         *self = Self { incomplete_through: self.incomplete_through, ..Self::default() };
     }
 
+    pub fn find_deadline(&self) -> Option<Timestamp> {
+        find_earliest([self.deadline, self.spare_timer.map(|(_, deadline)| deadline)])
+    }
+
     #[cfg(feature = "inspection")]
     pub fn iter_replies(&self) -> impl Iterator<Item = &Reply> {
         self.request.iter().flat_map(|request| &request.replies)
@@ -46,22 +62,36 @@ impl CatchUp {
 }
 
 impl Member {
-    /// Returns the end of the first gap that is known to exist.
-    fn find_catch_up_target(&self) -> Option<Version> {
+    fn find_need(&self) -> Option<Need> {
+        let frontier = self.sequence.frontier();
         let level_start = self.acceptor.level_request.map(|request| request.start).unwrap_or_default();
-        let target = self.sequence.find_gap_end().unwrap_or(self.sequence.commit().max(level_start));
-        (target > self.sequence.frontier()).then_some(target)
+        let required = self.sequence.commit().max(level_start);
+        let gap_end = self.sequence.find_gap_end().unwrap_or(required);
+        let gap =
+            (gap_end > frontier).then_some(Need { after: frontier, until: gap_end, is_for_spares: false });
+        let until = self.catch_up.spares_needed_through.max(level_start).min(frontier);
+        let first_unprotected = self.sequence.find_first_unprotected().filter(|&version| version <= until);
+        let spares =
+            first_unprotected.map(|version| Need { after: version.previous(), until, is_for_spares: true });
+        // A gap above `required` may be undecodable, and must not block the spares.
+        if required > frontier { gap } else { spares.or(gap) }
     }
 
     /// The writer's resend gets the first `retry_timeout` to close a gap, because it is cheaper.
     pub(super) fn schedule_catch_up(&mut self) {
-        let has_gap = self.find_catch_up_target().is_some();
-        if !has_gap || self.catch_up.after != self.sequence.frontier() {
-            self.catch_up.restart();
-            self.catch_up.after = self.sequence.frontier();
+        let need = self.find_need();
+        let first_unprotected = self.sequence.find_first_unprotected();
+        let catch_up = &mut self.catch_up;
+        if need.is_none_or(|need| need.after != catch_up.after) {
+            catch_up.after = need.map_or(Version(0), |need| need.after);
+            (catch_up.deadline, catch_up.request, catch_up.attempt_count) = (None, None, 0);
         }
-        if has_gap {
-            self.catch_up.deadline.get_or_insert(self.now + self.config.retry_timeout);
+        if need.is_some() {
+            catch_up.deadline.get_or_insert(self.now + self.config.retry_timeout);
+        }
+        let waiting = first_unprotected.filter(|&version| version > catch_up.spares_needed_through);
+        if waiting != catch_up.spare_timer.map(|(version, _)| version) {
+            catch_up.spare_timer = waiting.map(|version| (version, self.now + self.config.spare_timeout));
         }
     }
 
@@ -74,14 +104,17 @@ impl Member {
     }
 
     pub(super) fn handle_catch_up_timeout(&mut self) {
+        if self.catch_up.spare_timer.take_if(|(_, deadline)| *deadline <= self.now).is_some() {
+            self.catch_up.spares_needed_through = self.sequence.frontier();
+            self.expedite_catch_up();
+        }
         if is_due(self.catch_up.deadline, self.now) && !self.store_decodable_prefix() {
             self.request_log_range();
         }
     }
 
     fn request_log_range(&mut self) {
-        let Some(until) = self.find_catch_up_target() else { return };
-        let after = self.catch_up.after;
+        let Some(Need { after, until, is_for_spares }) = self.find_need() else { return };
         let attempt_count = self.catch_up.attempt_count;
         self.catch_up.attempt_count = attempt_count.saturating_add(1);
         self.catch_up.deadline = Some(self.now + compute_backoff(self.config.retry_timeout, attempt_count));
@@ -90,7 +123,10 @@ impl Member {
         let source_count = self.geometry.decode_quorum() + 1;
         let holders = self.peers.select(|peer| peer.last > after).intersection(self.find_responsive_voters());
         let mut sources = holders.intersection(self.get_other_slots()).take_last(source_count);
-        if attempt_count > 0 || sources.len() < source_count || self.is_sealed() {
+        if is_for_spares {
+            // Without spares, decoding takes a read quorum, which may have to include this member.
+            sources = self.record.get_occupied_slots();
+        } else if attempt_count > 0 || sources.len() < source_count || self.is_sealed() {
             sources = self.get_other_slots();
         }
         // A retry keeps the earlier answers, so that a lossy network still assembles a quorum.
@@ -140,7 +176,10 @@ impl Member {
 
     /// Stores the entries that the replies determine, in order. Returns true if the frontier moved.
     fn store_decodable_prefix(&mut self) -> bool {
+        // The progress that came with a reply may have changed what is needed.
+        self.schedule_catch_up();
         let Some(request) = self.catch_up.request.take() else { return false };
+        let is_for_spares = self.catch_up.after < self.sequence.frontier();
         let through = self.store_entries(&request.replies);
         if through <= self.catch_up.after {
             self.catch_up.request = Some(request);
@@ -148,7 +187,12 @@ impl Member {
         }
         // A write that no reply lists is skipped too, so the barrier applies whether or not a skip was seen.
         let skip_barrier = request.replies.iter().map(|reply| reply.commit).max().unwrap_or_default();
-        self.sequence.advance(through, skip_barrier);
+        if through > self.sequence.frontier() {
+            self.sequence.advance(through, skip_barrier);
+        }
+        if is_for_spares {
+            self.sequence.mark_protected(through);
+        }
         self.writer.is_ack_pending = true;
         self.expedite_catch_up();
         true
@@ -165,7 +209,9 @@ impl Member {
         let mut entries = BTreeMap::<Version, BTreeMap<SectorIndex, Vec<(Slot, SectorShards<'_>)>>>::new();
         for reply in replies {
             for write in reply.shards.iter(self.geometry) {
-                if write.version <= through.min(reply.through) && !self.sequence.contains(write.version) {
+                let is_needed =
+                    !self.sequence.contains(write.version) || self.sequence.is_unprotected(write.version);
+                if write.version <= through.min(reply.through) && is_needed {
                     entries
                         .entry(write.version)
                         .or_default()
@@ -199,9 +245,12 @@ impl Member {
                     &mut entry,
                 );
             }
-            self.counters.catch_up_writes += entry.len() as u64;
-            for write in entry.iter(self.geometry) {
-                self.store_logged_write(write);
+            if self.sequence.contains(version) {
+                self.counters.late_spares += entry.len() as u64;
+                entry.iter(self.geometry).for_each(|write| self.storage.add_spare(write));
+            } else {
+                self.counters.catch_up_writes += entry.len() as u64;
+                entry.iter(self.geometry).for_each(|write| self.store_logged_write(write));
             }
         }
         through
@@ -212,9 +261,9 @@ impl Member {
     fn may_store_undecodable(&self, version: Version, replies: &[Reply]) -> bool {
         let is_forced =
             self.acceptor.level_request.is_some_and(|request| request.is_forced && version <= request.start);
-        let answered: SlotSet = replies.iter().map(|reply| reply.from).collect();
+        let answered: SlotSet = replies.iter().map(|reply| reply.from).chain([self.slot]).collect();
         (version <= self.sequence.commit() || is_forced)
             && self.catch_up.attempt_count >= UNDECODABLE_ATTEMPTS
-            && answered.len() + 1 >= self.geometry.read_quorum()
+            && answered.len() >= self.geometry.read_quorum()
     }
 }

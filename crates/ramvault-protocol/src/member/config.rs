@@ -17,6 +17,7 @@ pub enum RefillMode {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct MemberConfig {
     /// The first timeout of a request to a peer. Later attempts double it.
     pub retry_timeout: Duration,
@@ -28,6 +29,8 @@ pub struct MemberConfig {
     pub orphan_timeout: Duration,
     /// How long `stable` stays behind before members exchange their progress.
     pub status_timeout: Duration,
+    /// How long an entry without spares may stay above `stable` before the member decodes its own.
+    pub spare_timeout: Duration,
     /// How long a slot leaves requests unanswered before it may be declared vacant.
     pub vacancy_timeout: Duration,
     /// The spare count at which the writer must pause. At three quarters of it, silent slots become vacant.
@@ -55,6 +58,7 @@ impl Default for MemberConfig {
             proposal_stagger: Duration::from_millis(3),
             orphan_timeout: Duration::from_secs(1),
             status_timeout: Duration::from_millis(100),
+            spare_timeout: Duration::from_millis(50),
             vacancy_timeout: Duration::from_millis(500),
             spare_limit: None,
             scrub_period: Duration::from_secs(15 * 60),

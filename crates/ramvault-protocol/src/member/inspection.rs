@@ -40,6 +40,9 @@ impl Member {
         let get_shard_index =
             |slot: Slot, is_spare| slot.index() + usize::from(is_spare) * self.geometry.slot_count();
         let mut visit_cell = |location, sector, is_spare, cell: &'a [u8]| {
+            if cell.is_empty() {
+                return;
+            }
             let value = storage.codec.read(cell, CellAddress { sector, is_spare }).map(|(_, value)| value);
             visit(HeldShard {
                 location,
@@ -98,9 +101,12 @@ impl Member {
     pub fn iter_log_cells_mut(&mut self) -> impl Iterator<Item = (SectorIndex, &mut [u8])> {
         let spares = self.storage.spares.iter_mut().map(|(&(_, sector), cell)| (sector, &mut **cell));
         let provisional = self.storage.provisional.values_mut().flatten();
-        spares.chain(
-            provisional
-                .flat_map(|write| [(write.sector, &mut *write.primary), (write.sector, &mut *write.spare)]),
-        )
+        spares
+            .chain(
+                provisional.flat_map(|write| {
+                    [(write.sector, &mut *write.primary), (write.sector, &mut *write.spare)]
+                }),
+            )
+            .filter(|(_, cell)| !cell.is_empty())
     }
 }

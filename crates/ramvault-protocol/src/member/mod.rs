@@ -195,7 +195,7 @@ impl Member {
             self.announcer.deadline,
             self.storage.has_removable_spares(self.sequence.stable()).then_some(self.now),
             self.peers.status_deadline,
-            self.catch_up.deadline,
+            self.catch_up.find_deadline(),
             self.gathers.iter().map(|task| task.deadline).min(),
             self.get_refill_deadline(),
             self.repair.deadline,

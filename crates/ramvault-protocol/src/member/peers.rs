@@ -75,6 +75,7 @@ impl Member {
         Progress {
             is_voter: self.is_voter(),
             last: self.sequence.last(),
+            protected: self.sequence.protected(),
             commit: self.sequence.commit(),
             applied: self
                 .repair

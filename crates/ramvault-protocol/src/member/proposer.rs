@@ -14,6 +14,12 @@ const MAX_PHASE_RETRIES: u32 = 3;
 /// Leveling is forced only after this many attempts in which every voter had time to promise.
 const FORCED_LEVEL_FAILURES: u32 = 3;
 
+/// What one promise reports.
+struct Holding {
+    last: Version,
+    protected: Version,
+}
+
 enum Phase {
     Probe {
         probe_id: u64,
@@ -22,7 +28,7 @@ enum Phase {
     Prepare {
         ballot: Ballot,
         probe: ProbeResult,
-        lasts: Vec<Version>,
+        holdings: Vec<Holding>,
         adopted: Option<(Ballot, Arc<Record>)>,
     },
     /// Brings a write quorum up to the record's `start`, so that it survives before anything depends on it.
@@ -171,11 +177,12 @@ impl Member {
                     }
                 }
             }
-            (Phase::Prepare { probe, lasts, adopted, .. }, Body::Promise { ballot, last, accepted })
-                if Some(ballot) == own_ballot =>
-            {
+            (
+                Phase::Prepare { probe, holdings, adopted, .. },
+                Body::Promise { ballot, last, protected, accepted },
+            ) if Some(ballot) == own_ballot => {
                 probe.answered.insert(from);
-                lasts.push(last);
+                holdings.push(Holding { last, protected });
                 let get_ballot =
                     |accepted: &Option<(Ballot, _)>| accepted.as_ref().map(|&(ballot, _)| ballot);
                 if get_ballot(&accepted) > get_ballot(adopted) {
@@ -208,7 +215,12 @@ impl Member {
                 self.proposer.highest_round =
                     self.proposer.highest_round.max(promised_round).saturating_add(1);
                 let ballot = Ballot { round: self.proposer.highest_round, proposer: self.slot };
-                self.start_phase(Phase::Prepare { ballot, probe: result, lasts: Vec::new(), adopted: None });
+                self.start_phase(Phase::Prepare {
+                    ballot,
+                    probe: result,
+                    holdings: Vec::new(),
+                    adopted: None,
+                });
             }
             Phase::Probe { .. } => {
                 let backoff = self.config.orphan_timeout / 4;
@@ -218,8 +230,8 @@ impl Member {
                 self.counters.adopted_records += 1;
                 self.start_phase(Phase::Level { ballot, record });
             }
-            Phase::Prepare { ballot, probe, lasts, adopted: None } => {
-                let record = Arc::new(self.create_next_record(self.choose_start(lasts), &probe));
+            Phase::Prepare { ballot, probe, holdings, adopted: None } => {
+                let record = Arc::new(self.create_next_record(self.choose_start(holdings), &probe));
                 self.start_phase(Phase::Level { ballot, record });
             }
             Phase::Level { ballot, record } => self.start_phase(Phase::Accept { ballot, record }),
@@ -245,11 +257,15 @@ impl Member {
         }
     }
 
-    /// At most `slot_count - write_quorum` slots lack a committed write, so it is at or below the next
-    /// `last` in ascending order. At least `decode_quorum` of the promises hold everything through that.
-    fn choose_start(&self, mut lasts: Vec<Version>) -> Version {
-        lasts.sort_unstable();
-        lasts[self.geometry.slot_count() - self.geometry.write_quorum()].max(self.record.start)
+    /// Returns the lowest sequence number that covers every write that may have committed.
+    fn choose_start(&self, mut holdings: Vec<Holding>) -> Version {
+        // At most `slot_count - write_quorum` slots lack a write that committed with spares. At least
+        // `decode_quorum` of the promises hold everything through the next value in ascending order.
+        holdings.sort_unstable_by_key(|holding| holding.protected);
+        let with_spares = holdings[self.geometry.slot_count() - self.geometry.write_quorum()].protected;
+        // Every slot has a write that committed without spares, and a read quorum's primaries decode.
+        let without_spares = holdings.iter().map(|holding| holding.last).min().unwrap_or_default();
+        with_spares.max(without_spares).max(self.record.start)
     }
 
     fn announce_decision(&mut self, record: Arc<Record>) {

@@ -50,6 +50,9 @@ impl Member {
             self.counters.refused_messages += 1;
             return;
         }
+        if shards.lacks_spares() {
+            self.sequence.mark_unprotected(*version);
+        }
         for write in shards.iter(self.geometry) {
             self.store_logged_write(write);
         }

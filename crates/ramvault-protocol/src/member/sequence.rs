@@ -1,6 +1,6 @@
 //! Which sequence numbers a member holds, and which it knows to be committed or stable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Version;
 
@@ -19,6 +19,8 @@ pub(super) struct Sequence {
     skip_barrier: Version,
     /// The first and last sequence number of each run of entries beyond the gap after `frontier`.
     runs: BTreeMap<Version, Version>,
+    /// The entries above `stable` that arrived without spares.
+    unprotected: BTreeSet<Version>,
 }
 
 impl Sequence {
@@ -47,12 +49,35 @@ impl Sequence {
         self.last.min(self.commit)
     }
 
+    pub fn protected(&self) -> Version {
+        self.unprotected.first().map_or(self.last, |version| self.last.min(version.previous()))
+    }
+
+    pub fn find_first_unprotected(&self) -> Option<Version> {
+        self.unprotected.first().copied().filter(|&version| version <= self.frontier)
+    }
+
+    pub fn is_unprotected(&self, version: Version) -> bool {
+        self.unprotected.contains(&version)
+    }
+
+    pub fn mark_unprotected(&mut self, version: Version) {
+        self.unprotected.insert(version);
+    }
+
+    pub fn mark_protected(&mut self, through: Version) {
+        while self.unprotected.first().is_some_and(|&version| version <= through) {
+            self.unprotected.pop_first();
+        }
+    }
+
     pub fn raise_commit(&mut self, commit: Version) {
         self.commit = self.commit.max(commit);
     }
 
     pub fn raise_stable(&mut self, stable: Version) {
         self.stable = self.stable.max(stable.min(self.applied()));
+        self.mark_protected(self.stable);
     }
 
     /// Returns the last sequence number of the first gap, if an entry beyond it has arrived.
@@ -99,6 +124,7 @@ impl Sequence {
         let commit = self.commit;
         self.last = self.last.min(commit);
         self.frontier = self.frontier.min(commit);
+        self.unprotected.retain(|&version| version <= commit);
         self.runs.retain(|&first, last| {
             *last = commit.min(*last);
             first <= commit

@@ -42,6 +42,7 @@ macro_rules! define_counters {
     ($($(#[$documentation:meta])* $name:ident,)*) => {
         /// Events since the member started. The simulator fails a sweep that misses a rare one.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(default)]
         pub struct Counters {
             $($(#[$documentation])* pub $name: u64,)*
         }
@@ -75,6 +76,8 @@ define_counters! {
     catch_up_writes,
     /// Writes that catch-up skipped because a peer reported them superseded.
     catch_up_skips,
+    /// Spares that catch-up decoded for entries that arrived without them.
+    late_spares,
     /// Sectors stored by refill.
     refill_writes,
     /// Sectors that refill left to the log because they were written after the join.

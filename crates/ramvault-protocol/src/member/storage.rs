@@ -118,7 +118,11 @@ impl Storage {
         &mut (*self.table).as_mut()[range]
     }
 
+    /// A missing spare is an empty cell, which keeps the write in the log at no cost.
     fn create_cell(&mut self, address: CellAddress, version: Version, value: CellValue<'_>) -> SecretBytes {
+        if address.is_spare && value == CellValue::Missing {
+            return SecretBytes::default();
+        }
         let mut cell = SecretBytes::zeroed(self.cell_bytes);
         self.codec.write(&mut cell, address, version, value);
         cell
@@ -134,6 +138,16 @@ impl Storage {
         };
         self.provisional.entry(version).or_default().push(write);
         self.provisional_count += 1;
+    }
+
+    /// Adds the spare of a write that arrived without it, unless the write has been superseded since.
+    pub fn add_spare(&mut self, SectorShards { sector, version, content }: SectorShards<'_>) {
+        let cell = self.create_cell(get_spare_address(sector), version, split_content(content).1);
+        let mut provisional = self.provisional.get_mut(&version).into_iter().flatten();
+        let provisional = provisional.find(|write| write.sector == sector).map(|write| &mut write.spare);
+        if let Some(spare) = provisional.or(self.spares.get_mut(&(version, sector))) {
+            *spare = cell;
+        }
     }
 
     /// Removes the lowest provisional entry if it is at or below `commit`.
@@ -269,6 +283,9 @@ impl Storage {
         address: CellAddress,
         version: Version,
     ) -> Option<CellValue<'a>> {
+        if cell.is_empty() {
+            return Some(CellValue::Missing);
+        }
         self.codec.read(cell, address).filter(|&(stored, _)| stored == version).map(|(_, value)| value)
     }
 

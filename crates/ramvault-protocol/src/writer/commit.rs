@@ -52,12 +52,15 @@ impl ArrayWriter {
             tally.gap = ack.gap;
         }
         tally.last = tally.last.max(ack.progress.last);
+        tally.protected = tally.protected.max(ack.progress.protected.min(ack.progress.last));
         tally.applied = tally.applied.max(ack.progress.applied);
         if tally.acknowledged_stamp < tally.sent_stamp {
             link.record_request(self.now);
         }
 
-        self.raise_commit(self.find_quorum_value(self.config.commit_quorum, |tally| tally.last));
+        // A write survives `parity_count` losses once a write quorum has both shards, or every slot has one.
+        let with_spares = self.find_quorum_value(self.config.commit_quorum, |tally| tally.protected);
+        self.raise_commit(with_spares.max(self.find_version_held_by_all()));
         self.complete_confirmations();
         self.raise_stable(ack.progress.stable);
     }
@@ -86,8 +89,11 @@ impl ArrayWriter {
             self.reads.record_commit(std::mem::take(&mut entry.writes));
         }
         self.events.extend(last_token.map(|token| ArrayEvent::Committed { token }));
-        let held_by_all = self.iter_links().map(|(_, link)| link.tally.last).min().unwrap_or_default();
-        self.log.trim_tail(held_by_all, self.config.tail_limit);
+        self.log.trim_tail(self.find_version_held_by_all(), self.config.tail_limit);
+    }
+
+    fn find_version_held_by_all(&self) -> Version {
+        self.iter_links().map(|(_, link)| link.tally.last).min().unwrap_or_default()
     }
 
     /// A seal needs a read quorum of promises, so it cannot have missed all of `confirm_quorum` voters.

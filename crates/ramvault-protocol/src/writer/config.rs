@@ -14,6 +14,9 @@ pub struct WriterConfig {
     /// which saves their wakeups and also covers for an eager member that has stopped.
     pub eager_count: usize,
     pub lazy_delay: Duration,
+    /// Sends an entry without spares while every member keeps up. It then commits only once all of them
+    /// have it, and members decode their own spares if one falls silent.
+    pub omit_spares: bool,
     /// New writes wait, and so share an entry, while this many entries are uncommitted. A full entry never waits.
     pub max_open_entries: usize,
     /// How long a commit waits for another message to carry it to the members.
@@ -38,6 +41,7 @@ impl Default for WriterConfig {
             commit_quorum: 0,
             eager_count: usize::MAX,
             lazy_delay: Duration::from_millis(1),
+            omit_spares: false,
             max_open_entries: usize::MAX,
             notice_delay: Duration::from_millis(10),
             min_hedge_timeout: Duration::from_millis(1),

@@ -10,6 +10,7 @@ use crate::{Slot, SlotSet, Timestamp, Version};
 #[derive(Clone, Default)]
 pub(super) struct Tally {
     pub last: Version,
+    pub protected: Version,
     pub applied: Version,
     pub acknowledged_stamp: u64,
     pub is_spare_memory_full: bool,

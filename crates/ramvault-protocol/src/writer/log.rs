@@ -8,6 +8,7 @@ use rand::RngExt;
 use smallvec::SmallVec;
 
 use super::ArrayWriter;
+use super::link::Link;
 use crate::message::Entry;
 use crate::{
     Content, MAX_ENTRY_WRITES, Plaintext, SectorIndex, SectorShards, ShardBatch, Timestamp, Version,
@@ -97,7 +98,7 @@ impl ArrayWriter {
     }
 
     fn is_spare_memory_full(&self) -> bool {
-        let is_blocking = |link: &super::link::Link| {
+        let is_blocking = |link: &Link| {
             link.tally.is_spare_memory_full && !link.is_silent(self.now, self.config.unreachable_timeout)
         };
         !self.select_slots(is_blocking).is_empty()
@@ -127,10 +128,19 @@ impl ArrayWriter {
         self.log.uncommitted_weight += weight;
     }
 
+    fn can_omit_spares(&self) -> bool {
+        let (timeout, tail_start) = (self.get_retry_timeout(), self.log.get_tail_start());
+        let is_keeping_up =
+            |link: &Link| !link.is_silent(self.now, timeout) && link.tally.last.next() >= tail_start;
+        self.config.omit_spares && self.iter_links().all(|(_, link)| is_keeping_up(link))
+    }
+
     fn encode_entry(&mut self, version: Version, writes: &[SectorWrite]) -> SmallVec<[Arc<Entry>; 16]> {
         let geometry = self.geometry;
-        let byte_count =
-            writes.iter().filter(|(_, value)| value.is_some()).count() * 2 * geometry.shard_bytes();
+        let has_spares = !self.can_omit_spares();
+        let byte_count = writes.iter().filter(|(_, value)| value.is_some()).count()
+            * (1 + usize::from(has_spares))
+            * geometry.shard_bytes();
         let mut batches: SmallVec<[_; 16]> =
             (0..geometry.slot_count()).map(|_| ShardBatch::with_capacity(writes.len(), byte_count)).collect();
         for &(sector, ref value) in writes {
@@ -145,7 +155,7 @@ impl ArrayWriter {
             let stripe = self.cipher.encrypt(id, self.nonces.random(), header, body);
             let mut outputs: SmallVec<[_; 16]> = batches
                 .iter_mut()
-                .map(|batch| batch.reserve_shards(geometry, sector, version, true))
+                .map(|batch| batch.reserve_shards(geometry, sector, version, has_spares))
                 .collect();
             self.code.encode(&stripe, &mut outputs);
         }

@@ -69,6 +69,7 @@ impl ArrayWriter {
             || tally.acknowledged_stamp < tally.sent_stamp
             || tally.last < tally.sent_through
             || tally.applied < tally.sent_commit
+            || tally.protected < tally.sent_through && self.log.commit < tally.sent_through
             || tally.is_spare_memory_full
             || !link.is_voter
             || !self.waiters.stable.is_empty();
