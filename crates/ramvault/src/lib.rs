@@ -3,6 +3,29 @@
 //! A [`Volume`] has one writer, the signer. [`Volume::attach`] makes this process that writer and
 //! fences the previous one. The futures work on any executor, because the volume does its I/O on
 //! threads of its own. `docs/integration.md` is the guide.
+//!
+//! ```
+//! use ramvault::{Error, Volume};
+//!
+//! # let cluster = ramvault::testing::TestVolume::start(100);
+//! # let (credential, addresses) = (&cluster.credential, &cluster.addresses);
+//! # ramvault::block_on(async {
+//! let volume = Volume::attach(credential, addresses).await?;
+//!
+//! // Increments a spend counter. Release the signature only after this returns `Ok`.
+//! let increment = |sector: &ramvault::Sector| {
+//!     let counter = sector.data().map_or(0, |data| u64::from_le_bytes(*data.first_chunk().unwrap()));
+//!     Some((counter + 1).to_le_bytes())
+//! };
+//! volume.update(7, increment).await?;
+//! assert_eq!(volume.read(7).await?.data().unwrap()[0], 1);
+//!
+//! // A successor fences this signer.
+//! let successor = Volume::attach(credential, addresses).await?;
+//! assert!(volume.update(7, increment).await.unwrap_err().is_fenced());
+//! assert_eq!(successor.read(7).await?.data().unwrap()[0], 1);
+//! # Ok::<(), Error>(()) }).unwrap();
+//! ```
 
 #![warn(missing_docs)]
 #![deny(unsafe_code)]
@@ -16,6 +39,8 @@ mod metrics;
 mod operation;
 mod options;
 mod sector;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod volume;
 
 pub use pollster::block_on;

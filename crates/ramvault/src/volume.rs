@@ -82,6 +82,18 @@ impl Volume {
     }
 
     /// Like [`write`](Self::write), but fails with [`Error::Conflict`] unless `sector` has version `expected`.
+    ///
+    /// ```
+    /// use ramvault::{Error, Version};
+    ///
+    /// # let cluster = ramvault::testing::TestVolume::start(100);
+    /// # let volume = cluster.attach();
+    /// # ramvault::block_on(async {
+    /// let version = volume.write_if(7, Version::UNWRITTEN, b"first").await?;
+    /// let result = volume.write_if(7, Version::UNWRITTEN, b"second").await;
+    /// assert!(matches!(result, Err(Error::Conflict { actual, .. }) if actual == version));
+    /// # Ok::<(), ramvault::Error>(()) }).unwrap();
+    /// ```
     pub fn write_if(&self, sector: u64, expected: Version, data: &[u8]) -> Operation<Version> {
         self.submit_write(BatchWrite { sector, expected: Some(expected), data: Some(data) })
     }
@@ -96,6 +108,23 @@ impl Volume {
     }
 
     /// Writes 1 to [`MAX_BATCH_SECTORS`] distinct sectors, all or none. Each gets the returned version.
+    ///
+    /// ```
+    /// use ramvault::BatchWrite;
+    ///
+    /// # let cluster = ramvault::testing::TestVolume::start(100);
+    /// # let volume = cluster.attach();
+    /// # ramvault::block_on(async {
+    /// let payer = volume.write(1, &[100]).await?;
+    /// let payee = volume.write(2, &[0]).await?;
+    /// let transfer = [
+    ///     BatchWrite { sector: 1, expected: Some(payer), data: Some(&[70]) },
+    ///     BatchWrite { sector: 2, expected: Some(payee), data: Some(&[30]) },
+    /// ];
+    /// let version = volume.write_batch(&transfer).await?;
+    /// assert_eq!(volume.read(2).await?.version(), version);
+    /// # Ok::<(), ramvault::Error>(()) }).unwrap();
+    /// ```
     pub fn write_batch(&self, writes: &[BatchWrite<'_>]) -> Operation<Version> {
         let request = match writes.len() {
             1..=MAX_BATCH_SECTORS => writes.iter().map(BatchWrite::copy_to_write).collect(),
@@ -105,6 +134,17 @@ impl Volume {
     }
 
     /// Waits until no member holds a shard of `sector` that is older than `version`.
+    ///
+    /// ```
+    /// # let cluster = ramvault::testing::TestVolume::start(100);
+    /// # let volume = cluster.attach();
+    /// # ramvault::block_on(async {
+    /// volume.write(7, b"private key").await?;
+    /// let version = volume.discard(7).await?;
+    /// volume.wait_erased(7, version).await?;
+    /// assert_eq!(volume.read(7).await?.state(), ramvault::SectorState::Discarded);
+    /// # Ok::<(), ramvault::Error>(()) }).unwrap();
+    /// ```
     pub fn wait_erased(&self, sector: u64, version: Version) -> Operation<()> {
         let receiver = self.get_driver().submit(Ok(Request::WaitErased { sector, version }));
         Operation::new(receiver, |outcome| (outcome == Outcome::Erased).then_some(()))
@@ -118,6 +158,19 @@ impl Volume {
     ///
     /// What `change` sees is proven current only when the update returns `Ok`, so release nothing
     /// that depends on it before then. Dropping the future before `change` has run writes nothing.
+    ///
+    /// ```
+    /// use ramvault::Sector;
+    ///
+    /// # let cluster = ramvault::testing::TestVolume::start(100);
+    /// # let volume = cluster.attach();
+    /// # ramvault::block_on(async {
+    /// volume.write(7, &[100]).await?;
+    /// let withdraw = |amount: u8| move |sector: &Sector| Some([sector.data()?[0].checked_sub(amount)?]);
+    /// assert!(volume.update(7, withdraw(60)).await?.is_some());
+    /// assert!(volume.update(7, withdraw(60)).await?.is_none());
+    /// # Ok::<(), ramvault::Error>(()) }).unwrap();
+    /// ```
     pub fn update<F, B>(
         &self,
         sector: u64,

@@ -8,7 +8,7 @@ use crate::Error;
 const RESERVED_DESCRIPTOR_COUNT: u64 = 64;
 
 /// Raises the soft limit, if necessary, so that `descriptor_count` more descriptors can be opened.
-pub(super) fn reserve_descriptors(descriptor_count: usize) -> Result<(), Error> {
+pub(crate) fn reserve_descriptors(descriptor_count: usize) -> Result<(), Error> {
     let open_count = std::fs::read_dir("/proc/self/fd").map_or(0, Iterator::count);
     let required = (open_count + descriptor_count) as u64 + RESERVED_DESCRIPTOR_COUNT;
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);

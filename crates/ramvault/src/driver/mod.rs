@@ -23,6 +23,7 @@ use ramvault_protocol::volume::{
 };
 use ramvault_protocol::{ArrayCommand, ArrayEvent, Timestamp};
 
+pub(crate) use self::descriptors::reserve_descriptors;
 use self::shared_state::{Effects, Request, SharedState};
 use self::signal::WorkerSignal;
 use crate::Error;

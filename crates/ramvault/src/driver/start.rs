@@ -12,12 +12,11 @@ use ramvault_protocol::volume::VolumeState;
 use ramvault_protocol::{ArrayWriter, Epoch, Timestamp, WriterSetup};
 use ramvault_transport::{Endpoint, EndpointSetup};
 
-use super::Driver;
 use super::array::ArrayConnection;
-use super::descriptors::reserve_descriptors;
 use super::shared_state::SharedState;
 use super::signal::WorkerSignal;
 use super::worker::{ExitGuard, WAKER_TOKEN, Worker};
+use super::{Driver, reserve_descriptors};
 use crate::{Addresses, Credential, Error, Options};
 
 /// An epoll instance, its clone for the endpoints, and an eventfd.

@@ -1,0 +1,122 @@
+//! Cancellation, panics and closing, against members in this process. `ramvault-cli`'s `library`
+//! test covers each call against real enclave processes.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::Pin;
+use std::task::{Context, Waker};
+
+use ramvault::testing::TestVolume;
+use ramvault::{Error, InvalidArgument, Options, Sector, SectorState, Volume, block_on};
+
+fn increment_counter(sector: &Sector) -> Option<[u8; 1]> {
+    Some([sector.data().map_or(0, |data| data[0]) + 1])
+}
+
+fn get_first_byte(volume: &Volume, sector: u64) -> Option<u8> {
+    volume.read(sector).wait().unwrap().data().map(|data| data[0])
+}
+
+fn poll_once(future: Pin<&mut impl Future>) -> bool {
+    future.poll(&mut Context::from_waker(Waker::noop())).is_ready()
+}
+
+#[test]
+fn futures_are_send_and_static() {
+    fn require_spawnable(_: impl Future + Send + 'static) {}
+    let cluster = TestVolume::start(8);
+    let volume = cluster.attach();
+    let (credential, addresses) = (cluster.credential.clone(), cluster.addresses.clone());
+    require_spawnable(async move { Volume::attach(&credential, &addresses).await?.close().await });
+    require_spawnable(volume.update(0, increment_counter));
+    require_spawnable(volume.write(1, &[5]));
+    // The update was never polled, and the write was submitted by the call.
+    assert_eq!(get_first_byte(&volume, 0), None);
+    assert_eq!(volume.write(1, &[6]).wait().unwrap().counter, 2);
+}
+
+#[test]
+fn update_dropped_before_its_function_runs_unlocks_the_sector() {
+    let cluster = TestVolume::start(8);
+    let volume = cluster.attach();
+    // The sector is not in memory, so the first update waits for a read and the second for the lock.
+    let mut updates = [3, 3].map(|sector| Box::pin(volume.update(sector, |_| None::<[u8; 1]>)));
+    for update in &mut updates {
+        poll_once(update.as_mut());
+    }
+    drop(updates);
+    assert!(block_on(volume.update(3, increment_counter)).unwrap().is_some());
+    assert_eq!(get_first_byte(&volume, 3), Some(1));
+}
+
+#[test]
+fn failed_update_function_unlocks_the_sector() {
+    let cluster = TestVolume::start(8);
+    let volume = cluster.attach();
+    let update = volume.update(3, |_| -> Option<[u8; 1]> { panic!("the caller's function fails") });
+    assert!(catch_unwind(AssertUnwindSafe(|| block_on(update))).is_err());
+    assert_eq!(
+        block_on(volume.update(3, |_| Some([0; 4097]))),
+        Err(InvalidArgument::BodyLength { expected: 4096, actual: 4097 }.into())
+    );
+    assert_eq!(volume.read(3).wait().unwrap().state(), SectorState::Unwritten);
+    assert!(block_on(volume.update(3, increment_counter)).unwrap().is_some());
+}
+
+#[test]
+fn close_finishes_open_operations_and_refuses_new_ones() {
+    let cluster = TestVolume::start(200);
+    let volume = cluster.attach();
+    let writes: Vec<_> = (0..200).map(|sector| volume.write(sector, &[9])).collect();
+    block_on(volume.close()).unwrap();
+    assert!(writes.into_iter().all(|write| write.wait().is_ok()));
+    assert_eq!(volume.read(0).wait(), Err(Error::Closed));
+    assert_eq!(block_on(volume.update(0, increment_counter)), Err(Error::Closed));
+    assert_eq!(block_on(volume.close()), Ok(()));
+    assert_eq!(volume.get_metrics().connected_member_count, 0);
+    assert_eq!(get_first_byte(&cluster.attach(), 199), Some(9));
+}
+
+#[test]
+fn operation_outlives_the_last_handle() {
+    let cluster = TestVolume::start(8);
+    let write = cluster.attach().write(1, &[4]);
+    write.wait().unwrap();
+    assert_eq!(get_first_byte(&cluster.attach(), 1), Some(4));
+}
+
+#[test]
+fn excess_operations_are_refused_as_overloaded_without_effect() {
+    let cluster = TestVolume::start(2000);
+    let options = Options { max_open_operations: 4, ..Options::default() };
+    let volume =
+        block_on(Volume::attach_with_options(&cluster.credential, &cluster.addresses, options)).unwrap();
+    let writes: Vec<_> = (0..2000).map(|sector| volume.write(sector, &[1])).collect();
+    let results: Vec<_> = writes.into_iter().map(|write| write.wait()).collect();
+    let refused_count =
+        results.iter().filter(|result| matches!(result, Err(Error::Overloaded { .. }))).count();
+    assert!(refused_count > 0);
+    assert_eq!(volume.get_metrics().overloaded_count, refused_count as u64);
+    for (sector, result) in (0..).zip(results) {
+        assert_eq!(get_first_byte(&volume, sector), result.ok().map(|_| 1), "sector {sector}");
+    }
+}
+
+#[test]
+fn metrics_count_each_result() {
+    let cluster = TestVolume::start(8);
+    let volume = cluster.attach();
+    volume.write(0, &[1]).wait().unwrap();
+    block_on(volume.update(0, increment_counter)).unwrap();
+    volume.read(0).wait().unwrap();
+    volume.read(8).wait().unwrap_err();
+    let text = volume.encode_metrics();
+    for expected in [
+        "ramvault_commit_latency_seconds_count 2\n",
+        "ramvault_commit_latency_seconds_bucket{le=\"+Inf\"} 2\n",
+        "ramvault_read_latency_seconds_count 1\n",
+        "ramvault_client_errors_total{kind=\"invalid_argument\"} 1\n",
+        "ramvault_client_fenced 0\n",
+    ] {
+        assert!(text.contains(expected), "{expected:?} is not in {text}");
+    }
+}
