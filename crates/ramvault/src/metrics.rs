@@ -87,7 +87,7 @@ impl LatencyHistogram {
     }
 
     fn encode(&self, encoder: &mut DescriptorEncoder, name: &str, help: &str) -> fmt::Result {
-        let bounds = BUCKET_BOUNDS_US.iter().map(|&bound| bound as f64 / 1e6).chain([f64::MAX]);
+        let bounds = BUCKET_BOUNDS_US.iter().map(|&bound| bound as f64 / 1e6).chain([f64::INFINITY]);
         let buckets: Vec<_> = bounds.zip(self.bucket_counts).collect();
         let count = self.bucket_counts.iter().sum();
         let mut encoder = encoder.encode_descriptor(name, help, None, MetricType::Histogram)?;
