@@ -146,7 +146,7 @@ impl Network {
         });
     }
 
-    /// Returns whether any socket had an event.
+    /// Returns whether any node had input.
     pub fn run_iteration(&mut self) -> bool {
         let mut events = Events::with_capacity(256);
         self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
@@ -155,7 +155,7 @@ impl Network {
                 node.endpoint.handle_event(event);
             }
         }
-        let now = self.get_time();
+        let (now, has_input) = (self.get_time(), !events.is_empty() || self.has_unread_input());
         for node in self.nodes.iter_mut().flatten().filter(|node| !node.is_paused) {
             while let Some(event) = node.endpoint.poll_event(now) {
                 if let EndpointEvent::Message { from, message } = event {
@@ -165,7 +165,7 @@ impl Network {
             node.endpoint.handle_timeout(now);
             node.endpoint.flush(now);
         }
-        !events.is_empty()
+        has_input
     }
 
     pub fn wait_until(&mut self, mut condition: impl FnMut(&mut Self) -> bool) {
@@ -180,8 +180,8 @@ impl Network {
     pub fn advance_time(&mut self, duration: Duration) {
         let end = self.get_time() + duration;
         while self.get_time() < end {
-            // An iteration without events may still write, so it takes a second one to find none.
-            while self.run_iteration() || self.run_iteration() || self.has_unread_input() {}
+            // An iteration without input may still write on a timer, so it takes two to find none.
+            while self.run_iteration() || self.run_iteration() {}
             self.skipped_time += Duration::from_millis(50);
         }
     }

@@ -1,0 +1,226 @@
+//! The `ramvault-enclave` binary, driven through its control socket without a supervisor.
+
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
+use ramvault_channel::{Measurement, Refusal};
+use ramvault_codec::Geometry;
+use ramvault_enclave::control::{
+    Assignment, ControlClient, ControlError, EnclaveStatus, MAX_LINE_BYTES, MemoryLock, Request,
+    RequestError, Response,
+};
+use ramvault_protocol::{Genesis, NodeKey, Role, Slot};
+use ramvault_transport::Address;
+
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_ramvault-enclave");
+const TIMEOUT: Duration = Duration::from_secs(60);
+const SLOT_COUNT: usize = 5;
+
+struct Enclave {
+    process: Child,
+    control: ControlClient,
+    key: NodeKey,
+    address: Address,
+}
+
+impl Enclave {
+    fn start(address: Address) -> Self {
+        let (mut control, stdin) = ControlClient::create_pair().unwrap();
+        let process = Command::new(EXECUTABLE).stdin(stdin).stderr(Stdio::null()).spawn().unwrap();
+        let key = control.get_boot_key(TIMEOUT).unwrap();
+        let address = control.listen(address, TIMEOUT).unwrap();
+        Self { process, control, key, address }
+    }
+
+    fn get_status(&mut self) -> EnclaveStatus {
+        self.control.get_status(TIMEOUT).unwrap()
+    }
+
+    fn expect_refusal(&mut self, request: Request) -> RequestError {
+        match self.control.call(&request, TIMEOUT) {
+            Err(ControlError::Refused(error)) => error,
+            result => panic!("expected a refusal, got {result:?}"),
+        }
+    }
+
+    fn read_process_file(&self, name: &str) -> String {
+        fs::read_to_string(format!("/proc/{}/{name}", self.process.id())).unwrap()
+    }
+
+    fn read_kilobytes(&self, field: &str) -> u64 {
+        let status = self.read_process_file("status");
+        status
+            .lines()
+            .find_map(|line| line.strip_prefix(field)?.strip_suffix("kB")?.trim().parse().ok())
+            .unwrap()
+    }
+}
+
+impl Drop for Enclave {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+struct Array {
+    keys: TestKeys,
+    genesis: Genesis,
+    enclaves: Vec<Enclave>,
+}
+
+impl Array {
+    fn start_unassigned(sector_count: u32) -> Self {
+        let enclaves: Vec<_> =
+            (0..SLOT_COUNT).map(|_| Enclave::start("127.0.0.1:0".parse().unwrap())).collect();
+        let (keys, founder_keys) =
+            (TestKeys::generate(), enclaves.iter().map(|enclave| enclave.key).collect::<Vec<_>>());
+        let genesis = keys.create_genesis(Geometry::new(4, 1, 416).unwrap(), sector_count, &founder_keys);
+        Self { keys, genesis, enclaves }
+    }
+
+    fn start(sector_count: u32) -> Self {
+        let mut array = Self::start_unassigned(sector_count);
+        (0..SLOT_COUNT).for_each(|index| array.assign_slot(index));
+        array
+    }
+
+    fn create_assignment(&self, index: usize) -> Assignment {
+        let evidence = self.keys.create_evidence(self.enclaves[index].key, FOUNDER_RELEASE);
+        let addresses = self.enclaves.iter().map(|enclave| Some(enclave.address.clone())).collect();
+        Assignment::new(self.genesis.clone(), Slot(index as u8), evidence, addresses)
+    }
+
+    fn assign_slot(&mut self, index: usize) {
+        let assignment = self.create_assignment(index);
+        self.enclaves[index].control.assign(assignment, TIMEOUT).unwrap();
+    }
+}
+
+fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition did not hold within {TIMEOUT:?}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_restarted_enclave_joins_at_the_same_address() {
+    let mut array = Array::start(1000);
+    for index in 0..SLOT_COUNT {
+        array.enclaves[index].process.kill().unwrap();
+        array.enclaves[index].process.wait().unwrap();
+        array.enclaves[index] = Enclave::start(array.enclaves[index].address.clone());
+        array.assign_slot(index);
+        wait_until(|| array.enclaves[index].get_status().member.role == Role::Voter);
+    }
+    let record = array.enclaves[SLOT_COUNT - 1].get_status().member.record;
+    assert!(array.enclaves.iter().all(|enclave| record.find_slot(enclave.key).is_some()));
+}
+
+#[test]
+fn a_refused_assignment_changes_nothing() {
+    let mut array = Array::start_unassigned(1000);
+    let valid = array.create_assignment(0);
+    let measurement = Measurement::compute(b"modified");
+    let quote = array.keys.platform_key.sign_quote(measurement, array.enclaves[0].key);
+    let mut assign_modified = |modify: &dyn Fn(&mut Assignment)| {
+        let mut assignment = valid.clone();
+        modify(&mut assignment);
+        array.enclaves[0].expect_refusal(Request::Assign(Box::new(assignment)))
+    };
+    assert_eq!(
+        assign_modified(&|assignment| assignment.evidence.quote = quote.clone()),
+        RequestError::InvalidEvidence(Refusal::UnsignedBinary { measurement })
+    );
+    assert_eq!(
+        assign_modified(&|assignment| assignment.table_budget_bytes = Some(1000)),
+        RequestError::TableExceedsBudget { table_bytes: 448_000, budget_bytes: 1000 }
+    );
+    let error = assign_modified(&|assignment| assignment.genesis.sector_count = u32::MAX);
+    assert!(matches!(error, RequestError::TableExceedsBudget { .. }), "{error}");
+    let modifications: [&dyn Fn(&mut Assignment); 4] = [
+        &|assignment| assignment.slot = Slot(1),
+        &|assignment| assignment.slot = Slot(255),
+        &|assignment| assignment.genesis.founders.clear(),
+        &|assignment| assignment.polling_time = Duration::MAX,
+    ];
+    for modify in modifications {
+        let error = assign_modified(modify);
+        assert!(matches!(error, RequestError::InvalidAssignment { .. }), "{error}");
+    }
+    assert_eq!(array.enclaves[0].expect_refusal(Request::GetStatus), RequestError::NotAssigned);
+
+    array.assign_slot(0);
+    assert_eq!(array.enclaves[0].get_status().member.role, Role::Voter);
+    let expected = RequestError::AlreadyAssigned { array_id: array.genesis.compute_id(), slot: Slot(0) };
+    assert_eq!(array.enclaves[0].expect_refusal(Request::Assign(Box::new(valid))), expected);
+}
+
+#[test]
+fn refuses_orders_from_another_release_key_and_unknown_slots() {
+    let mut array = Array::start(1000);
+    let enclave = &mut array.enclaves[0];
+    let order = TestKeys::generate().release_key.sign_min_release(2);
+    assert_eq!(
+        enclave.expect_refusal(Request::RaiseMinRelease(order)),
+        RequestError::UnsignedOrder { min_release: 2 }
+    );
+    let request = Request::SetAddress { slot: Slot(5), address: enclave.address.clone() };
+    assert_eq!(
+        enclave.expect_refusal(request),
+        RequestError::SlotOutOfRange { slot: Slot(5), slot_count: 5 }
+    );
+    assert_eq!(enclave.get_status().member.record.min_release, FOUNDER_RELEASE);
+}
+
+#[test]
+fn an_idle_enclave_is_small_and_reports_its_protections() {
+    // The table has 448 MB, none of which is touched.
+    let mut array = Array::start(1_000_000);
+    let enclave = &mut array.enclaves[0];
+    wait_until(|| enclave.get_status().transport.slots[1..].iter().all(|slot| slot.is_connected));
+    assert!(enclave.read_kilobytes("RssAnon:") < 4096);
+    assert_eq!(enclave.get_status().memory_lock == MemoryLock::Locked, enclave.read_kilobytes("VmLck:") > 0);
+    let limits = enclave.read_process_file("limits");
+    let core_limits = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
+    assert_eq!(core_limits.split_whitespace().collect::<Vec<_>>(), ["0", "0", "bytes"]);
+}
+
+#[test]
+fn answers_malformed_and_pipelined_requests_in_order_and_exits_at_end_of_file() {
+    let (host_end, enclave_end) = UnixStream::pair().unwrap();
+    let mut process = Command::new(EXECUTABLE).stdin(OwnedFd::from(enclave_end)).spawn().unwrap();
+    host_end.set_read_timeout(Some(TIMEOUT)).unwrap();
+    // The responses exceed the socket's buffer, so the enclave has to wait until they are read.
+    let request_count = 5000;
+    let input =
+        format!("{{\n{}\n{}", "x".repeat(3 * MAX_LINE_BYTES), "\"GetBootKey\"\r\n".repeat(request_count));
+    (&host_end).write_all(input.as_bytes()).unwrap();
+    let lines = BufReader::new(&host_end).lines().take(request_count + 2);
+    let responses: Vec<Response> = lines.map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
+    assert!(
+        responses[..2]
+            .iter()
+            .all(|response| matches!(response, Response::Refused(RequestError::Malformed { .. })))
+    );
+    assert_eq!(
+        responses.iter().filter(|response| matches!(response, Response::BootKey(_))).count(),
+        request_count
+    );
+    drop(host_end);
+    assert!(process.wait().unwrap().success());
+}
+
+#[test]
+fn explains_a_start_without_a_control_socket() {
+    let output = Command::new(EXECUTABLE).stdin(Stdio::null()).output().unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("standard input is not a Unix socket"));
+}
