@@ -1,0 +1,361 @@
+//! The hostile host: injects random faults, and otherwise restarts enclaves as a supervisor would.
+
+use std::time::Duration;
+
+use ramvault_protocol::{CellLayout, Release, Role, Slot, Timestamp};
+
+use super::cluster::{NetworkFaults, RuleAction};
+use super::random::Random;
+use super::scenario::{FaultLimit, Scenario};
+use super::{Cluster, Corruption, FIRST_RELEASE, MessageKind, NodeId, RuleId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fault {
+    /// Kills a member and starts a blank one at once.
+    Restart,
+    /// Kills a member and leaves the slot empty for a while.
+    Kill,
+    /// Starts a second enclave for a slot, and shows it to some of the nodes.
+    Clone,
+    /// Hides a member, starts its replacement, and keeps it running.
+    Replace,
+    Isolate,
+    /// Cuts one set of nodes off from another, in one direction.
+    Partition,
+    /// Blocks some kinds of message, to or from some nodes.
+    BlockKinds,
+    /// Records all traffic and replays it later.
+    Replay,
+    AdvanceClock,
+    FreezeClock,
+    Corrupt,
+    /// Puts an old cell back, with its old tag.
+    RestoreCell,
+    RaiseMinRelease,
+    /// Tells a writer that a connection has changed, truthfully or not.
+    ConnectionHint,
+    CrashSigner,
+    /// Starts another signer and leaves the others running.
+    ForkSigner,
+}
+
+impl Fault {
+    pub const ALL: [Self; 16] = [
+        Self::Restart,
+        Self::Kill,
+        Self::Clone,
+        Self::Replace,
+        Self::Isolate,
+        Self::Partition,
+        Self::BlockKinds,
+        Self::Replay,
+        Self::AdvanceClock,
+        Self::FreezeClock,
+        Self::Corrupt,
+        Self::RestoreCell,
+        Self::RaiseMinRelease,
+        Self::ConnectionHint,
+        Self::CrashSigner,
+        Self::ForkSigner,
+    ];
+
+    pub fn get_weight(self) -> usize {
+        match self {
+            Self::Partition | Self::BlockKinds => 4,
+            Self::Restart | Self::Isolate | Self::AdvanceClock => 3,
+            Self::CrashSigner | Self::ForkSigner | Self::Kill => 2,
+            _ => 1,
+        }
+    }
+}
+
+/// The end of a fault that lasts.
+enum Expiry {
+    Rule(RuleId),
+    FrozenClock(NodeId),
+    /// The supervisor leaves this array's slot alone until then.
+    Outage(usize, usize),
+}
+
+pub(super) struct Adversary {
+    random: Random,
+    fault_limit: FaultLimit,
+    max_outage: Duration,
+    expiries: Vec<(Timestamp, Expiry)>,
+    /// (member, sector, cell)
+    old_cells: Vec<(NodeId, u32, Vec<u8>)>,
+    has_restored_cell: bool,
+    /// The release of the enclaves that the host starts.
+    release: Release,
+}
+
+impl Adversary {
+    pub fn new(scenario: &Scenario, cluster: &mut Cluster, seed: u64) -> Self {
+        cluster.set_network_faults(scenario.network.clone(), scenario.batch_probability);
+        if scenario.has_lost_sector {
+            cluster.declare_sector_lost(0, 0);
+        }
+        Self {
+            random: Random::new(seed),
+            fault_limit: scenario.fault_limit,
+            max_outage: scenario.max_outage,
+            expiries: Vec::new(),
+            old_cells: Vec::new(),
+            has_restored_cell: false,
+            release: FIRST_RELEASE + 1,
+        }
+    }
+
+    /// Injects any fault but those of signers. Does nothing if that would exceed the fault limit.
+    pub fn inject_fault(&mut self, cluster: &mut Cluster, fault: Fault) {
+        let array = self.random.draw_index(cluster.get_array_count());
+        let slot = self.random.draw_index(cluster.get_config().geometry.slot_count());
+        let member = cluster.get_members(array)[slot];
+        let nodes = list_live_nodes(cluster, array);
+        let Some(node) = self.random.try_choose(&nodes) else { return };
+        cluster.trace(format_args!("fault {fault:?}"));
+        match fault {
+            Fault::Restart | Fault::Kill | Fault::Clone | Fault::Replace if !self.may_take_down(cluster, array, slot) => {}
+            Fault::Restart => {
+                cluster.kill(member);
+                self.start_member(cluster, array, slot);
+            }
+            Fault::Kill => {
+                cluster.kill(member);
+                self.schedule_expiry(cluster, Expiry::Outage(array, slot));
+            }
+            Fault::Clone => {
+                let release = self.random.choose(&[FIRST_RELEASE, self.release]);
+                let clone = cluster.start_clone(array, slot, release);
+                self.draw_subset(&nodes).into_iter().for_each(|sender| cluster.set_sender_route(sender, slot, clone));
+                self.schedule_expiry(cluster, Expiry::Outage(array, slot));
+            }
+            Fault::Replace => {
+                self.block_messages(cluster, vec![member], nodes.clone(), u32::MAX);
+                self.block_messages(cluster, nodes, vec![member], u32::MAX);
+                self.start_member(cluster, array, slot);
+            }
+            Fault::Isolate => {
+                let isolated = self.draw_subset(&nodes);
+                let others: Vec<_> = nodes.into_iter().filter(|node| !isolated.contains(node)).collect();
+                let action = self.random.choose(&[RuleAction::Hold, RuleAction::Drop]);
+                cluster.trace(format_args!("{action:?} between {isolated:?} and {others:?}"));
+                let rule = cluster.add_rule(action, move |sent| isolated.contains(&sent.from) != isolated.contains(&sent.to));
+                self.schedule_expiry(cluster, Expiry::Rule(rule));
+            }
+            Fault::Partition | Fault::BlockKinds => {
+                let (mut senders, mut receivers) = (self.draw_subset(&nodes), self.draw_subset(&nodes));
+                match self.random.draw_index(3) {
+                    0 => senders = nodes,
+                    1 => receivers = nodes,
+                    _ => {}
+                }
+                let kind_mask = if fault == Fault::Partition { u32::MAX } else { self.draw_kind_mask() };
+                self.block_messages(cluster, senders, receivers, kind_mask);
+            }
+            Fault::Replay => {
+                let rule = cluster.copy_messages(move |sent| sent.involves_any(&[node]));
+                self.schedule_expiry(cluster, Expiry::Rule(rule));
+            }
+            Fault::AdvanceClock => {
+                for node in self.draw_subset(&nodes) {
+                    cluster.advance_clock(node, self.random.draw_logarithmic_duration(Duration::from_secs(8)));
+                }
+            }
+            Fault::FreezeClock => {
+                cluster.set_clock_frozen(node, true);
+                self.schedule_expiry(cluster, Expiry::FrozenClock(node));
+            }
+            Fault::Corrupt => self.corrupt_sector(cluster, array, slot),
+            Fault::RestoreCell => self.restore_cell(cluster, member),
+            Fault::RaiseMinRelease => {
+                // Rolls the upgrade on by one slot, because `min_release` only rises once all have the build.
+                let old_member = cluster.get_record(array).iter_members().find(|(_, old)| old.release < self.release);
+                match old_member {
+                    Some((slot, old)) if self.may_take_down(cluster, array, slot.index()) => {
+                        cluster.kill(NodeId::from_key(old.key));
+                    }
+                    _ => {}
+                }
+                cluster.request_min_release(member, self.release);
+            }
+            Fault::ConnectionHint => {
+                for writer in nodes.into_iter().filter(|&node| cluster.get_slot(node).is_none()).collect::<Vec<_>>() {
+                    cluster.report_connection(writer, Slot(slot as u8), self.random.draw_bool(0.5));
+                }
+            }
+            Fault::CrashSigner | Fault::ForkSigner => unreachable!("the workload owns the signers"),
+        }
+    }
+
+    fn may_take_down(&self, cluster: &Cluster, array: usize, slot: usize) -> bool {
+        // With a stale cell, freshness itself depends on the limit: no quorum can tell it from a lagging one.
+        (self.fault_limit == FaultLimit::Unlimited && !self.has_restored_cell)
+            || count_down_slots_with(cluster, array, slot) <= cluster.get_config().geometry.parity_count()
+    }
+
+    fn start_member(&mut self, cluster: &mut Cluster, array: usize, slot: usize) {
+        let node = cluster.start_clone(array, slot, self.release);
+        cluster.set_route(array, slot, node);
+    }
+
+    /// Small and large subsets are equally likely.
+    fn draw_subset(&mut self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let probability = self.random.choose(&[0.0, 0.0, 0.15, 0.3, 0.6]);
+        let included = self.random.choose(nodes);
+        nodes.iter().copied().filter(|&node| node == included || self.random.draw_bool(probability)).collect()
+    }
+
+    fn draw_kind_mask(&mut self) -> u32 {
+        use MessageKind::*;
+        let phases: [&[MessageKind]; 10] = [
+            &[Write],
+            &[Ack],
+            &[Record],
+            &[Record, Accepted],
+            &[Prepare, Level],
+            &[Accept, Record],
+            &[Write, CatchUpReply],
+            &[Write, Status, Record],
+            &[RefillReply],
+            &[FetchReply],
+        ];
+        let extra_kinds: Vec<_> = (0..self.random.draw_index(3)).map(|_| self.random.choose(MessageKind::ALL)).collect();
+        self.random.choose(&phases).iter().chain(&extra_kinds).fold(0, |mask, &kind| mask | 1 << kind as u32)
+    }
+
+    fn block_messages(&mut self, cluster: &mut Cluster, senders: Vec<NodeId>, receivers: Vec<NodeId>, kind_mask: u32) {
+        let action = self.random.choose(&[RuleAction::Hold, RuleAction::Drop]);
+        let is_blocked = move |kind: MessageKind| kind_mask & 1 << kind as u32 != 0;
+        let kinds: Vec<_> = MessageKind::ALL.iter().filter(|&&kind| is_blocked(kind) && kind_mask != u32::MAX).collect();
+        cluster.trace(format_args!("{action:?} {kinds:?} from {senders:?} to {receivers:?}"));
+        let rule = cluster.add_rule(action, move |sent| {
+            is_blocked(sent.get_kind()) && senders.contains(&sent.from) && receivers.contains(&sent.to)
+        });
+        self.schedule_expiry(cluster, Expiry::Rule(rule));
+    }
+
+    fn corrupt_sector(&mut self, cluster: &mut Cluster, array: usize, slot: usize) {
+        let member = cluster.get_members(array)[slot];
+        let sector_count = cluster.get_config().sector_counts[array] as usize;
+        let is_lost = !cluster.get_oracle(array).get_lost_sectors().is_empty() && self.random.draw_bool(0.8);
+        if !cluster.is_alive(member) || cluster.get_member(member).role() == Role::Blank {
+            return;
+        }
+        let sector = if is_lost { 0 } else { self.random.draw_index(sector_count) as u32 };
+        let other_sector = self.random.draw_index(sector_count) as u32;
+        let bit = self.random.draw_index(8 * CellLayout::get_cell_bytes(cluster.get_config().geometry));
+        let is_written = |cell: Vec<u8>| cell[..CellLayout::HEADER_BYTES].iter().any(|&byte| byte != 0);
+        // Moving a never-written cell erases one, which is a stale cell and has a tighter limit.
+        let can_swap = !is_lost && [sector, other_sector].into_iter().all(|sector| is_written(cluster.copy_cell(member, sector)));
+        let corruption = match self.random.draw_index(4) {
+            0 if can_swap => Corruption::SwapWith(other_sector),
+            1 => Corruption::FlipLogBit(bit),
+            _ => Corruption::FlipBit(bit),
+        };
+        if is_lost || self.may_corrupt(cluster, array, slot, self.has_restored_cell) {
+            cluster.corrupt(member, sector, corruption);
+        }
+    }
+
+    /// A read quorum and a write quorum share `decode_quorum` members, and one of them must be truthful.
+    fn may_corrupt(&self, cluster: &Cluster, array: usize, slot: usize, has_stale_cell: bool) -> bool {
+        let is_outvoted = count_down_slots_with(cluster, array, slot) < cluster.get_config().geometry.decode_quorum();
+        self.may_take_down(cluster, array, slot) && (is_outvoted || !has_stale_cell)
+    }
+
+    fn restore_cell(&mut self, cluster: &mut Cluster, member: NodeId) {
+        let Some((member, sector, cell)) = self.old_cells.pop() else {
+            let sector_count = cluster.get_config().sector_counts[cluster.get_array(member)];
+            let sector = self.random.draw_index(sector_count as usize) as u32;
+            return self.old_cells.push((member, sector, cluster.copy_cell(member, sector)));
+        };
+        let (array, slot) = (cluster.get_array(member), cluster.get_slot(member).expect("it is a member").index());
+        let is_within_limit = self.fault_limit == FaultLimit::Parity && cluster.get_oracle(array).get_lost_sectors().is_empty();
+        if is_within_limit && cluster.is_alive(member) && self.may_corrupt(cluster, array, slot, true) {
+            self.has_restored_cell = true;
+            cluster.corrupt(member, sector, Corruption::Replace(cell));
+        }
+    }
+
+    fn schedule_expiry(&mut self, cluster: &Cluster, expiry: Expiry) {
+        let duration = self.random.draw_logarithmic_duration(self.max_outage).max(self.random.draw_logarithmic_duration(self.max_outage));
+        self.expiries.push((cluster.get_time() + duration, expiry));
+    }
+
+    /// Ends the faults that have expired, and repairs the slots that are not in an outage.
+    pub fn supervise(&mut self, cluster: &mut Cluster) {
+        let now = cluster.get_time();
+        for (_, expiry) in self.expiries.extract_if(.., |(time, _)| *time <= now) {
+            match expiry {
+                Expiry::Rule(rule) => {
+                    cluster.trace(format_args!("end of {rule:?}"));
+                    let spread = self.random.choose(&[Duration::ZERO, Duration::from_millis(5)]);
+                    // A bounded share, because a long outage holds mostly repeats of the same requests.
+                    let held = cluster.remove_rule(rule);
+                    let probability = 200.0 / held.len().max(1) as f64;
+                    for envelope in held {
+                        if self.random.draw_bool(probability) {
+                            cluster.send(envelope, self.random.draw_duration(spread));
+                        }
+                    }
+                }
+                Expiry::FrozenClock(node) => cluster.set_clock_frozen(node, false),
+                Expiry::Outage(..) => {}
+            }
+        }
+        for array in 0..cluster.get_array_count() {
+            for slot in cluster.get_down_slots(array).iter().map(Slot::index) {
+                let is_outage = |(_, expiry): &(_, Expiry)| matches!(*expiry, Expiry::Outage(a, s) if (a, s) == (array, slot));
+                if !self.expiries.iter().any(is_outage) {
+                    self.repair_slot(cluster, array, slot);
+                }
+            }
+        }
+    }
+
+    /// Leaves one process at the slot's address that is, or can become, its member.
+    fn repair_slot(&mut self, cluster: &mut Cluster, array: usize, slot: usize) {
+        let routed = cluster.get_members(array)[slot];
+        let listed = cluster.get_record(array).slots[slot].member.map(|member| NodeId::from_key(member.key));
+        match listed.filter(|&listed| cluster.is_alive(listed)) {
+            Some(listed) if self.random.draw_bool(0.05) => {
+                cluster.set_route(array, slot, listed);
+                for node in list_live_nodes(cluster, array) {
+                    let is_rival = node != listed && cluster.get_slot(node) == Some(Slot(slot as u8));
+                    if is_rival && cluster.get_member(node).role() == Role::Blank {
+                        cluster.kill(node);
+                    }
+                }
+            }
+            None if !cluster.is_alive(routed) => self.start_member(cluster, array, slot),
+            _ => {}
+        }
+    }
+
+    /// From here on the network is reliable, clocks run, and only `supervise` acts.
+    pub fn stop_faults(&mut self, cluster: &mut Cluster) {
+        cluster.trace(format_args!("the faults stop"));
+        cluster.set_network_faults(NetworkFaults::default(), 0.0);
+        self.expiries.iter_mut().for_each(|(time, _)| *time = Timestamp::ZERO);
+        self.supervise(cluster);
+        cluster.heal();
+        // A supervisor runs one process per slot, so clones that no record lists end here.
+        for node in cluster.iter_nodes() {
+            let (array, Some(slot)) = (cluster.get_array(node), cluster.get_slot(node)) else { continue };
+            if cluster.get_member(node).role() == Role::Blank && cluster.get_members(array)[slot.index()] != node {
+                cluster.kill(node);
+            }
+        }
+    }
+}
+
+fn list_live_nodes(cluster: &Cluster, array: usize) -> Vec<NodeId> {
+    cluster.iter_nodes().filter(|&node| cluster.is_alive(node) && cluster.get_array(node) == array).collect()
+}
+
+fn count_down_slots_with(cluster: &Cluster, array: usize, slot: usize) -> usize {
+    let mut down_slots = cluster.get_down_slots(array);
+    down_slots.insert(Slot(slot as u8));
+    down_slots.len()
+}

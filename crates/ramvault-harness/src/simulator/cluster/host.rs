@@ -1,0 +1,230 @@
+//! What the host can do: start and kill processes, and control the network, the clocks and memory.
+
+use std::time::Duration;
+
+use ramvault_protocol::{CellLayout, Identity, Member, MemberSetup, Peer, Release, SectorIndex, Slot, Timestamp};
+
+use super::node::{Node, Process};
+use super::{Cluster, Envelope, NO_DEADLINE, NetworkFaults, NodeId, RuleAction, RuleId};
+
+/// A change to one sector in a member's memory.
+#[derive(Clone, Debug)]
+pub enum Corruption {
+    /// Flips this bit of the table's cell, modulo the cell's length. See [`CellLayout`].
+    FlipBit(usize),
+    /// Flips this bit of each spare and provisional cell of the sector.
+    FlipLogBit(usize),
+    /// Exchanges the table's cell with that of another sector.
+    SwapWith(u32),
+    /// Overwrites the table's cell, for example with an old result of [`Cluster::copy_cell`].
+    Replace(Vec<u8>),
+}
+
+impl Cluster {
+    pub(super) fn add_node(&mut self, mut node: Node) -> NodeId {
+        let id = NodeId(self.nodes.len());
+        node.clock.start(self.now);
+        self.trace(format_args!("start {node}"));
+        self.nodes.push(node);
+        self.deadlines.push(NO_DEADLINE);
+        self.schedule_timer(id);
+        id
+    }
+
+    pub(super) fn add_member(&mut self, array: usize, slot: Slot, release: Release) -> NodeId {
+        let identity = Identity { key: NodeId(self.nodes.len()).get_key(), release };
+        let genesis = self.arrays[array].genesis.clone();
+        let memory = Box::new(vec![0; Member::get_table_bytes(&genesis)]);
+        let (seed, config) = (self.random.draw_bytes(), self.config.member.clone());
+        let setup = MemberSetup { genesis, identity, slot, memory, seed, config };
+        let member = Box::new(Member::new(setup, Timestamp::ZERO).expect("the setup must be valid"));
+        let view_index = self.arrays[array].oracle.add_member(identity.key, slot, &member);
+        self.add_node(Node::new(array, Peer::Member(identity), Process::Member { member, slot, view_index }))
+    }
+
+    /// Starts a blank enclave that can send, but does not answer at the slot's address.
+    pub fn start_clone(&mut self, array: usize, slot: usize, release: Release) -> NodeId {
+        let node = self.add_member(array, Slot(slot as u8), release);
+        self.arrays[array].oracle.finish_step();
+        node
+    }
+
+    /// Starts a blank enclave at the slot's address, and leaves the previous process running.
+    pub fn start_member(&mut self, array: usize, slot: usize) -> NodeId {
+        let node = self.start_clone(array, slot, self.get_record(array).min_release);
+        self.set_route(array, slot, node);
+        node
+    }
+
+    /// Kills the process at the slot's address, and starts a blank one there.
+    pub fn restart_member(&mut self, array: usize, slot: usize) -> NodeId {
+        self.kill(self.arrays[array].routes[slot]);
+        self.start_member(array, slot)
+    }
+
+    /// Messages that the process has already sent stay in flight.
+    pub fn kill(&mut self, id: NodeId) {
+        if !std::mem::take(&mut self.nodes[id.0].is_alive) {
+            return;
+        }
+        self.trace(format_args!("exit {}", self.nodes[id.0]));
+        self.deadlines[id.0] = NO_DEADLINE;
+        if let Node { array, process: Process::Member { view_index, .. }, .. } = self.nodes[id.0] {
+            self.arrays[array].oracle.observe_kill(view_index);
+            self.arrays[array].oracle.finish_step();
+        }
+    }
+
+    /// Puts `node` at the slot's address. A message for a specific key reaches that key regardless.
+    pub fn set_route(&mut self, array: usize, slot: usize, node: NodeId) {
+        self.arrays[array].routes[slot] = node;
+    }
+
+    /// Puts `node` at the slot's address for `sender` alone, until [`Cluster::heal`].
+    pub fn set_sender_route(&mut self, sender: NodeId, slot: usize, node: NodeId) {
+        self.sender_routes.push((sender, Slot(slot as u8), node));
+    }
+
+    /// Passes on a request that the release key has signed.
+    pub fn request_min_release(&mut self, id: NodeId, min_release: Release) {
+        self.trace(format_args!("{} min_release {min_release}", self.nodes[id.0]));
+        let node = &mut self.nodes[id.0];
+        if let (Process::Member { member, .. }, true) = (&mut node.process, node.is_alive) {
+            member.request_min_release(node.clock.get_time(self.now), min_release);
+            self.drain_outputs(id);
+        }
+    }
+
+    /// Holds each matching message when it arrives, also one that is already in flight.
+    pub fn hold_messages(&mut self, predicate: impl Fn(&Envelope) -> bool + 'static) -> RuleId {
+        self.add_rule(RuleAction::Hold, predicate)
+    }
+
+    pub fn drop_messages(&mut self, predicate: impl Fn(&Envelope) -> bool + 'static) -> RuleId {
+        self.add_rule(RuleAction::Drop, predicate)
+    }
+
+    /// Delivers each matching message and holds a copy, so that a release replays it.
+    pub fn copy_messages(&mut self, predicate: impl Fn(&Envelope) -> bool + 'static) -> RuleId {
+        self.add_rule(RuleAction::Copy, predicate)
+    }
+
+    /// Drops all messages between `nodes` and any other process.
+    pub fn isolate(&mut self, nodes: &[NodeId]) -> RuleId {
+        let nodes = nodes.to_vec();
+        self.drop_messages(move |envelope| nodes.contains(&envelope.from) != nodes.contains(&envelope.to))
+    }
+
+    /// Rules apply from oldest to newest, until one holds or drops the message.
+    pub(in crate::simulator) fn add_rule(
+        &mut self,
+        action: RuleAction,
+        predicate: impl Fn(&Envelope) -> bool + 'static,
+    ) -> RuleId {
+        self.network.add_rule(action, Box::new(predicate))
+    }
+
+    /// Returns the messages that the rule held. Drop them, or pass them to `deliver` or `send`.
+    pub fn remove_rule(&mut self, rule: RuleId) -> Vec<Envelope> {
+        self.network.remove_rule(rule)
+    }
+
+    /// Removes the rule and sends the messages that it held, in order.
+    pub fn release(&mut self, rule: RuleId) {
+        for envelope in self.remove_rule(rule) {
+            self.send(envelope, Duration::ZERO);
+        }
+    }
+
+    /// Removes every rule and sender route, and sends all held messages.
+    pub fn heal(&mut self) {
+        self.sender_routes.clear();
+        for envelope in self.network.remove_all_rules() {
+            self.send(envelope, Duration::ZERO);
+        }
+    }
+
+    pub fn iter_held(&self) -> impl Iterator<Item = &Envelope> {
+        self.network.held.iter().map(|(_, envelope)| envelope)
+    }
+
+    /// Removes the matching held messages, and leaves their rules in force.
+    pub fn take_held(&mut self, predicate: impl Fn(&Envelope) -> bool) -> Vec<Envelope> {
+        self.network.held.extract_if(.., |(_, held)| predicate(held)).map(|(_, envelope)| envelope).collect()
+    }
+
+    /// Delivers the matching held messages at once, past all rules, and returns their number.
+    pub fn deliver_held(&mut self, predicate: impl Fn(&Envelope) -> bool) -> usize {
+        self.take_held(predicate).into_iter().map(|envelope| self.deliver(envelope)).count()
+    }
+
+    /// Makes a message arrive after `delay`, subject to the rules at that time.
+    pub fn send(&mut self, envelope: Envelope, delay: Duration) {
+        self.network.schedule(self.now + delay, envelope);
+    }
+
+    pub(in crate::simulator) fn set_network_faults(&mut self, faults: NetworkFaults, batch_probability: f64) {
+        self.network.faults = faults;
+        self.batch_probability = batch_probability;
+    }
+
+    /// A process with a frozen clock handles messages, and no later timer of it fires.
+    pub fn set_clock_frozen(&mut self, id: NodeId, is_frozen: bool) {
+        self.trace(format_args!("{} clock is_frozen={is_frozen}", self.nodes[id.0]));
+        self.nodes[id.0].clock.set_frozen(is_frozen, self.now);
+        self.defer_outputs(id, Duration::ZERO);
+    }
+
+    /// Moves one process's clock forward, frozen or not.
+    pub fn advance_clock(&mut self, id: NodeId, duration: Duration) {
+        self.trace(format_args!("{} clock +{duration:?}", self.nodes[id.0]));
+        self.nodes[id.0].clock.advance(duration);
+        self.defer_outputs(id, Duration::ZERO);
+    }
+
+    /// Returns the table's cell of `sector`, with its tag.
+    pub fn copy_cell(&mut self, id: NodeId, sector: u32) -> Vec<u8> {
+        let cell_bytes = CellLayout::get_cell_bytes(self.config.geometry);
+        self.get_member_mut(id).0.table_mut()[sector as usize * cell_bytes..][..cell_bytes].to_vec()
+    }
+
+    /// The slot counts as down until the member has repaired the sector, unless the sector is declared lost.
+    pub fn corrupt(&mut self, id: NodeId, sector: u32, corruption: Corruption) {
+        self.trace(format_args!("corrupt {} sector {sector}: {corruption:?}", self.nodes[id.0]));
+        let cell_bytes = CellLayout::get_cell_bytes(self.config.geometry);
+        let (array, view_index) = (self.get_array(id), self.get_member_mut(id).1);
+        self.arrays[array].oracle.observe_corruption(view_index, SectorIndex(sector));
+        if let Corruption::SwapWith(other) = corruption {
+            self.arrays[array].oracle.observe_corruption(view_index, SectorIndex(other));
+        }
+        let member = self.get_member_mut(id).0;
+        let offset = sector as usize * cell_bytes;
+        let flip_bit = |cell: &mut [u8], bit: usize| cell[bit / 8 % cell_bytes] ^= 1 << (bit % 8);
+        match corruption {
+            Corruption::FlipBit(bit) => flip_bit(&mut member.table_mut()[offset..], bit),
+            Corruption::FlipLogBit(bit) => {
+                let cells = member.iter_log_cells_mut().filter(|(other, _)| other.0 == sector);
+                cells.for_each(|(_, cell)| flip_bit(cell, bit));
+            }
+            Corruption::SwapWith(other) => {
+                let other_offset = other as usize * cell_bytes;
+                (0..cell_bytes).for_each(|index| member.table_mut().swap(offset + index, other_offset + index));
+            }
+            Corruption::Replace(cell) => member.table_mut()[offset..][..cell_bytes].copy_from_slice(&cell),
+        }
+        self.nodes[id.0].may_store_shards = true;
+        self.inspect_node(id);
+    }
+
+    /// Exempts a sector from durability, so that it can be corrupted on more members than parity covers.
+    pub fn declare_sector_lost(&mut self, array: usize, sector: u32) {
+        self.arrays[array].oracle.add_lost_sector(SectorIndex(sector));
+    }
+
+    fn get_member_mut(&mut self, id: NodeId) -> (&mut Member, usize) {
+        match &mut self.nodes[id.0].process {
+            Process::Member { member, view_index, .. } => (member, *view_index),
+            Process::Writer(_) => panic!("{id:?} is a writer, expected a member"),
+        }
+    }
+}

@@ -1,0 +1,379 @@
+//! A deterministic cluster of production state machines on virtual time, with the host's controls.
+//!
+//! Every step is checked against the invariants of `docs/protocol.md`, and a violation panics.
+
+mod client;
+mod host;
+mod network;
+mod node;
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ramvault_codec::{DataKey, Geometry, SectorCipher};
+use ramvault_protocol::message::Body;
+use ramvault_protocol::{
+    ArrayEvent, ArrayWriter, Destination, Genesis, Identity, Member, MemberConfig, MemberStatus, Record,
+    Slot, SlotSet, Timestamp, Transmit, Version, WriterConfig,
+};
+
+pub use self::client::ReadValue;
+pub use self::host::Corruption;
+pub use self::network::{Envelope, MessageKind, RuleId};
+pub(super) use self::network::{FaultRates, NetworkFaults, RuleAction};
+pub use self::node::NodeId;
+use self::node::{Node, Process};
+use super::oracle::ArrayOracle;
+use super::random::Random;
+
+/// The release of the founders, and the first `min_release`.
+pub const FIRST_RELEASE: u32 = 1;
+
+const NO_DEADLINE: u64 = u64::MAX;
+
+/// A node whose timer fires this often without time passing would spin in production.
+const MAX_TIMEOUTS_PER_INSTANT: u32 = 1000;
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    pub geometry: Geometry,
+    /// The `sector_count` of each array.
+    pub sector_counts: Vec<u32>,
+    pub member: MemberConfig,
+    pub writer: WriterConfig,
+    pub seed: u64,
+    /// Receives one line per step. [`ClusterConfig::new`] sets it if `RAMVAULT_TRACE` is set.
+    pub trace: Option<fn(fmt::Arguments<'_>)>,
+}
+
+impl ClusterConfig {
+    /// One array of 8 sectors with 32-byte shards and production settings.
+    pub fn new(data_count: usize, parity_count: usize) -> Self {
+        let print_line: fn(fmt::Arguments<'_>) = |line| println!("{line}");
+        Self {
+            geometry: Geometry::new(data_count, parity_count, 32).expect("the geometry must be valid"),
+            sector_counts: vec![8],
+            member: MemberConfig::default(),
+            writer: WriterConfig::default(),
+            seed: 0,
+            trace: std::env::var_os("RAMVAULT_TRACE").map(|_| print_line),
+        }
+    }
+}
+
+struct Array {
+    genesis: Genesis,
+    oracle: ArrayOracle,
+    /// The process that answers at each slot's address.
+    routes: Vec<NodeId>,
+}
+
+pub struct Cluster {
+    config: ClusterConfig,
+    data_key: DataKey,
+    now: Timestamp,
+    step_count: u64,
+    arrays: Vec<Array>,
+    nodes: Vec<Node>,
+    /// For each node, when it next needs a step, in nanoseconds. Kept apart for a fast scan.
+    deadlines: Vec<u64>,
+    network: network::Network,
+    /// Overrides of `Array::routes` for one sender: (sender, slot, receiver).
+    sender_routes: Vec<(NodeId, Slot, NodeId)>,
+    /// The probability that a node takes more input before it sends, as under load.
+    batch_probability: f64,
+    /// Events that no caller has consumed yet.
+    events: VecDeque<(NodeId, ArrayEvent)>,
+    last_token: u64,
+    random: Random,
+}
+
+impl Cluster {
+    /// Starts the founders of every array.
+    pub fn new(config: ClusterConfig) -> Self {
+        let mut random = Random::new(config.seed);
+        let mut cluster = Self {
+            data_key: DataKey::from_bytes(random.draw_bytes()),
+            now: Timestamp::ZERO,
+            step_count: 0,
+            arrays: Vec::new(),
+            nodes: Vec::new(),
+            deadlines: Vec::new(),
+            network: network::Network::default(),
+            sender_routes: Vec::new(),
+            batch_probability: 0.0,
+            events: VecDeque::new(),
+            last_token: 0,
+            random,
+            config,
+        };
+        for sector_count in cluster.config.sector_counts.clone() {
+            cluster.create_array(sector_count);
+        }
+        cluster
+    }
+
+    /// Starts the founders of one more array, and returns its index.
+    pub fn create_array(&mut self, sector_count: u32) -> usize {
+        let geometry = self.config.geometry;
+        let routes: Vec<_> = (self.nodes.len()..).take(geometry.slot_count()).map(NodeId).collect();
+        let genesis = Genesis {
+            geometry,
+            sector_count,
+            platform_key: [1; 32],
+            release_key: [2; 32],
+            credential_key: [3; 32],
+            min_release: FIRST_RELEASE,
+            founders: routes.iter().map(|node| Identity { key: node.get_key(), release: FIRST_RELEASE }).collect(),
+        };
+        let oracle = ArrayOracle::new(&genesis, SectorCipher::new(&self.data_key, genesis.compute_id().0));
+        self.arrays.push(Array { genesis, oracle, routes });
+        let array = self.arrays.len() - 1;
+        for slot in 0..geometry.slot_count() {
+            self.add_member(array, Slot(slot as u8), FIRST_RELEASE);
+        }
+        self.arrays[array].oracle.finish_step();
+        array
+    }
+
+    pub fn get_config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.now
+    }
+
+    pub fn get_step_count(&self) -> u64 {
+        self.step_count
+    }
+
+    pub fn get_array_count(&self) -> usize {
+        self.arrays.len()
+    }
+
+    /// Returns the process that answers at each slot's address.
+    pub fn get_members(&self, array: usize) -> Vec<NodeId> {
+        self.arrays[array].routes.clone()
+    }
+
+    /// Returns the newest decided record that any node knows.
+    pub fn get_record(&self, array: usize) -> &Arc<Record> {
+        self.arrays[array].oracle.get_record()
+    }
+
+    /// Returns the highest sequence number that any node treats as committed.
+    pub fn get_commit(&self, array: usize) -> Version {
+        self.arrays[array].oracle.get_commit()
+    }
+
+    /// Returns the slots that are dead, vacant, refilling, corrupted, or named by a `Join`.
+    pub fn get_down_slots(&self, array: usize) -> SlotSet {
+        self.arrays[array].oracle.get_down_slots()
+    }
+
+    /// Once this is true, durability is no longer checked.
+    pub fn has_exceeded_limit(&self, array: usize) -> bool {
+        self.arrays[array].oracle.has_exceeded_limit()
+    }
+
+    /// Also works for a killed member. Panics if `node` is a writer.
+    pub fn get_member(&self, node: NodeId) -> &Member {
+        match &self.nodes[node.0].process {
+            Process::Member { member, .. } => member,
+            Process::Writer(_) => panic!("{node:?} is a writer, expected a member"),
+        }
+    }
+
+    pub fn get_status(&self, node: NodeId) -> MemberStatus {
+        self.get_member(node).get_status()
+    }
+
+    /// Panics if `node` is a member.
+    pub fn get_writer(&self, node: NodeId) -> &ArrayWriter {
+        match &self.nodes[node.0].process {
+            Process::Writer(writer) => writer,
+            Process::Member { .. } => panic!("{node:?} is a member, expected a writer"),
+        }
+    }
+
+    /// A member is not alive after it was killed or has retired.
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.nodes[node.0].is_alive
+    }
+
+    pub fn get_array(&self, node: NodeId) -> usize {
+        self.nodes[node.0].array
+    }
+
+    /// Returns `None` for a writer.
+    pub fn get_slot(&self, node: NodeId) -> Option<Slot> {
+        self.nodes[node.0].get_slot()
+    }
+
+    /// Returns every process ever started.
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.nodes.len()).map(NodeId)
+    }
+
+    pub(super) fn get_oracle(&self, array: usize) -> &ArrayOracle {
+        &self.arrays[array].oracle
+    }
+
+    /// Adds a line to the trace.
+    pub fn trace(&self, line: fmt::Arguments<'_>) {
+        if let Some(trace) = self.config.trace {
+            trace(format_args!("{:6} {:10.3}ms {line}", self.step_count, self.now.as_secs_f64() * 1e3));
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.run_step(end) {}
+    }
+
+    /// Returns whether `condition` held within `timeout` of virtual time. It is tested after each step.
+    #[must_use]
+    pub fn run_until(&mut self, timeout: Duration, mut condition: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.now + timeout;
+        while !condition(self) {
+            if !self.run_step(end) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Delivers one message or fires one timer. If none is due by `end`, advances to it and returns false.
+    pub fn run_step(&mut self, end: Timestamp) -> bool {
+        let deadline = self.deadlines.iter().copied().min().unwrap_or(NO_DEADLINE);
+        let timer_time = Duration::from_nanos(deadline);
+        let arrival_time = self.network.get_next_arrival_time().filter(|&time| time <= timer_time);
+        let time = arrival_time.unwrap_or(timer_time);
+        self.now = self.now.max(time.min(end));
+        if time > end {
+            return false;
+        }
+        self.step_count += 1;
+        if arrival_time.is_none() {
+            let index = self.deadlines.iter().position(|&other| other == deadline);
+            self.fire_timer(NodeId(index.expect("the minimum is an element")));
+        } else if let Some(envelope) = self.network.pop_arrival().and_then(|next| self.network.apply_rules(next)) {
+            self.deliver(envelope);
+        }
+        true
+    }
+
+    /// Hands a message to its receiver at once, past all rules.
+    pub fn deliver(&mut self, Envelope { from, to, message }: Envelope) {
+        if !self.is_alive(to) {
+            return;
+        }
+        self.trace(format_args!("{} -> {} @{} {:?}", self.nodes[from.0], self.nodes[to.0], message.segment, message.body));
+        let peer = self.nodes[from.0].peer;
+        let node = &mut self.nodes[to.0];
+        let now = node.clock.get_time(self.now);
+        node.may_store_shards |= match &message.body {
+            Body::Write(write) => !write.entries.is_empty(),
+            body => matches!(body, Body::FetchReply { .. } | Body::CatchUpReply { .. } | Body::RefillReply { .. }),
+        };
+        match &mut node.process {
+            Process::Member { member, .. } => member.handle_message(now, peer, message),
+            Process::Writer(writer) => writer.handle_message(now, peer, message),
+        }
+        self.finish_input(to);
+    }
+
+    fn fire_timer(&mut self, id: NodeId) {
+        let node = &mut self.nodes[id.0];
+        let now = node.clock.get_time(self.now);
+        if node.poll_timeout().is_some_and(|timeout| timeout <= now) {
+            let timeout_count = if node.last_timeout.0 == now { node.last_timeout.1 + 1 } else { 0 };
+            assert!(timeout_count < MAX_TIMEOUTS_PER_INSTANT, "progress: the timer of {node} spins at {now:?}");
+            node.last_timeout = (now, timeout_count);
+            node.may_store_shards = true;
+            match &mut node.process {
+                Process::Member { member, .. } => member.handle_timeout(now),
+                Process::Writer(writer) => writer.handle_timeout(now),
+            }
+            self.trace(format_args!("{} timeout", self.nodes[id.0]));
+        }
+        self.drain_outputs(id);
+    }
+
+    /// Sends the node's output now, or after it has had a chance to take more input.
+    fn finish_input(&mut self, id: NodeId) {
+        if self.random.draw_bool(self.batch_probability) {
+            self.inspect_node(id);
+            self.defer_outputs(id, Duration::from_micros(50));
+        } else {
+            self.drain_outputs(id);
+        }
+    }
+
+    fn defer_outputs(&mut self, id: NodeId, delay: Duration) {
+        if self.is_alive(id) {
+            self.deadlines[id.0] = self.deadlines[id.0].min((self.now + delay).as_nanos() as u64);
+        }
+    }
+
+    fn drain_outputs(&mut self, id: NodeId) {
+        let node = &mut self.nodes[id.0];
+        if let Process::Writer(writer) = &mut node.process {
+            writer.flush(node.clock.get_time(self.now));
+        }
+        while let Some(transmit) = self.nodes[id.0].poll_transmit() {
+            self.send_transmit(id, transmit);
+        }
+        self.inspect_node(id);
+        self.schedule_timer(id);
+        if self.nodes[id.0].is_retired() {
+            self.kill(id);
+        }
+    }
+
+    fn schedule_timer(&mut self, id: NodeId) {
+        let node = &self.nodes[id.0];
+        let timeout = node.poll_timeout().filter(|_| node.is_alive);
+        let deadline = timeout.and_then(|timeout| node.clock.convert_to_global(timeout, self.now));
+        self.deadlines[id.0] = deadline.map_or(NO_DEADLINE, |time| time.as_nanos().try_into().unwrap_or(NO_DEADLINE));
+    }
+
+    fn inspect_node(&mut self, id: NodeId) {
+        let node = &mut self.nodes[id.0];
+        let oracle = &mut self.arrays[node.array].oracle;
+        match &mut node.process {
+            Process::Member { member, view_index, .. } => {oracle.observe_member(*view_index, member, std::mem::take(&mut node.may_store_shards));}
+            Process::Writer(writer) => {
+                let first_new_event = self.events.len();
+                self.events.extend(std::iter::from_fn(|| Some((id, writer.poll_event()?))));
+                if first_new_event < self.events.len() {
+                    oracle.observe_writer(writer);
+                }
+                for (_, event) in self.events.range(first_new_event..) {
+                    self.trace(format_args!("{} reports {event:?}", self.nodes[id.0]));
+                    self.arrays[self.nodes[id.0].array].oracle.observe_event(id.get_key(), event);
+                }
+            }
+        }
+        self.arrays[self.nodes[id.0].array].oracle.finish_step();
+    }
+
+    fn send_transmit(&mut self, from: NodeId, Transmit { destination, message }: Transmit) {
+        let array = &mut self.arrays[self.nodes[from.0].array];
+        let to = match destination {
+            Destination::Address(slot) => (self.sender_routes.iter())
+                .rfind(|route| (route.0, route.1) == (from, slot))
+                .map_or(array.routes[slot.index()], |route| route.2),
+            Destination::Member(_, key) | Destination::Node(key) => NodeId::from_key(key),
+        };
+        let receiver = self.nodes.get(to.0);
+        array.oracle.observe_message(from.get_key(), receiver.and_then(Node::get_slot), &message);
+        // Sessions are bound to the array id.
+        if receiver.is_some_and(|receiver| receiver.is_alive && receiver.array == self.nodes[from.0].array) {
+            self.network.send(self.now, Envelope { from, to, message }, &mut self.random);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! The invariants on what members hold: integrity, bounds, erasure and durability.
+
+use ramvault_protocol::{
+    HeldShard, MAX_WINDOW, Member, MemberStatus, NodeKey, Role, SectorIndex, ShardLocation, Slot, SlotSet, Version,
+};
+
+use super::ArrayOracle;
+
+/// A cell or a buffered shard whose tag is valid.
+#[derive(Clone, Copy, Debug)]
+struct Holding {
+    location: ShardLocation,
+    sector: SectorIndex,
+    version: Version,
+    has_shard: bool,
+    is_discard: bool,
+}
+
+/// A member as of its last step.
+pub(super) struct MemberView {
+    pub key: NodeKey,
+    slot: Slot,
+    pub is_alive: bool,
+    status: MemberStatus,
+    holdings: Vec<Holding>,
+    /// Sectors that the host corrupted, each with the version that ends the damage.
+    corrupted: Vec<(SectorIndex, Version)>,
+    is_damaged: bool,
+}
+
+impl MemberView {
+    pub fn iter_committed_shards(&self) -> impl Iterator<Item = (SectorIndex, Version)> {
+        let committed = self.holdings.iter().filter(|held| held.has_shard && held.location != ShardLocation::Provisional);
+        committed.map(|held| (held.sector, held.version))
+    }
+
+    fn find_table_cell(&self, sector: SectorIndex) -> Option<&Holding> {
+        self.holdings.iter().find(|held| held.location == ShardLocation::Table && held.sector == sector)
+    }
+
+    fn is_corrupted(&self, sector: SectorIndex) -> bool {
+        self.corrupted.iter().any(|&(corrupted, _)| corrupted == sector)
+    }
+}
+
+impl ArrayOracle {
+    /// Returns the index by which later calls name the member.
+    pub fn add_member(&mut self, key: NodeKey, slot: Slot, member: &Member) -> usize {
+        let status = member.get_status();
+        if status.role == Role::Voter {
+            self.listed_views[slot.index()] = Some(self.views.len());
+        }
+        let (holdings, corrupted) = Default::default();
+        self.views.push(MemberView { key, slot, is_alive: true, status, holdings, corrupted, is_damaged: false });
+        self.needs_check = true;
+        self.views.len() - 1
+    }
+
+    pub fn observe_kill(&mut self, index: usize) {
+        self.views[index].is_alive = false;
+        self.needs_check = true;
+    }
+
+    /// Call this before the corruption, and `observe_member` after it.
+    pub fn observe_corruption(&mut self, index: usize, sector: SectorIndex) {
+        let view = &mut self.views[index];
+        let version = view.find_table_cell(sector).map(|cell| cell.version).unwrap_or_default();
+        view.corrupted.push((sector, version));
+        self.has_corruption = true;
+    }
+
+    /// Without `may_store_shards`, the memory is scanned only if the member's status has changed.
+    pub fn observe_member(&mut self, index: usize, member: &Member, may_store_shards: bool) {
+        let status = member.get_status();
+        let get_position = |status: &MemberStatus| {
+            (status.role, status.record.segment, status.commit, status.last, status.stable, status.spare_count)
+        };
+        if !may_store_shards && get_position(&status) == get_position(&self.views[index].status) {
+            return;
+        }
+        self.observe_record(&status.record);
+        if matches!(status.role, Role::Refilling | Role::Voter) {
+            self.observe_commit(status.record.segment, status.commit);
+            self.observe_stable(status.stable);
+        }
+        self.views[index].status = status;
+        self.scan_member(index, member);
+        self.check_member(&self.views[index]);
+        self.needs_check = true;
+    }
+
+    fn scan_member(&mut self, index: usize, member: &Member) {
+        let mut holdings = std::mem::take(&mut self.views[index].holdings);
+        let mut invalid_sectors = Vec::new();
+        holdings.clear();
+        member.visit_shards(|held| {
+            let HeldShard { location, sector, version, is_discard, .. } = held;
+            if held.is_valid {
+                self.check_integrity(&self.views[index], held);
+                holdings.push(Holding { location, sector, version, has_shard: held.bytes.is_some(), is_discard });
+            } else {
+                invalid_sectors.push(sector);
+            }
+        });
+        let view = &mut self.views[index];
+        view.holdings = holdings;
+        assert!(self.has_corruption || invalid_sectors.is_empty(), "integrity: {:?} has an invalid cell", view.key);
+        if !self.has_corruption {
+            return;
+        }
+        let mut corrupted = std::mem::take(&mut view.corrupted);
+        corrupted.retain(|(sector, version)| {
+            let is_repaired = view.find_table_cell(*sector).map_or(*version == Version(0), |cell| {
+                cell.version >= *version && (cell.has_shard || cell.is_discard)
+            });
+            !is_repaired || invalid_sectors.contains(sector)
+        });
+        view.corrupted = corrupted;
+        // A sector that the refill could not decode leaves the slot down, like an unfinished refill.
+        let join_start = view.status.record.slots[view.slot.index()].join_start;
+        let unrefilled = view.holdings.iter().filter(|held| {
+            held.location == ShardLocation::Table && held.version <= join_start && !held.has_shard && !held.is_discard
+        });
+        let corrupted = view.corrupted.iter().map(|&(sector, _)| sector);
+        let mut damaged = unrefilled.map(|held| held.sector).chain(corrupted).chain(invalid_sectors);
+        view.is_damaged = damaged.any(|sector| !self.lost_sectors.contains(&sector));
+    }
+
+    /// A cell with a valid tag has exactly the bytes that the writer encoded. So no rolled-back shard
+    /// survives an install, and no refill or repair copies a corrupt one.
+    fn check_integrity(&self, view: &MemberView, held: HeldShard<'_>) {
+        let HeldShard { location, sector, version, .. } = held;
+        let record = &view.status.record;
+        let write = match location {
+            _ if version == Version(0) => return,
+            ShardLocation::Buffer => return,
+            ShardLocation::Table | ShardLocation::Spare => self.log.get_write(sector, version),
+            ShardLocation::Provisional if version <= record.start => None,
+            ShardLocation::Provisional => self.log.find_sent_write(record.get_epoch(), sector, version),
+        };
+        assert!(
+            write.is_some_and(|write| write.is_discard() == held.is_discard
+                && write.matches_shard(self.geometry, held.shard_index, held.bytes)),
+            "integrity: {:?} holds a {location:?} cell of sector {sector} version {version} that was never written so",
+            view.key
+        );
+    }
+
+    fn check_member(&self, view: &MemberView) {
+        let MemberView { key, status, .. } = view;
+        assert!(
+            matches!(status.role, Role::Refilling | Role::Voter) || view.holdings.is_empty(),
+            "erasure: {key:?} is {:?} and holds shards",
+            status.role
+        );
+        assert!(status.provisional_count <= MAX_WINDOW as u64, "bounds: {key:?} has {status:?}");
+        for spare in view.holdings.iter().filter(|held| held.location == ShardLocation::Spare) {
+            let is_current = view.find_table_cell(spare.sector).is_some_and(|cell| cell.version == spare.version);
+            assert!(is_current || self.has_corruption, "bounds: {key:?} keeps the superseded {spare:?}");
+        }
+        if status.role == Role::Voter {
+            self.check_table_versions(view, status.last.min(status.commit));
+        }
+    }
+
+    /// A voter that has applied `applied` holds, for every sector, the newest write through it or a newer one.
+    fn check_table_versions(&self, view: &MemberView, applied: Version) {
+        for sector in (0..self.sector_count).map(SectorIndex) {
+            let expected = self.log.find_newest_version(sector, applied);
+            let actual = view.find_table_cell(sector).map(|cell| cell.version).unwrap_or_default();
+            assert!(
+                actual >= expected || view.is_corrupted(sector) || self.lost_sectors.contains(&sector),
+                "freshness: voter {:?} has applied {applied}, but holds version {actual} of sector {sector}, expected {expected}",
+                view.key
+            );
+        }
+    }
+
+    /// Returns whether a member of the newest record has a corrupt sector that is not declared lost.
+    pub fn has_damage(&self) -> bool {
+        self.iter_listed_views().any(|view| view.is_damaged)
+    }
+
+    pub(super) fn update_down_slots(&mut self) {
+        let is_up = |view: &&MemberView| view.status.role == Role::Voter && !view.is_damaged;
+        let up_slots: SlotSet = self.iter_listed_views().filter(is_up).map(|view| view.slot).collect();
+        let all_slots: SlotSet = (0..self.geometry.slot_count() as u8).map(Slot).collect();
+        // A live blank enclave will send a `Join`, even if it has not yet.
+        let blank_views = self.views.iter().filter(|view| view.is_alive && view.status.role == Role::Blank);
+        let joining_slots = blank_views.map(|view| view.slot).collect();
+        self.down_slots = all_slots.difference(up_slots).union(self.contested_slots).union(joining_slots);
+        self.has_exceeded_limit |= self.down_slots.len() > self.geometry.parity_count();
+    }
+
+    pub(super) fn check_erasure(&self, view: &MemberView) {
+        for held in view.holdings.iter().filter(|held| held.has_shard && held.version < self.stable) {
+            let newest = self.log.find_newest_version(held.sector, self.stable);
+            // A member that missed an install may hold a rolled-back entry with any number.
+            let is_rolled_back = held.location == ShardLocation::Provisional && view.status.record != *self.get_record();
+            assert!(
+                held.version >= newest || is_rolled_back || view.is_corrupted(held.sector),
+                "erasure: {:?} has {held:?}, although version {newest} is at or below stable {}",
+                view.key,
+                self.stable
+            );
+        }
+    }
+
+    /// Each sector's newest version must survive the worst choice of further losses within the limit.
+    /// This finds a missing spare without having to draw the kills that would expose it.
+    pub(super) fn check_durability(&self) {
+        let loss_count = self.geometry.parity_count() - self.down_slots.len();
+        let newest_versions: Vec<_> = (0..self.sector_count)
+            .map(|sector| self.log.get_versions(SectorIndex(sector)).last().copied().unwrap_or_default())
+            .collect();
+        // For each sector, the number of members that hold one and two shards.
+        let mut holder_counts = vec![[0usize; 3]; newest_versions.len()];
+        let mut shard_counts = vec![0; newest_versions.len()];
+        for view in self.iter_listed_views().filter(|view| !self.down_slots.contains(view.slot)) {
+            for held in view.holdings.iter().filter(|held| held.version == newest_versions[held.sector.0 as usize]) {
+                let is_retained = match held.location {
+                    ShardLocation::Table | ShardLocation::Spare => true,
+                    ShardLocation::Provisional => {
+                        self.log.get_entry(held.version).is_some_and(|entry| entry.segment == view.status.record.segment)
+                    }
+                    ShardLocation::Buffer => false,
+                };
+                shard_counts[held.sector.0 as usize] += usize::from(is_retained && (held.has_shard || held.is_discard));
+            }
+            for (counts, shard_count) in holder_counts.iter_mut().zip(&mut shard_counts) {
+                counts[std::mem::take(shard_count).min(2)] += 1;
+            }
+        }
+        for (sector, ([_, single_count, double_count], version)) in (0..).zip(holder_counts.into_iter().zip(newest_versions)) {
+            let remaining = 2 * double_count.saturating_sub(loss_count)
+                + single_count.saturating_sub(loss_count.saturating_sub(double_count));
+            assert!(
+                remaining >= self.geometry.data_count()
+                    || version == Version(0)
+                    || self.lost_sectors.contains(&SectorIndex(sector)),
+                "durability: version {version} of sector {sector} has {double_count} holders of two shards and \
+                 {single_count} of one, with slots {:?} down, so {loss_count} more losses can leave {remaining} shards",
+                self.down_slots
+            );
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Checks one array's invariants after every step. A violation panics, and names the invariant.
+//!
+//! A step changes one node, so only that node is inspected. The checks that span members run on
+//! cached views, and only when a view, the committed log or the set of down slots has changed.
+
+mod clients;
+mod log;
+mod members;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use ramvault_codec::{Geometry, SectorCipher};
+use ramvault_protocol::message::Body;
+use ramvault_protocol::{
+    ArrayCommand, ArrayEvent, ArrayWriter, Genesis, Message, NodeKey, Plaintext, Record, SectorIndex, Segment, Slot, SlotSet,
+    Version,
+};
+
+use self::clients::WriterHistory;
+use self::log::ReferenceLog;
+use self::members::MemberView;
+
+pub(super) struct ArrayOracle {
+    geometry: Geometry,
+    sector_count: u32,
+    /// Indexed by segment.
+    records: Vec<Arc<Record>>,
+    log: ReferenceLog,
+    /// The highest `stable` that any node has claimed.
+    stable: Version,
+    writers: BTreeMap<NodeKey, WriterHistory>,
+    /// Indexed by the order of `add_member` calls.
+    views: Vec<MemberView>,
+    /// For each slot, the index in `views` of the member that the newest record lists.
+    listed_views: Vec<Option<usize>>,
+    /// Slots whose occupancy a `Join`, or a proposed record, can still end.
+    contested_slots: SlotSet,
+    down_slots: SlotSet,
+    /// Set for good once more than `parity_count` slots were down, which voids durability and progress.
+    has_exceeded_limit: bool,
+    /// Sectors that were corrupted on purpose on more members than parity covers.
+    lost_sectors: Vec<SectorIndex>,
+    has_corruption: bool,
+    /// Acknowledgments and shards that a member sent after a record had replaced it.
+    replaced_answer_count: u64,
+    needs_check: bool,
+}
+
+impl ArrayOracle {
+    pub fn new(genesis: &Genesis, cipher: SectorCipher) -> Self {
+        Self {
+            geometry: genesis.geometry,
+            sector_count: genesis.sector_count,
+            records: vec![Arc::new(genesis.create_first_record())],
+            log: ReferenceLog::new(genesis.geometry, genesis.sector_count, cipher),
+            stable: Version(0),
+            writers: BTreeMap::new(),
+            views: Vec::new(),
+            listed_views: vec![None; genesis.geometry.slot_count()],
+            contested_slots: SlotSet::default(),
+            down_slots: SlotSet::default(),
+            has_exceeded_limit: false,
+            lost_sectors: Vec::new(),
+            has_corruption: false, replaced_answer_count: 0,
+            needs_check: false,
+        }
+    }
+
+    /// Returns the newest decided record that any node knows.
+    pub fn get_record(&self) -> &Arc<Record> {
+        self.records.last().expect("records starts with record 0")
+    }
+
+    pub fn get_replaced_answer_count(&self) -> u64 {
+        self.replaced_answer_count
+    }
+
+    pub fn get_commit(&self) -> Version {
+        self.log.get_commit()
+    }
+
+    pub fn get_down_slots(&self) -> SlotSet {
+        self.down_slots
+    }
+
+    pub fn has_exceeded_limit(&self) -> bool {
+        self.has_exceeded_limit
+    }
+
+    pub fn get_lost_sectors(&self) -> &[SectorIndex] {
+        &self.lost_sectors
+    }
+
+    pub fn add_lost_sector(&mut self, sector: SectorIndex) {
+        self.lost_sectors.push(sector);
+    }
+
+    pub fn observe_record(&mut self, record: &Arc<Record>) {
+        let segment = record.segment;
+        if let Some(known) = self.records.get(segment.0 as usize) {
+            assert!(Arc::ptr_eq(known, record) || known == record, "agreement: {known:?} and {record:?}");
+            return;
+        }
+        let previous = self.get_record().clone();
+        assert_eq!(segment, previous.segment.next(), "agreement: {record:?} skips a segment");
+        let commit = self.log.get_commit();
+        assert!(record.start >= commit, "durability: {record:?} rolls back committed version {commit}");
+        assert!(
+            record.owner == previous.owner || record.get_epoch() > previous.get_epoch(),
+            "fencing: {record:?} changes the owner of {previous:?} without a higher epoch"
+        );
+        assert!(record.min_release >= previous.min_release, "{record:?} lowers min_release");
+        assert!(record.iter_members().count() >= self.geometry.read_quorum(), "{record:?} has too few members");
+        for (slot, member) in record.iter_members() {
+            assert_eq!(record.find_slot(member.key), Some(slot), "{record:?} lists a key twice");
+            assert!(member.release >= record.min_release, "{record:?} lists a retired release");
+        }
+        self.observe_commit(previous.segment, record.start);
+        let is_unchanged = |slot: &Slot| record.slots[slot.index()] == previous.slots[slot.index()];
+        self.contested_slots = self.contested_slots.iter().filter(is_unchanged).collect();
+        for (listed, occupancy) in self.listed_views.iter_mut().zip(&record.slots) {
+            *listed = occupancy.member.and_then(|member| self.views.iter().position(|view| view.key == member.key));
+        }
+        self.records.push(record.clone());
+        self.needs_check = true;
+    }
+
+    /// Notes that a node in `segment` treats everything through `commit` as committed.
+    pub fn observe_commit(&mut self, segment: Segment, commit: Version) {
+        if let Some(next) = self.records.get(segment.0 as usize + 1) {
+            assert!(commit <= next.start, "durability: version {commit} committed in segment {segment}, after {next:?}");
+        }
+        while self.log.get_commit() < commit {
+            let record = &self.records[segment.0 as usize];
+            let owner = record.owner.unwrap_or_else(|| panic!("version {commit} committed without an owner"));
+            let version = self.log.get_commit().next();
+            let entry = self.log.commit_next_entry(segment, owner.epoch);
+            self.writers.entry(owner.key).or_default().observe_commit(version, entry);
+            self.needs_check = true;
+        }
+    }
+
+    fn observe_stable(&mut self, stable: Version) {
+        if stable > self.stable {
+            assert!(stable <= self.log.get_commit(), "stable {stable} is above commit {}", self.log.get_commit());
+            self.stable = stable;
+            self.needs_check = true;
+        }
+    }
+
+    /// `receiver_slot` is the slot of the process that the message is for, if that is a member.
+    pub fn observe_message(&mut self, sender: NodeKey, receiver_slot: Option<Slot>, message: &Message) {
+        match &message.body {
+            Body::Record(record) => self.observe_record(record),
+            Body::Write(write) => {
+                let record = &self.records[message.segment.0 as usize];
+                assert!(record.is_owner(sender), "fencing: {sender:?} wrote without owning {record:?}");
+                for entry in &write.entries {
+                    let slot = receiver_slot.expect("a writer sends entries only to members");
+                    self.log.observe_entry(record.get_epoch(), slot, entry);
+                }
+                self.observe_commit(message.segment, write.commit);
+                self.observe_stable(write.stable);
+            }
+            Body::Join { slot, replaces } if self.get_record().slots[slot.index()].join_segment == *replaces => {
+                self.contest_slot(*slot);
+            }
+            Body::Accept { record, .. } if message.segment == self.get_record().segment => {
+                for slot in (0..record.slots.len() as u8).map(Slot) {
+                    if record.slots[slot.index()] != self.get_record().slots[slot.index()] {
+                        self.contest_slot(slot);
+                    }
+                }
+            }
+            Body::Ack(_) | Body::FetchReply { .. } if message.segment < self.get_record().segment => {
+                self.replaced_answer_count += u64::from(self.get_record().find_slot(sender).is_none());
+            }
+            _ => {}
+        }
+    }
+
+    fn contest_slot(&mut self, slot: Slot) {
+        self.needs_check |= !self.contested_slots.contains(slot);
+        self.contested_slots.insert(slot);
+    }
+
+    pub fn observe_command(&mut self, writer: NodeKey, command: &ArrayCommand) {
+        let record = self.records.last().expect("records starts with record 0");
+        self.writers.entry(writer).or_default().observe_command(command, &self.log, record);
+    }
+
+    pub fn observe_writer(&mut self, writer: &ArrayWriter) {
+        self.observe_commit(writer.record().segment, writer.commit());
+    }
+
+    pub fn observe_event(&mut self, writer: NodeKey, event: &ArrayEvent) {
+        let history = self.writers.entry(writer).or_default();
+        if let Some(stable) = history.observe_event(writer, event, &self.log, &self.records) {
+            self.observe_stable(stable);
+        }
+    }
+
+    /// Runs the checks that span members, if anything that they depend on has changed.
+    pub fn finish_step(&mut self) {
+        if std::mem::take(&mut self.needs_check) {
+            self.update_down_slots();
+            self.iter_listed_views().for_each(|view| self.check_erasure(view));
+            if !self.has_exceeded_limit {
+                self.check_durability();
+            }
+        }
+    }
+
+    /// Returns the committed values of which a live member of the newest record holds a shard.
+    pub fn iter_held_plaintexts(&self) -> impl Iterator<Item = &Plaintext> {
+        self.iter_listed_views().flat_map(MemberView::iter_committed_shards).filter_map(|(sector, version)| {
+            self.log.get_write(sector, version)?.plaintext.as_ref()
+        })
+    }
+
+    fn iter_listed_views(&self) -> impl Iterator<Item = &MemberView> {
+        self.listed_views.iter().flatten().map(|&index| &self.views[index]).filter(|view| view.is_alive)
+    }
+}

@@ -1,0 +1,176 @@
+//! One seed's run: faults and operations at random, then no faults and a requirement of progress.
+
+use std::fmt;
+use std::time::Duration;
+
+use ramvault_protocol::Role;
+
+use super::adversary::{Adversary, Fault};
+use super::coverage::Coverage;
+use super::random::Random;
+use super::scenario::{FaultLimit, Level, Scenario};
+use super::workload::{ArrayWorkload, Workload};
+use super::{Cluster, ClusterConfig, FIRST_RELEASE, NodeId};
+
+/// How long each part of the recovery may take, in virtual time.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Bounds a recovery that sends without letting virtual time pass.
+const MAX_STEP_COUNT: u64 = 2_000_000;
+
+/// How long a run that has exceeded the fault limit continues without faults, under the safety checks.
+const UNLIMITED_RECOVERY_TIME: Duration = Duration::from_secs(1);
+
+/// What a seed's run is restricted to. `None` lets the seed decide.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunOptions {
+    pub level: Option<Level>,
+    pub fault_limit: Option<FaultLimit>,
+    /// Receives one line per step.
+    pub trace: Option<fn(fmt::Arguments<'_>)>,
+}
+
+struct Run {
+    cluster: Cluster,
+    adversary: Adversary,
+    workload: Box<dyn Workload>,
+    random: Random,
+}
+
+/// Returns the counts of what the run reached. Panics on a violation. The same seed, options and
+/// build give the same run.
+pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
+    let mut random = Random::new(seed);
+    let scenario = Scenario::draw(&mut random, options.level, options.fault_limit);
+    let mut cluster = Cluster::new(ClusterConfig { trace: options.trace, ..scenario.cluster.clone() });
+    cluster.trace(format_args!("{scenario:?}"));
+    let adversary = Adversary::new(&scenario, &mut cluster, random.draw_seed());
+    let workload: Box<dyn Workload> = match &scenario.volume {
+        _ => Box::new(ArrayWorkload::new(random.draw_seed())),
+    };
+    let mut run = Run { cluster, adversary, workload, random };
+    run.inject_faults(&scenario);
+    let has_recovered = run.check_progress();
+
+    let mut coverage = Coverage::default();
+    run.workload.finish(&mut coverage);
+    coverage.add("steps", run.cluster.get_step_count());
+    coverage.add("recovered_runs", has_recovered.into());
+    count_member_paths(&run.cluster, &mut coverage);
+    coverage
+}
+
+impl Run {
+    fn inject_faults(&mut self, scenario: &Scenario) {
+        self.workload.start_signer(&mut self.cluster);
+        self.advance(Duration::from_millis(5), u64::MAX);
+        for _ in 0..scenario.action_count {
+            let is_fault = self.random.draw_bool(scenario.fault_probability);
+            match self.random.choose_weighted(&scenario.fault_weights).filter(|_| is_fault) {
+                None => self.workload.submit_operations(&mut self.cluster),
+                Some(Fault::CrashSigner) => self.workload.crash_signer(&mut self.cluster),
+                Some(Fault::ForkSigner) => self.workload.start_signer(&mut self.cluster),
+                Some(fault) => self.adversary.inject_fault(&mut self.cluster, fault),
+            }
+            self.adversary.supervise(&mut self.cluster);
+            // A limit in steps puts the next action in the middle of an exchange; one in time would mostly
+            // put it between two.
+            let step_count = 1 << self.random.draw_index(10);
+            let step_count = self.random.draw_in_range(0..=step_count) as u64;
+            let pause = self.random.draw_duration(scenario.max_pause);
+            self.advance(pause, step_count);
+            if self.cluster.get_step_count() > scenario.step_count {
+                break;
+            }
+        }
+    }
+
+    fn advance(&mut self, duration: Duration, step_count: u64) {
+        let end = self.cluster.get_time() + duration;
+        for _ in 0..step_count {
+            let has_stepped = self.cluster.run_step(end);
+            self.workload.process_events(&mut self.cluster);
+            if !has_stepped {
+                break;
+            }
+        }
+    }
+
+    fn has_exceeded_limit(&self) -> bool {
+        (0..self.cluster.get_array_count()).any(|array| self.cluster.has_exceeded_limit(array))
+    }
+
+    /// Returns false if more than `parity_count` slots were down, so that no progress is promised.
+    fn check_progress(&mut self) -> bool {
+        self.adversary.stop_faults(&mut self.cluster);
+        let has_recovered = self.wait_until(|run| find_unsettled_state(&run.cluster))
+            && self.wait_until(|run| run.workload.advance_final_check(&mut run.cluster))
+            && self.wait_until(|run| find_unsettled_state(&run.cluster));
+        if !has_recovered {
+            self.workload.submit_operations(&mut self.cluster);
+            self.advance(UNLIMITED_RECOVERY_TIME, 1000);
+        }
+        has_recovered
+    }
+
+    /// Runs until `find_pending` names nothing to wait for. Returns false if the fault limit was exceeded.
+    fn wait_until(&mut self, mut find_pending: impl FnMut(&mut Self) -> Option<&'static str>) -> bool {
+        let start = self.cluster.get_time();
+        while !self.has_exceeded_limit() {
+            let Some(pending) = find_pending(self) else { return true };
+            let elapsed = self.cluster.get_time() - start;
+            if elapsed > PROGRESS_TIMEOUT || self.cluster.get_step_count() > MAX_STEP_COUNT {
+                for node in self.cluster.iter_nodes().filter(|&node| is_live_member(&self.cluster, node)) {
+                    self.cluster.trace(format_args!("{node:?} {:?}", self.cluster.get_status(node)));
+                }
+                panic!("progress: waited {elapsed:?} without faults until {pending}");
+            }
+            self.advance(Duration::from_millis(1) + elapsed / 8, 10_000);
+            self.adversary.supervise(&mut self.cluster);
+        }
+        false
+    }
+}
+
+fn is_live_member(cluster: &Cluster, node: NodeId) -> bool {
+    cluster.is_alive(node) && cluster.get_slot(node).is_some()
+}
+
+/// Returns what keeps an array from resting at full redundancy, with no orphan and no spare.
+fn find_unsettled_state(cluster: &Cluster) -> Option<&'static str> {
+    (0..cluster.get_array_count()).find_map(|array| {
+        let record = cluster.get_record(array);
+        if record.iter_members().count() < record.slots.len() {
+            return Some("no slot is vacant");
+        }
+        let has_lost_sector = !cluster.get_oracle(array).get_lost_sectors().is_empty();
+        record.iter_members().map(|(_, member)| NodeId::from_key(member.key)).find_map(|node| {
+            let status = cluster.get_status(node);
+            match () {
+                () if !cluster.is_alive(node) || status.role != Role::Voter => Some("every member is a voter"),
+                () if status.is_sealed => Some("no member is sealed"),
+                () if status.provisional_count > 0 => Some("no entry is provisional"),
+                () if status.spare_count > 0 => Some("every spare is removed"),
+                () if status.damaged_count > 0 && !has_lost_sector => Some("every known damage is repaired"),
+                () if cluster.get_oracle(array).has_damage() => Some("the scrub has found all damage"),
+                () => None,
+            }
+        })
+    })
+}
+
+fn count_member_paths(cluster: &Cluster, coverage: &mut Coverage) {
+    let mut totals = Vec::new();
+    for node in cluster.iter_nodes().filter(|&node| cluster.get_slot(node).is_some()) {
+        for (index, (name, count)) in cluster.get_status(node).counters.iter().enumerate() {
+            totals.resize(totals.len().max(index + 1), (name, 0));
+            totals[index].1 += count;
+        }
+    }
+    totals.into_iter().for_each(|(name, count)| coverage.add(name, count));
+    for array in 0..cluster.get_array_count() {
+        coverage.add("committed_entries", cluster.get_commit(array).0);
+        coverage.add("min_release_raises", (cluster.get_record(array).min_release > FIRST_RELEASE).into());
+        coverage.add("replaced_member_answers", cluster.get_oracle(array).get_replaced_answer_count());
+    }
+}

@@ -1,0 +1,190 @@
+//! Draws everything that distinguishes one seed's run: the system's shape, its tuning and its fault mix.
+//!
+//! Each seed enables only some faults (swarm testing), because a mix of all of them mostly keeps the
+//! array unavailable and hides the schedules that need one fault many times.
+
+use std::time::Duration;
+
+use ramvault_protocol::volume::{VolumeConfig, WriteRouting, compute_home_sector_count};
+use ramvault_protocol::{MAX_WINDOW, MemberConfig, RefillMode, WriterConfig};
+
+use super::adversary::Fault;
+use super::cluster::{FaultRates, NetworkFaults};
+use super::random::Random;
+use super::{ClusterConfig, MessageKind};
+
+/// How many slots of an array the adversary may have down at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultLimit {
+    /// At most `parity_count`. Every invariant is checked, and progress after the faults stop.
+    Parity,
+    /// No limit. Durability and progress are checked only if the run happens to stay within parity.
+    Unlimited,
+}
+
+/// What the simulated signers call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Level {
+    Array,
+    Volume,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct VolumeShape {
+    pub capacity: u64,
+    pub home_count: usize,
+    pub line_count: Option<u32>,
+    pub config: VolumeConfig,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Scenario {
+    pub fault_limit: FaultLimit,
+    pub cluster: ClusterConfig,
+    /// `None` is an array-level run.
+    pub volume: Option<VolumeShape>,
+    pub network: NetworkFaults,
+    pub batch_probability: f64,
+    pub fault_weights: Vec<(Fault, usize)>,
+    /// The probability that an action is a fault and not a client operation.
+    pub fault_probability: f64,
+    /// The longest virtual time between two actions, and the longest life of a partition.
+    pub max_pause: Duration,
+    pub max_outage: Duration,
+    /// The faults stop after this many actions or steps.
+    pub action_count: usize,
+    pub step_count: u64,
+    /// Sector 0 is corrupted on any number of members. All other sectors must be unaffected.
+    pub has_lost_sector: bool,
+}
+
+const fn from_millis(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+impl Scenario {
+    /// An override leaves the other draws as they are.
+    pub fn draw(random: &mut Random, level: Option<Level>, fault_limit: Option<FaultLimit>) -> Self {
+        let level = level.unwrap_or(random.choose(&[Level::Array, Level::Array, Level::Volume]));
+        let fault_limit =
+            fault_limit.unwrap_or(random.choose(&[FaultLimit::Parity, FaultLimit::Parity, FaultLimit::Unlimited]));
+        // Small geometries reach each quorum's boundary far more often per step.
+        let geometries = match level {
+            Level::Array => [((4, 1), 6), ((4, 2), 8), ((10, 3), 5), ((10, 5), 1)],
+            Level::Volume => [((4, 1), 20), ((4, 2), 16), ((10, 3), 3), ((10, 5), 1)],
+        };
+        let (data_count, parity_count) = random.choose_weighted(&geometries).expect("the weights are positive");
+        let volume = (level == Level::Volume).then(|| draw_volume_shape(random));
+        let sector_counts = match &volume {
+            None => vec![random.choose(&[1, 2, 2, 3, 3, 4, 6])],
+            Some(shape) => {
+                let sector_count = compute_home_sector_count(shape.capacity, shape.home_count);
+                let homes = std::iter::repeat_n(sector_count.expect("the shape is valid"), shape.home_count);
+                homes.chain(shape.line_count).collect()
+            }
+        };
+        let cluster = ClusterConfig {
+            sector_counts,
+            member: draw_member_config(random),
+            writer: draw_writer_config(random),
+            seed: random.draw_seed(),
+            trace: None,
+            ..ClusterConfig::new(data_count, parity_count)
+        };
+        let has_lost_sector = level == Level::Array && random.draw_bool(0.05);
+        let mut fault_weights: Vec<_> =
+            Fault::ALL.iter().map(|&fault| (fault, fault.get_weight() * random.choose(&[0, 0, 1, 1, 4]))).collect();
+        fault_weights.extend(has_lost_sector.then_some((Fault::Corrupt, 20)));
+        Self {
+            fault_limit,
+            network: draw_network_faults(random),
+            batch_probability: random.choose(&[0.0, 0.1, 0.7]),
+            fault_weights,
+            fault_probability: random.choose(&[0.1, 0.3, 0.6]),
+            max_pause: from_millis(random.choose(&[4, 40, 40, 400])),
+            max_outage: from_millis(random.choose(&[50, 500, 5000])),
+            action_count: random.choose(&[30, 80, 200]),
+            step_count: 500 * (data_count + parity_count) as u64,
+            has_lost_sector,
+            cluster,
+            volume,
+        }
+    }
+}
+
+fn draw_member_config(random: &mut Random) -> MemberConfig {
+    // Short timeouts give more seals per step. The production values run in a share of the seeds.
+    let defaults = MemberConfig::default();
+    let divisor = random.choose(&[1, 4, 10]);
+    let has_scrub = random.draw_bool(0.3);
+    MemberConfig {
+        retry_timeout: defaults.retry_timeout / divisor,
+        probe_timeout: defaults.probe_timeout / divisor,
+        proposal_stagger: random.choose(&[Duration::ZERO, defaults.proposal_stagger / divisor, defaults.proposal_stagger]),
+        orphan_timeout: from_millis(random.choose(&[20, 100, 1000])),
+        status_timeout: defaults.status_timeout / divisor,
+        vacancy_timeout: defaults.vacancy_timeout / divisor,
+        spare_limit: random.choose(&[None, None, Some(1), Some(2), Some(4)]),
+        scrub_period: from_millis(if has_scrub { 300 } else { 4000 }),
+        refill_mode: random.choose(&[RefillMode::Declustered, RefillMode::Declustered, RefillMode::Joiner]),
+        refill_window: random.choose(&[1, 2, 32]),
+        refill_duration: from_millis(random.choose(&[0, 10, 200])),
+        min_refill_rate: 1,
+        ..defaults
+    }
+}
+
+fn draw_writer_config(random: &mut Random) -> WriterConfig {
+    let defaults = WriterConfig::default();
+    WriterConfig {
+        window: random.choose(&[1, 3, 8, MAX_WINDOW]),
+        tail_limit: random.choose(&[0, 0, 2, defaults.tail_limit]),
+        commit_quorum: random.choose(&[0, 0, 0, usize::MAX]),
+        eager_count: random.choose(&[0, usize::MAX, usize::MAX]),
+        lazy_delay: from_millis(random.choose(&[1, 20])),
+        max_open_entries: random.choose(&[1, 2, usize::MAX, usize::MAX]),
+        notice_delay: from_millis(random.choose(&[1, 10, 100])),
+        stall_timeout: from_millis(random.choose(&[20, 100])),
+        unreachable_timeout: from_millis(random.choose(&[200, 2000])),
+        read_timeout: from_millis(random.choose(&[500, 5000])),
+        ..defaults
+    }
+}
+
+fn draw_volume_shape(random: &mut Random) -> VolumeShape {
+    let defaults = VolumeConfig::default();
+    let line_count = random.choose(&[None, Some(2), Some(3), Some(4), Some(6)]);
+    let routings = [WriteRouting::Automatic, WriteRouting::Automatic, WriteRouting::AlwaysCache, WriteRouting::AlwaysDirect];
+    let config = VolumeConfig {
+        operation_timeout: from_millis(random.choose(&[100, 1000, 5000])),
+        max_open_operations: random.choose(&[4, defaults.max_open_operations]),
+        max_open_writes: random.choose(&[4, defaults.max_open_writes]),
+        max_open_confirmations: random.choose(&[1, defaults.max_open_confirmations]),
+        max_open_line_reads: random.choose(&[1, defaults.max_open_line_reads]),
+        read_cache_sectors: random.choose(&[0, 1, 16]),
+        write_back_delay: from_millis(random.choose(&[1, 20, 1000])),
+        write_back_batch_sectors: random.choose(&[1, 2, 64]),
+        write_routing: random.choose(&routings),
+        direct_write_backlog: random.choose(&[1, 2, defaults.direct_write_backlog]),
+        ..defaults
+    };
+    VolumeShape { capacity: random.choose(&[3, 4, 6]), home_count: random.choose(&[1, 2, 2, 3]), line_count, config }
+}
+
+fn draw_network_faults(random: &mut Random) -> NetworkFaults {
+    let draw_rates = |random: &mut Random, levels: &[f64]| FaultRates {
+        drop: random.choose(levels),
+        delay: random.choose(levels),
+        replay: random.choose(levels),
+    };
+    let mut rates = [draw_rates(random, &[0.0, 0.0, 0.01, 0.05, 0.15]); MessageKind::ALL.len()];
+    // A few kinds suffer far more, which stalls one protocol phase while the others continue.
+    for _ in 0..random.draw_index(5) {
+        rates[random.draw_index(rates.len())] = draw_rates(random, &[0.0, 0.3, 0.6]);
+    }
+    NetworkFaults {
+        rates,
+        jitter: Duration::from_micros(random.choose(&[0, 100, 2000])),
+        max_delay: from_millis(random.choose(&[20, 300, 3000])),
+    }
+}

@@ -1,0 +1,180 @@
+//! Signers that call one array's writer directly. The cluster's oracle checks every answer.
+
+use ramvault_protocol::{ArrayEvent, ReadError, SectorIndex};
+
+use super::Workload;
+use crate::simulator::coverage::Coverage;
+use crate::simulator::random::Random;
+use crate::simulator::{Cluster, NodeId};
+
+struct Signer {
+    writer: NodeId,
+    is_attached: bool,
+    /// The highest open token of each command, and every open read.
+    open_write: Option<u64>,
+    open_confirmation: Option<u64>,
+    open_wait_stable: Option<u64>,
+    open_reads: Vec<(u64, u32)>,
+}
+
+impl Signer {
+    fn is_idle(&self) -> bool {
+        let open_token = self.open_write.or(self.open_confirmation).or(self.open_wait_stable);
+        self.is_attached && open_token.is_none() && self.open_reads.is_empty()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Faults,
+    /// Reads every sector.
+    Verify,
+    Overwrite,
+    /// Reads every sector again, a lost one included.
+    VerifyOverwrite,
+}
+
+pub(in crate::simulator) struct ArrayWorkload {
+    random: Random,
+    signers: Vec<Signer>,
+    last_value: u64,
+    write_probability: f64,
+    max_burst: usize,
+    phase: Phase,
+    coverage: Coverage,
+}
+
+impl ArrayWorkload {
+    pub fn new(seed: u64) -> Self {
+        let mut random = Random::new(seed);
+        Self {
+            signers: Vec::new(),
+            last_value: 0,
+            write_probability: random.choose(&[0.4, 0.7, 0.9]),
+            max_burst: random.choose(&[1, 1, 3]),
+            phase: Phase::Faults,
+            coverage: Coverage::default(),
+            random,
+        }
+    }
+
+    fn submit_operation(&mut self, cluster: &mut Cluster, index: usize) {
+        let Self { random, last_value, .. } = self;
+        let signer = &mut self.signers[index];
+        let sector_count = cluster.get_config().sector_counts[0] as usize;
+        if random.draw_bool(self.write_probability) {
+            let write_count = random.choose(&[1, 1, 1, 1, 1, 2, 3, 0]);
+            let mut draw_write = |_| {
+                *last_value += 1;
+                (random.draw_index(sector_count) as u32, Some(*last_value).filter(|_| !random.draw_bool(0.1)))
+            };
+            let writes: Vec<_> = (0..write_count).map(&mut draw_write).collect();
+            signer.open_write = Some(cluster.begin_batch(signer.writer, &writes));
+            return;
+        }
+        match random.draw_index(6) {
+            0 => signer.open_confirmation = Some(cluster.begin_confirm(signer.writer)),
+            1 => signer.open_wait_stable = Some(cluster.begin_wait_stable(signer.writer)),
+            _ => {
+                let sector = random.draw_index(sector_count) as u32;
+                signer.open_reads.push((cluster.begin_read(signer.writer, sector), sector));
+            }
+        }
+    }
+
+    fn handle_event(&mut self, cluster: &mut Cluster, index: usize, event: ArrayEvent) {
+        let signer = &mut self.signers[index];
+        let complete = |open: &mut Option<u64>, token| drop(open.take_if(|open| *open <= token));
+        match event {
+            ArrayEvent::Attached { .. } => signer.is_attached = true,
+            ArrayEvent::Fenced { .. } => {
+                self.coverage.add("fenced_writers", 1);
+                cluster.kill(self.signers.remove(index).writer);
+            }
+            ArrayEvent::Committed { token } => complete(&mut signer.open_write, token),
+            ArrayEvent::Confirmed { token } => complete(&mut signer.open_confirmation, token),
+            ArrayEvent::Stable { token } => complete(&mut signer.open_wait_stable, token),
+            ArrayEvent::Read { token, result } => {
+                let position = signer.open_reads.iter().position(|&(open, _)| open == token);
+                let (_, sector) = signer.open_reads.swap_remove(position.expect("the oracle has checked the token"));
+                let is_lost = cluster.get_oracle(0).get_lost_sectors().contains(&SectorIndex(sector));
+                let may_fail = match self.phase {
+                    Phase::Faults => true,
+                    Phase::Verify => is_lost && result == Err(ReadError::Corrupt),
+                    Phase::Overwrite | Phase::VerifyOverwrite => false,
+                };
+                assert!(result.is_ok() || may_fail, "progress: without faults, sector {sector} read as {result:?}");
+                self.coverage.add(if result.is_ok() { "array_reads" } else { "refused_array_reads" }, 1);
+            }
+            ArrayEvent::Availability(_) => {}
+        }
+    }
+}
+
+impl Workload for ArrayWorkload {
+    fn start_signer(&mut self, cluster: &mut Cluster) {
+        self.signers.push(Signer {
+            writer: cluster.begin_attach(0),
+            is_attached: false,
+            open_write: None,
+            open_confirmation: None,
+            open_wait_stable: None,
+            open_reads: Vec::new(),
+        });
+    }
+
+    fn crash_signer(&mut self, cluster: &mut Cluster) {
+        if !self.signers.is_empty() {
+            cluster.kill(self.signers.remove(self.random.draw_index(self.signers.len())).writer);
+        }
+    }
+
+    fn submit_operations(&mut self, cluster: &mut Cluster) {
+        if self.signers.is_empty() {
+            // Often late, so that members resolve the orphans without a signer.
+            return if self.random.draw_bool(0.3) { self.start_signer(cluster) };
+        }
+        let index = self.random.draw_index(self.signers.len());
+        for _ in 0..self.random.draw_in_range(1..=self.max_burst) {
+            self.submit_operation(cluster, index);
+        }
+    }
+
+    fn process_events(&mut self, cluster: &mut Cluster) {
+        while let Some((writer, event)) = cluster.poll_event() {
+            if let Some(index) = self.signers.iter().position(|signer| signer.writer == writer) {
+                self.handle_event(cluster, index, event);
+            }
+        }
+    }
+
+    fn advance_final_check(&mut self, cluster: &mut Cluster) -> Option<&'static str> {
+        if !self.signers.iter().all(Signer::is_idle) {
+            return Some("the signers' operations finish");
+        }
+        let owner = cluster.get_record(0).owner.map(|owner| NodeId::from_key(owner.key));
+        let Some(signer) = self.signers.iter_mut().find(|signer| Some(signer.writer) == owner) else {
+            self.start_signer(cluster);
+            return Some("a signer attaches");
+        };
+        let sectors = 0..cluster.get_config().sector_counts[0];
+        self.phase = match self.phase {
+            Phase::Faults => Phase::Verify,
+            Phase::Verify => Phase::Overwrite,
+            Phase::Overwrite => Phase::VerifyOverwrite,
+            Phase::VerifyOverwrite => return None,
+        };
+        if self.phase == Phase::Overwrite {
+            let writes: Vec<_> = sectors.map(|sector| (sector, Some(u64::MAX))).collect();
+            signer.open_write = Some(cluster.begin_batch(signer.writer, &writes));
+            signer.open_wait_stable = Some(cluster.begin_wait_stable(signer.writer));
+        } else {
+            signer.open_reads.extend(sectors.map(|sector| (cluster.begin_read(signer.writer, sector), sector)));
+        }
+        Some("the final operations finish")
+    }
+
+    fn finish(&mut self, coverage: &mut Coverage) {
+        coverage.merge(&self.coverage);
+    }
+}

@@ -1,0 +1,28 @@
+//! The simulated signers.
+
+mod array;
+
+pub(super) use self::array::ArrayWorkload;
+use super::Cluster;
+use super::coverage::Coverage;
+
+pub(super) trait Workload {
+    /// Starts a signer, which begins to attach.
+    fn start_signer(&mut self, cluster: &mut Cluster);
+
+    /// Kills one signer, or does nothing if none runs.
+    fn crash_signer(&mut self, cluster: &mut Cluster);
+
+    /// Submits some random operations, and starts a signer if none runs.
+    fn submit_operations(&mut self, cluster: &mut Cluster);
+
+    /// Consumes the cluster's events. Call it after each step.
+    fn process_events(&mut self, cluster: &mut Cluster);
+
+    /// Call it repeatedly after the faults have stopped. It lets the open operations finish, and then
+    /// verifies and overwrites every sector. Returns what it still waits for, or `None` at the end.
+    fn advance_final_check(&mut self, cluster: &mut Cluster) -> Option<&'static str>;
+
+    /// Runs the checks that need the whole history, and adds this workload's counters.
+    fn finish(&mut self, coverage: &mut Coverage);
+}
