@@ -115,7 +115,8 @@ impl Adversary {
         let Some(node) = self.random.try_choose(&nodes) else { return };
         cluster.trace(format_args!("fault {fault:?}"));
         match fault {
-            Fault::Restart | Fault::Kill | Fault::Clone | Fault::Replace if !self.may_take_down(cluster, array, slot) => {}
+            Fault::Restart | Fault::Kill | Fault::Clone | Fault::Replace
+                if !self.may_take_down(cluster, array, slot) => {}
             Fault::Restart => {
                 cluster.kill(member);
                 self.start_member(cluster, array, slot);
@@ -127,7 +128,9 @@ impl Adversary {
             Fault::Clone => {
                 let release = self.random.choose(&[FIRST_RELEASE, self.release]);
                 let clone = cluster.start_clone(array, slot, release);
-                self.draw_subset(&nodes).into_iter().for_each(|sender| cluster.set_sender_route(sender, slot, clone));
+                self.draw_subset(&nodes)
+                    .into_iter()
+                    .for_each(|sender| cluster.set_sender_route(sender, slot, clone));
                 self.schedule_expiry(cluster, Expiry::Outage(array, slot));
             }
             Fault::Replace => {
@@ -140,7 +143,9 @@ impl Adversary {
                 let others: Vec<_> = nodes.into_iter().filter(|node| !isolated.contains(node)).collect();
                 let action = self.random.choose(&[RuleAction::Hold, RuleAction::Drop]);
                 cluster.trace(format_args!("{action:?} between {isolated:?} and {others:?}"));
-                let rule = cluster.add_rule(action, move |sent| isolated.contains(&sent.from) != isolated.contains(&sent.to));
+                let rule = cluster.add_rule(action, move |sent| {
+                    isolated.contains(&sent.from) != isolated.contains(&sent.to)
+                });
                 self.schedule_expiry(cluster, Expiry::Rule(rule));
             }
             Fault::Partition | Fault::BlockKinds => {
@@ -159,7 +164,8 @@ impl Adversary {
             }
             Fault::AdvanceClock => {
                 for node in self.draw_subset(&nodes) {
-                    cluster.advance_clock(node, self.random.draw_logarithmic_duration(Duration::from_secs(8)));
+                    cluster
+                        .advance_clock(node, self.random.draw_logarithmic_duration(Duration::from_secs(8)));
                 }
             }
             Fault::FreezeClock => {
@@ -170,7 +176,8 @@ impl Adversary {
             Fault::RestoreCell => self.restore_cell(cluster, member),
             Fault::RaiseMinRelease => {
                 // Rolls the upgrade on by one slot, because `min_release` only rises once all have the build.
-                let old_member = cluster.get_record(array).iter_members().find(|(_, old)| old.release < self.release);
+                let old_member =
+                    cluster.get_record(array).iter_members().find(|(_, old)| old.release < self.release);
                 match old_member {
                     Some((slot, old)) if self.may_take_down(cluster, array, slot.index()) => {
                         cluster.kill(NodeId::from_key(old.key));
@@ -180,7 +187,9 @@ impl Adversary {
                 cluster.request_min_release(member, self.release);
             }
             Fault::ConnectionHint => {
-                for writer in nodes.into_iter().filter(|&node| cluster.get_slot(node).is_none()).collect::<Vec<_>>() {
+                for writer in
+                    nodes.into_iter().filter(|&node| cluster.get_slot(node).is_none()).collect::<Vec<_>>()
+                {
                     cluster.report_connection(writer, Slot(slot as u8), self.random.draw_bool(0.5));
                 }
             }
@@ -220,14 +229,22 @@ impl Adversary {
             &[RefillReply],
             &[FetchReply],
         ];
-        let extra_kinds: Vec<_> = (0..self.random.draw_index(3)).map(|_| self.random.choose(MessageKind::ALL)).collect();
+        let extra_kinds: Vec<_> =
+            (0..self.random.draw_index(3)).map(|_| self.random.choose(MessageKind::ALL)).collect();
         self.random.choose(&phases).iter().chain(&extra_kinds).fold(0, |mask, &kind| mask | 1 << kind as u32)
     }
 
-    fn block_messages(&mut self, cluster: &mut Cluster, senders: Vec<NodeId>, receivers: Vec<NodeId>, kind_mask: u32) {
+    fn block_messages(
+        &mut self,
+        cluster: &mut Cluster,
+        senders: Vec<NodeId>,
+        receivers: Vec<NodeId>,
+        kind_mask: u32,
+    ) {
         let action = self.random.choose(&[RuleAction::Hold, RuleAction::Drop]);
         let is_blocked = move |kind: MessageKind| kind_mask & 1 << kind as u32 != 0;
-        let kinds: Vec<_> = MessageKind::ALL.iter().filter(|&&kind| is_blocked(kind) && kind_mask != u32::MAX).collect();
+        let kinds: Vec<_> =
+            MessageKind::ALL.iter().filter(|&&kind| is_blocked(kind) && kind_mask != u32::MAX).collect();
         cluster.trace(format_args!("{action:?} {kinds:?} from {senders:?} to {receivers:?}"));
         let rule = cluster.add_rule(action, move |sent| {
             is_blocked(sent.get_kind()) && senders.contains(&sent.from) && receivers.contains(&sent.to)
@@ -247,7 +264,8 @@ impl Adversary {
         let bit = self.random.draw_index(8 * CellLayout::get_cell_bytes(cluster.get_config().geometry));
         let is_written = |cell: Vec<u8>| cell[..CellLayout::HEADER_BYTES].iter().any(|&byte| byte != 0);
         // Moving a never-written cell erases one, which is a stale cell and has a tighter limit.
-        let can_swap = !is_lost && [sector, other_sector].into_iter().all(|sector| is_written(cluster.copy_cell(member, sector)));
+        let can_swap = !is_lost
+            && [sector, other_sector].into_iter().all(|sector| is_written(cluster.copy_cell(member, sector)));
         let corruption = match self.random.draw_index(4) {
             0 if can_swap => Corruption::SwapWith(other_sector),
             1 => Corruption::FlipLogBit(bit),
@@ -260,7 +278,8 @@ impl Adversary {
 
     /// A read quorum and a write quorum share `decode_quorum` members, and one of them must be truthful.
     fn may_corrupt(&self, cluster: &Cluster, array: usize, slot: usize, has_stale_cell: bool) -> bool {
-        let is_outvoted = count_down_slots_with(cluster, array, slot) < cluster.get_config().geometry.decode_quorum();
+        let is_outvoted =
+            count_down_slots_with(cluster, array, slot) < cluster.get_config().geometry.decode_quorum();
         self.may_take_down(cluster, array, slot) && (is_outvoted || !has_stale_cell)
     }
 
@@ -270,8 +289,10 @@ impl Adversary {
             let sector = self.random.draw_index(sector_count as usize) as u32;
             return self.old_cells.push((member, sector, cluster.copy_cell(member, sector)));
         };
-        let (array, slot) = (cluster.get_array(member), cluster.get_slot(member).expect("it is a member").index());
-        let is_within_limit = self.fault_limit == FaultLimit::Parity && cluster.get_oracle(array).get_lost_sectors().is_empty();
+        let (array, slot) =
+            (cluster.get_array(member), cluster.get_slot(member).expect("it is a member").index());
+        let is_within_limit =
+            self.fault_limit == FaultLimit::Parity && cluster.get_oracle(array).get_lost_sectors().is_empty();
         if is_within_limit && cluster.is_alive(member) && self.may_corrupt(cluster, array, slot, true) {
             self.has_restored_cell = true;
             cluster.corrupt(member, sector, Corruption::Replace(cell));
@@ -279,7 +300,10 @@ impl Adversary {
     }
 
     fn schedule_expiry(&mut self, cluster: &Cluster, expiry: Expiry) {
-        let duration = self.random.draw_logarithmic_duration(self.max_outage).max(self.random.draw_logarithmic_duration(self.max_outage));
+        let duration = self
+            .random
+            .draw_logarithmic_duration(self.max_outage)
+            .max(self.random.draw_logarithmic_duration(self.max_outage));
         self.expiries.push((cluster.get_time() + duration, expiry));
     }
 
@@ -343,7 +367,9 @@ impl Adversary {
         // A supervisor runs one process per slot, so clones that no record lists end here.
         for node in cluster.iter_nodes() {
             let (array, Some(slot)) = (cluster.get_array(node), cluster.get_slot(node)) else { continue };
-            if cluster.get_member(node).role() == Role::Blank && cluster.get_members(array)[slot.index()] != node {
+            if cluster.get_member(node).role() == Role::Blank
+                && cluster.get_members(array)[slot.index()] != node
+            {
                 cluster.kill(node);
             }
         }

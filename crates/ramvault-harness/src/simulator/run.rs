@@ -147,7 +147,9 @@ fn find_unsettled_state(cluster: &Cluster) -> Option<&'static str> {
         record.iter_members().map(|(_, member)| NodeId::from_key(member.key)).find_map(|node| {
             let status = cluster.get_status(node);
             match () {
-                () if !cluster.is_alive(node) || status.role != Role::Voter => Some("every member is a voter"),
+                () if !cluster.is_alive(node) || status.role != Role::Voter => {
+                    Some("every member is a voter")
+                }
                 () if status.is_sealed => Some("no member is sealed"),
                 () if status.provisional_count > 0 => Some("no entry is provisional"),
                 () if status.spare_count > 0 => Some("every spare is removed"),

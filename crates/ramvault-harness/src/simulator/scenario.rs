@@ -66,14 +66,18 @@ impl Scenario {
     /// An override leaves the other draws as they are.
     pub fn draw(random: &mut Random, level: Option<Level>, fault_limit: Option<FaultLimit>) -> Self {
         let level = level.unwrap_or(random.choose(&[Level::Array, Level::Array, Level::Volume]));
-        let fault_limit =
-            fault_limit.unwrap_or(random.choose(&[FaultLimit::Parity, FaultLimit::Parity, FaultLimit::Unlimited]));
+        let fault_limit = fault_limit.unwrap_or(random.choose(&[
+            FaultLimit::Parity,
+            FaultLimit::Parity,
+            FaultLimit::Unlimited,
+        ]));
         // Small geometries reach each quorum's boundary far more often per step.
         let geometries = match level {
             Level::Array => [((4, 1), 6), ((4, 2), 8), ((10, 3), 5), ((10, 5), 1)],
             Level::Volume => [((4, 1), 20), ((4, 2), 16), ((10, 3), 3), ((10, 5), 1)],
         };
-        let (data_count, parity_count) = random.choose_weighted(&geometries).expect("the weights are positive");
+        let (data_count, parity_count) =
+            random.choose_weighted(&geometries).expect("the weights are positive");
         let volume = (level == Level::Volume).then(|| draw_volume_shape(random));
         let sector_counts = match &volume {
             None => vec![random.choose(&[1, 2, 2, 3, 3, 4, 6])],
@@ -92,8 +96,10 @@ impl Scenario {
             ..ClusterConfig::new(data_count, parity_count)
         };
         let has_lost_sector = level == Level::Array && random.draw_bool(0.05);
-        let mut fault_weights: Vec<_> =
-            Fault::ALL.iter().map(|&fault| (fault, fault.get_weight() * random.choose(&[0, 0, 1, 1, 4]))).collect();
+        let mut fault_weights: Vec<_> = Fault::ALL
+            .iter()
+            .map(|&fault| (fault, fault.get_weight() * random.choose(&[0, 0, 1, 1, 4])))
+            .collect();
         fault_weights.extend(has_lost_sector.then_some((Fault::Corrupt, 20)));
         Self {
             fault_limit,
@@ -120,7 +126,11 @@ fn draw_member_config(random: &mut Random) -> MemberConfig {
     MemberConfig {
         retry_timeout: defaults.retry_timeout / divisor,
         probe_timeout: defaults.probe_timeout / divisor,
-        proposal_stagger: random.choose(&[Duration::ZERO, defaults.proposal_stagger / divisor, defaults.proposal_stagger]),
+        proposal_stagger: random.choose(&[
+            Duration::ZERO,
+            defaults.proposal_stagger / divisor,
+            defaults.proposal_stagger,
+        ]),
         orphan_timeout: from_millis(random.choose(&[20, 100, 1000])),
         status_timeout: defaults.status_timeout / divisor,
         vacancy_timeout: defaults.vacancy_timeout / divisor,
@@ -154,7 +164,12 @@ fn draw_writer_config(random: &mut Random) -> WriterConfig {
 fn draw_volume_shape(random: &mut Random) -> VolumeShape {
     let defaults = VolumeConfig::default();
     let line_count = random.choose(&[None, Some(2), Some(3), Some(4), Some(6)]);
-    let routings = [WriteRouting::Automatic, WriteRouting::Automatic, WriteRouting::AlwaysCache, WriteRouting::AlwaysDirect];
+    let routings = [
+        WriteRouting::Automatic,
+        WriteRouting::Automatic,
+        WriteRouting::AlwaysCache,
+        WriteRouting::AlwaysDirect,
+    ];
     let config = VolumeConfig {
         operation_timeout: from_millis(random.choose(&[100, 1000, 5000])),
         max_open_operations: random.choose(&[4, defaults.max_open_operations]),
@@ -168,7 +183,12 @@ fn draw_volume_shape(random: &mut Random) -> VolumeShape {
         direct_write_backlog: random.choose(&[1, 2, defaults.direct_write_backlog]),
         ..defaults
     };
-    VolumeShape { capacity: random.choose(&[3, 4, 6]), home_count: random.choose(&[1, 2, 2, 3]), line_count, config }
+    VolumeShape {
+        capacity: random.choose(&[3, 4, 6]),
+        home_count: random.choose(&[1, 2, 2, 3]),
+        line_count,
+        config,
+    }
 }
 
 fn draw_network_faults(random: &mut Random) -> NetworkFaults {

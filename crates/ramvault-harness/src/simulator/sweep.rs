@@ -52,7 +52,10 @@ pub fn run_sweep(options: &SweepOptions, report_progress: impl Fn() + Sync) -> S
                 Err(payload) => {
                     let text = payload.downcast_ref::<&str>().copied();
                     let text = text.or(payload.downcast_ref::<String>().map(String::as_str));
-                    report.failures.push(Failure { seed, message: text.unwrap_or("panic without a message").to_owned() });
+                    report.failures.push(Failure {
+                        seed,
+                        message: text.unwrap_or("panic without a message").to_owned(),
+                    });
                 }
             }
             report_progress();

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::{
-    ArrayCommand, ArrayEvent, ArrayWriter, Peer, Plaintext, ReadError, SectorIndex, Slot, StoredValue, Timestamp,
-    WriterSetup,
+    ArrayCommand, ArrayEvent, ArrayWriter, Peer, Plaintext, ReadError, SectorIndex, Slot, StoredValue,
+    Timestamp, WriterSetup,
 };
 
 use super::node::{Node, Process};
@@ -58,7 +58,9 @@ impl Cluster {
 
     fn call_writer(&mut self, id: NodeId, call: impl FnOnce(&mut ArrayWriter, Timestamp)) {
         let node = &mut self.nodes[id.0];
-        let Process::Writer(writer) = &mut node.process else { panic!("{id:?} is a member, expected a writer") };
+        let Process::Writer(writer) = &mut node.process else {
+            panic!("{id:?} is a member, expected a writer")
+        };
         if node.is_alive {
             call(writer, node.clock.get_time(self.now));
             self.defer_outputs(id, Duration::ZERO);
@@ -93,7 +95,10 @@ impl Cluster {
             body[..8].copy_from_slice(&value.to_le_bytes());
             Plaintext { header: u128::from(value).to_le_bytes(), body: Arc::new(body) }
         };
-        let writes = writes.iter().map(|&(sector, value)| (SectorIndex(sector), value.map(create_plaintext))).collect();
+        let writes = writes
+            .iter()
+            .map(|&(sector, value)| (SectorIndex(sector), value.map(create_plaintext)))
+            .collect();
         let token = self.create_token();
         self.submit(writer, ArrayCommand::Write { token, writes });
         token
@@ -130,15 +135,21 @@ impl Cluster {
     }
 
     pub fn is_committed(&self, writer: NodeId, token: u64) -> bool {
-        self.iter_events(writer).rev().any(|event| matches!(*event, ArrayEvent::Committed { token: last } if last >= token))
+        self.iter_events(writer)
+            .rev()
+            .any(|event| matches!(*event, ArrayEvent::Committed { token: last } if last >= token))
     }
 
     pub fn is_confirmed(&self, writer: NodeId, token: u64) -> bool {
-        self.iter_events(writer).rev().any(|event| matches!(*event, ArrayEvent::Confirmed { token: last } if last >= token))
+        self.iter_events(writer)
+            .rev()
+            .any(|event| matches!(*event, ArrayEvent::Confirmed { token: last } if last >= token))
     }
 
     pub fn is_stable(&self, writer: NodeId, token: u64) -> bool {
-        self.iter_events(writer).rev().any(|event| matches!(*event, ArrayEvent::Stable { token: last } if last >= token))
+        self.iter_events(writer)
+            .rev()
+            .any(|event| matches!(*event, ArrayEvent::Stable { token: last } if last >= token))
     }
 
     /// Returns `None` while the read is open.
@@ -162,7 +173,10 @@ impl Cluster {
     /// Runs until `condition` holds, and panics with `description` if that takes 30 s of virtual time.
     #[track_caller]
     pub fn wait_until(&mut self, description: &str, condition: impl FnMut(&Self) -> bool) {
-        assert!(self.run_until(OPERATION_TIMEOUT, condition), "progress: timeout waiting until {description}");
+        assert!(
+            self.run_until(OPERATION_TIMEOUT, condition),
+            "progress: timeout waiting until {description}"
+        );
     }
 
     /// Starts a writer and waits until it owns the array.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use ramvault_protocol::{CellLayout, Identity, Member, MemberSetup, Peer, Release, SectorIndex, Slot, Timestamp};
+use ramvault_protocol::{
+    CellLayout, Identity, Member, MemberSetup, Peer, Release, SectorIndex, Slot, Timestamp,
+};
 
 use super::node::{Node, Process};
 use super::{Cluster, Envelope, NO_DEADLINE, NetworkFaults, NodeId, RuleAction, RuleId};
@@ -208,7 +210,8 @@ impl Cluster {
             }
             Corruption::SwapWith(other) => {
                 let other_offset = other as usize * cell_bytes;
-                (0..cell_bytes).for_each(|index| member.table_mut().swap(offset + index, other_offset + index));
+                (0..cell_bytes)
+                    .for_each(|index| member.table_mut().swap(offset + index, other_offset + index));
             }
             Corruption::Replace(cell) => member.table_mut()[offset..][..cell_bytes].copy_from_slice(&cell),
         }

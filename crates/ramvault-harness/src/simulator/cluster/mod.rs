@@ -126,7 +126,10 @@ impl Cluster {
             release_key: [2; 32],
             credential_key: [3; 32],
             min_release: FIRST_RELEASE,
-            founders: routes.iter().map(|node| Identity { key: node.get_key(), release: FIRST_RELEASE }).collect(),
+            founders: routes
+                .iter()
+                .map(|node| Identity { key: node.get_key(), release: FIRST_RELEASE })
+                .collect(),
         };
         let oracle = ArrayOracle::new(&genesis, SectorCipher::new(&self.data_key, genesis.compute_id().0));
         self.arrays.push(Array { genesis, oracle, routes });
@@ -260,7 +263,9 @@ impl Cluster {
         if arrival_time.is_none() {
             let index = self.deadlines.iter().position(|&other| other == deadline);
             self.fire_timer(NodeId(index.expect("the minimum is an element")));
-        } else if let Some(envelope) = self.network.pop_arrival().and_then(|next| self.network.apply_rules(next)) {
+        } else if let Some(envelope) =
+            self.network.pop_arrival().and_then(|next| self.network.apply_rules(next))
+        {
             self.deliver(envelope);
         }
         true
@@ -271,13 +276,18 @@ impl Cluster {
         if !self.is_alive(to) {
             return;
         }
-        self.trace(format_args!("{} -> {} @{} {:?}", self.nodes[from.0], self.nodes[to.0], message.segment, message.body));
+        self.trace(format_args!(
+            "{} -> {} @{} {:?}",
+            self.nodes[from.0], self.nodes[to.0], message.segment, message.body
+        ));
         let peer = self.nodes[from.0].peer;
         let node = &mut self.nodes[to.0];
         let now = node.clock.get_time(self.now);
         node.may_store_shards |= match &message.body {
             Body::Write(write) => !write.entries.is_empty(),
-            body => matches!(body, Body::FetchReply { .. } | Body::CatchUpReply { .. } | Body::RefillReply { .. }),
+            body => {
+                matches!(body, Body::FetchReply { .. } | Body::CatchUpReply { .. } | Body::RefillReply { .. })
+            }
         };
         match &mut node.process {
             Process::Member { member, .. } => member.handle_message(now, peer, message),
@@ -291,7 +301,10 @@ impl Cluster {
         let now = node.clock.get_time(self.now);
         if node.poll_timeout().is_some_and(|timeout| timeout <= now) {
             let timeout_count = if node.last_timeout.0 == now { node.last_timeout.1 + 1 } else { 0 };
-            assert!(timeout_count < MAX_TIMEOUTS_PER_INSTANT, "progress: the timer of {node} spins at {now:?}");
+            assert!(
+                timeout_count < MAX_TIMEOUTS_PER_INSTANT,
+                "progress: the timer of {node} spins at {now:?}"
+            );
             node.last_timeout = (now, timeout_count);
             node.may_store_shards = true;
             match &mut node.process {
@@ -338,14 +351,17 @@ impl Cluster {
         let node = &self.nodes[id.0];
         let timeout = node.poll_timeout().filter(|_| node.is_alive);
         let deadline = timeout.and_then(|timeout| node.clock.convert_to_global(timeout, self.now));
-        self.deadlines[id.0] = deadline.map_or(NO_DEADLINE, |time| time.as_nanos().try_into().unwrap_or(NO_DEADLINE));
+        self.deadlines[id.0] =
+            deadline.map_or(NO_DEADLINE, |time| time.as_nanos().try_into().unwrap_or(NO_DEADLINE));
     }
 
     fn inspect_node(&mut self, id: NodeId) {
         let node = &mut self.nodes[id.0];
         let oracle = &mut self.arrays[node.array].oracle;
         match &mut node.process {
-            Process::Member { member, view_index, .. } => {oracle.observe_member(*view_index, member, std::mem::take(&mut node.may_store_shards));}
+            Process::Member { member, view_index, .. } => {
+                oracle.observe_member(*view_index, member, std::mem::take(&mut node.may_store_shards));
+            }
             Process::Writer(writer) => {
                 let first_new_event = self.events.len();
                 self.events.extend(std::iter::from_fn(|| Some((id, writer.poll_event()?))));

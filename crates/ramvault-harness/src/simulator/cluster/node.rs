@@ -44,7 +44,11 @@ impl Clock {
     }
 
     pub fn get_time(&self, global_time: Timestamp) -> Timestamp {
-        if self.is_frozen { self.local_origin } else { self.local_origin + (global_time - self.global_origin) }
+        if self.is_frozen {
+            self.local_origin
+        } else {
+            self.local_origin + (global_time - self.global_origin)
+        }
     }
 
     /// Returns `None` if the clock is frozen before `local_time`.
@@ -81,7 +85,15 @@ pub(super) struct Node {
 
 impl Node {
     pub fn new(array: usize, peer: Peer, process: Process) -> Self {
-        Self { array, peer, process, is_alive: true, clock: Clock::default(), last_timeout: Default::default(), may_store_shards: false }
+        Self {
+            array,
+            peer,
+            process,
+            is_alive: true,
+            clock: Clock::default(),
+            last_timeout: Default::default(),
+            may_store_shards: false,
+        }
     }
 
     pub fn get_slot(&self) -> Option<Slot> {

@@ -55,7 +55,9 @@ impl WriterHistory {
                     self.writes.push(SubmittedWrite { token, writes: writes.to_vec() });
                 }
             }
-            ArrayCommand::Read { token, sector } => drop(self.read_submissions.insert(token, (sector, submission))),
+            ArrayCommand::Read { token, sector } => {
+                drop(self.read_submissions.insert(token, (sector, submission)))
+            }
             ArrayCommand::Confirm { token } => drop(self.confirm_submissions.insert(token, submission)),
             ArrayCommand::WaitStable { token } => {
                 self.stable_submissions.insert(token, (self.last_write_token, submission));
@@ -65,7 +67,8 @@ impl WriterHistory {
 
     /// Checks that `entry` consists of this writer's oldest open writes, each of them whole.
     pub fn observe_commit(&mut self, version: Version, entry: &CommittedEntry) {
-        let committed: BTreeMap<_, _> = entry.writes.iter().map(|write| (write.sector, &write.plaintext)).collect();
+        let committed: BTreeMap<_, _> =
+            entry.writes.iter().map(|write| (write.sector, &write.plaintext)).collect();
         let mut counts = Vec::new();
         for &first in if self.committed_counts.is_empty() { &[0] } else { &self.committed_counts[..] } {
             let mut merged = BTreeMap::new();
@@ -98,21 +101,29 @@ impl WriterHistory {
         assert!(!self.is_fenced, "writer {key:?} reported {event:?} after Fenced");
         match *event {
             ArrayEvent::Attached { epoch } => {
-                let is_owner = records.iter().any(|record| record.is_owner(key) && record.get_epoch() == epoch);
+                let is_owner =
+                    records.iter().any(|record| record.is_owner(key) && record.get_epoch() == epoch);
                 assert!(is_owner, "writer {key:?} attached with epoch {epoch}, but no record says so");
                 assert_eq!(self.epoch.replace(epoch), None, "writer {key:?} attached twice");
             }
             ArrayEvent::Fenced { epoch } => {
-                let is_replaced = records.iter().any(|record| !record.is_owner(key) && record.get_epoch() == epoch);
+                let is_replaced =
+                    records.iter().any(|record| !record.is_owner(key) && record.get_epoch() == epoch);
                 assert!(is_replaced, "writer {key:?} was fenced by epoch {epoch}, which no record has");
                 self.is_fenced = true;
             }
             ArrayEvent::Committed { token } => {
-                self.check_ownership(event, self.write_submissions.range(..=token).next_back().map(|(_, &at)| at));
+                self.check_ownership(
+                    event,
+                    self.write_submissions.range(..=token).next_back().map(|(_, &at)| at),
+                );
                 self.check_committed(event, token);
             }
             ArrayEvent::Confirmed { token } => {
-                self.check_ownership(event, self.confirm_submissions.range(..=token).next_back().map(|(_, &at)| at));
+                self.check_ownership(
+                    event,
+                    self.confirm_submissions.range(..=token).next_back().map(|(_, &at)| at),
+                );
             }
             ArrayEvent::Stable { token } => {
                 let submitted = self.stable_submissions.range(..=token).next_back();
@@ -121,7 +132,8 @@ impl WriterHistory {
                 return Some(own_version.unwrap_or_default().max(submission.commit));
             }
             ArrayEvent::Read { token, ref result } => {
-                let (sector, submission) = self.read_submissions.remove(&token).expect("a read must end once");
+                let (sector, submission) =
+                    self.read_submissions.remove(&token).expect("a read must end once");
                 if let Ok(value) = result {
                     self.check_ownership(event, Some(submission));
                     check_read(log, sector, submission.commit, value);
@@ -137,7 +149,10 @@ impl WriterHistory {
         let write_count = self.writes.partition_point(|write| write.token <= token);
         let Some(index) = write_count.checked_sub(1) else { return Version(0) };
         self.committed_counts.retain(|&count| count >= write_count);
-        assert!(!self.committed_counts.is_empty(), "freshness: {event:?} covers a write that is not in the committed log");
+        assert!(
+            !self.committed_counts.is_empty(),
+            "freshness: {event:?} covers a write that is not in the committed log"
+        );
         self.commit_versions[index]
     }
 
@@ -155,7 +170,9 @@ fn check_read(log: &ReferenceLog, sector: SectorIndex, commit_at_submission: Ver
     let oldest_allowed = log.find_newest_version(sector, commit_at_submission);
     let expected_plaintext = match value {
         StoredValue::Unwritten if oldest_allowed == Version(0) => return,
-        StoredValue::Unwritten => panic!("freshness: sector {sector} read as unwritten after version {oldest_allowed}"),
+        StoredValue::Unwritten => {
+            panic!("freshness: sector {sector} read as unwritten after version {oldest_allowed}")
+        }
         StoredValue::Discarded => None,
         StoredValue::Written(plaintext) => Some(plaintext),
     };

@@ -30,7 +30,8 @@ impl SectorWrite {
     pub fn matches_shard(&self, geometry: Geometry, shard_index: usize, shard: Option<&[u8]>) -> bool {
         let position = 2 * (shard_index % geometry.slot_count()) + shard_index / geometry.slot_count();
         shard.is_none_or(|shard| {
-            self.known_shards & (1 << position) == 0 || self.shards[position * shard.len()..][..shard.len()] == *shard
+            self.known_shards & (1 << position) == 0
+                || self.shards[position * shard.len()..][..shard.len()] == *shard
         })
     }
 }
@@ -77,9 +78,18 @@ impl ReferenceLog {
     }
 
     /// Returns what the writer with `epoch` sent as `version`, committed or not.
-    pub fn find_sent_write(&self, epoch: Epoch, sector: SectorIndex, version: Version) -> Option<&SectorWrite> {
-        let committed = self.get_entry(version).filter(|entry| entry.epoch == epoch).map(|entry| &entry.writes);
-        committed.or_else(|| self.uncommitted.get(&(epoch, version)))?.iter().find(|write| write.sector == sector)
+    pub fn find_sent_write(
+        &self,
+        epoch: Epoch,
+        sector: SectorIndex,
+        version: Version,
+    ) -> Option<&SectorWrite> {
+        let committed =
+            self.get_entry(version).filter(|entry| entry.epoch == epoch).map(|entry| &entry.writes);
+        committed
+            .or_else(|| self.uncommitted.get(&(epoch, version)))?
+            .iter()
+            .find(|write| write.sector == sector)
     }
 
     pub fn get_versions(&self, sector: SectorIndex) -> &[Version] {
@@ -114,7 +124,8 @@ impl ReferenceLog {
         for (write, sent) in writes.iter_mut().zip(entry.shards.iter(*geometry)) {
             let Content::Data { primary, spare } = sent.content else { continue };
             for (copy, shard) in [primary, spare].into_iter().enumerate() {
-                let (position, shard_index) = (2 * slot.index() + copy, copy * geometry.slot_count() + slot.index());
+                let (position, shard_index) =
+                    (2 * slot.index() + copy, copy * geometry.slot_count() + slot.index());
                 assert!(
                     write.sector == sent.sector && write.matches_shard(*geometry, shard_index, shard),
                     "epoch {epoch} sent different content for version {version} to slot {slot}"

@@ -1,7 +1,8 @@
 //! The invariants on what members hold: integrity, bounds, erasure and durability.
 
 use ramvault_protocol::{
-    HeldShard, MAX_WINDOW, Member, MemberStatus, NodeKey, Role, SectorIndex, ShardLocation, Slot, SlotSet, Version,
+    HeldShard, MAX_WINDOW, Member, MemberStatus, NodeKey, Role, SectorIndex, ShardLocation, Slot, SlotSet,
+    Version,
 };
 
 use super::ArrayOracle;
@@ -30,7 +31,8 @@ pub(super) struct MemberView {
 
 impl MemberView {
     pub fn iter_committed_shards(&self) -> impl Iterator<Item = (SectorIndex, Version)> {
-        let committed = self.holdings.iter().filter(|held| held.has_shard && held.location != ShardLocation::Provisional);
+        let committed =
+            self.holdings.iter().filter(|held| held.has_shard && held.location != ShardLocation::Provisional);
         committed.map(|held| (held.sector, held.version))
     }
 
@@ -51,7 +53,15 @@ impl ArrayOracle {
             self.listed_views[slot.index()] = Some(self.views.len());
         }
         let (holdings, corrupted) = Default::default();
-        self.views.push(MemberView { key, slot, is_alive: true, status, holdings, corrupted, is_damaged: false });
+        self.views.push(MemberView {
+            key,
+            slot,
+            is_alive: true,
+            status,
+            holdings,
+            corrupted,
+            is_damaged: false,
+        });
         self.needs_check = true;
         self.views.len() - 1
     }
@@ -73,7 +83,14 @@ impl ArrayOracle {
     pub fn observe_member(&mut self, index: usize, member: &Member, may_store_shards: bool) {
         let status = member.get_status();
         let get_position = |status: &MemberStatus| {
-            (status.role, status.record.segment, status.commit, status.last, status.stable, status.spare_count)
+            (
+                status.role,
+                status.record.segment,
+                status.commit,
+                status.last,
+                status.stable,
+                status.spare_count,
+            )
         };
         if !may_store_shards && get_position(&status) == get_position(&self.views[index].status) {
             return;
@@ -97,14 +114,24 @@ impl ArrayOracle {
             let HeldShard { location, sector, version, is_discard, .. } = held;
             if held.is_valid {
                 self.check_integrity(&self.views[index], held);
-                holdings.push(Holding { location, sector, version, has_shard: held.bytes.is_some(), is_discard });
+                holdings.push(Holding {
+                    location,
+                    sector,
+                    version,
+                    has_shard: held.bytes.is_some(),
+                    is_discard,
+                });
             } else {
                 invalid_sectors.push(sector);
             }
         });
         let view = &mut self.views[index];
         view.holdings = holdings;
-        assert!(self.has_corruption || invalid_sectors.is_empty(), "integrity: {:?} has an invalid cell", view.key);
+        assert!(
+            self.has_corruption || invalid_sectors.is_empty(),
+            "integrity: {:?} has an invalid cell",
+            view.key
+        );
         if !self.has_corruption {
             return;
         }
@@ -119,7 +146,10 @@ impl ArrayOracle {
         // A sector that the refill could not decode leaves the slot down, like an unfinished refill.
         let join_start = view.status.record.slots[view.slot.index()].join_start;
         let unrefilled = view.holdings.iter().filter(|held| {
-            held.location == ShardLocation::Table && held.version <= join_start && !held.has_shard && !held.is_discard
+            held.location == ShardLocation::Table
+                && held.version <= join_start
+                && !held.has_shard
+                && !held.is_discard
         });
         let corrupted = view.corrupted.iter().map(|&(sector, _)| sector);
         let mut damaged = unrefilled.map(|held| held.sector).chain(corrupted).chain(invalid_sectors);
@@ -155,7 +185,8 @@ impl ArrayOracle {
         );
         assert!(status.provisional_count <= MAX_WINDOW as u64, "bounds: {key:?} has {status:?}");
         for spare in view.holdings.iter().filter(|held| held.location == ShardLocation::Spare) {
-            let is_current = view.find_table_cell(spare.sector).is_some_and(|cell| cell.version == spare.version);
+            let is_current =
+                view.find_table_cell(spare.sector).is_some_and(|cell| cell.version == spare.version);
             assert!(is_current || self.has_corruption, "bounds: {key:?} keeps the superseded {spare:?}");
         }
         if status.role == Role::Voter {
@@ -196,7 +227,8 @@ impl ArrayOracle {
         for held in view.holdings.iter().filter(|held| held.has_shard && held.version < self.stable) {
             let newest = self.log.find_newest_version(held.sector, self.stable);
             // A member that missed an install may hold a rolled-back entry with any number.
-            let is_rolled_back = held.location == ShardLocation::Provisional && view.status.record != *self.get_record();
+            let is_rolled_back =
+                held.location == ShardLocation::Provisional && view.status.record != *self.get_record();
             assert!(
                 held.version >= newest || is_rolled_back || view.is_corrupted(held.sector),
                 "erasure: {:?} has {held:?}, although version {newest} is at or below stable {}",
@@ -217,21 +249,27 @@ impl ArrayOracle {
         let mut holder_counts = vec![[0usize; 3]; newest_versions.len()];
         let mut shard_counts = vec![0; newest_versions.len()];
         for view in self.iter_listed_views().filter(|view| !self.down_slots.contains(view.slot)) {
-            for held in view.holdings.iter().filter(|held| held.version == newest_versions[held.sector.0 as usize]) {
+            for held in
+                view.holdings.iter().filter(|held| held.version == newest_versions[held.sector.0 as usize])
+            {
                 let is_retained = match held.location {
                     ShardLocation::Table | ShardLocation::Spare => true,
-                    ShardLocation::Provisional => {
-                        self.log.get_entry(held.version).is_some_and(|entry| entry.segment == view.status.record.segment)
-                    }
+                    ShardLocation::Provisional => self
+                        .log
+                        .get_entry(held.version)
+                        .is_some_and(|entry| entry.segment == view.status.record.segment),
                     ShardLocation::Buffer => false,
                 };
-                shard_counts[held.sector.0 as usize] += usize::from(is_retained && (held.has_shard || held.is_discard));
+                shard_counts[held.sector.0 as usize] +=
+                    usize::from(is_retained && (held.has_shard || held.is_discard));
             }
             for (counts, shard_count) in holder_counts.iter_mut().zip(&mut shard_counts) {
                 counts[std::mem::take(shard_count).min(2)] += 1;
             }
         }
-        for (sector, ([_, single_count, double_count], version)) in (0..).zip(holder_counts.into_iter().zip(newest_versions)) {
+        for (sector, ([_, single_count, double_count], version)) in
+            (0..).zip(holder_counts.into_iter().zip(newest_versions))
+        {
             let remaining = 2 * double_count.saturating_sub(loss_count)
                 + single_count.saturating_sub(loss_count.saturating_sub(double_count));
             assert!(

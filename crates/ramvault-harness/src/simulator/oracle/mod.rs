@@ -13,8 +13,8 @@ use std::sync::Arc;
 use ramvault_codec::{Geometry, SectorCipher};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
-    ArrayCommand, ArrayEvent, ArrayWriter, Genesis, Message, NodeKey, Plaintext, Record, SectorIndex, Segment, Slot, SlotSet,
-    Version,
+    ArrayCommand, ArrayEvent, ArrayWriter, Genesis, Message, NodeKey, Plaintext, Record, SectorIndex,
+    Segment, Slot, SlotSet, Version,
 };
 
 use self::clients::WriterHistory;
@@ -62,7 +62,8 @@ impl ArrayOracle {
             down_slots: SlotSet::default(),
             has_exceeded_limit: false,
             lost_sectors: Vec::new(),
-            has_corruption: false, replaced_answer_count: 0,
+            has_corruption: false,
+            replaced_answer_count: 0,
             needs_check: false,
         }
     }
@@ -111,7 +112,10 @@ impl ArrayOracle {
             "fencing: {record:?} changes the owner of {previous:?} without a higher epoch"
         );
         assert!(record.min_release >= previous.min_release, "{record:?} lowers min_release");
-        assert!(record.iter_members().count() >= self.geometry.read_quorum(), "{record:?} has too few members");
+        assert!(
+            record.iter_members().count() >= self.geometry.read_quorum(),
+            "{record:?} has too few members"
+        );
         for (slot, member) in record.iter_members() {
             assert_eq!(record.find_slot(member.key), Some(slot), "{record:?} lists a key twice");
             assert!(member.release >= record.min_release, "{record:?} lists a retired release");
@@ -120,7 +124,8 @@ impl ArrayOracle {
         let is_unchanged = |slot: &Slot| record.slots[slot.index()] == previous.slots[slot.index()];
         self.contested_slots = self.contested_slots.iter().filter(is_unchanged).collect();
         for (listed, occupancy) in self.listed_views.iter_mut().zip(&record.slots) {
-            *listed = occupancy.member.and_then(|member| self.views.iter().position(|view| view.key == member.key));
+            *listed =
+                occupancy.member.and_then(|member| self.views.iter().position(|view| view.key == member.key));
         }
         self.records.push(record.clone());
         self.needs_check = true;
@@ -129,7 +134,10 @@ impl ArrayOracle {
     /// Notes that a node in `segment` treats everything through `commit` as committed.
     pub fn observe_commit(&mut self, segment: Segment, commit: Version) {
         if let Some(next) = self.records.get(segment.0 as usize + 1) {
-            assert!(commit <= next.start, "durability: version {commit} committed in segment {segment}, after {next:?}");
+            assert!(
+                commit <= next.start,
+                "durability: version {commit} committed in segment {segment}, after {next:?}"
+            );
         }
         while self.log.get_commit() < commit {
             let record = &self.records[segment.0 as usize];
@@ -143,7 +151,11 @@ impl ArrayOracle {
 
     fn observe_stable(&mut self, stable: Version) {
         if stable > self.stable {
-            assert!(stable <= self.log.get_commit(), "stable {stable} is above commit {}", self.log.get_commit());
+            assert!(
+                stable <= self.log.get_commit(),
+                "stable {stable} is above commit {}",
+                self.log.get_commit()
+            );
             self.stable = stable;
             self.needs_check = true;
         }
@@ -163,7 +175,9 @@ impl ArrayOracle {
                 self.observe_commit(message.segment, write.commit);
                 self.observe_stable(write.stable);
             }
-            Body::Join { slot, replaces } if self.get_record().slots[slot.index()].join_segment == *replaces => {
+            Body::Join { slot, replaces }
+                if self.get_record().slots[slot.index()].join_segment == *replaces =>
+            {
                 self.contest_slot(*slot);
             }
             Body::Accept { record, .. } if message.segment == self.get_record().segment => {
@@ -214,9 +228,9 @@ impl ArrayOracle {
 
     /// Returns the committed values of which a live member of the newest record holds a shard.
     pub fn iter_held_plaintexts(&self) -> impl Iterator<Item = &Plaintext> {
-        self.iter_listed_views().flat_map(MemberView::iter_committed_shards).filter_map(|(sector, version)| {
-            self.log.get_write(sector, version)?.plaintext.as_ref()
-        })
+        self.iter_listed_views()
+            .flat_map(MemberView::iter_committed_shards)
+            .filter_map(|(sector, version)| self.log.get_write(sector, version)?.plaintext.as_ref())
     }
 
     fn iter_listed_views(&self) -> impl Iterator<Item = &MemberView> {

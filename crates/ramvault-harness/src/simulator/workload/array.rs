@@ -84,7 +84,7 @@ impl ArrayWorkload {
 
     fn handle_event(&mut self, cluster: &mut Cluster, index: usize, event: ArrayEvent) {
         let signer = &mut self.signers[index];
-        let complete = |open: &mut Option<u64>, token| drop(open.take_if(|open| *open <= token));
+        let complete = |open: &mut Option<u64>, token| *open = open.filter(|&open| open > token);
         match event {
             ArrayEvent::Attached { .. } => signer.is_attached = true,
             ArrayEvent::Fenced { .. } => {
@@ -96,14 +96,18 @@ impl ArrayWorkload {
             ArrayEvent::Stable { token } => complete(&mut signer.open_wait_stable, token),
             ArrayEvent::Read { token, result } => {
                 let position = signer.open_reads.iter().position(|&(open, _)| open == token);
-                let (_, sector) = signer.open_reads.swap_remove(position.expect("the oracle has checked the token"));
+                let (_, sector) =
+                    signer.open_reads.swap_remove(position.expect("the oracle has checked the token"));
                 let is_lost = cluster.get_oracle(0).get_lost_sectors().contains(&SectorIndex(sector));
                 let may_fail = match self.phase {
                     Phase::Faults => true,
                     Phase::Verify => is_lost && result == Err(ReadError::Corrupt),
                     Phase::Overwrite | Phase::VerifyOverwrite => false,
                 };
-                assert!(result.is_ok() || may_fail, "progress: without faults, sector {sector} read as {result:?}");
+                assert!(
+                    result.is_ok() || may_fail,
+                    "progress: without faults, sector {sector} read as {result:?}"
+                );
                 self.coverage.add(if result.is_ok() { "array_reads" } else { "refused_array_reads" }, 1);
             }
             ArrayEvent::Availability(_) => {}
@@ -132,7 +136,9 @@ impl Workload for ArrayWorkload {
     fn submit_operations(&mut self, cluster: &mut Cluster) {
         if self.signers.is_empty() {
             // Often late, so that members resolve the orphans without a signer.
-            return if self.random.draw_bool(0.3) { self.start_signer(cluster) };
+            return if self.random.draw_bool(0.3) {
+                self.start_signer(cluster)
+            };
         }
         let index = self.random.draw_index(self.signers.len());
         for _ in 0..self.random.draw_in_range(1..=self.max_burst) {
@@ -169,7 +175,9 @@ impl Workload for ArrayWorkload {
             signer.open_write = Some(cluster.begin_batch(signer.writer, &writes));
             signer.open_wait_stable = Some(cluster.begin_wait_stable(signer.writer));
         } else {
-            signer.open_reads.extend(sectors.map(|sector| (cluster.begin_read(signer.writer, sector), sector)));
+            signer
+                .open_reads
+                .extend(sectors.map(|sector| (cluster.begin_read(signer.writer, sector), sector)));
         }
         Some("the final operations finish")
     }
