@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Measures ramvault against its speed targets, with Valkey in the same run.
+
+Writes results.json and latency.svg, and prints each figure beside its target.
+"""
+
+import argparse
+import json
+import os
+import platform
+import subprocess
+import sys
+from contextlib import ExitStack
+from dataclasses import asdict
+from pathlib import Path
+from typing import Any
+
+from generate_trace import parse_positive_integer
+from measurements import Measurements, Settings
+from plot_latency import render_latency_plot
+from targets import ROWS, Check
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+
+
+def parse_arguments() -> argparse.Namespace:
+    epilog = "rows:\n" + "\n".join(f"  {name:14}{function.__doc__}" for name, function in ROWS.items())
+    parser = argparse.ArgumentParser(
+        description=__doc__, epilog=epilog, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("rows", nargs="*", metavar="ROW", help="default: all")
+    parser.add_argument("--arrays", type=parse_positive_integer, default=64)
+    parser.add_argument("--sectors", type=parse_positive_integer, default=3_000_000)
+    parser.add_argument("--valkey-keys", type=parse_positive_integer, default=300_000)
+    parser.add_argument("--seconds", type=parse_positive_integer, default=10, help="per measurement")
+    parser.add_argument("--no-valkey", action="store_true", help="omit Valkey and the targets relative to it")
+    parser.add_argument("--binary-directory", type=Path, help="default: build target/release and use it")
+    parser.add_argument(
+        "--up-arguments", default="", help="for `ramvault up`, as in --up-arguments=--no-cache"
+    )
+    parser.add_argument("--bench-arguments", default="", help="for every `ramvault bench`")
+    parser.add_argument("--output-directory", type=Path, default=REPOSITORY / "target" / "benchmarks")
+    arguments = parser.parse_args()
+    if unknown_rows := [row for row in arguments.rows if row not in ROWS]:
+        parser.error(f"unknown rows {unknown_rows}; expected some of {list(ROWS)}")
+    return arguments
+
+
+def build_binaries() -> Path:
+    packages = ["--package=ramvault-cli", "--package=ramvault-benchmark-tools"]
+    subprocess.run(["cargo", "build", "--release", "--locked", *packages], cwd=REPOSITORY, check=True)
+    return REPOSITORY / "target" / "release"
+
+
+def describe_environment() -> dict[str, Any]:
+    cpu_lines = Path("/proc/cpuinfo").read_text().splitlines()
+    cpu_models = (line.partition(":")[2].strip() for line in cpu_lines if line.startswith("model name"))
+    commit = subprocess.check_output(["git", "describe", "--always", "--dirty"], cwd=REPOSITORY, text=True)
+    return {
+        "commit": commit.strip(),
+        "cpu_model": next(cpu_models, platform.machine()),
+        "core_count": len(os.sched_getaffinity(0)),
+        "kernel": platform.release(),
+        "initial_load_average": os.getloadavg()[0],
+    }
+
+
+def format_number(value: float) -> str:
+    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+
+
+def format_check(row: str, check: Check) -> str:
+    limits = (("<=", check.maximum), (">=", check.minimum))
+    target = " ".join(f"{operator} {format_number(limit)}" for operator, limit in limits if limit is not None)
+    verdict = "" if not target else "met" if check.is_met() else "MISSED"
+    value = "none" if check.value is None else format_number(check.value)
+    return f"{row:14}{check.name:56}{value:>11}  {target:12}{verdict}"
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    settings = Settings(
+        binary_directory=arguments.binary_directory or build_binaries(),
+        array_count=arguments.arrays,
+        sector_count=arguments.sectors,
+        valkey_key_count=None if arguments.no_valkey else arguments.valkey_keys,
+        duration_s=arguments.seconds,
+        up_arguments=arguments.up_arguments.split(),
+        bench_arguments=arguments.bench_arguments.split(),
+    )
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    results: dict[str, Any] = {"environment": describe_environment(), "settings": asdict(settings)}
+    results |= {"rows": {}, "failed_rows": {}}
+    with ExitStack() as stack:
+        measurements = Measurements(settings, stack)
+        results["reports"] = measurements.reports
+        for row in arguments.rows or ROWS:
+            checks = results["rows"][row] = []
+            try:
+                for check in ROWS[row](measurements):
+                    checks.append(asdict(check) | {"is_met": check.is_met()})
+                    print(format_check(row, check), flush=True)
+            except (subprocess.SubprocessError, OSError) as error:
+                results["failed_rows"][row] = str(error)
+                print(f"{row:14}FAILED: {error}", flush=True)
+            (arguments.output_directory / "results.json").write_text(
+                json.dumps(results, indent=1, default=str)
+            )
+    render_latency_plot(results["reports"], arguments.output_directory / "latency.svg")
+    print(f"Results are in {arguments.output_directory}", file=sys.stderr)
+    sys.exit(1 if results["failed_rows"] else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,84 @@
+//! Self-describing sector contents: every byte follows from the sector index and a [`Stamp`].
+
+use std::sync::LazyLock;
+
+use ramvault::SECTOR_BYTES;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const MAGIC: [u8; 8] = *b"RVBENCH1";
+const HEADER_WORDS: usize = 3;
+
+/// Distinct words, so that a misplaced part of a sector is detected.
+static PATTERN: LazyLock<[u64; SECTOR_BYTES / 8 - HEADER_WORDS]> = LazyLock::new(|| {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    std::array::from_fn(|_| random.random())
+});
+
+/// Identifies one write of a sector.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// Random for each generator.
+    pub run_id: u32,
+    /// Counts that generator's writes of the sector, from 1.
+    pub sequence: u32,
+}
+
+impl Stamp {
+    fn to_word(self) -> u64 {
+        u64::from(self.run_id) << 32 | u64::from(self.sequence)
+    }
+
+    /// Differs between any two stamps of one sector, so that a torn sector is detected.
+    fn compute_mask(self, sector: u64) -> u64 {
+        const ODD_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+        (self.to_word() ^ sector.wrapping_mul(ODD_MULTIPLIER)).wrapping_mul(ODD_MULTIPLIER)
+    }
+}
+
+/// Returns the bytes that the write `stamp` stores in `sector`.
+pub fn build_content(sector: u64, stamp: Stamp) -> [u8; SECTOR_BYTES] {
+    let mut content = [0; SECTOR_BYTES];
+    let (header, body) = content.as_chunks_mut::<8>().0.split_at_mut(HEADER_WORDS);
+    header.copy_from_slice(&[MAGIC, sector.to_le_bytes(), stamp.to_word().to_le_bytes()]);
+    let mask = stamp.compute_mask(sector);
+    for (word, pattern) in body.iter_mut().zip(&*PATTERN) {
+        *word = (pattern ^ mask).to_le_bytes();
+    }
+    content
+}
+
+/// Returns the stamp if `content` is exactly what [`build_content`] returns for `sector`.
+pub(super) fn parse_content(sector: u64, content: &[u8]) -> Option<Stamp> {
+    let stamp_word = u64::from_le_bytes(*content.get(16..)?.first_chunk()?);
+    let stamp = Stamp { run_id: (stamp_word >> 32) as u32, sequence: stamp_word as u32 };
+    (content == build_content(sector, stamp)).then_some(stamp)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STAMP: Stamp = Stamp { run_id: 9, sequence: 4 };
+
+    #[test]
+    fn a_change_to_any_byte_is_detected() {
+        let mut content = build_content(5, STAMP);
+        assert_eq!(parse_content(5, &content), Some(STAMP));
+        for index in 0..SECTOR_BYTES {
+            content[index] ^= 1;
+            assert_eq!(parse_content(5, &content), None, "byte {index}");
+            content[index] ^= 1;
+        }
+    }
+
+    #[test]
+    fn misdirected_torn_and_short_sectors_are_detected() {
+        let mut content = build_content(5, STAMP);
+        assert_eq!(parse_content(6, &content), None);
+        assert_eq!(parse_content(5, &content[..4088]), None);
+        assert_eq!(parse_content(5, &[]), None);
+        content[4088..].copy_from_slice(&build_content(5, Stamp { sequence: 3, ..STAMP })[4088..]);
+        assert_eq!(parse_content(5, &content), None);
+    }
+}

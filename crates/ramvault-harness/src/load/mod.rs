@@ -1,0 +1,22 @@
+//! The load generator: schedules requests, times them and verifies every answer.
+//!
+//! [`run_load`] drives any [`Target`] with a [`Workload`]. [`VolumeTarget`] is the target for a
+//! ramvault volume. `docs/benchmarks.md` defines the reported figures.
+
+mod content;
+mod driver;
+mod executor;
+mod report;
+mod sweep;
+mod trace;
+mod verifier;
+mod volume;
+mod workload;
+
+pub use content::{Stamp, build_content};
+pub use driver::{Completion, LoadOptions, Target, get_process_cpu_time, run_load};
+pub use report::{LoadReport, Outcome, SecondReport};
+pub use sweep::{Survey, SweepError};
+pub use trace::{Trace, TraceError};
+pub use volume::VolumeTarget;
+pub use workload::{Distribution, OperationKind, Request, Workload};

@@ -1,0 +1,180 @@
+//! Request traces in CSV, with the header `time_us,op,sector`.
+
+use std::fmt::Display;
+use std::io::Read;
+use std::str::FromStr;
+use std::time::Duration;
+
+use super::Request;
+
+const COLUMN_NAMES: [&str; 3] = ["time_us", "op", "sector"];
+
+#[derive(Debug, thiserror::Error)]
+pub enum TraceError {
+    #[error("{0}; expected comma-separated UTF-8 text")]
+    Csv(#[from] csv::Error),
+    #[error("line {line}: the header {header:?} must have one column {column}; expected time_us,op,sector")]
+    InvalidHeader { line: u64, header: String, column: &'static str },
+    #[error("line {line}: the row has {actual} fields, but the header has {expected}")]
+    TooManyFields { line: u64, expected: usize, actual: usize },
+    #[error("line {line}: invalid {column} {value:?}: {cause}")]
+    InvalidField { line: u64, column: &'static str, value: String, cause: String },
+    #[error("line {line}: sector {sector} is out of range: the capacity is {capacity} sectors")]
+    SectorOutOfRange { line: u64, sector: u64, capacity: u64 },
+    #[error("the trace has no requests")]
+    Empty,
+}
+
+/// At least one request, sorted by time. The first is at time zero.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trace {
+    rows: Vec<(Duration, Request)>,
+}
+
+impl Trace {
+    /// Columns may be in any order, other columns and empty rows are ignored, and rows with equal
+    /// times keep their order.
+    pub fn parse(input: impl Read, capacity: u64) -> Result<Self, TraceError> {
+        let reader = csv::ReaderBuilder::new()
+            .has_headers(false)
+            .flexible(true)
+            .trim(csv::Trim::All)
+            .from_reader(input);
+        let is_empty = |record: &csv::StringRecord| record.iter().all(str::is_empty);
+        let mut records = reader.into_records().filter(|record| !record.as_ref().is_ok_and(is_empty));
+        let header = records.next().ok_or(TraceError::Empty)??;
+        let [time_column, kind_column, sector_column] = COLUMN_NAMES.map(|name| Column::find(&header, name));
+        let (time_column, kind_column, sector_column) = (time_column?, kind_column?, sector_column?);
+
+        let mut rows = Vec::new();
+        for record in records {
+            let record = record?;
+            let line = get_line(&record);
+            // A decimal comma or a thousands separator would otherwise shift the fields silently.
+            if record.iter().skip(header.len()).any(|field| !field.is_empty()) {
+                return Err(TraceError::TooManyFields { line, expected: header.len(), actual: record.len() });
+            }
+            let Microseconds(time) = time_column.parse(&record)?;
+            let request =
+                Request { kind: kind_column.parse(&record)?, sector: sector_column.parse(&record)? };
+            if request.sector >= capacity {
+                return Err(TraceError::SectorOutOfRange { line, sector: request.sector, capacity });
+            }
+            rows.push((time, request));
+        }
+        rows.sort_by_key(|&(time, _)| time);
+        let (origin, _) = *rows.first().ok_or(TraceError::Empty)?;
+        rows.iter_mut().for_each(|(time, _)| *time -= origin);
+        Ok(Self { rows })
+    }
+
+    pub fn rows(&self) -> &[(Duration, Request)] {
+        &self.rows
+    }
+
+    /// Removes the requests later than `duration`.
+    pub fn truncate(&mut self, duration: Duration) {
+        self.rows.truncate(self.rows.partition_point(|&(time, _)| time <= duration));
+    }
+
+    pub fn get_duration(&self) -> Duration {
+        self.rows.last().map_or(Duration::ZERO, |&(time, _)| time)
+    }
+
+    /// The request rate per second in the busiest 100 ms.
+    pub(super) fn get_peak_rate(&self) -> u64 {
+        let windows = self.rows.chunk_by(|left, right| left.0.as_millis() / 100 == right.0.as_millis() / 100);
+        windows.map(|window| 10 * window.len() as u64).max().unwrap_or(0)
+    }
+}
+
+struct Column {
+    name: &'static str,
+    index: usize,
+}
+
+impl Column {
+    fn find(header: &csv::StringRecord, name: &'static str) -> Result<Self, TraceError> {
+        let mut matches = header.iter().enumerate().filter(|(_, field)| field.eq_ignore_ascii_case(name));
+        match (matches.next(), matches.next()) {
+            (Some((index, _)), None) => Ok(Self { name, index }),
+            _ => Err(TraceError::InvalidHeader {
+                line: get_line(header),
+                header: header.iter().collect::<Vec<_>>().join(","),
+                column: name,
+            }),
+        }
+    }
+
+    fn parse<T: FromStr<Err: Display>>(&self, record: &csv::StringRecord) -> Result<T, TraceError> {
+        let value = record.get(self.index).unwrap_or_default();
+        value.parse().map_err(|cause: T::Err| TraceError::InvalidField {
+            line: get_line(record),
+            column: self.name,
+            value: value.to_owned(),
+            cause: cause.to_string(),
+        })
+    }
+}
+
+struct Microseconds(Duration);
+
+impl FromStr for Microseconds {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        // Below 2^53, so that every whole number is exact. That includes Unix times.
+        let microseconds = text.parse::<f64>().ok().filter(|value| (0.0..9e15).contains(value));
+        let microseconds = microseconds.ok_or("expected a number of microseconds from 0 to 9e15")?;
+        Ok(Self(Duration::from_micros(microseconds.round() as u64)))
+    }
+}
+
+fn get_line(record: &csv::StringRecord) -> u64 {
+    record.position().map_or(0, csv::Position::line)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::load::OperationKind;
+
+    fn parse_trace(text: &str) -> Result<Trace, TraceError> {
+        Trace::parse(text.as_bytes(), 100)
+    }
+
+    #[test]
+    fn equivalent_spellings_parse_to_the_same_requests() {
+        let expected = [
+            (Duration::ZERO, Request { kind: OperationKind::Write, sector: 7 }),
+            (Duration::from_micros(1500), Request { kind: OperationKind::Discard, sector: 99 }),
+        ];
+        for text in [
+            "time_us,op,sector\n0,write,7\n1500,discard,99",
+            "\u{feff}Time_US,OP,Sector\r\n\r\n0,WRITE,7\r\n,,\r\n1500,Discard,99\r\n\r\n",
+            "sector, note, op, time_us\n 99 ,\"a, b\",discard,1.5e3\n7,,write,0.0,\n",
+            "time_us,op,sector\n1799325000000001,write,7\n1799325000001501,discard,99\n",
+        ] {
+            assert_eq!(parse_trace(text).unwrap().rows(), expected, "{text:?}");
+        }
+    }
+
+    #[test]
+    fn errors_name_the_line_and_the_value() {
+        for (text, expected) in [
+            ("", "the trace has no requests"),
+            ("time_us,op,sector\n", "the trace has no requests"),
+            ("0,read,1\n", "line 1: the header \"0,read,1\" must have one column time_us"),
+            ("time_us,op,sector,op\n0,read,1,read\n", "must have one column op"),
+            ("time_us,op,sector\n0,read,1\n-5,read,1\n", "line 3: invalid time_us \"-5\""),
+            ("time_us,op,sector\nNaN,read,1\n", "line 2: invalid time_us \"NaN\""),
+            ("time_us,op,sector\n0,erase,1\n", "line 2: invalid op \"erase\""),
+            ("time_us,op,sector\n0,read\n", "line 2: invalid sector \"\""),
+            ("time_us,op,sector\n0,read,1,000\n", "line 2: the row has 4 fields"),
+            ("time_us,op,sector\n0,read,100\n", "line 2: sector 100 is out of range"),
+        ] {
+            let message = parse_trace(text).unwrap_err().to_string();
+            assert!(message.contains(expected), "{text:?} gave {message:?}");
+        }
+    }
+}

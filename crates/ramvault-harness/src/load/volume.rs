@@ -1,0 +1,199 @@
+//! Runs requests on a [`Volume`] and verifies their answers.
+
+use std::sync::{Arc, OnceLock};
+
+use ramvault::{Error, Sector, SectorState, Version, Volume};
+
+use super::content::{build_content, parse_content};
+use super::executor::spawn_inline;
+use super::verifier::{Mismatch, Observation, Snapshot, Value, Verifier};
+use super::{Completion, OperationKind, Outcome, Request, Target};
+
+/// A volume whose only writer is the load generator. Fill it before any other use: see
+/// [`prepare`](Self::prepare).
+///
+/// A request for a sector beyond the volume's capacity panics.
+#[derive(Clone)]
+pub struct VolumeTarget(Arc<Shared>);
+
+struct Shared {
+    volume: Volume,
+    verifier: Verifier,
+    first_error: OnceLock<Error>,
+    first_mismatch: OnceLock<String>,
+    permanent_error: OnceLock<Error>,
+}
+
+pub(super) enum Failure {
+    Error(Error),
+    Mismatch(Mismatch),
+}
+
+impl VolumeTarget {
+    pub fn new(volume: Volume) -> Self {
+        Self(Arc::new(Shared {
+            verifier: Verifier::new(volume.capacity(), rand::random()),
+            volume,
+            first_error: OnceLock::new(),
+            first_mismatch: OnceLock::new(),
+            permanent_error: OnceLock::new(),
+        }))
+    }
+
+    pub fn volume(&self) -> &Volume {
+        &self.0.volume
+    }
+
+    /// The first error that a run counted.
+    pub fn first_error(&self) -> Option<&Error> {
+        self.0.first_error.get()
+    }
+
+    /// A description of the first wrong answer.
+    pub fn first_mismatch(&self) -> Option<&str> {
+        self.0.first_mismatch.get().map(String::as_str)
+    }
+
+    /// The error that ended a run early: the volume was fenced or closed.
+    pub fn permanent_error(&self) -> Option<&Error> {
+        self.0.permanent_error.get()
+    }
+
+    /// Commits sector 0 again with its own contents, if a benchmark wrote them. Returns whether it did.
+    /// Call this before [`new`](Self::new), to time the first commit after an attach.
+    pub fn rewrite_first_sector(volume: &Volume) -> Result<bool, Error> {
+        let copy_content =
+            |sector: &Sector| sector.data().filter(|data| parse_content(0, data).is_some()).map(Vec::from);
+        Ok(ramvault::block_on(volume.update(0, copy_content))?.is_some())
+    }
+
+    /// Submits a read now. The future verifies its answer.
+    pub(super) fn read_sector(&self, sector: u64) -> impl Future<Output = Result<(), Failure>> + use<> {
+        let shared = Arc::clone(&self.0);
+        let snapshot = shared.verifier.take_snapshot(sector);
+        let operation = shared.volume.read(sector);
+        async move {
+            let answer = operation.await.map_err(Failure::Error)?;
+            shared.verifier.check_read(snapshot, observe_sector(sector, &answer)).map_err(Failure::Mismatch)
+        }
+    }
+
+    /// Submits a write or a discard now. The future verifies its acknowledgment.
+    pub(super) fn write_sector(
+        &self,
+        sector: u64,
+        is_discard: bool,
+    ) -> impl Future<Output = Result<(), Failure>> + use<> {
+        let shared = Arc::clone(&self.0);
+        let snapshot = shared.verifier.take_snapshot(sector);
+        let (value, operation) = if is_discard {
+            shared.verifier.begin_discard(sector);
+            (Value::Discarded, shared.volume.discard(sector))
+        } else {
+            let stamp = shared.verifier.begin_write(sector);
+            (Value::Written(stamp), shared.volume.write(sector, &build_content(sector, stamp)))
+        };
+        async move { shared.finish_write(snapshot, value, None, operation.await) }
+    }
+
+    async fn update_sector(&self, sector: u64) -> Result<(), Failure> {
+        let Shared { volume, verifier, .. } = &*self.0;
+        let snapshot = verifier.take_snapshot(sector);
+        let mut submitted = None;
+        let result = volume
+            .update(sector, |current| {
+                let stamp = verifier.begin_write(sector);
+                submitted = Some((observe_sector(sector, current), stamp));
+                // Boxed, because the future of every open update would otherwise reserve a sector.
+                Some(Vec::from(build_content(sector, stamp)))
+            })
+            .await;
+        let result = result.map(|version| version.expect("the update function never declines"));
+        let Some((read, stamp)) = submitted else {
+            return Err(Failure::Error(result.expect_err("an update commits only after its function ran")));
+        };
+        self.0.finish_write(snapshot, Value::Written(stamp), Some(read.version), result)?;
+        // Only the commit proves that the read was fresh.
+        verifier.check_read(snapshot, read).map_err(Failure::Mismatch)
+    }
+
+    pub(super) fn record_mismatch(&self, sector: u64, mismatch: Mismatch) {
+        self.0.first_mismatch.get_or_init(|| format!("sector {sector}: {mismatch}"));
+    }
+
+    fn record_result(&self, sector: u64, result: Result<(), Failure>) -> Outcome {
+        match result {
+            Ok(()) => Outcome::Success,
+            Err(Failure::Mismatch(mismatch)) => {
+                self.record_mismatch(sector, mismatch);
+                Outcome::Mismatch
+            }
+            Err(Failure::Error(error)) => {
+                if matches!(error, Error::Fenced { .. } | Error::Closed) {
+                    self.0.permanent_error.get_or_init(|| error.clone());
+                }
+                let kind = get_error_kind(&error);
+                self.0.first_error.get_or_init(|| error);
+                Outcome::Error(kind)
+            }
+        }
+    }
+}
+
+impl Shared {
+    fn finish_write(
+        &self,
+        snapshot: Snapshot,
+        value: Value,
+        base: Option<Version>,
+        result: Result<Version, Error>,
+    ) -> Result<(), Failure> {
+        let version = result.map_err(|error| {
+            if !matches!(error, Error::OutcomeUnknown { .. }) {
+                self.verifier.cancel_write(snapshot.sector);
+            }
+            Failure::Error(error)
+        })?;
+        self.verifier.check_write(snapshot, Observation { version, value }, base).map_err(Failure::Mismatch)
+    }
+}
+
+impl Target for VolumeTarget {
+    fn submit(&self, Request { kind, sector }: Request, completion: Completion) {
+        let target = self.clone();
+        spawn_inline(async move {
+            let result = match kind {
+                OperationKind::Read => target.read_sector(sector).await,
+                OperationKind::Write => target.write_sector(sector, false).await,
+                OperationKind::Discard => target.write_sector(sector, true).await,
+                OperationKind::Update => target.update_sector(sector).await,
+            };
+            completion.finish(target.record_result(sector, result));
+        });
+    }
+
+    fn has_failed_permanently(&self) -> bool {
+        self.permanent_error().is_some()
+    }
+}
+
+pub(super) fn observe_sector(sector: u64, answer: &Sector) -> Observation {
+    let value = match answer.data() {
+        Some(data) => parse_content(sector, data).map_or(Value::Invalid, Value::Written),
+        None if answer.state() == SectorState::Discarded => Value::Discarded,
+        None => Value::Invalid,
+    };
+    Observation { version: answer.version(), value }
+}
+
+fn get_error_kind(error: &Error) -> &'static str {
+    match error {
+        Error::Conflict { .. } => "conflict",
+        Error::Fenced { .. } => "fenced",
+        Error::Unavailable { .. } => "unavailable",
+        Error::Overloaded { .. } => "overloaded",
+        Error::OutcomeUnknown { .. } => "outcome_unknown",
+        Error::Corrupt { .. } => "corrupt",
+        _ => "other",
+    }
+}
