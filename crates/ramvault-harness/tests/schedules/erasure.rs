@@ -1,0 +1,84 @@
+//! A deleted or rolled-back value leaves no shard behind.
+
+use std::collections::BTreeMap;
+
+use ramvault_harness::simulator::NodeId;
+use ramvault_harness::simulator::ReadValue::Discarded;
+use ramvault_protocol::CellLayout;
+
+use crate::script::*;
+
+/// Returns the current members that have any of `shards` in a cell, valid or not, or in a buffer.
+fn find_holders(script: &mut Script, shards: &BTreeMap<usize, Vec<u8>>) -> Vec<NodeId> {
+    let mut members = script.get_members(0);
+    members.retain(|&node| {
+        let cell = script.copy_cell(node, SECTOR);
+        let held = list_shards(script, node).into_iter().filter_map(|held| held.bytes);
+        held.chain([&cell[CellLayout::HEADER_BYTES..]])
+            .any(|bytes| shards.values().any(|shard| shard == bytes))
+    });
+    members
+}
+
+/// Signal's SVR2 left old keys behind when rows moved.
+#[test]
+fn a_deleted_marker_does_not_return_by_replay_or_refill() {
+    let mut script = Script::start();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let recording = script.copy_messages(|_| true);
+    script.write(writer, SECTOR, V2);
+    let committed_version = script.get_commit(0);
+    // This puts refill traffic with the marker on record.
+    script.cycle_member(12);
+    let orphan_version = script.orphan_write(writer, V2, &founders[..4]);
+    let history = script.remove_rule(recording);
+    let committed = extract_shards(&script, &history, SECTOR, committed_version);
+    let orphaned = extract_shards(&script, &history, SECTOR, orphan_version);
+    assert_eq!(find_holders(&mut script, &committed).len(), SLOT_COUNT);
+    assert_eq!(find_holders(&mut script, &orphaned), founders[..4]);
+
+    // This joiner's held refill replies have the marker too.
+    let (_, refill) = script.pause_refill(11, 0);
+    script.run_for(std::time::Duration::from_millis(10));
+    let successor = script.attach(0);
+    script.begin_batch(successor, &[(SECTOR, None)]);
+    script.wait_until_stable(successor);
+    let assert_erased = |script: &mut Script| {
+        assert_eq!(find_holders(script, &committed), []);
+        assert_eq!(find_holders(script, &orphaned), []);
+    };
+    assert_erased(&mut script);
+    for envelope in script.remove_rule(refill).into_iter().chain(history) {
+        script.deliver(envelope);
+    }
+    assert_erased(&mut script);
+    script.cycle_member(0);
+    script.wait_until_at_rest();
+    assert_erased(&mut script);
+    script.resume_service(Discarded);
+}
+
+/// MinIO 3768 and RustFS 5692: a node that was absent during a delete kept the object.
+#[test]
+fn erasure_waits_for_a_member_that_missed_the_discard() {
+    let mut script = Script::start_with(|config| config.writer.tail_limit = 0);
+    let (writer, absent, version) = (script.writer, script.founders[0], script.get_next_version());
+    let recording = script.copy_messages(move |envelope| carries_entry(envelope, version));
+    script.write(writer, SECTOR, V2);
+    script.wait_until_at_rest();
+    let writes = script.remove_rule(recording);
+    let key_shards = extract_shards(&script, &writes, SECTOR, version);
+
+    let partition = script.isolate(&[absent]);
+    script.begin_batch(writer, &[(SECTOR, None)]);
+    let erasure = script.begin_wait_stable(writer);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(find_holders(&mut script, &key_shards), [absent]);
+    assert!(!script.is_stable(writer, erasure));
+
+    script.remove_rule(partition);
+    assert_eq!(script.read(writer, SECTOR), Discarded);
+    script.wait_until("the erasure completes", |cluster| cluster.is_stable(writer, erasure));
+    assert_eq!(find_holders(&mut script, &key_shards), []);
+    script.resume_service(Discarded);
+}

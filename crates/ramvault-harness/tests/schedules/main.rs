@@ -1,0 +1,16 @@
+//! Published attacks and bugs of other systems, adapted as scripted fault schedules on a 10+3 array.
+//!
+//! Each test proves that it reached the situation that it describes, asserts the required result, and
+//! then requires service to resume. The cluster also checks the protocol's invariants after every step.
+//! `docs/fault-schedules.md` lists the tests. `RAMVAULT_TRACE=1` prints every step.
+
+mod durability;
+mod erasure;
+mod fencing;
+mod integrity;
+mod membership;
+mod refill;
+mod replay;
+mod script;
+mod signer;
+mod signers;

@@ -1,0 +1,116 @@
+//! A counter is spent once, whether signers or threads compete for it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ramvault_harness::simulator::{Cluster, MessageKind};
+use ramvault_protocol::volume::{Operation, Outcome, VolumeError};
+
+use crate::script::{SECTOR, SETTLING_TIME, SLOT_COUNT, match_kind};
+use crate::signer::{CACHE_ARRAY, Signer, start_volume_cluster};
+
+/// Ends the faults, and requires a new signer to find `expected` and advance it.
+fn resume_service(mut cluster: Cluster, expected: u8) {
+    cluster.heal();
+    let mut signer = Signer::attach(&mut cluster);
+    assert_eq!(signer.read_counter(&mut cluster).1, expected);
+    let version = signer.update_counter(&mut cluster, expected + 1);
+    assert_eq!(signer.read_counter(&mut cluster), (version, expected + 1));
+}
+
+/// "The Forking Way": two copies of an application spend the same state.
+#[test]
+fn of_two_signers_that_read_the_same_counter_at_most_one_advances_it() {
+    let mut outcomes = BTreeSet::new();
+    // The first signer's write reaches this many members before the second one attaches.
+    for early_count in 0..=SLOT_COUNT {
+        let mut cluster = start_volume_cluster();
+        let mut first = Signer::attach(&mut cluster);
+        let version = first.update_counter(&mut cluster, 7);
+        assert_eq!(first.read_counter(&mut cluster), (version, 7));
+        let (writers, early) =
+            (first.get_writers(), cluster.get_members(CACHE_ARRAY)[..early_count].to_vec());
+        cluster
+            .hold_messages(move |envelope| envelope.involves_any(&writers) && !early.contains(&envelope.to));
+        let first_write = first.submit_write(version, 8);
+        assert_eq!(first.wait_for_result(&mut cluster, first_write, Duration::from_millis(1)), None);
+
+        let mut second = Signer::attach(&mut cluster);
+        let (_, counter) = second.read_counter(&mut cluster);
+        let second_write = second.submit_write(version, 8);
+        cluster.heal();
+        let first_result = first.wait_for_result(&mut cluster, first_write, SETTLING_TIME).unwrap();
+        let second_result = second.wait_for_result(&mut cluster, second_write, SETTLING_TIME).unwrap();
+        match (counter, &first_result, &second_result) {
+            (7, Err(VolumeError::OutcomeUnknown(_)), Ok(_)) => {}
+            (8, Ok(_) | Err(VolumeError::OutcomeUnknown(_)), Err(VolumeError::Conflict { .. })) => {}
+            other => panic!("with {early_count} early members: {other:?}"),
+        }
+        outcomes.insert((first_result.is_ok(), second_result.is_ok()));
+        resume_service(cluster, 8);
+    }
+    assert_eq!(outcomes, BTreeSet::from([(false, false), (false, true), (true, false)]));
+}
+
+/// CCF lets a deposed leader serve stale reads.
+#[test]
+fn a_paused_signer_with_a_frozen_clock_does_not_serve_its_cached_value() {
+    let mut cluster = start_volume_cluster();
+    let mut paused = Signer::attach(&mut cluster);
+    let recording = cluster.copy_messages(match_kind(MessageKind::Ack));
+    paused.update_counter(&mut cluster, 1);
+    assert_eq!(paused.read_counter(&mut cluster).1, 1);
+    let writers = paused.get_writers();
+    writers.iter().for_each(|&writer| cluster.set_clock_frozen(writer, true));
+    let old_acks = cluster.remove_rule(recording);
+    let records = cluster.hold_messages(move |envelope| {
+        writers.contains(&envelope.to) && envelope.get_kind() == MessageKind::Record
+    });
+    // These three never learn of the successor, and confirm the paused signer whenever it asks.
+    let unaware = cluster.get_members(CACHE_ARRAY)[..3].to_vec();
+    cluster
+        .drop_messages(move |envelope| envelope.involves_any(&unaware) && !envelope.involves_any(&writers));
+    Signer::attach(&mut cluster).update_counter(&mut cluster, 2);
+
+    let memory_read_count = paused.volume.get_counters().memory_read_count;
+    let read = paused.submit(Operation::Read { sector: SECTOR.into() });
+    assert_eq!(paused.volume.get_counters().memory_read_count, memory_read_count + 1);
+    assert_eq!(paused.wait_for_result(&mut cluster, read, Duration::from_millis(1)), None);
+    old_acks.into_iter().for_each(|ack| cluster.deliver(ack));
+    assert_eq!(paused.wait_for_result(&mut cluster, read, SETTLING_TIME), None);
+
+    cluster.release(records);
+    let result = paused.wait_for_result(&mut cluster, read, SETTLING_TIME);
+    assert_eq!(result, Some(Err(VolumeError::Fenced { epoch: 2 })));
+    resume_service(cluster, 2);
+}
+
+/// Horcrux's double signature on Osmosis: a race between the check and the update.
+#[test]
+fn of_two_conditional_writes_of_one_version_exactly_one_wins() {
+    for is_in_memory in [true, false] {
+        let mut cluster = start_volume_cluster();
+        let mut signer = Signer::attach(&mut cluster);
+        let version = signer.update_counter(&mut cluster, 7);
+        if !is_in_memory {
+            // Both writes then wait for the same read of the home array.
+            let erasure = signer.submit(Operation::WaitErased { sector: SECTOR.into(), version });
+            assert_eq!(
+                signer.wait_for_result(&mut cluster, erasure, SETTLING_TIME),
+                Some(Ok(Outcome::Erased))
+            );
+            cluster.run_for(SETTLING_TIME);
+            signer = Signer::attach(&mut cluster);
+        }
+        assert_eq!(signer.volume.get_resident_count(), usize::from(is_in_memory));
+        let writes = [8, 9].map(|counter| signer.submit_write(version, counter));
+        assert_eq!(signer.volume.get_open_operation_count(), 2);
+        match writes.map(|write| signer.wait_for_result(&mut cluster, write, SETTLING_TIME).unwrap()) {
+            [Ok(Outcome::Written(winner)), Err(VolumeError::Conflict { actual, .. })] => {
+                assert_eq!(actual, winner)
+            }
+            results => panic!("the writes gave {results:?}"),
+        }
+        resume_service(cluster, 8);
+    }
+}
