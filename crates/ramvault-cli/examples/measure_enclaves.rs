@@ -1,0 +1,222 @@
+//! Measures the transport on 65 arrays of 13 empty enclaves: idle cost, reconnection and round trips.
+//! The argument is the path of `ramvault-enclave`. It needs `ulimit -n 4096`.
+
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
+
+use anyhow::{Context, Result};
+use mio::{Events, Poll};
+use ramvault_channel::LocalNode;
+use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
+use ramvault_codec::Geometry;
+use ramvault_enclave::control::{Assignment, ControlClient};
+use ramvault_protocol::message::Body;
+use ramvault_protocol::{Destination, Genesis, Message, NodeKey, Segment, Slot, Transmit};
+use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup};
+
+const ARRAY_COUNT: usize = 65;
+const SLOT_COUNT: usize = 13;
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The process exits when `control` is dropped.
+struct Enclave {
+    process: Child,
+    control: ControlClient,
+    key: NodeKey,
+    address: Address,
+}
+
+impl Enclave {
+    fn start(address: Address) -> Result<Self> {
+        let executable = env::args().nth(1).context("expected the path of ramvault-enclave")?;
+        let (mut control, stdin) = ControlClient::create_pair()?;
+        let process = Command::new(executable).stdin(stdin).stderr(Stdio::null()).spawn()?;
+        Ok(Self {
+            process,
+            key: control.get_boot_key(TIMEOUT)?,
+            address: control.listen(address, TIMEOUT)?,
+            control,
+        })
+    }
+
+    /// Returns the number that follows `prefix` in a file of `/proc/PID`, or 0 after the process exited.
+    fn read_number(&self, file: &str, prefix: &str) -> u64 {
+        let text = fs::read_to_string(format!("/proc/{}/{file}", self.process.id())).unwrap_or_default();
+        text.lines()
+            .find_map(|line| line.strip_prefix(prefix)?.split_whitespace().next()?.parse().ok())
+            .unwrap_or(0)
+    }
+
+    fn stop(&mut self) -> Result<()> {
+        self.process.kill()?;
+        Ok(self.process.wait().map(drop)?)
+    }
+}
+
+struct Array {
+    genesis: Genesis,
+    enclaves: Vec<Enclave>,
+}
+
+impl Array {
+    fn start(keys: &TestKeys, polling_time: Duration) -> Result<Self> {
+        let enclaves: Vec<_> =
+            (0..SLOT_COUNT).map(|_| Enclave::start("127.0.0.1:0".parse()?)).collect::<Result<_>>()?;
+        let founder_keys: Vec<_> = enclaves.iter().map(|enclave| enclave.key).collect();
+        let mut array =
+            Self { genesis: keys.create_genesis(Geometry::STANDARD, 47_000, &founder_keys), enclaves };
+        (0..SLOT_COUNT).try_for_each(|index| array.assign_slot(keys, index, polling_time))?;
+        Ok(array)
+    }
+
+    fn get_addresses(&self) -> Vec<Option<Address>> {
+        self.enclaves.iter().map(|enclave| Some(enclave.address.clone())).collect()
+    }
+
+    fn assign_slot(&mut self, keys: &TestKeys, index: usize, polling_time: Duration) -> Result<()> {
+        let evidence = keys.create_evidence(self.enclaves[index].key, FOUNDER_RELEASE);
+        let assignment =
+            Assignment::new(self.genesis.clone(), Slot(index as u8), evidence, self.get_addresses());
+        Ok(self.enclaves[index].control.assign(Assignment { polling_time, ..assignment }, TIMEOUT)?)
+    }
+}
+
+struct Client {
+    poll: Poll,
+    events: Events,
+    endpoints: Vec<Endpoint>,
+    origin: Instant,
+}
+
+impl Client {
+    fn connect(keys: &TestKeys, arrays: &[Array]) -> Result<Self> {
+        let (origin, poll) = (Instant::now(), Poll::new()?);
+        let (node, registry) =
+            (Arc::new(LocalNode::client(&keys.credential_key)), Arc::new(poll.registry().try_clone()?));
+        let endpoints = arrays.iter().enumerate().map(|(endpoint_index, array)| {
+            let (node, registry, addresses) = (node.clone(), registry.clone(), array.get_addresses());
+            Endpoint::new(EndpointSetup {
+                node,
+                genesis: &array.genesis,
+                addresses,
+                listener: None,
+                registry,
+                endpoint_index,
+            })
+        });
+        let endpoints = endpoints.collect::<Result<_, _>>()?;
+        let mut client = Self { poll, events: Events::with_capacity(1024), endpoints, origin };
+        client.wait_for_events(arrays.len() * SLOT_COUNT, TIMEOUT, |event| {
+            matches!(event, EndpointEvent::Connected(_))
+        })?;
+        Ok(client)
+    }
+
+    /// Runs the endpoints until `count` events satisfy `predicate`, or for `duration`.
+    fn wait_for_events(
+        &mut self,
+        mut count: usize,
+        duration: Duration,
+        predicate: fn(&EndpointEvent) -> bool,
+    ) -> Result<()> {
+        let end = self.origin.elapsed() + duration;
+        while count > 0 && self.origin.elapsed() < end {
+            let deadline = self.endpoints.iter().filter_map(Endpoint::poll_timeout).fold(end, Duration::min);
+            self.poll.poll(&mut self.events, Some(deadline.saturating_sub(self.origin.elapsed())))?;
+            for event in &self.events {
+                self.endpoints[Endpoint::get_endpoint_index(event.token())].handle_event(event);
+            }
+            for endpoint in &mut self.endpoints {
+                let now = self.origin.elapsed();
+                while let Some(event) = endpoint.poll_event(now) {
+                    count = count.saturating_sub(predicate(&event).into());
+                }
+                endpoint.handle_timeout(now);
+                endpoint.flush(now);
+            }
+        }
+        Ok(())
+    }
+
+    fn run_idle(&mut self, seconds: u64) -> Result<()> {
+        self.wait_for_events(1, Duration::from_secs(seconds), |_| false)
+    }
+}
+
+fn measure_idle_cores(client: &mut Client, arrays: &[Array]) -> Result<f64> {
+    let read_nanoseconds = || {
+        arrays
+            .iter()
+            .flat_map(|array| &array.enclaves)
+            .map(|enclave| enclave.read_number("schedstat", ""))
+            .sum::<u64>()
+    };
+    client.run_idle(10)?;
+    let start = read_nanoseconds();
+    // One keepalive interval.
+    client.run_idle(20)?;
+    Ok((read_nanoseconds() - start) as f64 / 20e9)
+}
+
+fn measure_round_trips(keys: &TestKeys, polling_time: Duration) -> Result<()> {
+    let arrays = [Array::start(keys, polling_time)?];
+    let mut client = Client::connect(keys, &arrays)?;
+    client.run_idle(1)?;
+    // A member answers a message of a newer segment with a request for the record.
+    let message = Message { segment: Segment(1), body: Body::GetRecord };
+    let mut times = Vec::new();
+    for _ in 0..3000 {
+        let start = client.origin.elapsed();
+        for slot in (0..SLOT_COUNT as u8).map(Slot) {
+            client.endpoints[0]
+                .send(start, &Transmit { destination: Destination::Address(slot), message: message.clone() });
+        }
+        client.endpoints[0].flush(start);
+        client
+            .wait_for_events(SLOT_COUNT, TIMEOUT, |event| matches!(event, EndpointEvent::Message { .. }))?;
+        times.push(client.origin.elapsed() - start);
+        thread::sleep(Duration::from_micros(200));
+    }
+    times.sort_unstable();
+    println!(
+        "round trip to all 13, polling_time {polling_time:?}: p50 {:?}, p99 {:?}",
+        times[1500], times[2970]
+    );
+    Ok(())
+}
+
+fn main() -> Result<()> {
+    let keys = TestKeys::generate();
+    for polling_time in [Duration::ZERO, Duration::from_millis(1)].repeat(3) {
+        measure_round_trips(&keys, polling_time)?;
+    }
+    let mut arrays: Vec<_> =
+        (0..ARRAY_COUNT).map(|_| Array::start(&keys, Duration::ZERO)).collect::<Result<_>>()?;
+    for _ in 0..3 {
+        thread::sleep(Duration::from_secs(1));
+        println!(
+            "one client thread connects to all: {:?}",
+            Client::connect(&keys, &arrays)?.origin.elapsed()
+        );
+    }
+    let mut client = Client::connect(&keys, &arrays)?;
+    println!("idle: {:.3} cores", measure_idle_cores(&mut client, &arrays)?);
+    let read_kilobytes = |prefix| arrays[0].enclaves[0].read_number("status", prefix);
+    println!(
+        "resident: {} kB anonymous, {} kB of shared files",
+        read_kilobytes("RssAnon:"),
+        read_kilobytes("RssFile:")
+    );
+    arrays.iter_mut().flat_map(|array| &mut array.enclaves[..3]).try_for_each(Enclave::stop)?;
+    println!("idle with 3 dead slots per array: {:.3} cores", measure_idle_cores(&mut client, &arrays)?);
+    for array in &mut arrays[..5] {
+        let start = Instant::now();
+        array.enclaves[0] = Enclave::start(array.enclaves[0].address.clone())?;
+        array.assign_slot(&keys, 0, Duration::ZERO)?;
+        client.wait_for_events(1, TIMEOUT, |event| matches!(event, EndpointEvent::Connected(_)))?;
+        println!("from a restart to the client's session: {:?}", start.elapsed());
+    }
+    Ok(())
+}
