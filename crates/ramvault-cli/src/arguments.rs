@@ -1,6 +1,14 @@
 //! Arguments that several commands share. Include them with `#[command(flatten)]`.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use ramvault::{Options, Volume};
+use ramvault_host::{Cluster, ClusterDirectory};
+
+/// How long members get to notice that the previous command's connections have closed.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_millis(800);
 
 /// Selects a cluster.
 #[derive(clap::Args)]
@@ -8,6 +16,16 @@ pub struct ClusterArguments {
     /// The cluster's directory
     #[arg(long = "dir", value_name = "DIR", env = "RAMVAULT_DIR", default_value = ".ramvault")]
     pub directory: PathBuf,
+}
+
+impl ClusterArguments {
+    pub fn open(&self) -> anyhow::Result<Cluster> {
+        Cluster::open(&self.directory)
+    }
+
+    pub fn get_directory(&self) -> ClusterDirectory {
+        ClusterDirectory::new(&self.directory)
+    }
 }
 
 /// Selects a cluster for a command that attaches to its volume as the signer.
@@ -19,4 +37,32 @@ pub struct AttachArguments {
     /// Attach even if that fences a connected signer
     #[arg(long)]
     pub force: bool,
+}
+
+impl AttachArguments {
+    pub async fn attach(&self) -> anyhow::Result<Volume> {
+        self.attach_with_options(Options::default()).await
+    }
+
+    /// Attaches, unless that would fence a connected signer. It blocks while it asks the hosts.
+    pub async fn attach_with_options(&self, options: Options) -> anyhow::Result<Volume> {
+        let cluster = self.cluster.open()?;
+        let credential = cluster.load_credential()?;
+        self.check_signer(&cluster)?;
+        let result = Volume::attach_with_options(&credential, &cluster.get_addresses(), options).await;
+        result.context("cannot attach")
+    }
+
+    /// Also refreshes the cluster's addresses.
+    pub fn check_signer(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        let start = Instant::now();
+        while cluster.get_status().is_signer_connected() && !self.force {
+            ensure!(
+                start.elapsed() < DISCONNECT_TIMEOUT,
+                "a signer is connected to the volume, and attaching would fence it; pass --force to do that"
+            );
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
 }

@@ -6,6 +6,8 @@
 mod arguments;
 mod commands;
 mod progress;
+mod status_view;
+mod volume_arguments;
 
 use std::process::ExitCode;
 

@@ -15,3 +15,13 @@ pub fn create_progress_bar(message: &str, length: u64) -> ProgressBar {
     bar.enable_steady_tick(Duration::from_millis(100));
     bar
 }
+
+/// Returns a callback that shows the steps of a cluster operation on one bar.
+pub fn create_step_reporter() -> impl Fn(&str, u64, u64) {
+    let bar = create_progress_bar("", 1);
+    move |step, completed_count, total_count| {
+        bar.set_message(step.to_owned());
+        bar.set_length(total_count);
+        bar.set_position(completed_count);
+    }
+}

@@ -1,1 +1,36 @@
-//! The `ramvault-host` crate.
+//! Starts, restarts and places enclaves. Nothing here is trusted: a bug or a hostile operator can
+//! destroy a volume, but cannot read it or roll it back.
+//!
+//! A [`Host`] runs on each machine and keeps the slots that the [`Layout`] gives it running.
+//! A [`Cluster`] is the operator's side: it creates, inspects and changes the layout through the hosts'
+//! control listeners. A [`LocalCluster`] is both, with one host on loopback.
+
+mod builds;
+mod cluster;
+mod control;
+mod deployment;
+mod directory;
+mod files;
+mod host;
+mod keys;
+mod layout;
+mod local;
+mod logging;
+mod placement;
+mod status;
+mod supervisor;
+mod system;
+
+pub use builds::{Build, find_enclave_binary};
+pub use cluster::{Cluster, MoveOptions, Progress, UpgradeOptions, VolumeOptions};
+pub use deployment::{Deployment, HostConfig};
+pub use directory::ClusterDirectory;
+pub use host::Host;
+pub use keys::KeyKind;
+pub use layout::{ArrayLayout, ArrayRole, Layout, MemberLayout, SlotId};
+pub use local::{LOCAL_HOST_NAME, LocalCluster, prepare_local_directory};
+pub use logging::initialize_logging;
+pub use placement::PlacementError;
+pub use status::{ArrayState, ArrayStatus, ClusterStatus, HostStatus, MemberReport, MemberState, SlotStatus};
+pub use supervisor::{AddressTranslator, Enclave, Supervisor};
+pub use system::{PortReservation, raise_descriptor_limit};

@@ -1,10 +1,47 @@
 //! One module per command, each with `Arguments` and `run`.
 
+mod check_restart;
 mod completions;
+mod create;
+mod down;
+mod host;
+mod keygen;
+mod move_slots;
+mod sector;
+mod sign;
 mod simulate;
+mod status;
+mod up;
+mod upgrade;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Start a local cluster with a new volume in the background
+    Up(up::Arguments),
+    /// Stop every enclave, which erases the volume
+    Down(down::Arguments),
+    /// Show each array's state; fails unless all are healthy
+    Status(status::Arguments),
+    /// Print a sector's 4,096 bytes
+    Read(sector::Arguments),
+    /// Write standard input to a sector, padded with zeros
+    Write(sector::Arguments),
+    /// Delete a sector's data
+    Discard(sector::Arguments),
+    /// Generate the platform, release and control keys
+    Keygen(keygen::Arguments),
+    /// Sign an enclave binary with the release key
+    Sign(sign::Arguments),
+    /// Run this machine's enclaves for a deployment
+    Host(host::Arguments),
+    /// Create a volume on the running hosts of a deployment
+    Create(create::Arguments),
+    /// Move the slots of a dead or retiring host
+    Move(move_slots::Arguments),
+    /// Replace every enclave with a new build, without stopping
+    Upgrade(upgrade::Arguments),
+    /// Tell whether hosts are safe to restart; fails unless they are
+    CheckRestart(check_restart::Arguments),
     /// Run the protocol under a seeded, simulated hostile host
     Simulate(simulate::Arguments),
     /// Print a shell completion script
@@ -16,6 +53,19 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Simulate(arguments) => simulate::run(arguments),
+            Self::Up(arguments) => up::run(arguments),
+            Self::Down(arguments) => down::run(arguments),
+            Self::Status(arguments) => status::run(arguments),
+            Self::Read(arguments) => sector::run_read(arguments),
+            Self::Write(arguments) => sector::run_write(arguments),
+            Self::Discard(arguments) => sector::run_discard(arguments),
+            Self::Keygen(arguments) => keygen::run(arguments),
+            Self::Sign(arguments) => sign::run(arguments),
+            Self::Host(arguments) => host::run(arguments),
+            Self::Create(arguments) => create::run(arguments),
+            Self::Move(arguments) => move_slots::run(arguments),
+            Self::Upgrade(arguments) => upgrade::run(arguments),
+            Self::CheckRestart(arguments) => check_restart::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

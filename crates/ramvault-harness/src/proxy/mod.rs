@@ -7,6 +7,7 @@ mod connection;
 mod policy;
 #[cfg(test)]
 mod tests;
+mod translator;
 mod worker;
 
 use std::io;

@@ -1,0 +1,48 @@
+//! `ramvault check-restart`.
+
+use anyhow::{Context, ensure};
+
+use crate::arguments::ClusterArguments;
+use crate::status_view::format_count;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The hosts that would restart together
+    #[arg(value_name = "HOST", required = true)]
+    hosts: Vec<String>,
+
+    #[command(flatten)]
+    cluster: ClusterArguments,
+
+    /// Further losses that every affected array must survive during the restart
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    margin: u8,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let cluster = arguments.cluster.open()?;
+    let get_name = |name: &String| Ok(cluster.deployment().get_host(name)?.name.as_str());
+    let names = arguments.hosts.iter().map(get_name).collect::<anyhow::Result<Vec<_>>>()?;
+    let (status, is_restarted) = (cluster.get_status(), |host: &str| names.contains(&host));
+    let affected = status
+        .arrays
+        .iter()
+        .enumerate()
+        .filter(|(_, array)| array.members.iter().any(|member| is_restarted(&member.host)));
+    let weakest = affected.map(|(index, array)| (array.get_tolerance_without(is_restarted), index)).min();
+    let Some((tolerance, index)) = weakest else {
+        println!("safe: no enclave would restart");
+        return Ok(());
+    };
+    let remaining_count = usize::try_from(tolerance).ok().with_context(|| {
+        format!("unsafe: array {index} would have too few voters, and could lose its data")
+    })?;
+    let remaining = format_count(remaining_count, "more member");
+    ensure!(
+        remaining_count >= arguments.margin.into(),
+        "unsafe: array {index} could lose {remaining} during the restart, and --margin is {}",
+        arguments.margin
+    );
+    println!("safe: every array could lose {remaining} during the restart");
+    Ok(())
+}

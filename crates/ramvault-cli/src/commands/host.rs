@@ -1,0 +1,38 @@
+//! `ramvault host`.
+
+use std::sync::Arc;
+
+use ramvault_harness::proxy::{FaultRates, Proxy, ProxyConfig};
+use ramvault_host::{Deployment, Host, initialize_logging};
+
+use crate::arguments::ClusterArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+
+    /// This machine's name in DIR/hosts.toml
+    #[arg(long)]
+    name: String,
+
+    /// Log to standard error, not to DIR/hosts/NAME/host.log
+    #[arg(long)]
+    log_to_stderr: bool,
+
+    /// Set by `up --hostile`
+    #[arg(long, hide = true)]
+    hostile: Option<FaultRates>,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let directory = arguments.cluster.get_directory();
+    let name = Deployment::load(&directory.get_deployment_path())?.get_host(&arguments.name)?.name.clone();
+    let log_path = directory.get_log_path(&name);
+    initialize_logging((!arguments.log_to_stderr).then_some(&log_path))?;
+    let start_proxy = |rates| Proxy::start(ProxyConfig { rates, ..ProxyConfig::default() });
+    let proxy = arguments.hostile.map(start_proxy).transpose()?;
+    let host = Host::start(&directory, &name, proxy.map(|proxy| Arc::new(proxy) as _))?;
+    host.wait_for_exit_request();
+    Ok(())
+}

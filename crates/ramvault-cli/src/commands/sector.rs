@@ -1,0 +1,63 @@
+//! `ramvault read`, `write` and `discard`: one operation on one sector.
+
+use std::io::{Read, Write};
+use std::time::Duration;
+
+use anyhow::ensure;
+use ramvault::{Operation, Options, SECTOR_BYTES, SectorState, Volume, block_on};
+
+use crate::arguments::AttachArguments;
+
+/// With the status check of at most 2.5 s, these keep a refusal under 10 s.
+const ATTACH_TIMEOUT: Duration = Duration::from_millis(4000);
+const OPERATION_TIMEOUT: Duration = Duration::from_millis(3000);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The sector's index, from 0
+    sector: u64,
+
+    #[command(flatten)]
+    attach: AttachArguments,
+}
+
+/// Prints 4,096 bytes. A sector without data is zeros, and standard error says which kind it is.
+pub fn run_read(arguments: Arguments) -> anyhow::Result<()> {
+    let sector = run_operation(&arguments, Volume::read)?;
+    match sector.state() {
+        SectorState::Unwritten => eprintln!("sector {} was never written", arguments.sector),
+        SectorState::Discarded => eprintln!("sector {} is discarded", arguments.sector),
+        SectorState::Written => {}
+    }
+    let mut output = std::io::stdout().lock();
+    output.write_all(sector.data().unwrap_or(&[0; SECTOR_BYTES]))?;
+    Ok(output.flush()?)
+}
+
+pub fn run_write(arguments: Arguments) -> anyhow::Result<()> {
+    let mut payload = Vec::new();
+    std::io::stdin().take(SECTOR_BYTES as u64 + 1).read_to_end(&mut payload)?;
+    ensure!(payload.len() <= SECTOR_BYTES, "standard input exceeds the sector size of {SECTOR_BYTES} bytes");
+    run_operation(&arguments, |volume, sector| volume.write(sector, &payload)).map(drop)
+}
+
+pub fn run_discard(arguments: Arguments) -> anyhow::Result<()> {
+    run_operation(&arguments, Volume::discard).map(drop)
+}
+
+fn run_operation<T>(
+    arguments: &Arguments,
+    submit: impl FnOnce(&Volume, u64) -> Operation<T>,
+) -> anyhow::Result<T> {
+    // Checked before attaching, so that a mistyped index fences nobody.
+    let (sector, capacity) =
+        (arguments.sector, arguments.attach.cluster.open()?.load_credential()?.capacity());
+    ensure!(sector < capacity, "sector {sector} is out of range: the volume has {capacity} sectors");
+    let options = Options {
+        attach_timeout: ATTACH_TIMEOUT,
+        operation_timeout: OPERATION_TIMEOUT,
+        ..Options::default()
+    };
+    let volume = block_on(arguments.attach.attach_with_options(options))?;
+    Ok(submit(&volume, sector).wait()?)
+}

@@ -1,0 +1,56 @@
+//! `ramvault status`.
+
+use std::io::{IsTerminal, Write};
+use std::time::Duration;
+
+use anyhow::ensure;
+use ramvault_host::ClusterStatus;
+
+use crate::arguments::ClusterArguments;
+use crate::status_view::format_status;
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArguments,
+
+    /// Print every member as JSON; with --watch, one line per refresh
+    #[arg(long)]
+    json: bool,
+
+    /// Refresh every second until interrupted
+    #[arg(long)]
+    watch: bool,
+
+    /// List every array, also when there are many healthy ones
+    #[arg(long)]
+    all: bool,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let cluster = arguments.cluster.open()?;
+    loop {
+        let status = cluster.get_status();
+        print_status(&status, &arguments)?;
+        if !arguments.watch {
+            ensure!(status.is_healthy(), "the cluster is {}", status.get_state());
+            return Ok(());
+        }
+        std::thread::sleep(WATCH_INTERVAL);
+    }
+}
+
+fn print_status(status: &ClusterStatus, arguments: &Arguments) -> anyhow::Result<()> {
+    let mut output = std::io::stdout().lock();
+    let text = match arguments.json {
+        true => serde_json::to_string(status)? + "\n",
+        false if arguments.watch && output.is_terminal() => {
+            CLEAR_SCREEN.to_owned() + &format_status(status, arguments.all)
+        }
+        false => format_status(status, arguments.all),
+    };
+    Ok(output.write_all(text.as_bytes())?)
+}

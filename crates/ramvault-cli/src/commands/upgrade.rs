@@ -1,0 +1,42 @@
+//! `ramvault upgrade`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use ramvault_host::{Build, UpgradeOptions};
+
+use crate::arguments::ClusterArguments;
+use crate::progress::create_step_reporter;
+use crate::status_view::format_count;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The new enclave binary, with its signature in BINARY.sig
+    binary: PathBuf,
+
+    #[command(flatten)]
+    cluster: ClusterArguments,
+
+    /// Keep admitting older releases, so that the upgrade can be reverted
+    #[arg(long)]
+    keep_min_release: bool,
+
+    /// Stop if no member can be replaced for this long
+    #[arg(long, value_name = "N", default_value_t = 1800)]
+    timeout_seconds: u32,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (cluster, build) = (arguments.cluster.open()?, Build::load(&arguments.binary)?);
+    let timeout = Duration::from_secs(arguments.timeout_seconds.into());
+    let options = UpgradeOptions { keep_min_release: arguments.keep_min_release, timeout };
+    let replaced_count = cluster.upgrade(&build, &options, &create_step_reporter())?;
+    let older_releases =
+        if options.keep_min_release { "min_release is unchanged" } else { "older releases are retired" };
+    let release = build.certificate().release;
+    println!(
+        "replaced {}; all run release {release}, and {older_releases}",
+        format_count(replaced_count, "member")
+    );
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! The cluster's status as text for people.
+
+use std::fmt::Write;
+
+use indicatif::{HumanBytes, HumanCount};
+use ramvault_host::{ArrayRole, ArrayState, ArrayStatus, ClusterStatus, MemberState, SlotStatus};
+
+/// Above this many arrays, the healthy home arrays share one row.
+const MAX_LISTED_ARRAYS: usize = 16;
+
+pub fn format_summary(status: &ClusterStatus) -> String {
+    let home_count = status.arrays.iter().filter(|array| array.role == ArrayRole::Home).count();
+    let cache = if home_count < status.arrays.len() { " and a cache array" } else { "" };
+    let voter_count = status.iter_members().filter(|member| member.is_voter()).count();
+    format!(
+        "{}: {} sectors ({}) on {}{cache}; {voter_count} of {} enclaves vote",
+        status.get_state(),
+        HumanCount(status.capacity),
+        HumanBytes(status.capacity * ramvault::SECTOR_BYTES as u64),
+        format_count(home_count, "home array"),
+        status.iter_members().count(),
+    )
+}
+
+pub fn format_memory_warning(status: &ClusterStatus) -> Option<String> {
+    let answered = status.iter_members().filter(|member| member.report.state != MemberState::Unreachable);
+    let count = answered.filter(|member| !member.report.is_memory_locked).count();
+    let advice =
+        "could not lock their memory, so it may be swapped to disk; raise `ulimit -l` or turn swap off";
+    (count > 0).then(|| format!("warning: {count} enclaves {advice}"))
+}
+
+pub fn format_count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
+    let signer = if status.is_signer_connected() { "connected" } else { "not connected" };
+    let releases: std::collections::BTreeSet<_> =
+        status.iter_members().map(|member| member.release).collect();
+    let releases: Vec<_> = releases.iter().map(u32::to_string).collect();
+    let resident_bytes = HumanBytes(status.iter_members().map(|member| member.resident_bytes).sum());
+    let mut lines = vec![
+        format_summary(status),
+        format!("signer {signer}, release {}, {resident_bytes} resident", releases.join(" and ")),
+        String::new(),
+        format!(
+            "{:6} {:5} {:11} {:>8}  {:16} {:>11} {:>9}",
+            "ARRAY", "ROLE", "STATE", "CAN LOSE", "SLOTS", "PROVISIONAL", "SPARES"
+        ),
+    ];
+    let is_folded = |array: &ArrayStatus| {
+        let is_plain = array.role == ArrayRole::Home && array.state == ArrayState::Healthy;
+        is_plain && !lists_all && status.arrays.len() > MAX_LISTED_ARRAYS
+    };
+    let listed = status.arrays.iter().enumerate().filter(|(_, array)| !is_folded(array));
+    lines.extend(listed.map(|(index, array)| format_row(&index.to_string(), &[array])));
+    let folded: Vec<_> = status.arrays.iter().filter(|array| is_folded(array)).collect();
+    if !folded.is_empty() {
+        lines.push(format_row(&format!("{} x", folded.len()), &folded));
+    }
+    if !status.is_healthy() {
+        lines.push("\n# voter   r refilling   b blank, waiting to join   . unreachable".to_owned());
+    }
+    lines.extend(status.hosts.iter().filter_map(|host| Some(format!("warning: {}", host.error.as_ref()?))));
+    lines.extend(status.iter_members().filter_map(|member| {
+        Some(format!("warning: {} does not start: {}", member.get_id(), member.crash_loop_cause.as_ref()?))
+    }));
+    lines.extend(format_memory_warning(status));
+    lines.join("\n") + "\n"
+}
+
+/// Formats arrays of the same role and state. The counts are those of the fullest member.
+fn format_row(label: &str, arrays: &[&ArrayStatus]) -> String {
+    let (first, members) = (arrays[0], || arrays.iter().flat_map(|array| &array.members));
+    let tolerance = if first.loss_tolerance < 0 { "-".to_owned() } else { first.loss_tolerance.to_string() };
+    let mut row = format!(
+        "{label:6} {:5} {:11} {tolerance:>8}  {:16} {:>11} {:>9}",
+        first.role,
+        first.state,
+        first.members.iter().map(get_symbol).collect::<String>(),
+        members().map(|member| member.report.provisional_count).max().unwrap_or(0),
+        members().map(|member| member.report.spare_count).max().unwrap_or(0),
+    );
+    let refilling = members().filter(|member| get_symbol(member) == 'r');
+    if let Some(progress) = refilling.map(|member| member.report.refill_progress).reduce(f64::min) {
+        write!(row, "  refill {:.0}%", progress * 100.0).ok();
+    }
+    if let damaged_count @ 1.. = members().map(|member| member.report.damaged_count).sum::<u64>() {
+        write!(row, "  {damaged_count} shards under repair").ok();
+    }
+    row
+}
+
+fn get_symbol(member: &SlotStatus) -> char {
+    match member.report.state {
+        MemberState::Voter => '#',
+        MemberState::Refilling if member.report.is_blank => 'b',
+        MemberState::Refilling => 'r',
+        MemberState::Unreachable => '.',
+    }
+}

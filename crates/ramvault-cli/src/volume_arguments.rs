@@ -1,0 +1,116 @@
+//! The shape and tuning of a new volume, which `up` and `create` share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::value_parser;
+use ramvault::Geometry;
+use ramvault_host::{Build, Cluster, ClusterDirectory, KeyKind, VolumeOptions, find_enclave_binary};
+use ramvault_protocol::{MemberConfig, RefillMode};
+
+use crate::progress::create_step_reporter;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum RefillModeArgument {
+    /// Each voter decodes a share
+    Declustered,
+    /// The joiner decodes everything; for comparison only
+    Joiner,
+}
+
+#[derive(clap::Args)]
+pub struct VolumeArguments {
+    /// Home arrays
+    #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().array_count)]
+    arrays: usize,
+
+    /// Capacity in 4 KiB sectors
+    #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().sector_count)]
+    sectors: u64,
+
+    /// Create no cache array: every write goes to its home, and batches are not available
+    #[arg(long)]
+    no_cache: bool,
+
+    /// Parity members of the cache array, besides its 10 data members
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(3..=5))]
+    cache_parity: u8,
+
+    /// Most sectors in the cache array
+    #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().cache_line_count)]
+    cache_lines: u32,
+
+    /// Microseconds for which a busy cache member polls before it sleeps; 0 turns polling off
+    #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().cache_polling_us,
+          value_parser = value_parser!(u64).range(..=1_000_000))]
+    polling_us: u64,
+
+    /// Where a restarted member's shards are decoded
+    #[arg(long, value_name = "MODE", default_value = "declustered", ignore_case = true)]
+    refill_mode: RefillModeArgument,
+
+    /// Spare shards per member at which writes pause [default: the larger of 262144 and 1/32 of its sectors]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    spare_limit: Option<u64>,
+
+    /// Seconds for one scrub of an array
+    #[arg(long, value_name = "N", default_value_t = MemberConfig::default().scrub_period.as_secs(),
+          value_parser = value_parser!(u64).range(1..=31_536_000))]
+    scrub_seconds: u64,
+
+    /// The enclave binary, with its signature in PATH.sig [default: the ramvault-enclave beside this
+    /// program, signed as release 1 if DIR has the release key]
+    #[arg(long, value_name = "PATH")]
+    enclave: Option<PathBuf>,
+}
+
+impl VolumeArguments {
+    fn get_options(&self) -> anyhow::Result<VolumeOptions> {
+        let standard = Geometry::STANDARD;
+        let cache_geometry =
+            Geometry::new(standard.data_count(), self.cache_parity.into(), standard.shard_bytes())?;
+        Ok(VolumeOptions {
+            array_count: self.arrays,
+            sector_count: self.sectors,
+            geometry: standard,
+            cache_geometry: VolumeOptions::default()
+                .cache_geometry
+                .and((!self.no_cache).then_some(cache_geometry)),
+            cache_line_count: self.cache_lines,
+            cache_polling_us: self.polling_us,
+            member_config: MemberConfig {
+                refill_mode: match self.refill_mode {
+                    RefillModeArgument::Declustered => RefillMode::Declustered,
+                    RefillModeArgument::Joiner => RefillMode::Joiner,
+                },
+                spare_limit: self.spare_limit,
+                scrub_period: Duration::from_secs(self.scrub_seconds),
+                ..MemberConfig::default()
+            },
+        })
+    }
+
+    fn load_build(&self, directory: &ClusterDirectory) -> anyhow::Result<Build> {
+        if let Some(path) = &self.enclave {
+            return Build::load(path);
+        }
+        let path = find_enclave_binary()?;
+        if !directory.get_key_path(KeyKind::Release).exists() {
+            return Build::load(&path).context("the directory has no release key to sign with");
+        }
+        Build::sign(&path, 1, &directory.load_release_key()?)
+    }
+
+    /// Creates the volume on the directory's running hosts, and prints a summary.
+    pub fn create_volume(&self, directory: &ClusterDirectory) -> anyhow::Result<()> {
+        let (options, build) = (self.get_options()?, self.load_build(directory)?);
+        let cluster = Cluster::create(directory, &options, &build, &create_step_reporter())?;
+        let status = cluster.get_status();
+        println!("{}", crate::status_view::format_summary(&status));
+        if let Some(warning) = crate::status_view::format_memory_warning(&status) {
+            eprintln!("{warning}");
+        }
+        Ok(())
+    }
+}

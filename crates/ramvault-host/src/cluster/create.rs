@@ -1,0 +1,226 @@
+//! Creates a volume: places its members, starts them blank, and gives each its genesis.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use ramvault::{ArraySpec, Geometry, VolumeSpec};
+use ramvault_enclave::MAX_TABLE_BYTES;
+use ramvault_protocol::{CellLayout, Genesis, MemberConfig};
+
+use super::{Cluster, HostSet, Progress, create_candidate, estimate_member_bytes, save_layout};
+use crate::control::{Founder, HostClient, HostReport, Request};
+use crate::placement::Planner;
+use crate::{ArrayLayout, ArrayRole, Build, ClusterDirectory, KeyKind, Layout, MemberLayout, SlotId};
+
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
+const CACHE_REFILL_DURATION: Duration = Duration::from_millis(500);
+/// Founders per request, which sets the steps of the progress bar.
+const FOUNDER_BATCH_SIZE: usize = 64;
+
+#[derive(Clone, Debug)]
+pub struct VolumeOptions {
+    /// The number of home arrays.
+    pub array_count: usize,
+    pub sector_count: u64,
+    pub geometry: Geometry,
+    /// `None` creates no cache array, so that every write is direct.
+    pub cache_geometry: Option<Geometry>,
+    /// An upper limit; a small volume gets fewer lines.
+    pub cache_line_count: u32,
+    /// How long a busy member of the cache array polls before it sleeps. 0 turns polling off.
+    pub cache_polling_us: u64,
+    pub member_config: MemberConfig,
+}
+
+impl Default for VolumeOptions {
+    fn default() -> Self {
+        Self {
+            array_count: 2,
+            sector_count: 16_384,
+            geometry: Geometry::STANDARD,
+            cache_geometry: None,
+            cache_line_count: ramvault::DEFAULT_CACHE_LINE_COUNT,
+            cache_polling_us: 0,
+            member_config: MemberConfig::default(),
+        }
+    }
+}
+
+impl VolumeOptions {
+    /// The cache array guards the whole volume and is small, so its refill is barely paced.
+    fn get_cache_member_config(&self) -> MemberConfig {
+        MemberConfig { refill_duration: CACHE_REFILL_DURATION, ..self.member_config.clone() }
+    }
+
+    /// Returns the geometry and sector count of each array.
+    fn get_array_shapes(&self) -> Result<Vec<(Geometry, u32)>> {
+        let home_sector_count =
+            ramvault_protocol::volume::compute_home_sector_count(self.sector_count, self.array_count)?;
+        let table_bytes = CellLayout::get_cell_bytes(self.geometry) as u64 * u64::from(home_sector_count);
+        ensure!(
+            table_bytes <= MAX_TABLE_BYTES,
+            "the volume does not fit in memory: {} sectors on {} arrays need {} MiB per enclave, and the limit \
+             is {} MiB; use more arrays",
+            self.sector_count,
+            self.array_count,
+            table_bytes >> 20,
+            MAX_TABLE_BYTES >> 20
+        );
+        let line_count = ramvault::get_cache_line_count(self.sector_count, self.cache_line_count);
+        let homes = std::iter::repeat_n((self.geometry, home_sector_count), self.array_count);
+        Ok(homes.chain(self.cache_geometry.map(|geometry| (geometry, line_count))).collect())
+    }
+}
+
+impl Cluster {
+    /// Creates a volume on the running hosts of `directory`, and returns once it is healthy.
+    /// It writes the credential there.
+    pub fn create(
+        directory: &ClusterDirectory,
+        options: &VolumeOptions,
+        build: &Build,
+        progress: Progress,
+    ) -> Result<Self> {
+        for path in [directory.get_layout_path(), directory.get_credential_path()] {
+            ensure!(
+                !path.exists(),
+                "{} exists; `ramvault down` erases the volume that it belongs to",
+                path.display()
+            );
+        }
+        let mut hosts = HostSet::load(directory, None)?;
+        build.check_signer(&directory.load_public_key(KeyKind::Release)?)?;
+        let placement = hosts.plan_placement(options)?;
+        directory.store_executable(build.executable())?;
+        progress("uploading the build", 0, 1);
+        hosts.distribute_build(build.certificate().measurement, |_| true)?;
+
+        let layout = hosts.found_volume(options, build, &placement, progress).inspect_err(|_| {
+            // The first error is the one to report. `down` repeats this if it fails.
+            hosts.run_on_hosts(|_| true, |client| client.send_request::<()>(Request::EraseVolume)).ok();
+        })?;
+        hosts.volume_id = Some(layout.volume_id);
+        let cluster = Self { hosts, layout: Mutex::new(layout.clone()) };
+        let apply_layout = move |client: &HostClient| {
+            client.send_request::<()>(Request::ApplyLayout { layout: layout.clone() })
+        };
+        cluster.hosts.run_on_hosts(|_| true, apply_layout)?;
+        cluster.wait_for_voters(HEALTH_TIMEOUT, progress, |_| true)?;
+        Ok(cluster)
+    }
+}
+
+impl HostSet {
+    /// Returns the host of each slot of each array.
+    fn plan_placement(&self, options: &VolumeOptions) -> Result<Vec<Vec<String>>> {
+        let shapes = options.get_array_shapes()?;
+        let place_arrays = |available_bytes: Vec<u64>| -> Result<Vec<Vec<String>>> {
+            let hosts = self.deployment.hosts.iter().zip(available_bytes);
+            let candidates = hosts.map(|(host, bytes)| create_candidate(host, bytes)).collect();
+            let mut planner = Planner { candidates, domain_limit: 0 };
+            let place_array = |&(geometry, sector_count): &(Geometry, u32)| {
+                planner.domain_limit = self.get_domain_limit(geometry);
+                let member_bytes = estimate_member_bytes(geometry, sector_count);
+                Ok(planner.place_array(geometry.slot_count(), member_bytes)?)
+            };
+            shapes.iter().map(place_array).collect()
+        };
+        // An impossible file is refused without needing any host to run.
+        place_arrays(vec![u64::MAX; self.deployment.hosts.len()])?;
+        let get_report =
+            |client: &HostClient| client.send_request(Request::GetStatus { known_generation: 0 });
+        let reports: Vec<HostReport> = self.run_on_hosts(|_| true, get_report)?;
+        place_arrays(reports.iter().map(|report| report.available_memory_bytes).collect())
+    }
+
+    /// Starts the founders, and saves the credential and the first layout.
+    fn found_volume(
+        &self,
+        options: &VolumeOptions,
+        build: &Build,
+        placement: &[Vec<String>],
+        progress: Progress,
+    ) -> Result<Arc<Layout>> {
+        let founders = self.start_founders(build, placement, progress)?;
+        let create_spec = |array: usize, geometry| ArraySpec {
+            geometry,
+            founders: founders[array]
+                .iter()
+                .map(|founder| (founder.boot_key, founder.evidence.clone()))
+                .collect(),
+        };
+        let credential = ramvault::create_volume(&VolumeSpec {
+            capacity: options.sector_count,
+            platform_key: self.directory.load_public_key(KeyKind::Platform)?,
+            release_key: self.directory.load_public_key(KeyKind::Release)?,
+            min_release: build.certificate().release,
+            homes: (0..options.array_count).map(|array| create_spec(array, options.geometry)).collect(),
+            cache: options.cache_geometry.map(|geometry| create_spec(options.array_count, geometry)),
+            cache_line_count: options.cache_line_count,
+        })?;
+
+        let homes = credential.homes().iter().map(|genesis| (ArrayRole::Home, genesis));
+        let arrays = homes.chain(credential.cache().map(|genesis| (ArrayRole::Cache, genesis)));
+        let create_array = |(array, (role, genesis)): (usize, (ArrayRole, &Genesis))| {
+            let members = placement[array].iter().zip(&founders[array]).map(|(host, founder)| MemberLayout {
+                host: host.clone(),
+                address: founder.address,
+                certificate: build.certificate().clone(),
+            });
+            let (member_config, polling_us) = match role {
+                ArrayRole::Home => (options.member_config.clone(), 0),
+                ArrayRole::Cache => (options.get_cache_member_config(), options.cache_polling_us),
+            };
+            ArrayLayout {
+                role,
+                genesis: genesis.clone(),
+                member_config,
+                polling_us,
+                members: members.collect(),
+            }
+        };
+        let layout = Layout {
+            volume_id: credential.homes()[0].compute_id(),
+            generation: 1,
+            capacity: options.sector_count,
+            arrays: arrays.enumerate().map(create_array).collect(),
+        };
+        credential.save(self.directory.get_credential_path())?;
+        save_layout(&self.directory, &layout)?;
+        Ok(Arc::new(layout))
+    }
+
+    /// Returns the founders by array and slot.
+    fn start_founders(
+        &self,
+        build: &Build,
+        placement: &[Vec<String>],
+        progress: Progress,
+    ) -> Result<Vec<Vec<Founder>>> {
+        let get_slots =
+            |array: usize| (0..placement[array].len() as u8).map(move |slot| SlotId { array, slot });
+        let slots: Vec<_> = (0..placement.len()).flat_map(get_slots).collect();
+        let mut founders = BTreeMap::new();
+        for batch in slots.chunks(FOUNDER_BATCH_SIZE) {
+            progress("starting enclaves", founders.len() as u64, slots.len() as u64);
+            let batch: Vec<_> =
+                batch.iter().map(|&id| (id, placement[id.array][usize::from(id.slot)].clone())).collect();
+            let certificate = build.certificate().clone();
+            let start_batch = move |client: &HostClient| {
+                let slots =
+                    batch.iter().filter(|(_, host)| *host == client.host.name).map(|&(id, _)| id).collect();
+                client.send_request::<Vec<Founder>>(Request::StartFounders {
+                    slots,
+                    certificate: certificate.clone(),
+                })
+            };
+            let started = self.run_on_hosts(|_| true, start_batch)?.into_iter().flatten();
+            founders.extend(started.map(|founder| (founder.slot, founder)));
+        }
+        let mut take_founder = |id| founders.remove(&id).with_context(|| format!("no host started {id}"));
+        (0..placement.len()).map(|array| get_slots(array).map(&mut take_founder).collect()).collect()
+    }
+}

@@ -1,0 +1,262 @@
+//! The operator's side of a cluster. It works from any machine that has the cluster directory.
+
+mod create;
+mod erase;
+mod relocate;
+mod replace;
+mod upgrade;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+pub use create::VolumeOptions;
+use parking_lot::Mutex;
+use ramvault::{Addresses, Credential, Geometry};
+use ramvault_channel::Measurement;
+use ramvault_protocol::{ArrayId, CellLayout};
+pub use relocate::MoveOptions;
+pub use upgrade::UpgradeOptions;
+use zeroize::Zeroizing;
+
+use crate::control::{HostClient, HostReport, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::files::{load_json, save_json};
+use crate::placement::Candidate;
+use crate::{
+    ClusterDirectory, ClusterStatus, Deployment, HostConfig, HostStatus, KeyKind, Layout, SlotId, SlotStatus,
+};
+
+/// Above the host's own timeout for a silent enclave, and below the 2 s that `status` promises.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(1700);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// An enclave's memory besides its table: code, buffers and a working set of spare shards.
+const MEMBER_OVERHEAD_BYTES: u64 = 4 << 20;
+
+/// Receives the name of the current step, and its completed and total counts.
+pub type Progress<'a> = &'a dyn Fn(&str, u64, u64);
+
+/// The hosts of a cluster directory, with or without a volume.
+struct HostSet {
+    directory: ClusterDirectory,
+    deployment: Deployment,
+    control_key: Zeroizing<[u8; 32]>,
+    volume_id: Option<ArrayId>,
+}
+
+impl HostSet {
+    fn load(directory: &ClusterDirectory, volume_id: Option<ArrayId>) -> Result<Self> {
+        let deployment = Deployment::load(&directory.get_deployment_path())?;
+        let control_key = directory.load_secret_key(KeyKind::Control)?;
+        Ok(Self { directory: directory.clone(), deployment, control_key, volume_id })
+    }
+
+    fn create_client(&self, host: &HostConfig) -> HostClient {
+        HostClient { host: host.clone(), control_key: self.control_key.clone(), volume_id: self.volume_id }
+    }
+
+    fn create_clients(&self, filter: impl Fn(&HostConfig) -> bool) -> Vec<HostClient> {
+        self.deployment
+            .hosts
+            .iter()
+            .filter(|host| filter(host))
+            .map(|host| self.create_client(host))
+            .collect()
+    }
+
+    /// Runs `task` on the selected hosts at once, and fails if any of them does.
+    fn run_on_hosts<T: Send + 'static>(
+        &self,
+        filter: impl Fn(&HostConfig) -> bool,
+        task: impl Fn(&HostClient) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<Vec<T>> {
+        query_hosts(self.create_clients(filter), REQUEST_TIMEOUT, task).into_iter().collect()
+    }
+
+    /// Uploads a build from the cluster directory to the selected hosts that lack it.
+    fn distribute_build(&self, measurement: Measurement, filter: impl Fn(&HostConfig) -> bool) -> Result<()> {
+        let directory = self.directory.clone();
+        let upload_build =
+            move |client: &HostClient| match client.send_request(Request::HasBuild { measurement })? {
+                true => Ok(()),
+                false => client.upload_build(&directory.load_executable(measurement)?),
+            };
+        self.run_on_hosts(filter, upload_build).map(drop)
+    }
+
+    fn get_domain_limit(&self, geometry: Geometry) -> usize {
+        if self.deployment.local { geometry.slot_count() } else { geometry.parity_count() }
+    }
+}
+
+/// A cluster with a volume.
+pub struct Cluster {
+    hosts: HostSet,
+    layout: Mutex<Arc<Layout>>,
+}
+
+impl Cluster {
+    /// Reads the cluster directory. It contacts no host.
+    pub fn open(directory: &Path) -> Result<Self> {
+        let directory = ClusterDirectory::new(directory);
+        let layout = load_layout(&directory)?.with_context(|| {
+            format!(
+                "{} has no volume; `ramvault up` or `ramvault create` makes one",
+                directory.path().display()
+            )
+        })?;
+        Ok(Self {
+            hosts: HostSet::load(&directory, Some(layout.volume_id))?,
+            layout: Mutex::new(Arc::new(layout)),
+        })
+    }
+
+    pub fn directory(&self) -> &ClusterDirectory {
+        &self.hosts.directory
+    }
+
+    pub fn deployment(&self) -> &Deployment {
+        &self.hosts.deployment
+    }
+
+    /// Returns whether `ramvault up` started the cluster, so that its pids are this machine's.
+    pub fn is_local(&self) -> bool {
+        self.hosts.deployment.local
+    }
+
+    /// Returns the newest layout seen so far. [`Self::get_status`] refreshes it.
+    pub fn get_layout(&self) -> Arc<Layout> {
+        self.layout.lock().clone()
+    }
+
+    pub fn get_addresses(&self) -> Addresses {
+        self.get_layout().get_addresses()
+    }
+
+    pub fn load_credential(&self) -> Result<Credential> {
+        Ok(Credential::load(self.directory().get_credential_path())?)
+    }
+
+    /// Asks every host. It never attaches, and reports whatever does not answer in time as unreachable.
+    pub fn get_status(&self) -> ClusterStatus {
+        let known_generation = self.get_layout().generation;
+        let results = query_hosts(self.hosts.create_clients(|_| true), STATUS_TIMEOUT, move |client| {
+            client.send_request::<HostReport>(Request::GetStatus { known_generation })
+        });
+        let (mut hosts, mut slots) = (Vec::new(), Vec::new());
+        for (host, result) in self.deployment().hosts.iter().zip(results) {
+            let report = result.as_ref().ok();
+            hosts.push(HostStatus {
+                name: host.name.clone(),
+                domain: host.domain.clone(),
+                error: result.as_ref().err().map(|error| format!("{error:#}")),
+                pid: report.map(|report| report.pid),
+                available_memory_bytes: report.map_or(0, |report| report.available_memory_bytes),
+                cpu_seconds: report.map_or(0.0, |report| report.cpu_seconds),
+            });
+            if let Ok(report) = result {
+                slots.extend(report.slots);
+                if let Some(layout) = report.newer_layout.filter(|layout| layout.validate().is_ok()) {
+                    // The files are a cache here, and a read-only directory must not fail `status`.
+                    self.adopt_layout(layout).ok();
+                }
+            }
+        }
+        ClusterStatus::new(&self.get_layout(), hosts, slots)
+    }
+
+    pub fn wait_until_healthy(&self, timeout: Duration) -> Result<ClusterStatus> {
+        self.wait_for_voters(timeout, &|_, _, _| (), |_| true)
+    }
+
+    fn wait_for_voters(
+        &self,
+        timeout: Duration,
+        progress: Progress,
+        filter: impl Fn(SlotId) -> bool,
+    ) -> Result<ClusterStatus> {
+        let start = Instant::now();
+        loop {
+            let status = self.get_status();
+            let members = || status.iter_members().filter(|member| filter(member.get_id()));
+            let (voter_count, member_count) =
+                (members().filter(|member| member.is_voter()).count(), members().count());
+            progress("waiting for voters", voter_count as u64, member_count as u64);
+            if voter_count == member_count {
+                return Ok(status);
+            }
+            members().try_for_each(check_crash_loop)?;
+            ensure!(
+                start.elapsed() < timeout,
+                "only {voter_count} of {member_count} members are voters after {timeout:?}; see `ramvault status`"
+            );
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    fn adopt_layout(&self, layout: Arc<Layout>) -> Result<()> {
+        let mut current = self.layout.lock();
+        if layout.generation <= current.generation {
+            return Ok(());
+        }
+        *current = layout;
+        save_layout(self.directory(), &current)
+    }
+
+    /// Sends the current layout to every host that `status` reached. The others fetch it when they return.
+    fn publish_layout(&self, status: &ClusterStatus) -> Result<()> {
+        let layout = self.get_layout();
+        let apply_layout = move |client: &HostClient| {
+            client.send_request::<()>(Request::ApplyLayout { layout: layout.clone() })
+        };
+        self.hosts.run_on_hosts(|host| is_reachable(status, &host.name), apply_layout).map(drop)
+    }
+
+    /// Makes `layout` the next generation. It is saved first, so that running a command again completes it.
+    fn commit_layout(&self, mut layout: Layout, status: &ClusterStatus) -> Result<()> {
+        layout.generation += 1;
+        self.adopt_layout(Arc::new(layout))?;
+        self.publish_layout(status)
+    }
+}
+
+fn check_crash_loop(member: &SlotStatus) -> Result<()> {
+    match &member.crash_loop_cause {
+        Some(cause) => bail!("{} on host {} does not start: {cause}", member.get_id(), member.host),
+        None => Ok(()),
+    }
+}
+
+fn is_reachable(status: &ClusterStatus, host_name: &str) -> bool {
+    status.hosts.iter().any(|host| host.name == host_name && host.error.is_none())
+}
+
+fn load_layout(directory: &ClusterDirectory) -> Result<Option<Layout>> {
+    let path = directory.get_layout_path();
+    if !path.exists() {
+        return Ok(None);
+    }
+    let layout: Layout = load_json(&path)?;
+    layout.validate().with_context(|| format!("invalid {}", path.display()))?;
+    Ok(Some(layout))
+}
+
+fn save_layout(directory: &ClusterDirectory, layout: &Layout) -> Result<()> {
+    save_json(&directory.get_addresses_path(), &layout.get_addresses(), 0o644)?;
+    save_json(&directory.get_layout_path(), layout, 0o644)
+}
+
+fn estimate_member_bytes(geometry: Geometry, sector_count: u32) -> u64 {
+    CellLayout::get_cell_bytes(geometry) as u64 * u64::from(sector_count) + MEMBER_OVERHEAD_BYTES
+}
+
+/// Describes a host that holds nothing yet.
+fn create_candidate(host: &HostConfig, available_bytes: u64) -> Candidate {
+    Candidate {
+        name: host.name.clone(),
+        domain: host.domain.clone(),
+        free_bytes: available_bytes.min(host.memory_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20)),
+        free_port_count: host.get_port_range().map_or(usize::MAX, |ports| ports.len()),
+        slot_count: 0,
+    }
+}

@@ -1,0 +1,91 @@
+//! Rolling upgrade: replaces every member with a new build, then retires the older releases.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+
+use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
+use crate::control::{HostClient, Request};
+use crate::{ArrayStatus, Build, Layout};
+
+pub struct UpgradeOptions {
+    /// Leaves older releases admissible, so that the upgrade can be reverted.
+    pub keep_min_release: bool,
+    /// The longest wait for one member to become a voter.
+    pub timeout: Duration,
+}
+
+impl Cluster {
+    /// Returns the number of replaced members. Running it again continues an interrupted upgrade.
+    pub fn upgrade(&self, build: &Build, options: &UpgradeOptions, progress: Progress) -> Result<usize> {
+        let _lock = self.lock_layout()?;
+        let status = self.get_status();
+        let (layout, certificate) = (self.get_layout(), build.certificate());
+        let release = certificate.release;
+        build.check_signer(&layout.arrays[0].genesis.release_key)?;
+        let min_release = status.iter_members().map(|member| member.report.min_release).max().unwrap_or(0);
+        ensure!(release >= min_release, "release {release} is retired: min_release is {min_release}");
+        for (_, member) in layout.iter_members() {
+            ensure!(
+                is_reachable(&status, &member.host),
+                "host {} is unreachable; see `ramvault status`",
+                member.host
+            );
+            ensure!(
+                member.certificate.release != release || member.certificate == *certificate,
+                "release {release} already names the binary {}; sign this one with a higher number",
+                member.certificate.measurement
+            );
+        }
+
+        self.directory().store_executable(build.executable())?;
+        progress("uploading the build", 0, 1);
+        self.hosts.distribute_build(certificate.measurement, |host| is_reachable(&status, &host.name))?;
+        self.publish_layout(&status)?;
+        let outdated = layout.iter_members().filter(|(_, member)| member.certificate != *certificate);
+        let slots: Vec<_> = outdated.map(|(id, _)| id).collect();
+        self.replace_members(&slots, options.timeout, progress, |layout: &mut Layout, id| {
+            layout.get_member_mut(id).certificate = certificate.clone();
+            Ok(())
+        })?;
+        if !options.keep_min_release {
+            self.raise_min_release(build, options.timeout, progress)?;
+        }
+        Ok(slots.len())
+    }
+
+    fn raise_min_release(&self, build: &Build, timeout: Duration, progress: Progress) -> Result<()> {
+        let (start, release) = (Instant::now(), build.certificate().release);
+        let is_pending =
+            |array: &&ArrayStatus| array.members.iter().any(|member| member.report.min_release < release);
+        for attempt in 0.. {
+            let status = self.get_status();
+            // One proposer per array avoids competing ballots; each attempt asks the next slot.
+            let pending = status.arrays.iter().filter(is_pending);
+            let proposers: Vec<_> =
+                pending.map(|array| array.members[attempt % array.members.len()].clone()).collect();
+            progress(
+                "raising min_release",
+                (status.arrays.len() - proposers.len()) as u64,
+                status.arrays.len() as u64,
+            );
+            if proposers.is_empty() {
+                break;
+            }
+            ensure!(
+                start.elapsed() < timeout,
+                "{} arrays did not raise min_release to {release} within {timeout:?}",
+                proposers.len()
+            );
+            let order = build.min_release_order().clone();
+            let send_order = move |client: &HostClient| {
+                let own = proposers.iter().filter(|member| member.host == client.host.name);
+                let slots = own.map(|member| member.get_id()).collect();
+                client.send_request::<()>(Request::RaiseMinRelease { slots, order: order.clone() })
+            };
+            self.hosts.run_on_hosts(|host| is_reachable(&status, &host.name), send_order)?;
+            std::thread::sleep(POLL_INTERVAL * 3);
+        }
+        Ok(())
+    }
+}

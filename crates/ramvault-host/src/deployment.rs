@@ -1,0 +1,190 @@
+//! The deployment file, `hosts.toml`: the hosts of a cluster and their failure domains.
+
+use std::collections::BTreeSet;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::ops::RangeInclusive;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::files::{FORMAT_VERSION, FormatHeader, write_atomically};
+
+const MAX_HOST_COUNT: usize = 1024;
+const MAX_NAME_BYTES: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Deployment {
+    format_version: u32,
+    /// Marks the cluster of `ramvault up`: one failure domain suffices, and `down` ends the host process.
+    #[serde(default)]
+    pub local: bool,
+    #[serde(rename = "host")]
+    pub hosts: Vec<HostConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HostConfig {
+    pub name: String,
+    /// Hosts that can fail together have the same domain.
+    pub domain: String,
+    /// `HOSTNAME:PORT` of the control listener. Enclaves listen on the same IP address.
+    pub address: String,
+    /// The first and last port for enclaves. The kernel picks ports if this is absent.
+    pub ports: Option<[u16; 2]>,
+    /// `HOSTNAME:PORT` of the Prometheus endpoint, which is off if this is absent.
+    pub metrics_address: Option<String>,
+    /// Caps the memory that placement may use, below what the host reports as available.
+    pub memory_mib: Option<u32>,
+}
+
+impl Deployment {
+    /// Describes one host on this machine.
+    pub fn new_local(address: SocketAddr, metrics_address: SocketAddr) -> Self {
+        let host = HostConfig {
+            name: crate::local::LOCAL_HOST_NAME.to_owned(),
+            domain: crate::local::LOCAL_HOST_NAME.to_owned(),
+            address: address.to_string(),
+            ports: None,
+            metrics_address: Some(metrics_address.to_string()),
+            memory_mib: None,
+        };
+        Self { format_version: FORMAT_VERSION, local: true, hosts: vec![host] }
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        let text =
+            std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Self::parse(&text).with_context(|| format!("invalid deployment file {}", path.display()))
+    }
+
+    /// Parses and validates a file. Letter case is insignificant in keys and values, so that
+    /// `Rack-A` and `rack-a` cannot pass for two failure domains.
+    pub fn parse(text: &str) -> Result<Self> {
+        let text = text.to_lowercase();
+        toml::from_str::<FormatHeader>(&text)?.validate()?;
+        let deployment: Self = toml::from_str(&text)?;
+        deployment.validate()?;
+        Ok(deployment)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_atomically(path, toml::to_string(self)?.as_bytes(), 0o644)
+    }
+
+    pub fn get_host(&self, name: &str) -> Result<&HostConfig> {
+        self.hosts.iter().find(|host| host.name.eq_ignore_ascii_case(name)).with_context(|| {
+            let names: Vec<_> = self.hosts.iter().map(|host| host.name.as_str()).collect();
+            format!("hosts.toml has no host named {name:?}; it lists {}", names.join(", "))
+        })
+    }
+
+    fn validate(&self) -> Result<()> {
+        let host_count = self.hosts.len();
+        ensure!(
+            (1..=MAX_HOST_COUNT).contains(&host_count),
+            "the file lists {host_count} hosts; expected 1 to {MAX_HOST_COUNT}"
+        );
+        let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+        for host in &self.hosts {
+            host.validate().with_context(|| format!("host {:?}", host.name))?;
+            ensure!(names.insert(&host.name), "host name {:?} is listed twice", host.name);
+            ensure!(addresses.insert(&host.address), "address {:?} is listed twice", host.address);
+        }
+        Ok(())
+    }
+}
+
+impl HostConfig {
+    pub fn get_port_range(&self) -> Option<RangeInclusive<u16>> {
+        self.ports.map(|[first, last]| first..=last)
+    }
+
+    pub fn resolve_address(&self) -> Result<SocketAddr> {
+        let context = || format!("cannot resolve address {:?}", self.address);
+        self.address.to_socket_addrs().with_context(context)?.next().with_context(context)
+    }
+
+    fn validate(&self) -> Result<()> {
+        validate_name("name", &self.name)?;
+        validate_name("domain", &self.domain)?;
+        validate_address("address", &self.address)?;
+        ensure!(
+            !self.address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()),
+            "address {:?} is a wildcard; expected the address that other machines connect to",
+            self.address
+        );
+        if let Some(metrics_address) = &self.metrics_address {
+            validate_address("metrics_address", metrics_address)?;
+        }
+        if let Some([first, last]) = self.ports {
+            ensure!(0 < first && first <= last, "ports is [{first}, {last}]; expected 0 < first <= last");
+        }
+        Ok(())
+    }
+}
+
+/// Names become directory names and metric labels.
+fn validate_name(field: &str, name: &str) -> Result<()> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    ensure!(
+        (1..=MAX_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_allowed) && !name.starts_with('.'),
+        "{field} is {name:?}; expected 1 to {MAX_NAME_BYTES} letters, digits, '-', '_' or '.', and no leading '.'"
+    );
+    Ok(())
+}
+
+fn validate_address(field: &str, address: &str) -> Result<()> {
+    match address.rsplit_once(':') {
+        Some((hostname, port))
+            if !hostname.is_empty()
+                && !hostname.contains([' ', '/'])
+                && port.parse::<u16>().is_ok_and(|port| port != 0) =>
+        {
+            Ok(())
+        }
+        _ => bail!("{field} is {address:?}; expected HOSTNAME:PORT with a port from 1 to 65535"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SAMPLE: &str = r#"format_version = 1
+[[host]]
+name = "a1"
+domain = "rack-a"
+address = "127.0.0.1:7400"
+ports = [7401, 7600]
+"#;
+
+    #[test]
+    fn crlf_bom_blank_lines_and_letter_case_do_not_change_the_result() {
+        let expected = Deployment::parse(SAMPLE).unwrap();
+        assert_eq!(expected.hosts[0].get_port_range(), Some(7401..=7600));
+        let variant = format!("\u{feff}{}", SAMPLE.to_uppercase().replace('\n', "\r\n\r\n"));
+        assert_eq!(Deployment::parse(&variant).unwrap(), expected);
+    }
+
+    #[test]
+    fn each_mistake_is_refused_with_its_value() {
+        let duplicate = format!("{SAMPLE}{}", SAMPLE.replace("format_version = 1", ""));
+        for (text, expected) in [
+            (SAMPLE.replace("= 1\n", "= 2\n"), "format_version is 2"),
+            (SAMPLE.replace("format_version = 1", ""), "format_version"),
+            (SAMPLE.replace("domain", "domian"), "domian"),
+            (SAMPLE.replace("\"a1\"", "\"../a1\""), "name is \"../a1\""),
+            (SAMPLE.replace("rack-a", "rack-a "), "domain is \"rack-a \""),
+            (SAMPLE.replace(":7400", ""), "expected HOSTNAME:PORT"),
+            (SAMPLE.replace("127.0.0.1", "0.0.0.0"), "wildcard"),
+            (SAMPLE.replace("7600", "7000"), "ports is [7401, 7000]"),
+            (duplicate, "\"a1\" is listed twice"),
+        ] {
+            let message = format!("{:#}", Deployment::parse(&text).unwrap_err());
+            assert!(message.contains(expected), "{message}");
+        }
+    }
+}

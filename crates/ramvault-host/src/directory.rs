@@ -1,0 +1,74 @@
+//! The files of a cluster directory. `docs/reference.md` says which machine needs which.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+
+use crate::files::{remove_path, try_lock_file};
+
+#[derive(Clone, Debug)]
+pub struct ClusterDirectory(PathBuf);
+
+impl ClusterDirectory {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn get_deployment_path(&self) -> PathBuf {
+        self.0.join("hosts.toml")
+    }
+
+    pub fn get_credential_path(&self) -> PathBuf {
+        self.0.join("credential")
+    }
+
+    pub fn get_addresses_path(&self) -> PathBuf {
+        self.0.join("addresses.json")
+    }
+
+    /// The operator's copy of the layout. Each host has its own.
+    pub fn get_layout_path(&self) -> PathBuf {
+        self.0.join("layout.json")
+    }
+
+    pub fn get_host_path(&self, host_name: &str) -> PathBuf {
+        self.0.join("hosts").join(host_name)
+    }
+
+    pub fn get_log_path(&self, host_name: &str) -> PathBuf {
+        self.get_host_path(host_name).join("host.log")
+    }
+
+    pub(crate) fn get_host_state_path(&self, host_name: &str) -> PathBuf {
+        self.get_host_path(host_name).join("state.json")
+    }
+
+    pub(crate) fn get_host_lock_path(&self, host_name: &str) -> PathBuf {
+        self.get_host_path(host_name).join("lock")
+    }
+
+    pub(crate) fn get_builds_path(&self) -> PathBuf {
+        self.0.join("builds")
+    }
+
+    /// Returns whether a process on this machine runs the host from this directory.
+    pub(crate) fn is_host_running(&self, host_name: &str) -> Result<bool> {
+        let path = self.get_host_lock_path(host_name);
+        Ok(path.exists() && try_lock_file(&path)?.is_none())
+    }
+
+    /// Removes the operator's files of a volume that no longer exists. Keys and logs stay.
+    pub(crate) fn remove_volume_files(&self) -> Result<()> {
+        let paths = [
+            self.get_credential_path(),
+            self.get_addresses_path(),
+            self.get_builds_path(),
+            self.get_layout_path(),
+        ];
+        paths.iter().try_for_each(|path| remove_path(path))
+    }
+}

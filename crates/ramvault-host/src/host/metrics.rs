@@ -1,0 +1,147 @@
+//! The Prometheus endpoint. A host reports only its own members; `deploy/alerts.yml` adds them up.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, text};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
+use prometheus_client::registry::Registry;
+use tiny_http::{Header, Response, Server};
+
+use super::service::Service;
+use crate::{Layout, MemberState, SlotStatus};
+
+type Labels = Vec<(&'static str, String)>;
+type MemberMetric = (&'static str, MetricType, &'static str, fn(&SlotStatus) -> f64);
+
+const MEMBER_METRICS: [MemberMetric; 13] = [
+    ("member_up", Gauge, "1 if the enclave answered", |slot| {
+        (slot.report.state != MemberState::Unreachable).into()
+    }),
+    ("member_voter", Gauge, "1 if the member counts in quorums", |slot| slot.is_voter().into()),
+    ("member_refill_ratio", Gauge, "Refilled share of the table", |slot| slot.report.refill_progress),
+    ("member_provisional_writes", Gauge, "Writes above commit", |slot| slot.report.provisional_count as f64),
+    ("member_spare_shards", Gauge, "Spare shards held", |slot| slot.report.spare_count as f64),
+    ("member_spare_shards_limit", Gauge, "Spare shards at which writes pause", |slot| {
+        slot.report.spare_limit as f64
+    }),
+    ("member_damaged_sectors", Gauge, "Sectors that wait for repair", |slot| {
+        slot.report.damaged_count as f64
+    }),
+    ("member_signer_connected", Gauge, "1 if the owner has a session", |slot| {
+        slot.report.is_signer_connected.into()
+    }),
+    ("member_memory_locked", Gauge, "1 if memory cannot be swapped", |slot| {
+        slot.report.is_memory_locked.into()
+    }),
+    ("member_resident_bytes", Gauge, "Resident memory", |slot| slot.resident_bytes as f64),
+    ("member_release", Gauge, "Release number of the build", |slot| slot.release.into()),
+    ("member_min_release", Gauge, "Lowest release that the array admits", |slot| {
+        slot.report.min_release.into()
+    }),
+    ("member_restarts_total", Counter, "Restarts since the host started", |slot| slot.restart_count as f64),
+];
+
+/// The member counters that indicate tampering, by their `kind` label. They are reported even at
+/// zero, because `increase()` misses the first event of a new series.
+const TAMPER_COUNTERS: [(&str, &str); 3] =
+    [("shard", "bad_tags"), ("stale_shard", "repair_hints"), ("frame", "tampered_count")];
+
+pub(super) fn serve_requests(server: &Server, service: &Service) {
+    let content_type =
+        Header::from_bytes("Content-Type", "text/plain; version=0.0.4").expect("the header is ASCII");
+    for request in server.incoming_requests() {
+        let response = match request.url() {
+            "/metrics" => Response::from_string(encode_metrics(service)).with_header(content_type.clone()),
+            _ => Response::from_string("expected GET /metrics\n").with_status_code(404),
+        };
+        request.respond(response).ok();
+    }
+}
+
+fn encode_metrics(service: &Service) -> String {
+    let mut registry = Registry::with_prefix("ramvault");
+    registry.register_collector(Box::new(Snapshot {
+        layout: service.get_layout(),
+        slots: service.supervisor.get_statuses(),
+        cpu_seconds: service.supervisor.get_cpu_seconds(),
+        refused_connection_count: service.refused_connection_count.load(Ordering::Relaxed),
+    }));
+    let mut output = String::new();
+    text::encode_registry(&mut output, &registry).expect("a string accepts any text");
+    output
+}
+
+#[derive(Debug)]
+struct Snapshot {
+    layout: Option<Arc<Layout>>,
+    slots: Vec<SlotStatus>,
+    cpu_seconds: f64,
+    refused_connection_count: u64,
+}
+
+impl Collector for Snapshot {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        // Samples take the family's exact name, as the classic text format and `promtool` require.
+        // `encode_counter` would append the OpenMetrics suffix.
+        let mut encode_family = |name, metric_type, help, samples: Vec<(Labels, f64)>| {
+            let mut family = encoder.encode_descriptor(name, help, None, metric_type)?;
+            samples.iter().try_for_each(|(labels, value)| family.encode_family(labels)?.encode_gauge(value))
+        };
+        let help = "CPU time of the host process and its enclaves";
+        encode_family("host_cpu_seconds_total", Counter, help, vec![(vec![], self.cpu_seconds)])?;
+        let samples = vec![(vec![], self.refused_connection_count as f64)];
+        encode_family(
+            "host_refused_connections_total",
+            Counter,
+            "Unauthenticated control connections",
+            samples,
+        )?;
+        let Some(layout) = &self.layout else { return Ok(()) };
+
+        let label_array = |array: usize| {
+            let role = layout.arrays.get(array).map(|array| array.role.to_string()).unwrap_or_default();
+            vec![("volume", format!("{:?}", layout.volume_id)), ("array", array.to_string()), ("role", role)]
+        };
+        let label_slot =
+            |slot: &SlotStatus| [label_array(slot.array), vec![("slot", slot.slot.to_string())]].concat();
+        let geometries = || layout.arrays.iter().map(|array| array.genesis.geometry).enumerate();
+        let samples =
+            geometries().map(|(array, geometry)| (label_array(array), geometry.slot_count() as f64));
+        encode_family("array_slots", Gauge, "Members of a healthy array", samples.collect())?;
+        let samples =
+            geometries().map(|(array, geometry)| (label_array(array), geometry.data_count() as f64));
+        encode_family(
+            "array_required_voters",
+            Gauge,
+            "Voters below which the array is unavailable",
+            samples.collect(),
+        )?;
+
+        for (name, metric_type, help, get_value) in MEMBER_METRICS {
+            let samples = self.slots.iter().map(|slot| (label_slot(slot), get_value(slot)));
+            encode_family(name, metric_type, help, samples.collect())?;
+        }
+        // A silent enclave's counters are unknown, and a zero would look like a reset.
+        let answered = self.slots.iter().filter(|slot| slot.report.state != MemberState::Unreachable);
+        let (mut tamper_samples, mut event_samples) = (Vec::new(), Vec::new());
+        for slot in answered {
+            let add_label = |name, value: &str| [label_slot(slot), vec![(name, value.to_owned())]].concat();
+            for (kind, counter) in TAMPER_COUNTERS {
+                let count = slot.report.counters.get(counter).copied().unwrap_or(0);
+                tamper_samples.push((add_label("kind", kind), count as f64));
+            }
+            let counters = slot.report.counters.iter();
+            event_samples.extend(counters.map(|(name, &count)| (add_label("event", name), count as f64)));
+        }
+        encode_family(
+            "member_tamper_events_total",
+            Counter,
+            "Shards and frames that failed a check",
+            tamper_samples,
+        )?;
+        encode_family("member_events_total", Counter, "Protocol and transport events", event_samples)
+    }
+}

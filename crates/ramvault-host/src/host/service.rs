@@ -1,0 +1,208 @@
+//! Answers control requests, and keeps the host's layout equal to the cluster's newest.
+
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use parking_lot::Mutex;
+use serde_json::{Value, to_value};
+use zeroize::Zeroizing;
+
+use crate::control::{
+    ChannelError, ControlChannel, Envelope, HANDSHAKE_TIMEOUT, HostClient, HostReport, REQUEST_TIMEOUT,
+    Request, query_hosts,
+};
+use crate::files::{load_json, remove_path, save_json};
+use crate::system::get_available_memory;
+use crate::{ClusterDirectory, Deployment, HostConfig, KeyKind, Layout, Supervisor};
+
+const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Hosts asked per round, so that the cost of a round does not grow with the cluster.
+const SYNCHRONIZATION_PEER_COUNT: usize = 3;
+
+pub(super) struct Service {
+    pub config: HostConfig,
+    pub supervisor: Supervisor,
+    pub refused_connection_count: AtomicU64,
+    directory: ClusterDirectory,
+    deployment: Deployment,
+    control_key: Zeroizing<[u8; 32]>,
+    layout: Mutex<Option<Arc<Layout>>>,
+    /// Serializes everything that starts or stops enclaves. Status requests do not take it.
+    change_lock: Mutex<()>,
+    next_peer_index: Mutex<usize>,
+    exit_request: OnceLock<()>,
+}
+
+impl Service {
+    pub fn new(
+        directory: ClusterDirectory,
+        deployment: Deployment,
+        config: HostConfig,
+        supervisor: Supervisor,
+    ) -> Result<Self> {
+        Ok(Self {
+            control_key: directory.load_secret_key(KeyKind::Control)?,
+            config,
+            supervisor,
+            refused_connection_count: AtomicU64::new(0),
+            directory,
+            deployment,
+            layout: Mutex::default(),
+            change_lock: Mutex::default(),
+            next_peer_index: Mutex::default(),
+            exit_request: OnceLock::new(),
+        })
+    }
+
+    pub fn get_layout(&self) -> Option<Arc<Layout>> {
+        self.layout.lock().clone()
+    }
+
+    pub fn wait_for_exit_request(&self) {
+        self.exit_request.wait();
+    }
+
+    /// Starts the slots of the state file, except those that have moved while this host was down.
+    pub fn resume_slots(&self) -> Result<()> {
+        let path = self.directory.get_host_state_path(&self.config.name);
+        if !path.exists() {
+            return Ok(());
+        }
+        let saved: Arc<Layout> = load_json(&path)?;
+        let newest = self.fetch_newer_layout(&saved, self.deployment.hosts.len()).unwrap_or(saved);
+        let _guard = self.change_lock.lock();
+        self.apply_layout(newest)
+    }
+
+    /// Catches up with changes that this host missed behind a partition.
+    pub fn synchronize_layout(&self) {
+        let Some(current) = self.get_layout() else { return };
+        let Some(newer) = self.fetch_newer_layout(&current, SYNCHRONIZATION_PEER_COUNT) else { return };
+        let _guard = self.change_lock.lock();
+        // An erasure or a newer layout may have come in meanwhile.
+        if self.get_layout().is_some_and(|layout| Arc::ptr_eq(&layout, &current))
+            && let Err(error) = self.apply_layout(newer)
+        {
+            tracing::error!(error = format!("{error:#}"), "cannot apply another host's layout");
+        }
+    }
+
+    fn fetch_newer_layout(&self, current: &Layout, peer_count: usize) -> Option<Arc<Layout>> {
+        let mut peers: Vec<_> =
+            self.deployment.hosts.iter().filter(|host| host.name != self.config.name).collect();
+        let mut next_peer_index = self.next_peer_index.lock();
+        let first_index = next_peer_index.checked_rem(peers.len())?;
+        *next_peer_index = first_index + peer_count;
+        peers.rotate_left(first_index);
+        let clients = peers.into_iter().take(peer_count).map(|host| HostClient {
+            host: host.clone(),
+            control_key: self.control_key.clone(),
+            volume_id: Some(current.volume_id),
+        });
+        let known_generation = current.generation;
+        let results = query_hosts(clients.collect(), SYNCHRONIZATION_TIMEOUT, move |client| {
+            client.send_request::<Option<Arc<Layout>>>(Request::GetLayout { known_generation })
+        });
+        results.into_iter().flatten().flatten().max_by_key(|layout| layout.generation)
+    }
+
+    pub fn serve_connection(&self, stream: TcpStream) {
+        let peer = stream.peer_addr().map(|address| address.to_string()).unwrap_or_default();
+        match self.answer_request(stream) {
+            // A port probe, or a command that gave up waiting.
+            Ok(()) | Err(ChannelError::Io(_)) => {}
+            Err(error) => {
+                self.refused_connection_count.fetch_add(1, Ordering::Relaxed);
+                tracing::warn!(peer, %error, "control connection refused");
+            }
+        }
+    }
+
+    fn answer_request(&self, stream: TcpStream) -> Result<(), ChannelError> {
+        let mut channel = ControlChannel::accept(stream, &self.control_key, HANDSHAKE_TIMEOUT)?;
+        // A replayed first handshake message gets this far, so the short timeout still applies.
+        let envelope: Envelope = channel.receive_json()?;
+        channel.reset_timeout(REQUEST_TIMEOUT);
+        let upload =
+            if let Request::InstallBuild = envelope.request { channel.receive_bytes()? } else { Vec::new() };
+        let is_erasure = matches!(envelope.request, Request::EraseVolume);
+        let result = self.handle_request(envelope, &upload).map_err(|error| format!("{error:#}"));
+        if let Err(error) = &result {
+            tracing::warn!(error, "control request refused");
+        }
+        let sent = channel.send_json(&result);
+        if is_erasure && result.is_ok() && self.deployment.local {
+            self.exit_request.set(()).ok();
+        }
+        sent
+    }
+
+    fn handle_request(&self, envelope: Envelope, upload: &[u8]) -> Result<Value> {
+        let Envelope { host_name, volume_id, request } = envelope;
+        let is_query = matches!(request, Request::GetStatus { .. } | Request::GetLayout { .. });
+        let _guard = (!is_query).then(|| self.change_lock.lock());
+        let layout = self.get_layout();
+        ensure!(host_name == self.config.name, "this address belongs to host {}", self.config.name);
+        if let Some(layout) = layout.as_ref().filter(|layout| Some(layout.volume_id) != volume_id) {
+            bail!("the host serves another volume, {}", layout.volume_id);
+        }
+        let get_newer_layout = |generation| layout.clone().filter(|layout| layout.generation > generation);
+        Ok(match request {
+            Request::GetStatus { known_generation } => to_value(HostReport {
+                pid: std::process::id(),
+                available_memory_bytes: get_available_memory(),
+                cpu_seconds: self.supervisor.get_cpu_seconds(),
+                newer_layout: get_newer_layout(known_generation),
+                slots: self.supervisor.get_statuses(),
+            }),
+            Request::GetLayout { known_generation } => to_value(get_newer_layout(known_generation)),
+            Request::HasBuild { measurement } => {
+                to_value(self.directory.get_executable_path(measurement).exists())
+            }
+            Request::InstallBuild => to_value(self.directory.store_executable(upload)?),
+            Request::StartFounders { slots, certificate } => {
+                ensure!(layout.is_none(), "the host already serves a volume");
+                to_value(self.supervisor.start_founders(&slots, &certificate)?)
+            }
+            Request::ReserveSlot { slot } => to_value(self.supervisor.reserve_slot(slot)?),
+            Request::ApplyLayout { layout } => to_value(self.apply_layout(layout)?),
+            Request::RaiseMinRelease { slots, order } => {
+                self.supervisor.raise_min_release(&slots, &order);
+                Ok(Value::Null)
+            }
+            Request::EraseVolume => to_value(self.erase_volume()?),
+        }?)
+    }
+
+    /// The caller holds `change_lock`.
+    fn apply_layout(&self, layout: Arc<Layout>) -> Result<()> {
+        layout.validate()?;
+        if let Some(current) = self.get_layout() {
+            let is_repeated = layout.generation == current.generation && layout.arrays == current.arrays;
+            ensure!(
+                layout.volume_id == current.volume_id
+                    && (layout.generation > current.generation || is_repeated),
+                "layout generation {} does not follow the host's generation {}; another command changed it",
+                layout.generation,
+                current.generation
+            );
+        }
+        save_json(&self.directory.get_host_state_path(&self.config.name), &layout, 0o600)?;
+        self.supervisor.apply_layout(&layout);
+        tracing::info!(generation = layout.generation, "layout applied");
+        *self.layout.lock() = Some(layout);
+        Ok(())
+    }
+
+    fn erase_volume(&self) -> Result<()> {
+        remove_path(&self.directory.get_host_state_path(&self.config.name))?;
+        *self.layout.lock() = None;
+        self.supervisor.stop_all();
+        tracing::warn!("volume erased");
+        Ok(())
+    }
+}

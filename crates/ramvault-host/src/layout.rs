@@ -1,0 +1,107 @@
+//! The layout: which host runs each slot, at which address, with which build.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use anyhow::{Result, ensure};
+use ramvault::Addresses;
+use ramvault_channel::ReleaseCertificate;
+use ramvault_protocol::{ArrayId, Genesis, MemberConfig};
+use ramvault_transport::Address;
+use serde::{Deserialize, Serialize};
+
+/// Home arrays are numbered from 0. The cache array, if there is one, is last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SlotId {
+    pub array: usize,
+    pub slot: u8,
+}
+
+impl fmt::Display for SlotId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "array {} slot {}", self.array, self.slot)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ArrayRole {
+    Home,
+    Cache,
+}
+
+impl fmt::Display for ArrayRole {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(if *self == Self::Home { "home" } else { "cache" })
+    }
+}
+
+/// Holds no secret. Every host stores all of it, and the highest `generation` wins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Layout {
+    /// The id of array 0.
+    pub volume_id: ArrayId,
+    pub generation: u64,
+    pub capacity: u64,
+    pub arrays: Vec<ArrayLayout>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ArrayLayout {
+    pub role: ArrayRole,
+    pub genesis: Genesis,
+    pub member_config: MemberConfig,
+    /// How long a busy member polls its sockets before it sleeps.
+    pub polling_us: u64,
+    /// Indexed by slot.
+    pub members: Vec<MemberLayout>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MemberLayout {
+    pub host: String,
+    /// The advertised address.
+    pub address: SocketAddr,
+    pub certificate: ReleaseCertificate,
+}
+
+impl ArrayLayout {
+    pub fn get_addresses(&self) -> Vec<Address> {
+        self.members.iter().map(|member| member.address.into()).collect()
+    }
+}
+
+impl Layout {
+    pub fn iter_members(&self) -> impl Iterator<Item = (SlotId, &MemberLayout)> {
+        self.arrays.iter().enumerate().flat_map(|(array, layout)| {
+            (0..=u8::MAX).zip(&layout.members).map(move |(slot, member)| (SlotId { array, slot }, member))
+        })
+    }
+
+    pub fn get_host_slots(&self, host_name: &str) -> Vec<SlotId> {
+        self.iter_members().filter(|(_, member)| member.host == host_name).map(|(id, _)| id).collect()
+    }
+
+    pub fn get_addresses(&self) -> Addresses {
+        let select_arrays =
+            |role| self.arrays.iter().filter(move |array| array.role == role).map(ArrayLayout::get_addresses);
+        Addresses {
+            cache: select_arrays(ArrayRole::Cache).next(),
+            homes: select_arrays(ArrayRole::Home).collect(),
+        }
+    }
+
+    pub(crate) fn get_member_mut(&mut self, id: SlotId) -> &mut MemberLayout {
+        &mut self.arrays[id.array].members[usize::from(id.slot)]
+    }
+
+    /// Checks what indexing relies on.
+    pub(crate) fn validate(&self) -> Result<()> {
+        ensure!(!self.arrays.is_empty(), "the layout has no arrays");
+        for (index, array) in self.arrays.iter().enumerate() {
+            let (actual, expected) = (array.members.len(), array.genesis.geometry.slot_count());
+            ensure!(actual == expected, "array {index} lists {actual} members; expected {expected}");
+        }
+        Ok(())
+    }
+}

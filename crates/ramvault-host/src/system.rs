@@ -1,0 +1,114 @@
+//! What the host needs from the operating system: ports, limits and resource usage.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, Socket, Type};
+
+/// The port reservation, the control socket and the standard error pipe.
+const DESCRIPTORS_PER_ENCLAVE: u64 = 3;
+/// Control connections, logs, and the descriptors of processes that are being spawned.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
+
+/// Keeps a TCP port while no process listens on it.
+///
+/// Linux lets a second `SO_REUSEADDR` socket bind a port and listen if the first is not listening,
+/// and never picks a bound port by itself. Without this, an outgoing connection could take a
+/// restarting enclave's port as its source port and block the restart.
+#[derive(Debug)]
+pub struct PortReservation {
+    _socket: Socket,
+    address: SocketAddr,
+}
+
+impl PortReservation {
+    /// Reserves `address`. The kernel picks the port if it is 0.
+    pub fn reserve_address(address: SocketAddr) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.bind(&address.into())?;
+        let address = socket.local_addr()?.as_socket().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        Ok(Self { _socket: socket, address })
+    }
+
+    /// Reserves the first port of `ports` that has no listener and for which `is_taken` is false.
+    pub(crate) fn reserve_in_range(
+        ip: IpAddr,
+        ports: RangeInclusive<u16>,
+        is_taken: impl Fn(u16) -> bool,
+    ) -> Result<Self> {
+        let mut free_ports = ports.clone().filter(|&port| !is_taken(port));
+        free_ports
+            .find_map(|port| Self::reserve_address(SocketAddr::new(ip, port)).ok())
+            .with_context(|| format!("no port from {} to {} is free on {ip}", ports.start(), ports.end()))
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+/// Wakes a thread that is blocked in `accept`, and makes later calls fail.
+pub(crate) fn shut_down_listener(listener: &TcpListener) {
+    socket2::SockRef::from(listener).shutdown(std::net::Shutdown::Both).ok();
+}
+
+/// Raises the soft limit on open files to the hard limit. The usual 1024 covers only about 250 enclaves.
+pub fn raise_descriptor_limit() -> io::Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+pub(crate) fn check_descriptor_limit(enclave_count: usize) -> Result<()> {
+    let required = enclave_count as u64 * DESCRIPTORS_PER_ENCLAVE + RESERVED_DESCRIPTOR_COUNT;
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    ensure!(
+        required <= limit,
+        "{enclave_count} enclaves need {required} file descriptors, but the hard limit (ulimit -Hn) is {limit}"
+    );
+    Ok(())
+}
+
+/// Returns the memory that new processes can use without swapping, within the control group's limit.
+pub(crate) fn get_available_memory() -> u64 {
+    let Ok(mut system) = sysinfo::System::new() else { return 0 };
+    system.refresh_memory();
+    let cgroup_bytes = system.cgroup_limits().map(|limits| limits.total_memory.saturating_sub(limits.rss));
+    system.available_memory().min(cgroup_bytes.unwrap_or(u64::MAX))
+}
+
+pub(crate) fn get_resident_bytes(pid: u32) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
+    Some(text.split(' ').nth(1)?.parse::<u64>().ok()? * rustix::param::page_size() as u64)
+}
+
+/// Returns the CPU time of a process, which may be a zombie. `/proc/PID/stat` counts 10 ms ticks,
+/// which is too coarse to sum over hundreds of mostly idle processes.
+pub(crate) fn get_cpu_seconds(pid: u32) -> Option<f64> {
+    let mut clock = 0;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: Each call only writes through a pointer to a live local of the type that it expects.
+    let succeeded = unsafe {
+        libc::clock_getcpuclockid(pid as libc::pid_t, &mut clock) == 0
+            && libc::clock_gettime(clock, &mut time) == 0
+    };
+    succeeded.then_some(time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reserved_port_admits_one_listener_after_another() {
+        let reservation = PortReservation::reserve_address("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (ip, port) = (reservation.address().ip(), reservation.address().port());
+        for _ in 0..2 {
+            let _listener = TcpListener::bind(reservation.address()).unwrap();
+            assert!(PortReservation::reserve_in_range(ip, port..=port, |_| false).is_err());
+        }
+    }
+}
