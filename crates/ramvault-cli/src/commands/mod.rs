@@ -1,5 +1,6 @@
 //! One module per command, each with `Arguments` and `run`.
 
+mod bench;
 mod check_restart;
 mod completions;
 mod create;
@@ -28,6 +29,8 @@ pub enum Command {
     Write(sector::Arguments),
     /// Delete a sector's data
     Discard(sector::Arguments),
+    /// Measure a verified load; fills the volume, and refuses one with other data
+    Bench(bench::Arguments),
     /// Generate the platform, release and control keys
     Keygen(keygen::Arguments),
     /// Sign an enclave binary with the release key
@@ -59,6 +62,7 @@ impl Command {
             Self::Read(arguments) => sector::run_read(arguments),
             Self::Write(arguments) => sector::run_write(arguments),
             Self::Discard(arguments) => sector::run_discard(arguments),
+            Self::Bench(arguments) => bench::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Sign(arguments) => sign::run(arguments),
             Self::Host(arguments) => host::run(arguments),

@@ -1,0 +1,162 @@
+//! The arguments of `bench`, and their translation into a workload and options.
+
+use std::fs::File;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
+use ramvault::{Options, WriteRouting};
+use ramvault_harness::load::{Distribution, LoadOptions, OperationKind, Trace, Workload};
+
+use super::fault::FaultArguments;
+use crate::arguments::AttachArguments;
+
+const DEFAULT_RATE: u64 = 20_000;
+const DEFAULT_DURATION: Duration = Duration::from_secs(10);
+const MAX_SECONDS: f64 = 7.0 * 24.0 * 3600.0;
+
+#[derive(clap::Args)]
+#[command(args_override_self = true)]
+pub struct Arguments {
+    #[command(flatten)]
+    pub(super) attach: AttachArguments,
+
+    /// The operation to measure
+    #[arg(long, default_value = "update", ignore_case = true,
+          value_parser = PossibleValuesParser::new(["update", "write", "read"]).try_map(|name| name.parse::<OperationKind>()))]
+    op: OperationKind,
+
+    /// Operations per second, with Poisson arrivals; 0 is a closed loop [default: 20000]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..=100_000_000))]
+    rate: Option<u64>,
+
+    /// The length of the run [default: 10, or the whole trace]
+    #[arg(long, value_name = "N", value_parser = parse_seconds)]
+    seconds: Option<Duration>,
+
+    /// Replay a CSV file with the header time_us,op,sector
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["op", "distribution", "sectors", "seed"])]
+    trace: Option<PathBuf>,
+
+    /// Print the report as JSON, with a series per second
+    #[arg(long)]
+    pub(super) json: bool,
+
+    /// Read and check every sector after the run
+    #[arg(long)]
+    pub(super) verify: bool,
+
+    /// How sectors are selected; hot puts 90% of the operations on 1% of them
+    #[arg(long, default_value = "hot", ignore_case = true,
+          value_parser = PossibleValuesParser::new(["hot", "uniform", "sequential"]).try_map(|name| name.parse::<Distribution>()))]
+    distribution: Distribution,
+
+    /// Select from the first N sectors only
+    #[arg(long, value_name = "N")]
+    sectors: Option<NonZero<u64>>,
+
+    /// Seeds the arrival times and sectors [default: random]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+
+    /// Open operations in a closed loop
+    #[arg(long, value_name = "N", default_value_t = LoadOptions::DEFAULT_DEPTH, help_heading = "Generator")]
+    depth: NonZero<usize>,
+
+    /// Threads that submit operations [default: by rate and core count]
+    #[arg(long, value_name = "N", help_heading = "Generator")]
+    threads: Option<NonZero<u8>>,
+
+    /// Spin until each start time instead of sleeping; costs a core per thread
+    #[arg(long, help_heading = "Generator")]
+    busy_wait: bool,
+
+    /// Whether the cache array's thread polls while it has traffic [default: by core count]
+    #[arg(long, value_name = "BOOL", value_parser = BoolishValueParser::new(), help_heading = "Signer")]
+    polling: Option<bool>,
+
+    /// Where writes go
+    #[arg(long, value_enum, default_value = "automatic", help_heading = "Signer")]
+    write_routing: Routing,
+
+    /// Threads that serve the home arrays [default: by core count]
+    #[arg(long, value_name = "N", help_heading = "Signer")]
+    home_threads: Option<NonZero<usize>>,
+
+    /// The size of the read cache; 0 disables it [default: the library's]
+    #[arg(long, value_name = "N", help_heading = "Signer")]
+    read_cache_sectors: Option<usize>,
+
+    #[command(flatten, next_help_heading = "Fault injection")]
+    pub(super) fault: FaultArguments,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Routing {
+    Automatic,
+    AlwaysCache,
+    AlwaysDirect,
+}
+
+impl Arguments {
+    pub(super) fn create_workload(&self, capacity: u64) -> anyhow::Result<Workload> {
+        let Some(path) = &self.trace else {
+            let sector_count = self.sectors.map_or(capacity, NonZero::get);
+            ensure!(
+                sector_count <= capacity,
+                "--sectors {sector_count} exceeds the capacity of {capacity} sectors"
+            );
+            return Ok(Workload::Synthetic {
+                kind: self.op,
+                distribution: self.distribution,
+                sector_count,
+                rate: self.rate.unwrap_or(DEFAULT_RATE),
+                duration: self.seconds.unwrap_or(DEFAULT_DURATION),
+                seed: self.seed.unwrap_or_else(rand::random),
+            });
+        };
+        let rate = self.rate.unwrap_or(0);
+        ensure!(
+            rate == 0,
+            "--rate {rate} conflicts with the times in --trace; omit it, or pass 0 for a closed loop"
+        );
+        let file = File::open(path).with_context(|| format!("cannot open the trace {}", path.display()))?;
+        let mut trace =
+            Trace::parse(file, capacity).with_context(|| format!("invalid trace {}", path.display()))?;
+        trace.truncate(self.seconds.unwrap_or(Duration::MAX));
+        Ok(Workload::Trace { trace, is_closed_loop: self.rate.is_some() })
+    }
+
+    pub(super) fn create_volume_options(&self) -> Options {
+        let defaults = Options::default();
+        Options {
+            polling: self.polling.unwrap_or(defaults.polling),
+            write_routing: match self.write_routing {
+                Routing::Automatic => WriteRouting::Automatic,
+                Routing::AlwaysCache => WriteRouting::AlwaysCache,
+                Routing::AlwaysDirect => WriteRouting::AlwaysDirect,
+            },
+            home_thread_count: self.home_threads.map(NonZero::get),
+            read_cache_sectors: self.read_cache_sectors.unwrap_or(defaults.read_cache_sectors),
+            ..defaults
+        }
+    }
+
+    pub(super) fn create_load_options(&self) -> LoadOptions {
+        LoadOptions {
+            thread_count: self.threads.map(Into::into),
+            depth: self.depth,
+            timeout: Options::default().operation_timeout,
+            busy_wait: self.busy_wait,
+        }
+    }
+}
+
+pub(super) fn parse_seconds(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().filter(|seconds| (0.0..=MAX_SECONDS).contains(seconds));
+    seconds
+        .map(Duration::from_secs_f64)
+        .ok_or(format!("expected a number of seconds from 0 to {MAX_SECONDS}"))
+}

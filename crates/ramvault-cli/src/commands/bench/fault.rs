@@ -1,0 +1,178 @@
+//! Kills or pauses enclaves of a local cluster during a run, and times the recovery.
+
+use std::fs;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use ramvault_harness::load::Workload;
+use ramvault_host::{Cluster, ClusterStatus, SlotStatus};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+
+use super::arguments::parse_seconds;
+
+/// A status request wakes every enclave, so a shorter interval would disturb the measurement.
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+const SLEEP_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(clap::Args)]
+pub struct FaultArguments {
+    /// Kill or pause enclaves of every array during the run (local clusters only)
+    #[arg(long, value_enum)]
+    fault: Option<FaultKind>,
+
+    /// Enclaves per array; at most the parity count
+    #[arg(long, value_name = "N", default_value_t = 3, requires = "fault")]
+    fault_count: u8,
+
+    /// The second of the run at which the fault occurs
+    #[arg(long, value_name = "N", default_value = "2", value_parser = parse_seconds, requires = "fault")]
+    fault_at: Duration,
+
+    /// How long a pause lasts
+    #[arg(long, value_name = "N", default_value = "5", value_parser = parse_seconds, requires = "fault")]
+    pause_seconds: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum FaultKind {
+    /// SIGKILL; the supervisor restarts the enclaves blank
+    Kill,
+    /// SIGSTOP, then SIGCONT
+    Pause,
+}
+
+pub struct Fault {
+    kind: FaultKind,
+    count: usize,
+    start_offset: Duration,
+    pause_duration: Duration,
+}
+
+/// Holds a pidfd, so that a signal cannot reach another process that reuses the pid.
+struct Process {
+    pid: u32,
+    descriptor: OwnedFd,
+}
+
+impl FaultArguments {
+    pub fn create_fault(&self, cluster: &Cluster, workload: &Workload) -> anyhow::Result<Option<Fault>> {
+        let Some(kind) = self.fault else { return Ok(None) };
+        let (start_offset, pause_duration) = (self.fault_at, self.pause_seconds);
+        if let Some(duration) = workload.get_duration() {
+            ensure!(
+                start_offset < duration,
+                "--fault-at {start_offset:?} is not within the run of {duration:?}"
+            );
+        }
+        let fault = Fault { kind, count: self.fault_count.into(), start_offset, pause_duration };
+        fault.select_processes(&cluster.get_status())?;
+        Ok(Some(fault))
+    }
+}
+
+impl Fault {
+    /// Returns the time from the fault to full redundancy, or `None` if `is_finished` is set first.
+    pub fn inject(
+        &self,
+        cluster: &Cluster,
+        start: Instant,
+        is_finished: &AtomicBool,
+    ) -> anyhow::Result<Option<Duration>> {
+        if !sleep_until(start + self.start_offset, is_finished) {
+            return Ok(None);
+        }
+        let processes = self.select_processes(&cluster.get_status())?;
+        let fault_time = Instant::now();
+        if self.kind == FaultKind::Kill {
+            send_signal(&processes, Signal::KILL);
+        } else {
+            send_signal(&processes, Signal::STOP);
+            sleep_until(fault_time + self.pause_duration, is_finished);
+            send_signal(&processes, Signal::CONT);
+        }
+        let is_killed = |member: &SlotStatus| {
+            self.kind == FaultKind::Kill && processes.iter().any(|process| member.pid == Some(process.pid))
+        };
+        let mut previous_status = cluster.get_status();
+        while sleep_until(Instant::now() + STATUS_INTERVAL, is_finished) {
+            let status = cluster.get_status();
+            if status.is_healthy()
+                && has_caught_up(&status, &previous_status)
+                && !status.iter_members().any(is_killed)
+            {
+                return Ok(Some(fault_time.elapsed()));
+            }
+            previous_status = status;
+        }
+        eprintln!("warning: the run ended before full redundancy; raise --seconds to measure the recovery");
+        Ok(None)
+    }
+
+    /// Selects `count` consecutive slots of each array, from a different slot in each.
+    fn select_processes(&self, status: &ClusterStatus) -> anyhow::Result<Vec<Process>> {
+        let mut processes = Vec::new();
+        for (index, array) in status.arrays.iter().enumerate() {
+            let (count, tolerance) = (self.count, array.loss_tolerance);
+            ensure!(
+                count as i32 <= tolerance,
+                "--fault-count {count} could lose data: array {index} tolerates {} more losses",
+                tolerance.max(0)
+            );
+            for member in array.members.iter().cycle().skip(index).take(count) {
+                let process = open_process(status, member);
+                processes.push(
+                    process.with_context(|| format!("cannot signal array {index}, slot {}", member.slot))?,
+                );
+            }
+        }
+        Ok(processes)
+    }
+}
+
+fn open_process(status: &ClusterStatus, member: &SlotStatus) -> anyhow::Result<Process> {
+    let pid = member.pid.context("the enclave is not running")?;
+    ensure!(
+        member.address.ip().is_loopback(),
+        "--fault requires a local cluster, but {} is remote",
+        member.address
+    );
+    let descriptor = pidfd_open(Pid::from_raw(pid as i32).context("the pid is 0")?, PidfdFlags::empty())?;
+    // A host in another pid namespace reports pids that name other processes here.
+    let host_pid = status.hosts.iter().find(|host| host.name == member.host).and_then(|host| host.pid);
+    let expected_line = format!("PPid:\t{}", host_pid.context("the host does not answer")?);
+    let is_child =
+        fs::read_to_string(format!("/proc/{pid}/status"))?.lines().any(|line| line == expected_line);
+    ensure!(is_child, "process {pid} is not a child of host {}", member.host);
+    Ok(Process { pid, descriptor })
+}
+
+fn send_signal(processes: &[Process], signal: Signal) {
+    for Process { pid, descriptor } in processes {
+        match pidfd_send_signal(descriptor, signal) {
+            // A paused enclave that was replaced exits by itself.
+            Ok(()) | Err(rustix::io::Errno::SRCH) => {}
+            Err(error) => eprintln!("warning: cannot send {signal:?} to process {pid}: {error}"),
+        }
+    }
+}
+
+/// Whether every member has each entry that its array had committed at `earlier`. A resumed member
+/// reports itself as a voter before that.
+fn has_caught_up(status: &ClusterStatus, earlier: &ClusterStatus) -> bool {
+    status.arrays.iter().zip(&earlier.arrays).all(|(array, earlier_array)| {
+        let earlier_commit = earlier_array.members.iter().map(|member| member.report.commit).max();
+        array.members.iter().all(|member| Some(member.report.last) >= earlier_commit)
+    })
+}
+
+/// Returns false if `is_finished` is set first.
+fn sleep_until(deadline: Instant, is_finished: &AtomicBool) -> bool {
+    while !is_finished.load(Ordering::Relaxed) {
+        let Some(remaining) = deadline.checked_duration_since(Instant::now()) else { return true };
+        thread::sleep(remaining.min(SLEEP_INTERVAL));
+    }
+    false
+}

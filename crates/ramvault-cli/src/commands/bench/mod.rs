@@ -1,0 +1,130 @@
+//! `ramvault bench`: a verified load on the cluster's volume.
+
+mod arguments;
+mod fault;
+mod preparation;
+mod report;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use ramvault::{Volume, block_on};
+use ramvault_harness::load::{VolumeTarget, Workload, get_process_cpu_time, run_load};
+use ramvault_host::Cluster;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+pub use self::arguments::Arguments;
+use self::fault::Fault;
+use self::report::BenchReport;
+use crate::progress::create_progress_bar;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    // Attaching fences the previous signer, so every argument is checked first.
+    let cluster = arguments.attach.cluster.open()?;
+    let credential = cluster.load_credential()?;
+    let workload = arguments.create_workload(credential.capacity())?;
+    let fault = arguments.fault.create_fault(&cluster, &workload)?;
+    arguments.attach.check_signer(&cluster)?;
+
+    let addresses = cluster.get_addresses();
+    let attach_start = Instant::now();
+    let volume =
+        block_on(Volume::attach_with_options(&credential, &addresses, arguments.create_volume_options()))
+            .context("cannot attach")?;
+    let has_committed = VolumeTarget::rewrite_first_sector(&volume).context("cannot access sector 0")?;
+    let attach_to_first_commit = has_committed.then(|| attach_start.elapsed());
+
+    let target = VolumeTarget::new(volume);
+    preparation::prepare_volume(&target, &credential, &arguments.attach.cluster.directory, &workload)?;
+    let (mut report, fault_result) = measure_load(&arguments, &cluster, &target, &workload, fault)?;
+    report.attach_to_first_commit_ms = attach_to_first_commit.map(|time| 1e3 * time.as_secs_f64());
+    let verification_result = if arguments.verify { verify_volume(&target, &mut report) } else { Ok(()) };
+
+    if arguments.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        print!("{report}");
+    }
+    if let Some(error) = target.first_error() {
+        eprintln!("warning: {} operations failed; the first: {error}", report.load.error_count);
+    }
+    if let Some(mismatch) = target.first_mismatch() {
+        bail!("{} wrong answers; the first: {mismatch}", report.load.mismatch_count);
+    }
+    if let Some(error) = target.permanent_error() {
+        bail!("the run ended early: {error}");
+    }
+    fault_result.and(verification_result)
+}
+
+/// Returns the report, and whether the run went as requested.
+fn measure_load(
+    arguments: &Arguments,
+    cluster: &Cluster,
+    target: &VolumeTarget,
+    workload: &Workload,
+    fault: Option<Fault>,
+) -> anyhow::Result<(BenchReport, anyhow::Result<()>)> {
+    // The first signal ends the run in order, which resumes paused enclaves. A second one exits at once.
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_interrupted))?;
+        signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
+    }
+    let is_finished = &AtomicBool::new(false);
+    let options = arguments.create_load_options();
+
+    let initial_cluster_cpu_s = cluster.get_status().get_cpu_seconds();
+    let initial_signer_cpu_time = get_process_cpu_time();
+    let start = Instant::now();
+    thread::scope(|scope| {
+        let fault_thread = fault.map(|fault| scope.spawn(move || fault.inject(cluster, start, is_finished)));
+        scope.spawn(move || show_progress(workload.get_duration(), start, is_finished));
+        let load = run_load(target, workload, &options, &is_interrupted);
+        let elapsed_s = start.elapsed().as_secs_f64();
+        let signer_cpu_cores = (get_process_cpu_time() - initial_signer_cpu_time).as_secs_f64() / elapsed_s;
+        is_finished.store(true, Ordering::Relaxed);
+        // A host that has stopped answering no longer counts, which could make the difference negative.
+        let enclave_cpu_cores =
+            (cluster.get_status().get_cpu_seconds() - initial_cluster_cpu_s).max(0.0) / elapsed_s;
+
+        let recovery_time =
+            fault_thread.map_or(Ok(None), |thread| thread.join().expect("the fault thread panicked"));
+        let report = BenchReport {
+            load,
+            cpu_cores: signer_cpu_cores + enclave_cpu_cores,
+            signer_cpu_cores,
+            enclave_cpu_cores,
+            attach_to_first_commit_ms: None,
+            recovery_s: recovery_time.as_ref().ok().copied().flatten().map(|time| time.as_secs_f64()),
+            verified_sector_count: 0,
+        };
+        // From here on, one signal exits.
+        let was_interrupted = is_interrupted.swap(true, Ordering::Relaxed);
+        ensure!(!was_interrupted, "interrupted after {elapsed_s:.1} s");
+        Ok((report, recovery_time.map(drop)))
+    })
+}
+
+fn show_progress(duration: Option<Duration>, start: Instant, is_finished: &AtomicBool) {
+    let Some(duration) = duration else { return };
+    let bar = create_progress_bar("Measuring (seconds)", duration.as_secs());
+    while !bar.is_hidden() && !is_finished.load(Ordering::Relaxed) {
+        bar.set_position(start.elapsed().min(duration).as_secs());
+        thread::sleep(PROGRESS_INTERVAL);
+    }
+}
+
+fn verify_volume(target: &VolumeTarget, report: &mut BenchReport) -> anyhow::Result<()> {
+    let capacity = target.volume().capacity();
+    let bar = create_progress_bar("Verifying sectors", capacity);
+    report.load.mismatch_count +=
+        target.verify_all(|count| bar.inc(count)).context("cannot verify the volume")?;
+    report.verified_sector_count = capacity;
+    Ok(())
+}

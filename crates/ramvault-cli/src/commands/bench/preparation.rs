@@ -1,0 +1,44 @@
+//! Makes every sector hold benchmark data, and refuses a volume that holds other data.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Context;
+use ramvault::Credential;
+use ramvault_harness::load::{Survey, VolumeTarget, Workload};
+
+use crate::progress::create_progress_bar;
+
+/// Names the volume and the epoch of the last `bench` that left the volume full.
+const MARKER_FILE_NAME: &str = "bench-filled";
+const FIRST_EPOCH: u32 = 1;
+
+/// Every attach takes the next epoch, so consecutive epochs prove that no other signer has written.
+/// Without that proof, this reads the whole volume.
+pub fn prepare_volume(
+    target: &VolumeTarget,
+    credential: &Credential,
+    cluster_directory: &Path,
+    workload: &Workload,
+) -> anyhow::Result<()> {
+    let marker_path = cluster_directory.join(MARKER_FILE_NAME);
+    let volume_id = hex::encode(credential.homes()[0].compute_id().0);
+    let format_marker = |epoch: u32| format!("{volume_id} {epoch}\n");
+    let (epoch, capacity) = (target.volume().epoch(), credential.capacity());
+
+    if fs::read_to_string(&marker_path).ok() != Some(format_marker(epoch - 1)) {
+        let survey = if epoch == FIRST_EPOCH {
+            Survey::assume_empty(capacity)
+        } else {
+            let bar = create_progress_bar("Checking for other data", capacity);
+            target.survey(|count| bar.inc(count)).context("cannot benchmark this volume")?
+        };
+        let bar = create_progress_bar("Filling sectors", survey.get_empty_count());
+        target.fill(&survey, |count| bar.inc(count)).context("cannot fill the volume")?;
+    }
+    if !workload.has_discards() {
+        fs::write(&marker_path, format_marker(epoch))
+            .with_context(|| format!("cannot write {}", marker_path.display()))?;
+    }
+    Ok(())
+}

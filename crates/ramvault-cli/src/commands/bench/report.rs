@@ -1,0 +1,60 @@
+//! The output of `bench`.
+
+use std::fmt;
+
+use indicatif::HumanCount;
+use ramvault_harness::load::LoadReport;
+
+#[derive(serde::Serialize)]
+pub struct BenchReport {
+    /// The sum of the next two.
+    pub cpu_cores: f64,
+    /// This process, including the load generator.
+    pub signer_cpu_cores: f64,
+    /// All enclaves and their supervisors.
+    pub enclave_cpu_cores: f64,
+    /// Absent if sector 0 was not yet filled.
+    pub attach_to_first_commit_ms: Option<f64>,
+    /// From `--fault` to full redundancy. Absent if the run ended first.
+    pub recovery_s: Option<f64>,
+    pub verified_sector_count: u64,
+    #[serde(flatten)]
+    pub load: LoadReport,
+}
+
+impl fmt::Display for BenchReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let load = &self.load;
+        let [rate, count, p50, p99, p999, max, gap] = [
+            load.operations_per_s.round() as u64,
+            load.operation_count,
+            load.p50_us,
+            load.p99_us,
+            load.p999_us,
+            load.max_us,
+            load.max_gap_us,
+        ]
+        .map(HumanCount);
+        writeln!(formatter, "throughput     {rate}/s ({count} operations in {:.1} s)", load.duration_s)?;
+        writeln!(formatter, "latency        p50 {p50} us, p99 {p99} us, p99.9 {p999} us, max {max} us")?;
+        writeln!(formatter, "longest gap    {gap} us")?;
+        let kinds = load.error_counts_by_kind.iter().map(|(kind, count)| format!(" ({kind}: {count})"));
+        writeln!(formatter, "errors         {}{}", load.error_count, kinds.collect::<String>())?;
+        writeln!(formatter, "wrong answers  {}", load.mismatch_count)?;
+        let Self { cpu_cores, signer_cpu_cores: signer, enclave_cpu_cores: enclaves, .. } = self;
+        writeln!(
+            formatter,
+            "CPU            {cpu_cores:.1} cores (signer {signer:.1}, enclaves {enclaves:.1})"
+        )?;
+        if let Some(milliseconds) = self.attach_to_first_commit_ms {
+            writeln!(formatter, "first commit   {milliseconds:.0} ms after the start of attach")?;
+        }
+        if let Some(seconds) = self.recovery_s {
+            writeln!(formatter, "recovery       full redundancy {seconds:.1} s after the fault")?;
+        }
+        if self.verified_sector_count > 0 {
+            writeln!(formatter, "verified       {} sectors", HumanCount(self.verified_sector_count))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! `ramvault bench` against real clusters.
+
+mod support;
+
+use std::process::Stdio;
+
+use ramvault_harness::load::{Stamp, VolumeTarget, build_content};
+use serde_json::Value;
+use support::{TestCluster, assert_refusal, assert_success, wait_until};
+
+const SECTOR_COUNT: u64 = 500;
+
+/// Asserts that the run succeeded with no error and no wrong answer.
+#[track_caller]
+fn run_bench(cluster: &TestCluster, arguments: &[&str]) -> Value {
+    let output = cluster.command("bench").arg("--json").args(arguments).output().unwrap();
+    let report: Value = serde_json::from_slice(&assert_success(output)).unwrap();
+    assert!(report["error_count"] == 0 && report["mismatch_count"] == 0, "{arguments:?}: {report}");
+    report
+}
+
+#[test]
+fn every_operation_runs_in_open_and_closed_loop() {
+    let cluster = TestCluster::start(2, SECTOR_COUNT);
+    for (index, operation) in ["read", "write", "update"].into_iter().enumerate() {
+        let report =
+            run_bench(&cluster, &["--op", operation, "--rate", "500", "--seconds", "1", "--seed", "1"]);
+        assert!((400..600).contains(&report["operation_count"].as_u64().unwrap()), "{report}");
+        assert_eq!(report["attach_to_first_commit_ms"].is_number(), index > 0);
+        for key in ["operations_per_s", "p50_us", "p99_us", "p999_us", "max_us", "cpu_cores"] {
+            assert!(report[key].as_f64().unwrap() > 0.0, "{key} in {report}");
+        }
+        let report =
+            run_bench(&cluster, &["--op", operation, "--rate=0", "--depth=64", "--seconds=0.5", "--verify"]);
+        assert_eq!(report["verified_sector_count"], SECTOR_COUNT);
+    }
+}
+
+#[test]
+fn other_data_is_refused_and_preserved_also_after_a_fill() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    for _ in 0..2 {
+        assert_success(cluster.write_sector(321, b"wallet"));
+        assert_refusal(cluster.run(&["bench"]), "sector 321 holds data that no benchmark wrote");
+        assert!(assert_success(cluster.read_sector(321)).starts_with(b"wallet"));
+        assert_success(cluster.run(&["discard", "321"]));
+        run_bench(&cluster, &["--rate=100", "--seconds=0.1", "--verify"]);
+    }
+}
+
+#[test]
+fn a_trace_is_replayed_and_its_discards_are_filled_by_the_next_run() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let path = cluster.directory().join("trace.csv");
+    let rows =
+        "0,write,1\n10,update,1\n20,discard,1\n30,read,1\n9000,update,1\n9000,discard,2\n50000,read,2\n";
+    std::fs::write(&path, format!("time_us,op,sector\n{rows}")).unwrap();
+    assert_eq!(run_bench(&cluster, &["--trace", path.to_str().unwrap(), "--verify"])["operation_count"], 7);
+    run_bench(&cluster, &["--op=read", "--rate=100", "--seconds=0.1", "--verify"]);
+}
+
+#[test]
+fn invalid_arguments_are_refused_without_fencing_the_signer() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let volume = cluster.attach();
+    let path = cluster.directory().join("trace.csv");
+    std::fs::write(&path, "time_us,op,sector\n0,read,500\n").unwrap();
+    for (arguments, cause) in [
+        (&["--trace", path.to_str().unwrap(), "--force"][..], "line 2: sector 500 is out of range"),
+        (&["--sectors=501", "--force"], "exceeds the capacity"),
+        (&["--fault=kill", "--fault-count=4", "--force"], "could lose data"),
+        (&["--fault=kill", "--fault-at=10", "--force"], "not within the run"),
+        (&[], "--force"),
+    ] {
+        assert_refusal(cluster.command("bench").args(arguments).output().unwrap(), cause);
+    }
+    volume.write(0, b"still the signer").wait().unwrap();
+}
+
+#[test]
+fn a_fenced_run_ends_with_an_error() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let mut command = cluster.command("bench");
+    let bench =
+        command.args(["--rate=200", "--seconds=600"]).stdout(Stdio::null()).stderr(Stdio::piped()).spawn();
+    wait_until("the volume is filled", || cluster.directory().join("bench-filled").exists());
+    let _successor = cluster.attach();
+    assert_refusal(bench.unwrap().wait_with_output().unwrap(), "the run ended early: fenced");
+}
+
+#[test]
+fn faults_reach_every_array_and_lose_nothing() {
+    let cluster = TestCluster::start(2, SECTOR_COUNT);
+    for fault in ["--fault=pause", "--fault=kill"] {
+        run_bench(
+            &cluster,
+            &["--rate=500", "--seconds=4", fault, "--fault-at=0.5", "--pause-seconds=1", "--verify"],
+        );
+        cluster.wait_until_healthy();
+    }
+    for array in cluster.get_status().arrays {
+        assert!(array.members.iter().filter(|member| member.restart_count > 0).count() >= 3, "{array:?}");
+    }
+}
+
+#[test]
+fn the_verifier_reports_rolled_back_and_misdirected_sectors() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let volume = cluster.attach();
+    let target = VolumeTarget::new(volume.clone());
+    target.prepare().unwrap();
+    assert_eq!(target.verify_all(|_| ()).unwrap(), 0);
+    volume.write(3, &build_content(3, Stamp { run_id: 0, sequence: 1 })).wait().unwrap();
+    volume.write(4, volume.read(5).wait().unwrap().data().unwrap()).wait().unwrap();
+    volume.discard(6).wait().unwrap();
+    assert_eq!(target.verify_all(|_| ()).unwrap(), 3);
+    assert!(target.first_mismatch().unwrap().starts_with("sector 3:"));
+}
