@@ -5,6 +5,7 @@
 
 mod arguments;
 mod commands;
+mod nbd;
 mod progress;
 mod status_view;
 mod volume_arguments;

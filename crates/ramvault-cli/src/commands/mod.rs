@@ -8,6 +8,7 @@ mod down;
 mod host;
 mod keygen;
 mod move_slots;
+mod nbd;
 mod sector;
 mod sign;
 mod simulate;
@@ -31,6 +32,8 @@ pub enum Command {
     Discard(sector::Arguments),
     /// Measure a verified load; fills the volume, and refuses one with other data
     Bench(bench::Arguments),
+    /// Serve the volume as a Network Block Device on a Unix socket
+    Nbd(nbd::Arguments),
     /// Generate the platform, release and control keys
     Keygen(keygen::Arguments),
     /// Sign an enclave binary with the release key
@@ -63,6 +66,7 @@ impl Command {
             Self::Write(arguments) => sector::run_write(arguments),
             Self::Discard(arguments) => sector::run_discard(arguments),
             Self::Bench(arguments) => bench::run(arguments),
+            Self::Nbd(arguments) => nbd::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
             Self::Sign(arguments) => sign::run(arguments),
             Self::Host(arguments) => host::run(arguments),

@@ -1,0 +1,89 @@
+//! A Network Block Device server that exports a volume. `docs/nbd.md` describes its behavior.
+
+mod device;
+mod handshake;
+mod socket;
+#[cfg(test)]
+mod tests;
+mod transmission;
+mod wire;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use device::{Device, SectorStore};
+pub use socket::bind_private_socket;
+
+/// Further connections are closed at once. With the budget of each, this bounds the server's memory.
+const MAX_CONNECTIONS: usize = 32;
+/// Frees the connection slot of a client that never finishes negotiating.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a stopping server waits for its clients to take the replies to open requests.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Serves `store` until `stop` completes, or fails once another signer has fenced it.
+pub async fn serve<S: SectorStore>(
+    listener: UnixListener,
+    store: S,
+    stop: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let device = Arc::new(Device::new(store));
+    let (stop_sender, stop_receiver) = watch::channel(());
+    let mut connections = JoinSet::new();
+    let mut stop = std::pin::pin!(stop);
+    let result = loop {
+        let accepted = tokio::select! {
+            accepted = listener.accept() => accepted,
+            () = &mut stop => break Ok(()),
+            error = device.wait_fenced() => break Err(error).context("the NBD server cannot continue"),
+        };
+        while connections.try_join_next().is_some() {}
+        match accepted {
+            Ok(_) if connections.len() >= MAX_CONNECTIONS => {
+                tracing::warn!("refused an NBD connection: the limit is {MAX_CONNECTIONS}");
+            }
+            Ok((stream, _)) => {
+                let connection = serve_connection(stream, device.clone(), stop_receiver.clone());
+                connections.spawn(async {
+                    if let Err(error) = connection.await {
+                        tracing::warn!(%error, "closed an NBD connection");
+                    }
+                });
+            }
+            Err(error) => {
+                // A descriptor shortage is temporary, and must not end the open connections.
+                tracing::warn!(%error, "cannot accept an NBD connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    };
+    drop((listener, stop_sender));
+    if timeout(DRAIN_TIMEOUT, connections.join_all()).await.is_err() {
+        tracing::warn!("dropped NBD replies that were still unsent after {DRAIN_TIMEOUT:?}");
+    }
+    result
+}
+
+/// Runs both protocol phases. The server stops by dropping the sender of `stop`.
+async fn serve_connection<S: SectorStore>(
+    mut stream: UnixStream,
+    device: Arc<Device<S>>,
+    mut stop: watch::Receiver<()>,
+) -> io::Result<()> {
+    let negotiation = timeout(HANDSHAKE_TIMEOUT, handshake::negotiate_export(&mut stream, device.size()));
+    let outcome = tokio::select! {
+        outcome = negotiation => outcome??,
+        _ = stop.changed() => return Ok(()),
+    };
+    match outcome {
+        handshake::Outcome::Transmission => transmission::serve_requests(stream, device, stop).await,
+        handshake::Outcome::Aborted => Ok(()),
+    }
+}

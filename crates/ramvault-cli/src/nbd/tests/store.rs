@@ -1,0 +1,63 @@
+//! A sector store in memory that stalls and refuses on demand.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+
+use ramvault::{Error, SECTOR_BYTES};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
+
+use crate::nbd::device::SectorStore;
+
+pub const SIZE: u64 = 64 << 20;
+
+#[derive(Default)]
+pub struct MemoryStore {
+    pub started_count: AtomicUsize,
+    sectors: Mutex<HashMap<u64, Vec<u8>>>,
+    refusals: Mutex<VecDeque<Error>>,
+    stall: Arc<RwLock<()>>,
+}
+
+impl MemoryStore {
+    /// Makes each of the next operations fail with one of `errors`.
+    pub fn refuse_next(&self, errors: impl IntoIterator<Item = Error>) {
+        self.refusals.lock().unwrap().extend(errors);
+    }
+
+    /// Keeps operations from finishing until the guard is dropped.
+    pub async fn stall(&self) -> OwnedRwLockWriteGuard<()> {
+        self.stall.clone().write_owned().await
+    }
+
+    async fn start_operation(&self) -> Result<(), Error> {
+        self.started_count.fetch_add(1, Ordering::SeqCst);
+        drop(self.stall.read().await);
+        self.refusals.lock().unwrap().pop_front().map_or(Ok(()), Err)
+    }
+}
+
+impl SectorStore for Arc<MemoryStore> {
+    fn get_sector_count(&self) -> u64 {
+        SIZE / SECTOR_BYTES as u64
+    }
+
+    async fn read_sector(&self, sector: u64) -> Result<Option<impl AsRef<[u8]>>, Error> {
+        self.start_operation().await?;
+        Ok(self.sectors.lock().unwrap().get(&sector).cloned())
+    }
+
+    async fn write_sector(&self, sector: u64, start: usize, data: &[u8]) -> Result<(), Error> {
+        self.start_operation().await?;
+        let mut sectors = self.sectors.lock().unwrap();
+        let stored = sectors.entry(sector).or_insert_with(|| vec![0; SECTOR_BYTES]);
+        stored[start..][..data.len()].copy_from_slice(data);
+        Ok(())
+    }
+
+    async fn discard_sector(&self, sector: u64) -> Result<(), Error> {
+        self.start_operation().await?;
+        self.sectors.lock().unwrap().remove(&sector);
+        Ok(())
+    }
+}
