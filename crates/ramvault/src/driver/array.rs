@@ -46,6 +46,7 @@ impl ArrayConnection {
                 EndpointEvent::Refused { .. } => {}
             }
         }
+        self.endpoint.raise_min_release(now, self.writer.record().min_release);
         self.endpoint.handle_timeout(now);
         if self.writer.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.writer.handle_timeout(now);
