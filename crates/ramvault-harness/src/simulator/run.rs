@@ -9,7 +9,7 @@ use super::adversary::{Adversary, Fault};
 use super::coverage::Coverage;
 use super::random::Random;
 use super::scenario::{FaultLimit, Level, Scenario};
-use super::workload::{ArrayWorkload, Workload};
+use super::workload::{ArrayWorkload, VolumeWorkload, Workload};
 use super::{Cluster, ClusterConfig, FIRST_RELEASE, NodeId};
 
 /// How long each part of the recovery may take, in virtual time.
@@ -46,14 +46,17 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
     cluster.trace(format_args!("{scenario:?}"));
     let adversary = Adversary::new(&scenario, &mut cluster, random.draw_seed());
     let workload: Box<dyn Workload> = match &scenario.volume {
-        _ => Box::new(ArrayWorkload::new(random.draw_seed())),
+        None => Box::new(ArrayWorkload::new(random.draw_seed())),
+        Some(shape) => {
+            Box::new(VolumeWorkload::new(shape, scenario.cluster.geometry.body_bytes(), random.draw_seed()))
+        }
     };
     let mut run = Run { cluster, adversary, workload, random };
     run.inject_faults(&scenario);
     let has_recovered = run.check_progress();
 
     let mut coverage = Coverage::default();
-    run.workload.finish(&mut coverage);
+    run.workload.finish(&run.cluster, &mut coverage);
     coverage.add("steps", run.cluster.get_step_count());
     coverage.add("recovered_runs", has_recovered.into());
     count_member_paths(&run.cluster, &mut coverage);

@@ -56,9 +56,11 @@ impl WriterHistory {
                 }
             }
             ArrayCommand::Read { token, sector } => {
-                drop(self.read_submissions.insert(token, (sector, submission)))
+                self.read_submissions.insert(token, (sector, submission));
             }
-            ArrayCommand::Confirm { token } => drop(self.confirm_submissions.insert(token, submission)),
+            ArrayCommand::Confirm { token } => {
+                self.confirm_submissions.insert(token, submission);
+            }
             ArrayCommand::WaitStable { token } => {
                 self.stable_submissions.insert(token, (self.last_write_token, submission));
             }

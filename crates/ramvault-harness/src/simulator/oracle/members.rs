@@ -26,14 +26,22 @@ pub(super) struct MemberView {
     holdings: Vec<Holding>,
     /// Sectors that the host corrupted, each with the version that ends the damage.
     corrupted: Vec<(SectorIndex, Version)>,
+    was_corrupted: bool,
     is_damaged: bool,
 }
 
 impl MemberView {
     pub fn iter_committed_shards(&self) -> impl Iterator<Item = (SectorIndex, Version)> {
-        let committed =
-            self.holdings.iter().filter(|held| held.has_shard && held.location != ShardLocation::Provisional);
-        committed.map(|held| (held.sector, held.version))
+        let is_committed = |held: &&Holding| held.location != ShardLocation::Provisional;
+        let shards = self.holdings.iter().filter(|held| held.has_shard && !self.is_kept_by_host(held));
+        shards.filter(is_committed).map(|held| (held.sector, held.version))
+    }
+
+    /// The host can put an old cell back. It can also change the version by which an overwrite finds the
+    /// old spare, which then lasts until the member learns that `stable` has passed it.
+    fn is_kept_by_host(&self, held: &Holding) -> bool {
+        let is_detached_spare = held.location == ShardLocation::Spare && self.was_corrupted;
+        self.is_corrupted(held.sector) || (is_detached_spare && held.version > self.status.stable)
     }
 
     fn find_table_cell(&self, sector: SectorIndex) -> Option<&Holding> {
@@ -60,6 +68,7 @@ impl ArrayOracle {
             status,
             holdings,
             corrupted,
+            was_corrupted: false,
             is_damaged: false,
         });
         self.needs_check = true;
@@ -76,6 +85,7 @@ impl ArrayOracle {
         let view = &mut self.views[index];
         let version = view.find_table_cell(sector).map(|cell| cell.version).unwrap_or_default();
         view.corrupted.push((sector, version));
+        view.was_corrupted = true;
         self.has_corruption = true;
     }
 
@@ -187,7 +197,10 @@ impl ArrayOracle {
         for spare in view.holdings.iter().filter(|held| held.location == ShardLocation::Spare) {
             let is_current =
                 view.find_table_cell(spare.sector).is_some_and(|cell| cell.version == spare.version);
-            assert!(is_current || self.has_corruption, "bounds: {key:?} keeps the superseded {spare:?}");
+            assert!(
+                is_current || view.was_corrupted || self.lost_sectors.contains(&spare.sector),
+                "bounds: {key:?} keeps the superseded {spare:?}"
+            );
         }
         if status.role == Role::Voter {
             self.check_table_versions(view, status.last.min(status.commit));
@@ -230,7 +243,7 @@ impl ArrayOracle {
             let is_rolled_back =
                 held.location == ShardLocation::Provisional && view.status.record != *self.get_record();
             assert!(
-                held.version >= newest || is_rolled_back || view.is_corrupted(held.sector),
+                held.version >= newest || is_rolled_back || view.is_kept_by_host(held),
                 "erasure: {:?} has {held:?}, although version {newest} is at or below stable {}",
                 view.key,
                 self.stable

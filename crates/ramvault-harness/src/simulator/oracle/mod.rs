@@ -226,11 +226,19 @@ impl ArrayOracle {
         }
     }
 
+    pub fn has_corruption(&self) -> bool {
+        self.has_corruption
+    }
+
+    /// Returns `None` for a sector that was never written or is discarded.
+    pub fn get_newest_plaintext(&self, sector: SectorIndex) -> Option<&Plaintext> {
+        self.log.get_write(sector, *self.log.get_versions(sector).last()?)?.plaintext.as_ref()
+    }
+
     /// Returns the committed values of which a live member of the newest record holds a shard.
     pub fn iter_held_plaintexts(&self) -> impl Iterator<Item = &Plaintext> {
-        self.iter_listed_views()
-            .flat_map(MemberView::iter_committed_shards)
-            .filter_map(|(sector, version)| self.log.get_write(sector, version)?.plaintext.as_ref())
+        let shards = self.iter_listed_views().flat_map(MemberView::iter_committed_shards);
+        shards.filter_map(|(sector, version)| self.log.get_write(sector, version)?.plaintext.as_ref())
     }
 
     fn iter_listed_views(&self) -> impl Iterator<Item = &MemberView> {

@@ -182,7 +182,10 @@ impl Workload for ArrayWorkload {
         Some("the final operations finish")
     }
 
-    fn finish(&mut self, coverage: &mut Coverage) {
+    fn finish(&mut self, _: &Cluster, coverage: &mut Coverage) {
+        for name in ["array_reads", "refused_array_reads", "fenced_writers"] {
+            self.coverage.add(name, 0);
+        }
         coverage.merge(&self.coverage);
     }
 }

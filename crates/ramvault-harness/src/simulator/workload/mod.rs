@@ -1,8 +1,12 @@
 //! The simulated signers.
 
 mod array;
+mod signer;
+mod volume;
+mod volume_history;
 
 pub(super) use self::array::ArrayWorkload;
+pub(super) use self::volume::VolumeWorkload;
 use super::Cluster;
 use super::coverage::Coverage;
 
@@ -24,5 +28,5 @@ pub(super) trait Workload {
     fn advance_final_check(&mut self, cluster: &mut Cluster) -> Option<&'static str>;
 
     /// Runs the checks that need the whole history, and adds this workload's counters.
-    fn finish(&mut self, coverage: &mut Coverage);
+    fn finish(&mut self, cluster: &Cluster, coverage: &mut Coverage);
 }

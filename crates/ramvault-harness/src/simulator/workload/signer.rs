@@ -1,0 +1,81 @@
+//! One simulated signer process: a `VolumeState` wired to a writer for each array.
+
+use std::time::Duration;
+
+use ramvault_protocol::volume::{
+    OperationId, SectorValue, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus, VolumeVersion,
+};
+use ramvault_protocol::{Epoch, Timestamp};
+
+use super::volume_history::Floors;
+use crate::simulator::{Cluster, NodeId};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Request {
+    Read { sector: u64 },
+    Write { write_index: usize },
+    BeginUpdate { update_index: usize },
+    WaitErased { sector: u64, version: VolumeVersion },
+}
+
+/// What was true when an operation began.
+#[derive(Clone)]
+pub(super) struct Start {
+    pub floors: Floors,
+    /// The epoch that owned the deciding array.
+    pub owner_epoch: Epoch,
+}
+
+/// An update whose function has not decided yet.
+pub(super) struct OpenUpdate {
+    pub update_index: usize,
+    pub id: OperationId,
+    pub sector: u64,
+    pub start: Start,
+    /// The function's input, once it has arrived.
+    pub value: Option<SectorValue>,
+}
+
+pub(super) struct Signer {
+    pub volume: VolumeState<(Request, Start)>,
+    /// Indexed by array.
+    pub writers: Vec<NodeId>,
+    /// Set once the volume serves.
+    pub epoch: Option<Epoch>,
+    pub updates: Vec<OpenUpdate>,
+    /// How far the host has moved the volume's clock forward.
+    pub clock_offset: Duration,
+}
+
+impl Signer {
+    pub fn start(cluster: &mut Cluster, layout: &VolumeLayout, config: &VolumeConfig) -> Self {
+        Self {
+            volume: VolumeState::new(layout.clone(), config.clone(), cluster.get_time()),
+            writers: (0..layout.array_count()).map(|array| cluster.start_writer(array)).collect(),
+            epoch: None,
+            updates: Vec::new(),
+            clock_offset: Duration::ZERO,
+        }
+    }
+
+    pub fn get_time(&self, cluster: &Cluster) -> Timestamp {
+        cluster.get_time() + self.clock_offset
+    }
+
+    pub fn is_timeout_due(&self, cluster: &Cluster) -> bool {
+        self.volume.poll_timeout().is_some_and(|deadline| deadline <= self.get_time(cluster))
+    }
+
+    pub fn has_failed(&self) -> bool {
+        matches!(self.volume.get_status(), VolumeStatus::Failed(_))
+    }
+
+    pub fn forward_commands(&mut self, cluster: &mut Cluster) {
+        if let VolumeStatus::Serving { epoch } = self.volume.get_status() {
+            self.epoch = Some(*epoch);
+        }
+        while let Some((array, command)) = self.volume.poll_command() {
+            cluster.submit(self.writers[array], command);
+        }
+    }
+}

@@ -1,0 +1,439 @@
+//! Signers that call a volume: transfers that conserve the total balance, and every other operation.
+
+use std::time::Duration;
+
+use ramvault_protocol::Plaintext;
+use ramvault_protocol::volume::{
+    Completion, Operation, Outcome, SectorContent, SectorValue, SectorWrite, UpdateDecision, VolumeConfig,
+    VolumeError, VolumeLayout, VolumeVersion,
+};
+
+use super::Workload;
+use super::signer::{OpenUpdate, Request, Signer, Start};
+use super::volume_history::{VolumeHistory, Wallet};
+use crate::simulator::Cluster;
+use crate::simulator::coverage::Coverage;
+use crate::simulator::random::Random;
+use crate::simulator::scenario::VolumeShape;
+
+#[derive(Clone, Copy)]
+enum Action {
+    Read,
+    Write,
+    Batch,
+    Transfer,
+    Update,
+    WaitErased,
+    AdvanceClock,
+}
+
+pub(in crate::simulator) struct VolumeWorkload {
+    random: Random,
+    layout: VolumeLayout,
+    config: VolumeConfig,
+    signers: Vec<Signer>,
+    action_weights: [(Action, usize); 7],
+    /// The sectors below this are accounts, whose balances sum to 0. The others take any write.
+    account_count: u64,
+    history: VolumeHistory,
+    /// The last version and balance that any caller saw of each sector. Conditional writes expect it.
+    known: Vec<(VolumeVersion, i64)>,
+    /// For each sector, the version below which `wait_erased` has reported everything erased.
+    erased_below: Vec<VolumeVersion>,
+    update_count: usize,
+    /// The operations of the final check that have succeeded, or `None` before it.
+    final_step: Option<u64>,
+    coverage: Coverage,
+}
+
+fn get_balance(value: &SectorValue) -> i64 {
+    if let SectorContent::Written(body) = &value.content { Wallet::decode(body).balance } else { 0 }
+}
+
+/// Reads the sector and the version from a stored header, independently of the volume's own decoder.
+fn parse_header(plaintext: &Plaintext) -> (u64, VolumeVersion) {
+    let header = u128::from_le_bytes(plaintext.header);
+    let counter = (header >> 64) as u64 & (u64::MAX >> 1);
+    ((header as u32).into(), VolumeVersion { epoch: (header >> 32) as u32, counter })
+}
+
+impl VolumeWorkload {
+    pub fn new(shape: &VolumeShape, body_bytes: usize, seed: u64) -> Self {
+        let mut random = Random::new(seed);
+        let placement_key = u128::from(random.draw_seed()).to_le_bytes();
+        let layout =
+            VolumeLayout::new(shape.capacity, shape.home_count, shape.line_count, body_bytes, placement_key);
+        let base_weights = [
+            (Action::Read, 4),
+            (Action::Write, 4),
+            (Action::Batch, 2),
+            (Action::Transfer, 4),
+            (Action::Update, 3),
+            (Action::WaitErased, 1),
+            (Action::AdvanceClock, 1),
+        ];
+        Self {
+            layout: layout.expect("the shape is valid"),
+            config: shape.config.clone(),
+            signers: Vec::new(),
+            action_weights: base_weights
+                .map(|(action, weight)| (action, weight * random.choose(&[0, 1, 1, 3]))),
+            account_count: random.choose(&[0, 2, shape.capacity - 1]),
+            history: VolumeHistory::new(shape.capacity),
+            known: vec![Default::default(); shape.capacity as usize],
+            erased_below: vec![Default::default(); shape.capacity as usize],
+            update_count: 0,
+            final_step: None,
+            coverage: Coverage::default(),
+            random,
+        }
+    }
+
+    fn record_start(&self, cluster: &Cluster) -> Start {
+        Start {
+            floors: self.history.get_floors(),
+            owner_epoch: cluster.get_record(self.layout.deciding_array()).get_epoch(),
+        }
+    }
+
+    fn submit(&mut self, cluster: &mut Cluster, index: usize, operation: Operation, request: Request) {
+        let start = self.record_start(cluster);
+        let signer = &mut self.signers[index];
+        cluster.trace(format_args!("signer {:?} submits {request:?} {operation:?}", signer.writers[0]));
+        signer.volume.submit(signer.get_time(cluster), operation, (request, start));
+    }
+
+    /// `balance` is `None` for a discard.
+    fn create_write(
+        &self,
+        sector: u64,
+        balance: Option<i64>,
+        expected_version: Option<VolumeVersion>,
+    ) -> SectorWrite {
+        let write_index = self.history.get_next_write_index();
+        let body = balance.map(|balance| Wallet { write_index, balance }.encode(self.layout.body_bytes()));
+        SectorWrite { sector, body, expected_version }
+    }
+
+    fn submit_writes(&mut self, cluster: &mut Cluster, index: usize, mut writes: Vec<SectorWrite>) {
+        let request = Request::Write { write_index: self.history.get_next_write_index() };
+        self.history.begin_write(writes.clone(), self.history.get_floors());
+        let operation = if writes.len() == 1 {
+            Operation::Write(writes.remove(0))
+        } else {
+            Operation::WriteBatch(writes)
+        };
+        self.submit(cluster, index, operation, request);
+    }
+
+    /// Returns up to `count` distinct sectors of `range`.
+    fn draw_sectors(&mut self, range: std::ops::Range<u64>, count: usize) -> Vec<u64> {
+        let mut sectors: Vec<_> = range.collect();
+        (0..count.min(sectors.len()))
+            .map(|_| sectors.swap_remove(self.random.draw_index(sectors.len())))
+            .collect()
+    }
+
+    fn submit_operation(&mut self, cluster: &mut Cluster, index: usize) {
+        let capacity = self.layout.capacity();
+        let sector = self.random.draw_index(capacity as usize) as u64;
+        match self.random.choose_weighted(&self.action_weights).unwrap_or(Action::Write) {
+            Action::Read => self.submit(cluster, index, Operation::Read { sector }, Request::Read { sector }),
+            Action::Transfer if self.account_count > 0 => {
+                let amount = 1 + self.random.draw_index(1000) as i64;
+                let accounts = self.draw_sectors(0..self.account_count, 2).into_iter().zip([-amount, amount]);
+                let create_write = |(account, change): (u64, i64)| {
+                    let (version, balance) = self.known[account as usize];
+                    self.create_write(account, Some(balance + change), Some(version))
+                };
+                self.submit_writes(cluster, index, accounts.map(create_write).collect());
+            }
+            action @ (Action::Write | Action::Batch | Action::Transfer) => {
+                let count =
+                    if matches!(action, Action::Write) { 1 } else { self.random.draw_in_range(2..=3) };
+                let mut writes = Vec::new();
+                for sector in self.draw_sectors(self.account_count..capacity, count) {
+                    let expected_version =
+                        self.random.draw_bool(0.25).then_some(self.known[sector as usize].0);
+                    let balance = self.random.draw_bool(0.85).then_some(0);
+                    writes.push(self.create_write(sector, balance, expected_version));
+                }
+                self.submit_writes(cluster, index, writes);
+            }
+            Action::Update => self.begin_update(cluster, index, sector),
+            Action::WaitErased => self.submit_wait_erased(cluster, index, sector),
+            Action::AdvanceClock => {
+                self.signers[index].clock_offset +=
+                    self.random.draw_logarithmic_duration(Duration::from_secs(2));
+            }
+        }
+    }
+
+    fn submit_wait_erased(&mut self, cluster: &mut Cluster, index: usize, sector: u64) {
+        let version = self.known[sector as usize].0;
+        self.submit(
+            cluster,
+            index,
+            Operation::WaitErased { sector, version },
+            Request::WaitErased { sector, version },
+        );
+    }
+
+    fn begin_update(&mut self, cluster: &mut Cluster, index: usize, sector: u64) {
+        let (start, update_index) = (self.record_start(cluster), self.update_count);
+        self.update_count += 1;
+        let signer = &mut self.signers[index];
+        let create_context = || (Request::BeginUpdate { update_index }, start.clone());
+        if let Ok(begun) = signer.volume.begin_update(signer.get_time(cluster), sector, create_context) {
+            signer.updates.push(OpenUpdate { update_index, id: begun.id, sector, start, value: begun.value });
+        }
+    }
+
+    /// Lets each update whose input has arrived decide with `probability`. The others keep their locks.
+    fn finish_updates(&mut self, cluster: &mut Cluster, index: usize, probability: f64) {
+        let is_ready = |update: &mut OpenUpdate| update.value.is_some() && self.random.draw_bool(probability);
+        let ready_updates: Vec<_> = self.signers[index].updates.extract_if(.., is_ready).collect();
+        for OpenUpdate { id, sector, start, value, .. } in ready_updates {
+            let value = value.expect("the update is ready");
+            let now = self.signers[index].get_time(cluster);
+            let (request, decision) = match self.random.draw_index(10) {
+                0 => {
+                    self.signers[index].volume.cancel_update(now, id);
+                    continue;
+                }
+                1 => (Request::Read { sector }, UpdateDecision::Keep),
+                choice => {
+                    let balance = (choice > 2 || sector < self.account_count).then(|| get_balance(&value));
+                    let write = self.create_write(sector, balance, Some(value.version));
+                    let decision = write.body.clone().map_or(UpdateDecision::Discard, UpdateDecision::Write);
+                    let write_index = self.history.get_next_write_index();
+                    self.history.begin_write(vec![write], start.floors.clone());
+                    (Request::Write { write_index }, decision)
+                }
+            };
+            let signer = &mut self.signers[index];
+            cluster.trace(format_args!(
+                "signer {:?} updates sector {sector} from {}: {request:?}",
+                signer.writers[0], value.version
+            ));
+            signer.volume.finish_update(now, id, decision, (request, start));
+        }
+    }
+
+    fn drain_signer(&mut self, cluster: &mut Cluster, index: usize) {
+        loop {
+            self.signers[index].forward_commands(cluster);
+            let Some(completion) = self.signers[index].volume.poll_completion() else { break };
+            self.handle_completion(cluster, index, completion);
+        }
+    }
+
+    fn handle_completion(
+        &mut self,
+        cluster: &mut Cluster,
+        index: usize,
+        completion: Completion<(Request, Start)>,
+    ) {
+        let Completion { context: (request, start), result } = completion;
+        let signer = &mut self.signers[index];
+        cluster.trace(format_args!("signer {:?} completes {request:?}: {result:?}", signer.writers[0]));
+        if let Request::BeginUpdate { update_index } = request {
+            let position = signer.updates.iter().position(|update| update.update_index == update_index);
+            let position = position.expect("an update's input arrives once");
+            match result {
+                Ok(Outcome::UpdateReady(value)) => signer.updates[position].value = Some(value),
+                _ => drop(signer.updates.remove(position)),
+            }
+            return self.finish_updates(cluster, index, 0.7);
+        }
+        let is_answer = matches!(result, Ok(_) | Err(VolumeError::Conflict { .. }));
+        assert!(
+            !is_answer || signer.epoch >= Some(start.owner_epoch),
+            "fencing: epoch {:?} got {result:?} for an operation that began after epoch {} attached",
+            signer.epoch,
+            start.owner_epoch
+        );
+        self.final_step = self.final_step.map(|step| step + u64::from(result.is_ok()));
+        match (request, result) {
+            (Request::Read { sector }, Ok(Outcome::Read(value))) => {
+                self.known[sector as usize] = (value.version, get_balance(&value));
+                self.history.observe_read(sector, value.version, Some(value.content), &start.floors);
+                self.coverage.add("volume_reads", 1);
+            }
+            (Request::Write { write_index }, Ok(Outcome::Written(version))) => {
+                self.handle_commit(cluster, write_index, version)
+            }
+            (Request::Write { .. }, Err(VolumeError::OutcomeUnknown(_))) => {
+                self.coverage.add("unknown_outcomes", 1)
+            }
+            (Request::Write { write_index }, Err(error)) => {
+                self.history.observe_refusal(write_index);
+                if let VolumeError::Conflict { sector, expected, actual } = error {
+                    assert_ne!(
+                        expected, actual,
+                        "linearizability: sector {sector} conflicts with its own version"
+                    );
+                    self.history.observe_read(sector, actual, None, &start.floors);
+                }
+            }
+            (Request::WaitErased { sector, version }, Ok(Outcome::Erased)) => {
+                self.erased_below[sector as usize] = version.max(self.erased_below[sector as usize]);
+                self.check_erasure(cluster);
+                self.coverage.add("erasures", 1);
+            }
+            (_, Err(VolumeError::Corrupt(cause))) => {
+                let has_corruption =
+                    (0..cluster.get_array_count()).any(|array| cluster.get_oracle(array).has_corruption());
+                assert!(has_corruption, "durability: {request:?} failed without any corruption: {cause}");
+            }
+            (_, Err(_)) => {}
+            (_, Ok(outcome)) => panic!("{request:?} completed with {outcome:?}"),
+        }
+    }
+
+    fn handle_commit(&mut self, cluster: &Cluster, write_index: usize, version: VolumeVersion) {
+        self.history.observe_commit(write_index, version);
+        for SectorWrite { sector, body, .. } in self.history.get_writes(write_index) {
+            let balance = body.as_ref().map_or(0, |body| Wallet::decode(body).balance);
+            self.known[*sector as usize] = (version, balance);
+            if body.is_none() {
+                let location = self.layout.locate_sector(*sector).expect("the sector is in range");
+                let home_value = cluster.get_oracle(location.home).get_newest_plaintext(location.index);
+                let home_version = home_value.map(|plaintext| parse_header(plaintext).1);
+                assert!(
+                    home_version >= Some(version),
+                    "erasure: discard {version} of sector {sector} is not at its home"
+                );
+            }
+        }
+        let is_transfer =
+            matches!(self.history.get_writes(write_index), [first, _] if first.sector < self.account_count);
+        self.coverage.add(if is_transfer { "transfers" } else { "volume_writes" }, 1);
+    }
+
+    fn check_erasure(&self, cluster: &Cluster) {
+        for array in 0..cluster.get_array_count() {
+            for (sector, version) in cluster.get_oracle(array).iter_held_plaintexts().map(parse_header) {
+                let limit = self.erased_below[sector as usize];
+                assert!(
+                    version >= limit,
+                    "erasure: array {array} holds version {version} of sector {sector}, erased below {limit}"
+                );
+            }
+        }
+    }
+
+    fn stop_signer(&mut self, cluster: &mut Cluster, index: usize) {
+        let signer = self.signers.remove(index);
+        signer.writers.iter().for_each(|&writer| cluster.kill(writer));
+        self.count_paths(&signer);
+    }
+
+    fn count_paths(&mut self, signer: &Signer) {
+        let counters = signer.volume.get_counters();
+        self.coverage.add("cache_writes", counters.cache_write_count);
+        self.coverage.add("direct_writes", counters.direct_write_count);
+        self.coverage.add("write_backs", counters.write_back_count);
+        self.coverage.add("line_releases", counters.release_count);
+        self.coverage.add("conflicts", counters.conflict_count);
+        self.coverage.add("overloads", counters.overload_count);
+        self.coverage.add("operation_timeouts", counters.timeout_count);
+    }
+}
+
+impl Workload for VolumeWorkload {
+    fn start_signer(&mut self, cluster: &mut Cluster) {
+        self.signers.push(Signer::start(cluster, &self.layout, &self.config));
+        self.drain_signer(cluster, self.signers.len() - 1);
+    }
+
+    fn crash_signer(&mut self, cluster: &mut Cluster) {
+        if !self.signers.is_empty() {
+            let index = self.random.draw_index(self.signers.len());
+            self.stop_signer(cluster, index);
+        }
+    }
+
+    fn submit_operations(&mut self, cluster: &mut Cluster) {
+        if self.signers.is_empty() {
+            self.start_signer(cluster);
+        }
+        let index = self.random.draw_index(self.signers.len());
+        for _ in 0..self.random.draw_in_range(1..=3) {
+            self.submit_operation(cluster, index);
+            self.finish_updates(cluster, index, 0.7);
+            self.drain_signer(cluster, index);
+        }
+    }
+
+    fn process_events(&mut self, cluster: &mut Cluster) {
+        while let Some((writer, event)) = cluster.poll_event() {
+            if let Some(index) = self.signers.iter().position(|signer| signer.writers.contains(&writer)) {
+                let signer = &mut self.signers[index];
+                signer.volume.handle_event(signer.get_time(cluster), cluster.get_array(writer), event);
+                self.drain_signer(cluster, index);
+            }
+        }
+        for index in (0..self.signers.len()).rev() {
+            let signer = &mut self.signers[index];
+            if signer.is_timeout_due(cluster) {
+                signer.volume.handle_timeout(signer.get_time(cluster));
+                self.drain_signer(cluster, index);
+            }
+            if self.signers[index].has_failed() {
+                self.stop_signer(cluster, index);
+            }
+        }
+    }
+
+    fn advance_final_check(&mut self, cluster: &mut Cluster) -> Option<&'static str> {
+        for index in 0..self.signers.len() {
+            self.finish_updates(cluster, index, 1.0);
+            self.drain_signer(cluster, index);
+        }
+        if self
+            .signers
+            .iter()
+            .any(|signer| signer.epoch.is_none() || signer.volume.get_open_operation_count() > 0)
+        {
+            return Some("the signers' operations finish");
+        }
+        let owner_epoch = cluster.get_record(self.layout.deciding_array()).get_epoch();
+        let Some(index) = self.signers.iter().position(|signer| signer.epoch == Some(owner_epoch)) else {
+            self.start_signer(cluster);
+            return Some("a signer attaches");
+        };
+        // One operation at a time. A refused one is repeated, because its limits can be very small.
+        let (capacity, last_sector) = (self.layout.capacity(), self.layout.capacity() - 1);
+        match *self.final_step.get_or_insert(0) {
+            sector if sector < capacity => {
+                self.submit(cluster, index, Operation::Read { sector }, Request::Read { sector })
+            }
+            step if step == capacity => {
+                self.submit_writes(cluster, index, vec![self.create_write(last_sector, None, None)])
+            }
+            step if step == capacity + 1 => self.submit_wait_erased(cluster, index, last_sector),
+            _ if !self.signers[index].volume.is_idle() => return Some("every line is written back"),
+            _ => {
+                let total: i64 =
+                    self.known[..self.account_count as usize].iter().map(|&(_, balance)| balance).sum();
+                assert_eq!(total, 0, "atomicity: the transfers changed the total balance");
+                return None;
+            }
+        }
+        self.drain_signer(cluster, index);
+        Some("the final operations succeed")
+    }
+
+    fn finish(&mut self, cluster: &Cluster, coverage: &mut Coverage) {
+        self.history.check_conditional_writes();
+        self.check_erasure(cluster);
+        for name in ["volume_reads", "volume_writes", "transfers", "unknown_outcomes", "erasures"] {
+            self.coverage.add(name, 0);
+        }
+        for signer in std::mem::take(&mut self.signers) {
+            self.count_paths(&signer);
+        }
+        coverage.merge(&self.coverage);
+    }
+}
