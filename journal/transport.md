@@ -63,3 +63,10 @@ assignment take time in proportion to the size, while a joiner's array has reduc
 
 `mlockall(MCL_FUTURE)` under a low `RLIMIT_MEMLOCK` succeeds at first and makes a later allocation fail, which aborts the enclave. So the
 enclave maps a reservation for its largest heap before the call, and runs unlocked if that does not fit.
+
+## Returning heap memory
+
+The first version called `malloc_trim` 3 s after the last message. After 4 s of closed-loop writes with one member paused, the other members
+still held 8.8 to 10 MB beyond their tables 12 s later. Two causes were fixed together: the scrub sends a message every second or two, so
+the timer never fired, and the kernel refuses `MADV_DONTNEED` on locked pages. The timer now follows the traffic rate, and the heap
+alone is unlocked during the call. The same run ends at 0.7 to 0.8 MB.

@@ -224,3 +224,18 @@ fn explains_a_start_without_a_control_socket() {
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("standard input is not a Unix socket"));
 }
+
+#[test]
+fn the_largest_table_is_mapped_untouched_or_refused_with_both_sizes() {
+    let mut array = Array::start_unassigned(76_000_000);
+    let assignment = array.create_assignment(0);
+    let enclave = &mut array.enclaves[0];
+    match enclave.control.assign(assignment, TIMEOUT) {
+        Ok(()) => assert_eq!(enclave.get_status().table_bytes, 76_000_000 * 448),
+        Err(ControlError::Refused(RequestError::TableExceedsMemory { table_bytes, available_bytes })) => {
+            assert!(table_bytes == 76_000_000 * 448 && available_bytes < table_bytes);
+        }
+        Err(error) => panic!("{error}"),
+    }
+    assert!(enclave.read_kilobytes("RssAnon:") < 16 * 1024);
+}

@@ -83,13 +83,33 @@ pub(crate) fn lock_memory(table_bytes: u64, spare_bytes: u64) -> MemoryLock {
     }
 }
 
-/// Returns free heap pages to the kernel after a burst.
-pub(crate) fn trim_heap() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: `malloc_trim` has no preconditions.
+/// Returns free heap pages to the kernel after a burst. The kernel does not discard locked pages, so
+/// the heap is unlocked during the call. The table stays locked: unlocking it takes time per page.
+#[cfg(target_env = "gnu")]
+pub(crate) fn trim_heap(memory_lock: &MemoryLock) -> io::Result<()> {
+    use rustix::mm::{MlockFlags, mlock_with, munlock};
+
+    let is_locked = *memory_lock == MemoryLock::Locked;
+    // SAFETY: the C functions have no preconditions. The main arena of a single-threaded process ends
+    // at the program break, and locking or unlocking a range does not change its contents.
     unsafe {
+        let heap_bytes = libc::mallinfo2().arena;
+        let heap_start = libc::sbrk(0).wrapping_byte_sub(heap_bytes);
+        if is_locked {
+            munlock(heap_start, heap_bytes)?;
+        }
         libc::malloc_trim(0);
+        if is_locked {
+            mlock_with(heap_start, libc::sbrk(0).addr() - heap_start.addr(), MlockFlags::ONFAULT)?;
+        }
     }
+    Ok(())
+}
+
+/// Other C libraries return free pages by themselves.
+#[cfg(not(target_env = "gnu"))]
+pub(crate) fn trim_heap(_memory_lock: &MemoryLock) -> io::Result<()> {
+    Ok(())
 }
 
 #[cfg(test)]

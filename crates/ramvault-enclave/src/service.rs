@@ -13,9 +13,10 @@ use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listen
 use crate::control::{Assignment, EnclaveStatus, MAX_POLLING_TIME, MemoryLock, RequestError};
 use crate::memory::{lock_memory, map_table, trim_heap};
 
-/// The heap is trimmed once, this long after the last message. It exceeds the transport's buffer
-/// release delay.
+/// The heap is trimmed once the next `TRIM_TRAFFIC_BYTES` have taken this long. It cannot wait for
+/// silence, because the scrub never stops. The delay exceeds the transport's buffer release delay.
 const TRIM_DELAY: Duration = Duration::from_secs(3);
+const TRIM_TRAFFIC_BYTES: u64 = 256 << 10;
 /// A joiner's first announcement would be dropped without sessions, so its timers wait for them this long.
 const MAX_JOIN_DELAY: Duration = Duration::from_millis(20);
 
@@ -74,6 +75,8 @@ pub(crate) struct Service {
     timers_held_until: Timestamp,
     read_quorum: usize,
     trim_at: Option<Timestamp>,
+    /// The bytes sent and received when `trim_at` was last set.
+    traffic_bytes: u64,
     logged_state: (Role, Segment),
 }
 
@@ -121,6 +124,7 @@ impl Service {
             timers_held_until: if role == Role::Blank { now + MAX_JOIN_DELAY } else { Timestamp::ZERO },
             read_quorum: genesis.geometry.read_quorum(),
             trim_at: None,
+            traffic_bytes: 0,
         })
     }
 
@@ -151,8 +155,18 @@ impl Service {
             self.member.handle_timeout(now);
             self.flush_output(now);
         }
-        if self.trim_at.take_if(|trim_at| *trim_at <= now).is_some() {
-            trim_heap();
+        self.trim_heap_after_burst(now);
+    }
+
+    fn trim_heap_after_burst(&mut self, now: Timestamp) {
+        let counters = self.endpoint.get_counters();
+        let traffic_bytes = counters.sent_bytes + counters.received_bytes;
+        if traffic_bytes >= self.traffic_bytes + TRIM_TRAFFIC_BYTES {
+            (self.traffic_bytes, self.trim_at) = (traffic_bytes, Some(now + TRIM_DELAY));
+        } else if self.trim_at.take_if(|trim_at| *trim_at <= now).is_some()
+            && let Err(error) = trim_heap(&self.memory_lock)
+        {
+            tracing::warn!(array_id = %self.array_id, slot = %self.slot, %error, "cannot unlock or relock the heap");
         }
     }
 
@@ -162,7 +176,6 @@ impl Service {
                 if matches!(from, Peer::Client(_)) {
                     self.polling_deadline = now + self.polling_time;
                 }
-                self.trim_at = Some(now + TRIM_DELAY);
                 self.member.handle_message(now, from, message);
             }
             EndpointEvent::Connected(_) if now < self.timers_held_until => {
