@@ -1,6 +1,8 @@
 //! Untrusted tools that test and measure ramvault.
 
+pub mod chaos;
 pub mod history;
 pub mod load;
+pub mod memory;
 pub mod proxy;
 pub mod simulator;

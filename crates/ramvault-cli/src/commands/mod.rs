@@ -1,6 +1,8 @@
 //! One module per command, each with `Arguments` and `run`.
 
 mod bench;
+mod chaos;
+mod chaos_signer;
 mod check_restart;
 mod completions;
 mod create;
@@ -50,6 +52,10 @@ pub enum Command {
     CheckRestart(check_restart::Arguments),
     /// Run the protocol under a seeded, simulated hostile host
     Simulate(simulate::Arguments),
+    /// Inject seeded faults into real processes under load, and check every answer
+    Chaos(chaos::Arguments),
+    #[command(hide = true)]
+    ChaosSigner(chaos_signer::Arguments),
     /// Print a shell completion script
     Completions(completions::Arguments),
 }
@@ -74,6 +80,8 @@ impl Command {
             Self::Move(arguments) => move_slots::run(arguments),
             Self::Upgrade(arguments) => upgrade::run(arguments),
             Self::CheckRestart(arguments) => check_restart::run(arguments),
+            Self::Chaos(arguments) => chaos::run(arguments),
+            Self::ChaosSigner(arguments) => chaos_signer::run(arguments),
             Self::Completions(arguments) => completions::run(arguments),
         }
     }

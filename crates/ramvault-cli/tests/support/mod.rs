@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 
 use ramvault::{Error, Options, Volume, block_on};
 use ramvault_host::{Cluster, ClusterStatus};
-use rustix::process::{Pid, kill_process};
 pub use rustix::process::Signal;
+use rustix::process::{Pid, kill_process};
 use tempfile::TempDir;
 
 pub const RAMVAULT: &str = env!("CARGO_BIN_EXE_ramvault");
@@ -41,7 +41,8 @@ pub fn create_command(subcommand: &str, directory: &Path) -> Command {
 }
 
 pub fn run_with_input(command: &mut Command, input: &[u8]) -> Output {
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut child =
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     // A command that refuses early does not read its input.
     child.stdin.take().unwrap().write_all(input).ok();
     child.wait_with_output().unwrap()

@@ -94,7 +94,7 @@ impl Checker {
         for sector in call.operation.get_sectors() {
             let window = self.windows.get_mut(&sector).expect("an open call keeps its window");
             window.close_call(call);
-            if *outcome == Outcome::Unknown && !call.operation.is_read_only() && !is_fenced {
+            if *outcome == Outcome::Unknown && !call.operation.is_read_only() {
                 window.add_unknown_write(call);
             }
             for &access in accesses.iter().filter(|access| access.sector == sector) {

@@ -1,6 +1,6 @@
 //! Sector bytes that identify their run, sector and write, so that any other byte pattern is detected.
 
-const SECTOR_BYTES: usize = 4096;
+use ramvault::SECTOR_BYTES;
 
 use super::{Content, Wallet};
 

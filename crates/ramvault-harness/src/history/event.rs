@@ -1,6 +1,6 @@
 //! The vocabulary of a history: what clients send, and what they get back.
 
-use ramvault_protocol::volume::VolumeVersion as Version;
+use ramvault::Version;
 use serde::{Deserialize, Serialize};
 
 /// Transfers stay within a group of this many consecutive sectors, whose balances sum to zero.

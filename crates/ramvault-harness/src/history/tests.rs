@@ -1,4 +1,4 @@
-use ramvault_protocol::volume::VolumeVersion as Version;
+use ramvault::Version;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

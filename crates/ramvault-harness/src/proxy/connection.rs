@@ -3,14 +3,13 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
+use ramvault_transport::{MAX_FRAME_BYTES, Preamble};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Action, FaultRates, Parties, ProxyCounters};
 
 pub(super) const LENGTH_BYTES: usize = 4;
-/// A longer frame is not ramvault traffic, and closes the connection.
-const MAX_FRAME_BYTES: usize = 1 << 20;
 /// With this much output pending the proxy stops reading, so the sender sees TCP backpressure.
 const MAX_OUTPUT_BYTES: usize = 4 << 20;
 /// An empty buffer above this capacity is freed, so that 12,000 idle directions stay small.
@@ -65,10 +64,10 @@ pub(super) fn get_frame(bytes: &[u8]) -> io::Result<Option<&[u8]>> {
 }
 
 pub(super) fn parse_dialer(preamble_frame: &[u8]) -> Parties {
-    match preamble_frame.get(LENGTH_BYTES + 9) {
-        Some(&slot @ 0..16) => Parties::from_slots([slot]),
-        _ => Parties::CLIENTS,
-    }
+    let preamble = Preamble::decode(&preamble_frame[LENGTH_BYTES..]);
+    preamble
+        .and_then(|preamble| preamble.dialer_slot)
+        .map_or(Parties::CLIENTS, |slot| Parties::from_slots([slot.0]))
 }
 
 impl Direction {

@@ -1,0 +1,161 @@
+//! `ramvault chaos`: seeded faults on real processes under load, with a check of every answer.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::{ValueEnum, value_parser};
+use indicatif::ProgressBar;
+use parking_lot::Mutex;
+use ramvault::Geometry;
+use ramvault_harness::chaos::{
+    BLOCK_SECTORS, ChaosOptions, ChaosReport, FaultKind, LoadPlan, Target, Testbed, run_chaos,
+};
+use ramvault_host::{
+    ClusterDirectory, LOCAL_HOST_NAME, VolumeOptions, find_enclave_binary, initialize_logging,
+};
+use ramvault_protocol::MemberConfig;
+
+use crate::arguments::{AttachArguments, ClusterArguments};
+use crate::progress::create_progress_bar;
+
+const DEFAULT_SECTOR_COUNT: u64 = 16_384;
+/// Short, so that the scrub is at work during the faults of even a short run.
+const SCRUB_PERIOD: Duration = Duration::from_secs(120);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Decides the workload and the faults
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Updates per second; there is one other operation for every 5 updates
+    #[arg(long, default_value_t = 2000, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    rate: u64,
+    /// How long the load runs; the last faults and the final read follow
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u64).range(1..=7 * 86_400))]
+    seconds: u64,
+    /// The number of home arrays
+    #[arg(long, default_value_t = 2, conflicts_with = "existing")]
+    arrays: usize,
+    /// The sectors to use [default: 16384, or all with --existing]
+    #[arg(long, value_parser = value_parser!(u64).range(BLOCK_SECTORS..))]
+    sectors: Option<u64>,
+    /// Create no cache array, so that every write goes to its home
+    #[arg(long, conflicts_with = "existing")]
+    no_cache: bool,
+    /// Write every sector before the load starts
+    #[arg(long)]
+    fill: bool,
+    /// The faults to inject [default: all]
+    #[arg(long, value_delimiter = ',', ignore_case = true, conflicts_with = "existing")]
+    faults: Vec<FaultKind>,
+    /// The cluster's directory, which keeps the logs [default: a temporary one]
+    #[arg(long = "dir", value_name = "DIR")]
+    directory: Option<PathBuf>,
+    /// Use the running cluster in --dir and inject nothing, to check faults that come from outside
+    #[arg(long, requires_all = ["directory", "overwrite"])]
+    existing: bool,
+    /// Confirm that --existing destroys the volume's data
+    #[arg(long, requires = "existing")]
+    overwrite: bool,
+    /// Attach even if that fences a connected signer
+    #[arg(long, requires = "existing")]
+    force: bool,
+    /// Write the timeline here: an image if the name ends in .svg, otherwise an HTML page
+    #[arg(long, value_name = "FILE", default_value = "chaos-report.html")]
+    report: PathBuf,
+    /// Write every call and return here as JSON lines, about 400 bytes per operation
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Print the summary as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let report_path = &arguments.report;
+    let write_report = |text: &str| {
+        std::fs::write(report_path, text).with_context(|| format!("cannot write {}", report_path.display()))
+    };
+    // A path that cannot be written should fail now, not after the run.
+    write_report("")?;
+    let result =
+        if arguments.existing { check_existing_cluster(&arguments) } else { run_on_testbed(&arguments) };
+    let report = result.inspect_err(|_| drop(std::fs::remove_file(report_path)))?;
+
+    let is_image = report_path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("svg"));
+    write_report(&if is_image { report.render_svg() } else { report.render_html() })?;
+    if arguments.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        println!("{report}\ntimeline    {}", report_path.display());
+    }
+    ensure!(report.violation_count == 0, "the checks failed: violation_count is {}", report.violation_count);
+    Ok(())
+}
+
+fn check_existing_cluster(arguments: &Arguments) -> Result<ChaosReport> {
+    let directory = arguments.directory.clone().context("--existing requires --dir")?;
+    let attach_arguments =
+        AttachArguments { cluster: ClusterArguments { directory }, force: arguments.force };
+    let cluster = attach_arguments.cluster.open()?;
+    attach_arguments.check_signer(&cluster)?;
+    let sector_count = arguments.sectors.unwrap_or(cluster.get_layout().capacity);
+    run_with_progress(Target::Existing(&cluster), arguments, sector_count)
+}
+
+fn run_on_testbed(arguments: &Arguments) -> Result<ChaosReport> {
+    let temporary_directory = tempfile::Builder::new().prefix("ramvault-chaos-").tempdir()?;
+    let directory = arguments.directory.as_deref().unwrap_or(temporary_directory.path());
+    let options = VolumeOptions {
+        array_count: arguments.arrays,
+        sector_count: arguments.sectors.unwrap_or(DEFAULT_SECTOR_COUNT),
+        cache_geometry: (!arguments.no_cache).then_some(Geometry::STANDARD),
+        member_config: MemberConfig { scrub_period: SCRUB_PERIOD, ..VolumeOptions::default().member_config },
+        ..VolumeOptions::default()
+    };
+    initialize_logging(Some(&ClusterDirectory::new(directory).get_log_path(LOCAL_HOST_NAME)))?;
+    let progress_bar = create_progress_bar("starting the cluster", 1);
+    let testbed = Testbed::start(directory, &options, &find_enclave_binary()?, arguments.seed)?;
+    drop(progress_bar);
+
+    let mut kinds =
+        if arguments.faults.is_empty() { FaultKind::value_variants() } else { &arguments.faults }.to_vec();
+    if kinds.contains(&FaultKind::CorruptShards) && !testbed.can_access_memory()? {
+        eprintln!("skipping corrupt-shards: enclaves are non-dumpable, so it needs root or CAP_SYS_PTRACE");
+        kinds.retain(|&kind| kind != FaultKind::CorruptShards);
+    }
+    run_with_progress(Target::Testbed(&testbed, &kinds), arguments, options.sector_count)
+}
+
+fn run_with_progress(target: Target, arguments: &Arguments, sector_count: u64) -> Result<ChaosReport> {
+    let options = ChaosOptions {
+        load: LoadPlan {
+            seed: arguments.seed,
+            rate: arguments.rate,
+            duration: Duration::from_secs(arguments.seconds),
+        },
+        executable: std::env::current_exe()?,
+        sector_count,
+        fill: arguments.fill || arguments.existing,
+        history_path: arguments.history.clone(),
+    };
+    // Exiting at once would leave paused enclaves behind, so a signal first ends the current faults.
+    let is_cancelled = Arc::new(AtomicBool::new(false));
+    for signal in [signal_hook::consts::SIGINT, signal_hook::consts::SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, is_cancelled.clone())?;
+        signal_hook::flag::register(signal, is_cancelled.clone())?;
+    }
+    let progress_bar: Mutex<ProgressBar> = Mutex::new(create_progress_bar("attaching", 1));
+    run_chaos(target, &options, &|phase, position, length| {
+        let mut progress_bar = progress_bar.lock();
+        if progress_bar.message() != phase {
+            progress_bar.finish_and_clear();
+            *progress_bar = create_progress_bar(phase, length);
+        }
+        progress_bar.set_position(position);
+        !is_cancelled.load(Ordering::Relaxed)
+    })
+}

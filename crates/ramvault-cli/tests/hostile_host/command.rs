@@ -1,0 +1,65 @@
+//! `ramvault chaos` as a user runs it.
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+use crate::fixture::*;
+
+fn run_command(working_directory: &Path, arguments: &str) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_ramvault"));
+    command.current_dir(working_directory).arg("chaos").args(arguments.split(' ')).output().unwrap()
+}
+
+fn parse_summary(output: &Output) -> Value {
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    let summary: Value = serde_json::from_str(&stdout).unwrap();
+    assert_eq!(summary["violation_count"], 0);
+    assert!(summary["succeeded_update_count"].as_u64().unwrap() > 0);
+    summary
+}
+
+#[test]
+fn seeded_faults_cause_no_violation() {
+    let (_guard, directory) = (lock_cluster(), tempfile::tempdir().unwrap());
+    let summary = parse_summary(&run_command(
+        directory.path(),
+        "--seed 1 --seconds 20 --rate 500 --sectors 4096 --json",
+    ));
+    let faults = summary["faults"].as_array().unwrap();
+    assert!(!faults.is_empty());
+    assert!(summary["verified_sector_count"].as_u64().unwrap() > 0);
+    let report = std::fs::read_to_string(directory.path().join("chaos-report.html")).unwrap();
+    assert_eq!(report.matches("<rect x=").count(), faults.len());
+}
+
+#[test]
+fn existing_cluster_is_checked_only_with_consent() {
+    let (fixture, directory) = (Fixture::start(&create_options(true, 256)), tempfile::tempdir().unwrap());
+    let volume = fixture.attach();
+    write_sectors(&volume, 0..1, 1);
+    let cluster_directory = fixture.cluster().directory().path().display();
+    let arguments = format!("--existing --dir {cluster_directory} --seconds 1 --rate 200 --json");
+    for (extra_arguments, expected) in [
+        ("", "--overwrite"),
+        (" --overwrite", "--force"),
+        (" --overwrite --force --sectors 512", "capacity of 256"),
+    ] {
+        let output = run_command(directory.path(), &format!("{arguments}{extra_arguments}"));
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && stderr.contains(expected), "{stderr}");
+    }
+    assert_sectors(&volume, 0..1, 1);
+
+    let arguments = format!("{arguments} --overwrite --force --history history.jsonl --report timeline.svg");
+    let summary = parse_summary(&run_command(directory.path(), &arguments));
+    assert_eq!(summary["verified_sector_count"], 256);
+    assert_eq!(summary["faults"], Value::Array(Vec::new()));
+    let read_file = |name| std::fs::read_to_string(directory.path().join(name)).unwrap();
+    let history = read_file("history.jsonl");
+    assert_eq!(history.matches("Called").count(), history.matches("Returned").count());
+    assert!(history.lines().count() > 2 * 256);
+    assert!(read_file("timeline.svg").starts_with("<svg"));
+}

@@ -1,0 +1,124 @@
+//! Provisional writes whose signer was killed.
+
+use std::time::{Duration, Instant};
+
+use ramvault_harness::chaos::{Recorder, SignerProcess};
+use ramvault_harness::history::Operation;
+use ramvault_harness::proxy::Parties;
+
+use crate::fixture::*;
+
+const OPEN_WRITE_COUNT: u64 = 5000;
+const SECTOR_COUNT: u64 = 5120;
+
+/// A filled volume whose signers are processes, and whose history is checked.
+struct Scenario {
+    recorder: Recorder,
+    fixture: Fixture,
+    /// The array that takes the writes first.
+    array: usize,
+}
+
+impl Scenario {
+    fn start(array: usize) -> Self {
+        let fixture = Fixture::start(&create_options(array == CACHE, SECTOR_COUNT));
+        let executable = env!("CARGO_BIN_EXE_ramvault").as_ref();
+        let recorder = Recorder::new(executable, fixture.cluster().directory().path(), SECTOR_COUNT, None);
+        let scenario = Self { recorder, fixture, array };
+        scenario.run_sweep(scenario.recorder.list_fill_operations());
+        scenario
+    }
+
+    fn attach_signer(&self) -> SignerProcess {
+        let signer = self.recorder.start_signer().unwrap();
+        signer.wait_until_attached().unwrap();
+        signer
+    }
+
+    fn run_sweep(&self, operations: impl Iterator<Item = Operation>) {
+        self.recorder.run_sweep(&self.attach_signer(), operations, |_| true).unwrap();
+    }
+
+    /// Kills a signer with `OPEN_WRITE_COUNT` writes open, which reach only the slots below `holder_count`.
+    fn orphan_writes(&self, holder_count: u8) {
+        let Self { recorder, fixture, array } = self;
+        let (signer, holders) = (self.attach_signer(), Vec::from_iter(0..holder_count));
+        fixture.wait_for_members(*array, &holders, |member| member.provisional_count == 0);
+        let mut rules: Vec<_> = (0..=*array)
+            .map(|array| fixture.drop_frames(array, Parties::MEMBERS, Parties::CLIENTS))
+            .collect();
+        rules.push(fixture.drop_frames(*array, Parties::CLIENTS, Parties::from_slots(holder_count..13)));
+        let unknown_count = recorder.summarize_load().unknown_count;
+        recorder.send_operations(&signer, (0..OPEN_WRITE_COUNT).map(|sector| Operation::Write { sector }));
+        fixture.wait_for_members(*array, &holders, |member| member.provisional_count > 0);
+        drop(signer);
+        fixture.proxy().disconnect(*array, Parties::CLIENTS);
+        fixture.proxy().remove_rules(&rules);
+        assert_eq!(recorder.summarize_load().unknown_count - unknown_count, OPEN_WRITE_COUNT);
+    }
+
+    fn verify_history(&self) {
+        self.run_sweep(self.recorder.list_final_audits().into_iter());
+        let violations = self.recorder.list_violations();
+        assert!(violations.is_empty(), "{violations:#?}");
+    }
+}
+
+/// Returns the longest time from a crash until no member had a provisional entry.
+fn check_resolution_without_successor(array: usize) -> Duration {
+    let scenario = Scenario::start(array);
+    let fixture = &scenario.fixture;
+    let mut max_duration = Duration::ZERO;
+    // 4 holders cannot decode, so the seal rolls back. 13 holders make it roll forward.
+    for holder_count in [4, 13] {
+        scenario.orphan_writes(holder_count);
+        let (crash_time, before) = (Instant::now(), fixture.get_status(array, 0).unwrap().member.counters);
+        for array in 0..=array {
+            fixture
+                .wait_for_members(array, &fixture.list_slots(array), |member| member.provisional_count == 0);
+        }
+        max_duration = max_duration.max(crash_time.elapsed());
+        let after = fixture.wait_until_stable(array)[0].member.counters;
+        match holder_count {
+            4 => assert!(after.rollbacks > before.rollbacks),
+            _ => assert!(after.roll_forwards > before.roll_forwards),
+        }
+        scenario.verify_history();
+    }
+    println!("array {array}: orphans were resolved within {max_duration:?}");
+    max_duration
+}
+
+fn check_memory_over_crashes(crash_count: usize) {
+    let scenario = Scenario::start(HOME);
+    let mut resident_sizes = Vec::new();
+    for crash_index in 0..crash_count {
+        scenario.orphan_writes([4, 7, 13][crash_index % 3]);
+        resident_sizes.push(scenario.fixture.measure_resident_bytes(HOME));
+    }
+    let peaks: Vec<u64> =
+        resident_sizes.chunks(crash_count / 4).map(|sizes| *sizes.iter().max().unwrap()).collect();
+    println!("largest member in each quarter of {crash_count} crashes: {peaks:?} bytes");
+    assert!(peaks[3] <= peaks[0] + (2 << 20), "{peaks:?}");
+    scenario.verify_history();
+}
+
+#[test]
+fn members_resolve_orphans_without_a_successor() {
+    check_resolution_without_successor(HOME);
+    check_resolution_without_successor(CACHE);
+}
+
+#[test]
+fn signer_crashes_leave_memory_flat() {
+    check_memory_over_crashes(24);
+}
+
+#[test]
+#[ignore = "full size"]
+fn orphans_are_gone_within_3_seconds_and_1000_crashes_leave_memory_flat() {
+    for array in [HOME, CACHE] {
+        assert!(check_resolution_without_successor(array) < Duration::from_secs(3));
+    }
+    check_memory_over_crashes(1000);
+}

@@ -1,0 +1,303 @@
+//! The script of each fault. A script lifts its fault and returns when its arrays are healthy again.
+
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use ramvault_host::SlotId;
+use ramvault_protocol::{CellLayout, SectorIndex};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::recorder::{Recorder, SignerProcess};
+use super::schedule::{Fault, FaultKind};
+use super::testbed::{PausedProcess, Testbed};
+use crate::memory::EnclaveMemory;
+use crate::proxy::{Action, FaultRates, Parties, Rule};
+
+/// A killed clone's `Join` may still be in a proposal, and its slot counts as down until that ends.
+const JOIN_SETTLE_TIME: Duration = Duration::from_secs(1);
+/// A member that still has a changed cell after this long is killed, to end the fault.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
+const CORRUPTED_CELL_COUNT: usize = 200;
+
+pub(super) struct FaultScript<'a> {
+    testbed: &'a Testbed,
+    recorder: &'a Recorder,
+    signer: &'a Mutex<Option<SignerProcess>>,
+    random: ChaCha8Rng,
+    /// The slots that may go down.
+    victims: Vec<u8>,
+    others: Vec<u8>,
+    /// What the script chose, for the report.
+    pub description: String,
+}
+
+impl<'a> FaultScript<'a> {
+    pub fn new(
+        testbed: &'a Testbed,
+        recorder: &'a Recorder,
+        signer: &'a Mutex<Option<SignerProcess>>,
+        fault: &Fault,
+    ) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(fault.seed);
+        let array = fault.array.unwrap_or(0);
+        let mut victims = testbed.list_slots(array);
+        victims.shuffle(&mut random);
+        let others = victims.split_off(testbed.get_genesis(array).geometry.parity_count());
+        Self { testbed, recorder, signer, random, victims, others, description: String::new() }
+    }
+
+    pub fn inject_fault(&mut self, fault: &Fault) -> Result<()> {
+        let array = fault.array.unwrap_or(0);
+        let arrays = match fault.kind {
+            FaultKind::FrameFaults => return self.inject_frame_faults(),
+            FaultKind::SignerCrash => return self.crash_signer(),
+            FaultKind::SignerFork => return self.fork_signer(),
+            FaultKind::HostFailure => 0..self.testbed.cluster().get_layout().arrays.len(),
+            _ => array..array + 1,
+        };
+        let pids_before = self.list_other_pids(arrays.clone())?;
+        match fault.kind {
+            FaultKind::Kill => self.kill_members(array)?,
+            FaultKind::Pause => self.pause_members(arrays.clone())?,
+            FaultKind::Partition => self.partition_array(array),
+            FaultKind::Disconnect => self.testbed.proxy().disconnect(array, Parties::ALL),
+            FaultKind::DelayThenKill => self.delay_then_kill(array)?,
+            FaultKind::Clone => self.clone_member(array)?,
+            FaultKind::Replace => self.replace_member(array)?,
+            FaultKind::CorruptShards => self.corrupt_shards(array)?,
+            _ => self.fail_hosts(arrays.clone())?,
+        }
+        for array in arrays.clone() {
+            self.testbed.wait_until_healthy(array)?;
+        }
+        let pids_after = self.list_other_pids(arrays)?;
+        let restarted: Vec<_> = pids_before.iter().filter(|entry| !pids_after.contains(entry)).collect();
+        ensure!(restarted.is_empty(), "enclaves exited without being killed or replaced: {restarted:?}");
+        Ok(())
+    }
+
+    fn list_other_pids(&self, arrays: Range<usize>) -> Result<Vec<(SlotId, u32)>> {
+        let ids = arrays.flat_map(|array| self.others.iter().map(move |&slot| SlotId { array, slot }));
+        ids.map(|id| Ok((id, self.testbed.get_enclave(id.array, id.slot)?.pid()))).collect()
+    }
+
+    fn sleep_randomly(&mut self, milliseconds: Range<u64>) {
+        thread::sleep(Duration::from_millis(self.random.random_range(milliseconds)));
+    }
+
+    fn draw_parties(&mut self) -> (Parties, String) {
+        let slot_count = self.random.random_range(0..=self.others.len());
+        let all_slots = [&self.victims[..], &self.others].concat();
+        let slots: Vec<u8> = all_slots.sample(&mut self.random, slot_count).copied().collect();
+        let members = Parties::from_slots(slots.iter().copied());
+        if slots.is_empty() || self.random.random() {
+            (members.union(Parties::CLIENTS), format!("the signer and slots {slots:?}"))
+        } else {
+            (members, format!("slots {slots:?}"))
+        }
+    }
+
+    fn kill_members(&mut self, array: usize) -> Result<()> {
+        let max_interval_ms = *[1, 30, 500].choose(&mut self.random).expect("the list is not empty");
+        self.description = format!("slots {:?}, up to {max_interval_ms} ms apart", self.victims);
+        // The first victim dies twice, the second time while it joins or refills.
+        for slot in self.victims.iter().chain(&self.victims[..1]).copied().collect::<Vec<_>>() {
+            self.testbed.kill_members(array, &[slot])?;
+            self.sleep_randomly(0..max_interval_ms);
+        }
+        Ok(())
+    }
+
+    fn pause_members(&mut self, arrays: Range<usize>) -> Result<()> {
+        self.description = format!("pause slots {:?}", self.victims);
+        let paused: Result<Vec<_>> =
+            arrays.map(|array| self.testbed.pause_members(array, &self.victims)).collect();
+        self.sleep_randomly(200..2500);
+        paused.map(drop)
+    }
+
+    fn fail_hosts(&mut self, mut arrays: Range<usize>) -> Result<()> {
+        if self.random.random_ratio(1, 3) {
+            return self.pause_members(arrays);
+        }
+        self.description = format!("kill slots {:?}", self.victims);
+        arrays.try_for_each(|array| self.testbed.kill_members(array, &self.victims))
+    }
+
+    fn partition_array(&mut self, array: usize) {
+        let ((senders, sender_names), (receivers, receiver_names)) =
+            (self.draw_parties(), self.draw_parties());
+        let action = if self.random.random() { Action::Drop } else { Action::Hold };
+        self.description = format!("{action:?} from {sender_names} to {receiver_names}");
+        let rule = self.testbed.proxy().add_rule(Rule { array, senders, receivers, action });
+        self.sleep_randomly(100..1500);
+        self.testbed.proxy().remove_rules(&[rule]);
+    }
+
+    fn delay_then_kill(&mut self, array: usize) -> Result<()> {
+        let delayed_slots = self.others[..self.victims.len()].to_vec();
+        self.description = format!("delay slots {delayed_slots:?}, kill {:?}", self.victims);
+        let (proxy, delayed) = (self.testbed.proxy(), Parties::from_slots(delayed_slots));
+        let rules = proxy.isolate(array, delayed, Action::Hold);
+        self.sleep_randomly(50..1500);
+        let result = self.testbed.kill_members(array, &self.victims);
+        proxy.disconnect(array, delayed);
+        proxy.remove_rules(&rules);
+        result
+    }
+
+    fn clone_member(&mut self, array: usize) -> Result<()> {
+        let slot = self.victims[0];
+        let (dialers, dialer_names) = self.draw_parties();
+        let killed_slots = &self.victims[..self.random.random_range(0..=self.victims.len())];
+        self.description = format!("slot {slot}, shown to {dialer_names}; kill {killed_slots:?}");
+        let clone = self.testbed.supervisor().start_clone(SlotId { array, slot })?;
+        self.testbed.redirect_slot(array, slot, dialers, &clone);
+        self.testbed.kill_members(array, killed_slots)?;
+        self.sleep_randomly(200..1500);
+        clone.kill();
+        self.testbed.redirect_slot(array, slot, Parties::ALL, &*self.testbed.get_enclave(array, slot)?);
+        thread::sleep(JOIN_SETTLE_TIME);
+        Ok(())
+    }
+
+    fn replace_member(&mut self, array: usize) -> Result<()> {
+        let slot = self.victims[0];
+        self.description = format!("slot {slot}");
+        let (old_member, paused_process) = self.testbed.replace_member(array, slot)?;
+        self.testbed.wait_until_healthy(array)?;
+        // Without its peers, the old member can learn of its replacement only from the signer.
+        let rules = [
+            (Parties::from_slots([slot]), Parties::MEMBERS),
+            (Parties::MEMBERS, Parties::from_slots([slot])),
+        ]
+        .map(|(senders, receivers)| Rule { array, senders, receivers, action: Action::Drop })
+        .map(|rule| self.testbed.proxy().add_rule(rule));
+        self.testbed.redirect_slot(array, slot, Parties::CLIENTS, &old_member);
+        drop(paused_process);
+        self.sleep_randomly(200..1000);
+        self.testbed.proxy().remove_rules(&rules);
+        self.sleep_randomly(0..200);
+        old_member.kill();
+        self.testbed.redirect_slot(array, slot, Parties::ALL, &*self.testbed.get_enclave(array, slot)?);
+        Ok(())
+    }
+
+    fn corrupt_shards(&mut self, array: usize) -> Result<()> {
+        // The workload's hot sectors have the lowest indexes, so half of the cells are drawn from there.
+        let sector_count = self.testbed.get_genesis(array).sector_count;
+        let limits =
+            [sector_count.div_ceil(100), sector_count].into_iter().cycle().take(CORRUPTED_CELL_COUNT);
+        let mut indexes: Vec<_> =
+            limits.map(|limit| SectorIndex(self.random.random_range(0..limit))).collect();
+        indexes.sort();
+        indexes.dedup();
+        let read_cells = |memory: &EnclaveMemory| -> Result<Vec<_>> {
+            indexes.iter().map(|&index| Ok(memory.read_cell(index)?)).collect()
+        };
+        let mut members = Vec::new();
+        for &slot in &self.victims {
+            let memory = self.testbed.open_memory(array, slot)?;
+            members.push((slot, read_cells(&memory)?, memory));
+        }
+        self.sleep_randomly(100..1200);
+
+        let mut changed_cells = Vec::new();
+        for (slot, old_cells, memory) in &members {
+            for (&index, old_cell) in indexes.iter().zip(old_cells) {
+                let current_cell = memory.read_cell(index)?;
+                let mut cell = current_cell.clone();
+                match self.random.random_range(0..4) {
+                    0 => {
+                        cell[self.random.random_range(0..current_cell.len())] ^=
+                            1 << self.random.random_range(0..8)
+                    }
+                    1 => {
+                        cell[self.random.random_range(CellLayout::VERSION)] ^=
+                            1 << self.random.random_range(0..8)
+                    }
+                    2 => cell.clone_from(old_cells.choose(&mut self.random).expect("`indexes` is not empty")),
+                    _ => cell.clone_from(old_cell),
+                }
+                if cell != current_cell {
+                    memory.write_cell(index, &cell)?;
+                    changed_cells.push((*slot, memory, index, cell));
+                }
+            }
+        }
+        // A refill now has the other victims' changed cells among its sources.
+        let killed_slots = &self.victims[..self.random.random_range(0..=1)];
+        self.testbed.kill_members(array, killed_slots)?;
+        changed_cells.retain(|(slot, ..)| !killed_slots.contains(slot));
+        let changed_count = changed_cells.len();
+
+        let deadline = Instant::now() + REPAIR_TIMEOUT;
+        while !changed_cells.is_empty() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(100));
+            // A member that finds a bad tag may change the cell before it has a shard to put there.
+            let is_repaired =
+                |slot| self.testbed.get_status(array, slot).is_ok_and(|s| s.member.damaged_count == 0);
+            let repaired_slots: Vec<u8> =
+                self.victims.iter().copied().filter(|&slot| is_repaired(slot)).collect();
+            changed_cells.retain(|(slot, memory, index, cell)| {
+                !repaired_slots.contains(slot)
+                    || memory.read_cell(*index).is_ok_and(|current| current == *cell)
+            });
+        }
+        let mut unrepaired_slots: Vec<u8> = changed_cells.iter().map(|(slot, ..)| *slot).collect();
+        unrepaired_slots.dedup();
+        self.description = format!(
+            "{changed_count} cells on slots {:?}; kill {killed_slots:?} at once, and {unrepaired_slots:?} with {} \
+             cells not yet rewritten",
+            self.victims,
+            changed_cells.len()
+        );
+        self.testbed.kill_members(array, &unrepaired_slots)
+    }
+
+    fn inject_frame_faults(&mut self) -> Result<()> {
+        self.description = FaultRates::HEAVY.to_string();
+        self.testbed.proxy().set_rates(FaultRates::HEAVY);
+        self.sleep_randomly(1000..4000);
+        self.testbed.proxy().set_rates(FaultRates::NONE);
+        Ok(())
+    }
+
+    fn crash_signer(&mut self) -> Result<()> {
+        let mut signer = self.signer.lock();
+        *signer = None;
+        match self.random.random_range(0..3) {
+            0 => {
+                self.description = "the successor is killed during its attach".to_owned();
+                let _successor = self.recorder.start_signer()?;
+                self.sleep_randomly(5..200);
+            }
+            1 => {
+                self.description = "no successor until the members may resolve the orphans".to_owned();
+                self.sleep_randomly(900..1300);
+            }
+            _ => self.description = "the successor starts at once".to_owned(),
+        }
+        signer.insert(self.recorder.start_signer()?).wait_until_attached()
+    }
+
+    fn fork_signer(&mut self) -> Result<()> {
+        let mut signer = self.signer.lock();
+        let old_signer = signer.take();
+        let paused_signer = old_signer.as_ref().filter(|_| self.random.random());
+        let paused_process = paused_signer.map(|signer| PausedProcess::pause(signer.pid())).transpose()?;
+        let old_state = if paused_process.is_some() { "paused" } else { "running" };
+        self.description = format!("the old signer is {old_state} during the attach");
+        signer.insert(self.recorder.start_signer()?).wait_until_attached()?;
+        self.sleep_randomly(0..100);
+        drop(paused_process);
+        // Both signers get operations until `old_signer` is dropped.
+        self.sleep_randomly(50..400);
+        Ok(())
+    }
+}

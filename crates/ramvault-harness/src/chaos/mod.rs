@@ -1,0 +1,22 @@
+//! Seeded faults on real processes under load, with every answer recorded and checked (docs/chaos.md).
+
+mod faults;
+mod ledger;
+mod recorder;
+mod report;
+mod run;
+mod schedule;
+mod signer;
+mod statistics;
+mod testbed;
+mod workload;
+
+pub use recorder::{LoadPlan, Recorder, SignerProcess};
+pub use run::{
+    ChaosOptions, ChaosReport, FaultRecord, ProgressCallback, RedundancySample, Target, run_chaos,
+};
+pub use schedule::FaultKind;
+pub use signer::run_signer;
+pub use statistics::{LatencySample, LoadSummary};
+pub use testbed::{PausedProcess, Testbed, describe_members, retry_until_ok};
+pub use workload::BLOCK_SECTORS;

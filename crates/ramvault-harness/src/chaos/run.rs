@@ -1,0 +1,257 @@
+//! One run: fill, load under faults, then a read of every touched sector by a fresh signer.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use ramvault_host::Cluster;
+use serde::Serialize;
+
+use super::faults::FaultScript;
+use super::recorder::{LoadPlan, Recorder, SignerProcess};
+use super::schedule::{Fault, FaultKind, Schedule};
+use super::statistics::LoadSummary;
+use super::testbed::Testbed;
+use super::workload::BLOCK_SECTORS;
+use crate::history::{ACCOUNT_GROUP_SIZE, Violation, ViolationKind};
+use crate::proxy::ProxyCounters;
+
+/// Fault-free time before each round, so that the report shows the baseline.
+const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug)]
+pub struct ChaosOptions {
+    pub load: LoadPlan,
+    /// The `ramvault` executable, which also runs the signers.
+    pub executable: PathBuf,
+    /// The workload uses the first this many sectors, rounded down to a multiple of 32.
+    pub sector_count: u64,
+    /// Writes every sector first. Required unless the volume is unwritten.
+    pub fill: bool,
+    /// Receives every event as a line of JSON.
+    pub history_path: Option<PathBuf>,
+}
+
+/// What a run is applied to.
+#[derive(Clone, Copy)]
+pub enum Target<'a> {
+    Testbed(&'a Testbed, &'a [FaultKind]),
+    /// The run injects nothing, and records what faults from outside do.
+    Existing(&'a Cluster),
+}
+
+/// Gets a phase's name, its finished steps and its total. Returns false to cancel the run.
+pub type ProgressCallback<'a> = &'a (dyn Fn(&str, u64, u64) -> bool + Sync);
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultRecord {
+    pub kind: FaultKind,
+    pub array: Option<usize>,
+    pub start_s: f64,
+    /// When the fault was lifted and its arrays were healthy.
+    pub end_s: f64,
+    pub description: String,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RedundancySample {
+    pub time: Duration,
+    /// The fewest reachable voters of any array.
+    pub min_voter_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ChaosReport {
+    pub seed: u64,
+    pub rate: u64,
+    pub seconds: f64,
+    pub enclave_count: usize,
+    pub sector_count: u64,
+    /// The sectors that the final signer read back.
+    pub verified_sector_count: u64,
+    #[serde(flatten)]
+    pub load: LoadSummary,
+    pub proxy: Option<ProxyCounters>,
+    pub violation_count: u64,
+    pub violations: Vec<Violation>,
+    pub faults: Vec<FaultRecord>,
+    #[serde(skip)]
+    pub redundancy: Vec<RedundancySample>,
+}
+
+struct Run<'a> {
+    recorder: Recorder,
+    signer: Mutex<Option<SignerProcess>>,
+    start_time: Instant,
+    /// No new round starts.
+    is_ending: AtomicBool,
+    /// The last round has ended, and so does the load.
+    is_finished: AtomicBool,
+    cluster: &'a Cluster,
+}
+
+/// Returns an error if the run could not start or was cancelled. Failed checks are in the report.
+pub fn run_chaos(target: Target, options: &ChaosOptions, progress: ProgressCallback) -> Result<ChaosReport> {
+    let (cluster, testbed) = match target {
+        Target::Testbed(testbed, _) => (testbed.cluster(), Some(testbed)),
+        Target::Existing(cluster) => (cluster, None),
+    };
+    let layout = cluster.get_layout();
+    ensure!(
+        (BLOCK_SECTORS..=layout.capacity).contains(&options.sector_count),
+        "sector_count is {}, expected {BLOCK_SECTORS} to the volume's capacity of {}",
+        options.sector_count,
+        layout.capacity
+    );
+    let sector_count = options.sector_count - options.sector_count % BLOCK_SECTORS;
+    let create_file =
+        |path: &Path| File::create(path).with_context(|| format!("cannot create {}", path.display()));
+    let history_file = options.history_path.as_deref().map(create_file).transpose()?;
+    let recorder = Recorder::new(&options.executable, cluster.directory().path(), sector_count, history_file);
+    let signer = recorder.start_signer()?;
+    signer.wait_until_attached()?;
+    if options.fill {
+        let operations = recorder.list_fill_operations();
+        recorder.run_sweep(&signer, operations, |count| progress("filling", count, sector_count))?;
+    }
+
+    let run = Run {
+        recorder,
+        signer: Mutex::new(Some(signer)),
+        start_time: Instant::now(),
+        is_ending: AtomicBool::new(false),
+        is_finished: AtomicBool::new(false),
+        cluster,
+    };
+    let (faults, redundancy) = run.run_load_phase(target, options.load, progress);
+    let seconds = run.start_time.elapsed().as_secs_f64();
+    let verified_sector_count = run.verify_sectors(progress).unwrap_or_else(|error| {
+        run.report_no_progress(format!("final read: {error:#}"));
+        0
+    });
+    ensure!(progress("finishing", 1, 1), "the run was cancelled");
+
+    *run.signer.lock() = None;
+    let mut ledger = run.recorder.lock_ledger();
+    ledger.close_history_file().context("cannot write the history file")?;
+    Ok(ChaosReport {
+        seed: options.load.seed,
+        rate: options.load.rate,
+        seconds,
+        enclave_count: layout.iter_members().count(),
+        sector_count,
+        verified_sector_count,
+        load: ledger.statistics.summarize_load(),
+        proxy: testbed.map(|testbed| testbed.proxy().get_counters()),
+        violation_count: ledger.checker.get_violation_count(),
+        violations: ledger.checker.get_violations().to_vec(),
+        faults,
+        redundancy,
+    })
+}
+
+impl Run<'_> {
+    fn run_load_phase(
+        &self,
+        target: Target,
+        plan: LoadPlan,
+        progress: ProgressCallback,
+    ) -> (Vec<FaultRecord>, Vec<RedundancySample>) {
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                self.recorder.run_load(plan, self.start_time, || self.is_finished.load(Ordering::Relaxed))
+            });
+            let sampler = scope.spawn(|| self.sample_redundancy());
+            let injector = match target {
+                Target::Testbed(testbed, kinds) => {
+                    Some(scope.spawn(move || self.run_rounds(testbed, kinds, plan)))
+                }
+                Target::Existing(_) => None,
+            };
+            while self.start_time.elapsed() < plan.duration
+                && self.recorder.lock_ledger().checker.get_violation_count() == 0
+                && progress("running", self.start_time.elapsed().as_secs(), plan.duration.as_secs())
+            {
+                thread::sleep(Duration::from_millis(50));
+            }
+            self.is_ending.store(true, Ordering::Relaxed);
+            let faults = injector.map(|injector| injector.join());
+            self.is_finished.store(true, Ordering::Relaxed);
+            let faults = faults.transpose().expect("the fault thread panicked").unwrap_or_default();
+            (faults, sampler.join().expect("the status thread panicked"))
+        })
+    }
+
+    fn run_rounds(&self, testbed: &Testbed, kinds: &[FaultKind], plan: LoadPlan) -> Vec<FaultRecord> {
+        let mut schedule = Schedule::new(plan.seed, kinds, self.cluster.get_layout().arrays.len());
+        let mut records = Vec::new();
+        loop {
+            thread::sleep(ROUND_INTERVAL);
+            if self.is_ending.load(Ordering::Relaxed) {
+                return records;
+            }
+            let round = schedule.draw_round();
+            thread::scope(|scope| {
+                let threads: Vec<_> =
+                    round.iter().map(|fault| scope.spawn(|| self.run_fault(testbed, fault))).collect();
+                records.extend(
+                    threads.into_iter().map(|thread| thread.join().expect("a fault script panicked")),
+                );
+            });
+            // A failed script may have left slots down, so another round could exceed the budget.
+            if self.recorder.lock_ledger().checker.get_violation_count() > 0 {
+                return records;
+            }
+        }
+    }
+
+    fn run_fault(&self, testbed: &Testbed, fault: &Fault) -> FaultRecord {
+        thread::sleep(fault.delay);
+        let start_s = self.start_time.elapsed().as_secs_f64();
+        let mut script = FaultScript::new(testbed, &self.recorder, &self.signer, fault);
+        if let Err(error) = script.inject_fault(fault) {
+            let (name, description) = (fault.kind.get_name(), &script.description);
+            self.report_no_progress(format!("after {name} at {start_s:.1} s ({description}): {error:#}"));
+        }
+        let end_s = self.start_time.elapsed().as_secs_f64();
+        FaultRecord { kind: fault.kind, array: fault.array, start_s, end_s, description: script.description }
+    }
+
+    fn sample_redundancy(&self) -> Vec<RedundancySample> {
+        // A status wakes every enclave, so a larger cluster is asked less often.
+        let interval = Duration::from_millis(50 + 8 * self.cluster.get_layout().arrays.len() as u64);
+        let mut samples = Vec::new();
+        while !self.is_finished.load(Ordering::Relaxed) {
+            let time = self.start_time.elapsed();
+            let arrays = self.cluster.get_status().arrays;
+            let voter_counts =
+                arrays.iter().map(|array| array.members.iter().filter(|slot| slot.is_voter()).count());
+            samples.push(RedundancySample { time, min_voter_count: voter_counts.min().unwrap_or(0) });
+            thread::sleep(interval);
+        }
+        samples
+    }
+
+    /// A fresh signer has nothing cached, so its answers come from the enclaves.
+    fn verify_sectors(&self, progress: ProgressCallback) -> Result<u64> {
+        let mut signer = self.signer.lock();
+        if let Some(old_signer) = signer.take() {
+            self.recorder.run_sweep(&old_signer, std::iter::empty(), |_| progress("draining", 0, 1))?;
+        }
+        let signer = signer.insert(self.recorder.start_signer()?);
+        signer.wait_until_attached()?;
+        let audits = self.recorder.list_final_audits();
+        let sector_count = audits.len() as u64 * ACCOUNT_GROUP_SIZE;
+        let report_progress = |count| progress("verifying", count * ACCOUNT_GROUP_SIZE, sector_count);
+        self.recorder.run_sweep(signer, audits.into_iter(), report_progress)?;
+        Ok(sector_count)
+    }
+
+    fn report_no_progress(&self, description: String) {
+        self.recorder.lock_ledger().checker.add_violation(ViolationKind::NoProgress, None, description);
+    }
+}

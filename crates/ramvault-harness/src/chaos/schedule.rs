@@ -1,0 +1,165 @@
+//! Draws rounds of faults from a seed. The seed fixes the faults and their targets, not the timing of processes.
+
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    /// SIGKILL up to 3 members, at once or during each other's refill
+    Kill,
+    /// SIGSTOP up to 3 members
+    Pause,
+    /// Drop or hold one direction between two random sets of parties
+    Partition,
+    /// Close every connection of an array
+    Disconnect,
+    /// Hold the traffic of 3 members, kill 3 others, then lose the held frames
+    DelayThenKill,
+    /// Start a second enclave for a slot and show it to half of the array
+    Clone,
+    /// Replace a member, keep it alive, and lead the signer back to it
+    Replace,
+    /// Flip, swap and roll back stored shards of up to 3 members
+    CorruptShards,
+    /// Kill or pause the same 3 slots of every array
+    HostFailure,
+    /// Drop, delay, replay, reorder and tamper with frames on every link
+    FrameFaults,
+    /// SIGKILL the signer, and sometimes its successor during the attach
+    SignerCrash,
+    /// Run two signers at once, with the old one running or paused during the attach
+    SignerFork,
+}
+
+impl FaultKind {
+    const ARRAY_KINDS: [Self; 8] = [
+        Self::Kill,
+        Self::Pause,
+        Self::Partition,
+        Self::Disconnect,
+        Self::DelayThenKill,
+        Self::Clone,
+        Self::Replace,
+        Self::CorruptShards,
+    ];
+
+    pub fn get_name(self) -> String {
+        clap::ValueEnum::to_possible_value(&self).expect("no variant is skipped").get_name().to_owned()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Fault {
+    pub kind: FaultKind,
+    /// `None` for a fault of the signer, or of all arrays.
+    pub array: Option<usize>,
+    /// From the start of the round.
+    pub delay: Duration,
+    /// Decides the fault's slots, durations and variant.
+    pub seed: u64,
+}
+
+pub(super) struct Schedule {
+    random: ChaCha8Rng,
+    kinds: Vec<FaultKind>,
+    array_count: usize,
+    /// Array faults are drawn without replacement, so that a short run has every kind.
+    unused_kinds: Vec<FaultKind>,
+    round_index: usize,
+}
+
+impl Schedule {
+    pub fn new(seed: u64, kinds: &[FaultKind], array_count: usize) -> Self {
+        let random = ChaCha8Rng::seed_from_u64(!seed);
+        Self { random, kinds: kinds.to_vec(), array_count, unused_kinds: Vec::new(), round_index: 0 }
+    }
+
+    /// A round has at most one fault per array, and ends when its arrays are healthy. Each fault takes
+    /// at most `parity_count` slots down, so the run as a whole stays within that budget.
+    pub fn draw_round(&mut self) -> Vec<Fault> {
+        self.round_index += 1;
+        let mut targets = Vec::new();
+        if self.round_index % 6 == 4 && self.kinds.contains(&FaultKind::HostFailure) {
+            targets.push((FaultKind::HostFailure, None));
+        } else {
+            // The last array is the cache array, if there is one. It carries every commit.
+            let mut arrays: Vec<usize> = (0..self.array_count - 1).collect();
+            arrays.shuffle(&mut self.random);
+            arrays.truncate((self.array_count / 8).max(2));
+            arrays.extend(self.random.random_ratio(2, 3).then_some(self.array_count - 1));
+            targets
+                .extend(arrays.into_iter().filter_map(|array| Some((self.draw_array_kind()?, Some(array)))));
+        }
+        if self.round_index % 5 == 3 {
+            targets.push((FaultKind::FrameFaults, None));
+        }
+        match self.round_index % 7 {
+            1 => targets.push((FaultKind::SignerFork, None)),
+            2 => targets.push((FaultKind::SignerCrash, None)),
+            5 => targets.extend(
+                [FaultKind::SignerCrash, FaultKind::SignerFork]
+                    .choose(&mut self.random)
+                    .map(|&kind| (kind, None)),
+            ),
+            _ => {}
+        }
+        targets.retain(|(kind, _)| self.kinds.contains(kind));
+        let create_fault = |(kind, array)| {
+            let delay = Duration::from_millis(self.random.random_range(0..600));
+            Fault { kind, array, delay, seed: self.random.random() }
+        };
+        targets.into_iter().map(create_fault).collect()
+    }
+
+    fn draw_array_kind(&mut self) -> Option<FaultKind> {
+        if self.unused_kinds.is_empty() {
+            self.unused_kinds.extend(FaultKind::ARRAY_KINDS.iter().filter(|kind| self.kinds.contains(kind)));
+            self.unused_kinds.shuffle(&mut self.random);
+        }
+        self.unused_kinds.pop()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use clap::ValueEnum;
+
+    use super::*;
+
+    fn draw_rounds(seed: u64, kinds: &[FaultKind], round_count: usize) -> Vec<Vec<Fault>> {
+        let mut schedule = Schedule::new(seed, kinds, 3);
+        (0..round_count).map(|_| schedule.draw_round()).collect()
+    }
+
+    #[test]
+    fn seed_reproduces_the_schedule() {
+        let kinds = FaultKind::value_variants();
+        assert_eq!(draw_rounds(1, kinds, 50), draw_rounds(1, kinds, 50));
+        assert_ne!(draw_rounds(1, kinds, 50), draw_rounds(2, kinds, 50));
+    }
+
+    #[test]
+    fn five_rounds_have_exactly_the_enabled_kinds() {
+        for kinds in [FaultKind::value_variants(), &[FaultKind::Pause, FaultKind::SignerFork], &[]] {
+            let drawn: BTreeSet<_> =
+                draw_rounds(7, kinds, 5).concat().iter().map(|fault| fault.kind).collect();
+            assert!(drawn.iter().eq(kinds), "{drawn:?}");
+        }
+    }
+
+    #[test]
+    fn no_array_has_two_faults_in_a_round() {
+        for round in draw_rounds(3, FaultKind::value_variants(), 500) {
+            let arrays: Vec<_> = round.iter().filter_map(|fault| fault.array).collect();
+            assert_eq!(arrays.iter().collect::<BTreeSet<_>>().len(), arrays.len());
+            assert!(arrays.is_empty() || round.iter().all(|fault| fault.kind != FaultKind::HostFailure));
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! A local cluster with the proxy on every link, and the faults that a host can inflict on its processes.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use ramvault_enclave::control::EnclaveStatus;
+use ramvault_host::{Cluster, Enclave, LocalCluster, SlotId, Supervisor, VolumeOptions};
+use ramvault_protocol::{Genesis, Role};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::memory::EnclaveMemory;
+use crate::proxy::{LinkId, Parties, Proxy, ProxyConfig, raise_descriptor_limit};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Per slot: 2 sockets for each of 6 peer and 2 signer connections, a listener, and 3 in the supervisor.
+const DESCRIPTORS_PER_SLOT: u64 = 21;
+
+/// Dropping it kills every enclave that it started.
+pub struct Testbed {
+    local_cluster: LocalCluster,
+    proxy: Arc<Proxy>,
+}
+
+/// Sends SIGCONT when dropped.
+#[must_use = "dropping it resumes the process"]
+pub struct PausedProcess(Pid);
+
+impl PausedProcess {
+    /// Sends SIGSTOP to `pid`, which must be a child of this process.
+    pub fn pause(pid: u32) -> Result<Self> {
+        let process = Pid::from_raw(pid as i32).context("pid is 0")?;
+        kill_process(process, Signal::STOP).with_context(|| format!("cannot pause pid {pid}"))?;
+        Ok(Self(process))
+    }
+}
+
+impl Drop for PausedProcess {
+    fn drop(&mut self) {
+        let _ = kill_process(self.0, Signal::CONT);
+    }
+}
+
+/// Polls `get_result` until it succeeds, and returns its last error after `timeout`.
+pub fn retry_until_ok<T>(timeout: Duration, mut get_result: impl FnMut() -> Result<T>) -> Result<T> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match get_result() {
+            Err(_) if Instant::now() < deadline => thread::sleep(POLL_INTERVAL),
+            result => return result.with_context(|| format!("timed out after {timeout:?}")),
+        }
+    }
+}
+
+impl Testbed {
+    pub fn start(directory: &Path, options: &VolumeOptions, enclave_path: &Path, seed: u64) -> Result<Self> {
+        let slot_count = (options.array_count as u64 + 1) * options.geometry.slot_count() as u64;
+        let (required_count, limit) = (slot_count * DESCRIPTORS_PER_SLOT + 256, raise_descriptor_limit()?);
+        ensure!(
+            required_count <= limit,
+            "{} arrays behind the proxy need {required_count} file descriptors, and `ulimit -Hn` is {limit}",
+            options.array_count
+        );
+        let proxy = Arc::new(Proxy::start(ProxyConfig { seed, ..ProxyConfig::default() })?);
+        let local_cluster = LocalCluster::start(directory, options, enclave_path, Some(proxy.clone()))?;
+        Ok(Self { local_cluster, proxy })
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        self.local_cluster.cluster()
+    }
+
+    pub fn supervisor(&self) -> &Supervisor {
+        self.local_cluster.supervisor()
+    }
+
+    pub fn proxy(&self) -> &Proxy {
+        &self.proxy
+    }
+
+    pub fn get_genesis(&self, array: usize) -> Genesis {
+        self.cluster().get_layout().arrays[array].genesis.clone()
+    }
+
+    pub fn list_slots(&self, array: usize) -> Vec<u8> {
+        (0..self.cluster().get_layout().arrays[array].members.len() as u8).collect()
+    }
+
+    /// Returns the slot's supervised process, after waiting for a restart if there is none.
+    pub fn get_enclave(&self, array: usize, slot: u8) -> Result<Arc<Enclave>> {
+        retry_until_ok(RECOVERY_TIMEOUT, || {
+            let enclave = self.supervisor().get_enclave(SlotId { array, slot })?;
+            ensure!(!enclave.has_exited(), "array {array} slot {slot} was not restarted");
+            Ok(enclave)
+        })
+    }
+
+    pub fn get_status(&self, array: usize, slot: u8) -> Result<EnclaveStatus> {
+        let status = self.get_enclave(array, slot)?.get_status(STATUS_TIMEOUT);
+        status.with_context(|| format!("array {array} slot {slot} gave no status"))
+    }
+
+    pub fn list_statuses(&self, array: usize) -> Result<Vec<EnclaveStatus>> {
+        self.list_slots(array).into_iter().map(|slot| self.get_status(array, slot)).collect()
+    }
+
+    /// Sends SIGKILL. The supervisor restarts each slot blank.
+    pub fn kill_members(&self, array: usize, slots: &[u8]) -> Result<()> {
+        for &slot in slots {
+            self.get_enclave(array, slot)?.kill();
+        }
+        Ok(())
+    }
+
+    pub fn pause_members(&self, array: usize, slots: &[u8]) -> Result<Vec<PausedProcess>> {
+        slots.iter().map(|&slot| PausedProcess::pause(self.get_enclave(array, slot)?.pid())).collect()
+    }
+
+    /// Makes the slot's address lead `dialers` to `enclave`.
+    pub fn redirect_slot(&self, array: usize, slot: u8, dialers: Parties, enclave: &Enclave) {
+        self.proxy.redirect(LinkId { array, slot }, dialers, enclave.listen_address());
+    }
+
+    /// Has a blank enclave take the slot, and returns the old member, paused and unaware of that.
+    pub fn replace_member(&self, array: usize, slot: u8) -> Result<(Arc<Enclave>, PausedProcess)> {
+        let paused_process = PausedProcess::pause(self.get_enclave(array, slot)?.pid())?;
+        self.proxy.disconnect(array, Parties::from_slots([slot]));
+        Ok((self.supervisor().replace_enclave(SlotId { array, slot })?, paused_process))
+    }
+
+    pub fn open_memory(&self, array: usize, slot: u8) -> Result<EnclaveMemory> {
+        Ok(EnclaveMemory::open(self.get_enclave(array, slot)?.pid(), self.get_genesis(array).geometry)?)
+    }
+
+    /// Returns false if this process may not access the memory of its enclaves.
+    pub fn can_access_memory(&self) -> Result<bool> {
+        match EnclaveMemory::open(self.get_enclave(0, 0)?.pid(), self.get_genesis(0).geometry) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
+    }
+
+    /// Waits until every supervised process of `array` is an unsealed voter of one record.
+    pub fn wait_until_healthy(&self, array: usize) -> Result<Vec<EnclaveStatus>> {
+        retry_until_ok(RECOVERY_TIMEOUT, || {
+            let statuses = self.list_statuses(array)?;
+            let segment = statuses[0].member.record.segment;
+            let is_healthy = |EnclaveStatus { member, .. }: &EnclaveStatus| {
+                member.role == Role::Voter && !member.is_sealed && member.record.segment == segment
+            };
+            if !statuses.iter().all(is_healthy) {
+                bail!("array {array} is not healthy:{}", describe_members(&statuses));
+            }
+            Ok(statuses)
+        })
+    }
+}
+
+pub fn describe_members(statuses: &[EnclaveStatus]) -> String {
+    let describe_member = |EnclaveStatus { slot, member, transport, .. }: &EnclaveStatus| {
+        format!(
+            "\n  slot {}: {:?}, segment {:?}, sealed {}, last {}, commit {}, stable {}, {}/{} ranges, \
+             {} provisional, {} spares, {} damaged, {} connections",
+            slot.0,
+            member.role,
+            member.record.segment,
+            member.is_sealed,
+            member.last.0,
+            member.commit.0,
+            member.stable.0,
+            member.refilled_range_count,
+            member.range_count,
+            member.provisional_count,
+            member.spare_count,
+            member.damaged_count,
+            transport.connection_count,
+        )
+    };
+    statuses.iter().map(describe_member).collect()
+}
