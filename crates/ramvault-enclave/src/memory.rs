@@ -4,7 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use memmap2::{Advice, MmapMut, MmapOptions};
-use rustix::mm::{MlockAllFlags, mlockall};
+use rustix::mm::{MlockAllFlags, madvise, mlockall};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 
 use crate::control::{MemoryLock, RequestError};
@@ -13,6 +13,11 @@ use crate::control::{MemoryLock, RequestError};
 pub const MAX_TABLE_BYTES: u64 = 32 << 30;
 /// What the lock limit must allow beyond the table and the spares, for send queues and other buffers.
 const HEAP_ALLOWANCE_BYTES: u64 = 256 << 20;
+
+const MAX_POPULATE_THREADS: usize = 3;
+const MIN_BYTES_PER_POPULATE_THREAD: usize = 256 << 20;
+/// One huge page, because the call holds the address space's lock and the heap may wait for that.
+const POPULATE_STEP_BYTES: usize = 2 << 20;
 
 /// Excludes this process from core dumps. It also denies `ptrace` and `/proc/PID/mem` to processes
 /// without `CAP_SYS_PTRACE`.
@@ -42,6 +47,39 @@ pub(crate) fn map_table(table_bytes: u64, budget_bytes: Option<u64>) -> Result<M
         tracing::info!(%error, "the table uses small pages");
     }
     Ok(table)
+}
+
+/// The address range of a table, for [`TableRange::populate_in_background`].
+#[derive(Clone, Copy)]
+pub(crate) struct TableRange {
+    address: usize,
+    byte_count: usize,
+}
+
+impl TableRange {
+    pub(crate) fn new(table: &MmapMut) -> Self {
+        Self { address: table.as_ptr().expose_provenance(), byte_count: table.len() }
+    }
+
+    /// Has the kernel back the table in ascending order, ahead of a refill. Page faults otherwise take
+    /// half of the joiner's only thread (journal/refill.md).
+    pub(crate) fn populate_in_background(self) {
+        let thread_count = (self.byte_count / MIN_BYTES_PER_POPULATE_THREAD).min(MAX_POPULATE_THREADS);
+        for thread_index in 0..thread_count {
+            let offsets =
+                (0..self.byte_count).step_by(POPULATE_STEP_BYTES).skip(thread_index).step_by(thread_count);
+            // After any failure, the remaining pages are backed when they are first written.
+            let _ = std::thread::Builder::new().spawn(move || -> io::Result<()> {
+                for offset in offsets {
+                    let address = std::ptr::with_exposed_provenance_mut(self.address + offset);
+                    let byte_count = POPULATE_STEP_BYTES.min(self.byte_count - offset);
+                    // SAFETY: populating changes no contents, and fails if the range is no longer mapped.
+                    unsafe { madvise(address, byte_count, rustix::mm::Advice::LinuxPopulateWrite)? };
+                }
+                Ok(())
+            });
+        }
+    }
 }
 
 /// Returns the least of the machine's available memory and the limits of this process's cgroups (v2).

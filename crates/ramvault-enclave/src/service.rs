@@ -11,7 +11,7 @@ use ramvault_protocol::{
 use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
 use crate::control::{Assignment, EnclaveStatus, MAX_POLLING_TIME, MemoryLock, RequestError};
-use crate::memory::{lock_memory, map_table, trim_heap};
+use crate::memory::{TableRange, lock_memory, map_table, trim_heap};
 
 /// The heap is trimmed once the next `TRIM_TRAFFIC_BYTES` have taken this long. It cannot wait for
 /// silence, because the scrub never stops. The delay exceeds the transport's buffer release delay.
@@ -24,6 +24,7 @@ const MAX_JOIN_DELAY: Duration = Duration::from_millis(20);
 pub(crate) struct PreparedMember {
     member: Member,
     identity: Identity,
+    table_range: TableRange,
 }
 
 impl PreparedMember {
@@ -42,20 +43,20 @@ impl PreparedMember {
             EvidenceVerifier::simulated(genesis.platform_key, genesis.release_key, genesis.min_release)
                 .verify_evidence(key, &assignment.evidence)
                 .map_err(RequestError::InvalidEvidence)?;
+        let table = map_table(Member::get_table_bytes(genesis) as u64, assignment.table_budget_bytes)?;
+        let table_range = TableRange::new(&table);
         let setup = MemberSetup {
             genesis: genesis.clone(),
             identity,
             slot: assignment.slot,
-            memory: Box::new(map_table(
-                Member::get_table_bytes(genesis) as u64,
-                assignment.table_budget_bytes,
-            )?),
+            memory: Box::new(table),
             seed: generate_random_bytes(),
             config: assignment.member_config.clone(),
         };
         Ok(Self {
             member: Member::new(setup, now).map_err(|error| create_error(error.to_string()))?,
             identity,
+            table_range,
         })
     }
 }
@@ -68,6 +69,7 @@ pub(crate) struct Service {
     pub(crate) slot: Slot,
     release_key: [u8; 32],
     table_bytes: u64,
+    table_range: TableRange,
     memory_lock: MemoryLock,
     polling_time: Duration,
     polling_deadline: Timestamp,
@@ -82,7 +84,7 @@ pub(crate) struct Service {
 
 impl Service {
     pub(crate) fn start(
-        PreparedMember { member, identity }: PreparedMember,
+        PreparedMember { member, identity, table_range }: PreparedMember,
         Assignment { genesis, slot, evidence, addresses, polling_time, .. }: Assignment,
         boot_key: BootKey,
         listener: Listener,
@@ -118,6 +120,7 @@ impl Service {
             slot,
             release_key: genesis.release_key,
             table_bytes,
+            table_range,
             memory_lock,
             polling_time,
             polling_deadline: now,
@@ -194,6 +197,9 @@ impl Service {
     fn flush_output(&mut self, now: Timestamp) {
         let (role, record) = (self.member.role(), self.member.record());
         if self.logged_state != (role, record.segment) {
+            if (self.logged_state.0, role) == (Role::Blank, Role::Refilling) && record.start.0 > 0 {
+                self.table_range.populate_in_background();
+            }
             self.logged_state = (role, record.segment);
             // Before the output, so that a retired release receives none of it.
             self.endpoint.raise_min_release(now, record.min_release);

@@ -4,7 +4,7 @@ use super::Member;
 use super::fetch::Purpose;
 use crate::gather::{Gather, Resolution, encode_resolution};
 use crate::message::Body;
-use crate::{ShardBatch, Slot, Version};
+use crate::{ShardBatch, Slot, SlotSet, Version};
 
 /// Bounds a decoder's memory to about 0.6 MB for each. A joiner retries what is refused beyond it.
 const MAX_REFILL_GATHERS: usize = 64;
@@ -20,8 +20,13 @@ impl Member {
         if self.has_gather(purpose) || self.gathers.len() >= MAX_REFILL_GATHERS {
             return;
         }
-        // The lowest slots hold the data shards, which need no arithmetic.
-        let mut sources = self.find_responsive_voters().take_first(self.geometry.read_quorum());
+        // Starting at the decoder's own slot saves one transfer, and spreads the load over all voters.
+        let voters = self.find_responsive_voters();
+        let rotated = voters
+            .iter()
+            .filter(|&slot| slot >= self.slot)
+            .chain(voters.iter().filter(|&slot| slot < self.slot));
+        let mut sources: SlotSet = rotated.take(self.geometry.read_quorum()).collect();
         if sources.len() < self.geometry.read_quorum() {
             sources = self.record.get_occupied_slots();
         }
