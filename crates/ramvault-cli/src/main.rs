@@ -1,8 +1,5 @@
 //! The `ramvault` command.
 
-// Temporary: shared helpers precede the commands that call them.
-#![allow(dead_code)]
-
 mod arguments;
 mod commands;
 mod nbd;

@@ -25,3 +25,10 @@ pub fn create_step_reporter() -> impl Fn(&str, u64, u64) {
         bar.set_position(completed_count);
     }
 }
+
+/// Creates a spinner, for work of unknown length, that clears itself when dropped.
+pub fn create_spinner(message: &str) -> ProgressBar {
+    let spinner = ProgressBar::new_spinner().with_message(message.to_owned());
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    spinner.with_finish(ProgressFinish::AndClear)
+}

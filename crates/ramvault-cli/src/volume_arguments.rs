@@ -29,7 +29,7 @@ pub struct VolumeArguments {
     #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().sector_count)]
     sectors: u64,
 
-    /// Create no cache array: every write goes to its home, and batches are not available
+    /// Create no cache array: every write goes to its home, and a batch cannot span homes
     #[arg(long)]
     no_cache: bool,
 
@@ -74,9 +74,7 @@ impl VolumeArguments {
             array_count: self.arrays,
             sector_count: self.sectors,
             geometry: standard,
-            cache_geometry: VolumeOptions::default()
-                .cache_geometry
-                .and((!self.no_cache).then_some(cache_geometry)),
+            cache_geometry: (!self.no_cache).then_some(cache_geometry),
             cache_line_count: self.cache_lines,
             cache_polling_us: self.polling_us,
             member_config: MemberConfig {

@@ -6,6 +6,7 @@ mod chaos_signer;
 mod check_restart;
 mod completions;
 mod create;
+mod demo;
 mod down;
 mod host;
 mod keygen;
@@ -20,6 +21,8 @@ mod upgrade;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run updates on a small cluster while enclaves and the signer are killed, and verify them
+    Demo(demo::Arguments),
     /// Start a local cluster with a new volume in the background
     Up(up::Arguments),
     /// Stop every enclave, which erases the volume
@@ -65,6 +68,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Simulate(arguments) => simulate::run(arguments),
+            Self::Demo(arguments) => demo::run(arguments),
             Self::Up(arguments) => up::run(arguments),
             Self::Down(arguments) => down::run(arguments),
             Self::Status(arguments) => status::run(arguments),

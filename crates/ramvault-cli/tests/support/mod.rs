@@ -3,13 +3,16 @@
 // Each test binary uses its own part of the fixture.
 #![allow(dead_code)]
 
+pub mod deployment;
+pub mod updates;
+
 use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use ramvault::{Error, Options, Volume, block_on};
-use ramvault_host::{Cluster, ClusterStatus};
+use ramvault_host::{ArrayStatus, Cluster, ClusterStatus};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
 use tempfile::TempDir;
@@ -175,4 +178,11 @@ impl Drop for TestCluster {
     fn drop(&mut self) {
         self.run(&["down", "--yes"]);
     }
+}
+
+/// Asserts that `array` has admitted `expected_count` joiners, each by a record of its own.
+#[track_caller]
+pub fn assert_separate_joins(array: &ArrayStatus, expected_count: usize) {
+    let joins = array.members[0].report.join_segments.iter().flatten().filter(|&&segment| segment > 0);
+    assert_eq!(joins.collect::<std::collections::BTreeSet<_>>().len(), expected_count);
 }

@@ -41,7 +41,7 @@ impl Default for VolumeOptions {
             array_count: 2,
             sector_count: 16_384,
             geometry: Geometry::STANDARD,
-            cache_geometry: std::env::var_os("RAMVAULT_CACHE").map(|_| Geometry::STANDARD),
+            cache_geometry: Some(Geometry::STANDARD),
             cache_line_count: ramvault::DEFAULT_CACHE_LINE_COUNT,
             cache_polling_us: 0,
             member_config: MemberConfig::default(),

@@ -35,12 +35,14 @@ pub(crate) struct Envelope {
 pub(crate) enum Request {
     /// [`HostReport`].
     GetStatus { known_generation: u64 },
-    /// `Option<Layout>`: the host's layout, if it is newer.
+    /// `Option<Layout>`: the host's layout, if it is newer. A host without a volume may ask too.
     GetLayout { known_generation: u64 },
     /// `bool`.
     HasBuild { measurement: Measurement },
     /// `()`. The executable follows as a second message.
     InstallBuild,
+    /// `()`, then the executable as a second message.
+    GetBuild { measurement: Measurement },
     /// `Vec<Founder>`: starts blank enclaves for a new volume.
     StartFounders { slots: Vec<SlotId>, certificate: ReleaseCertificate },
     /// `SocketAddr`: where the slot will be advertised once a layout moves it here.
@@ -79,14 +81,28 @@ pub(crate) struct HostClient {
 
 impl HostClient {
     pub fn send_request<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        self.exchange_messages(request, None)
+        self.run_exchange(request, receive_response)
     }
 
     pub fn upload_build(&self, executable: &[u8]) -> Result<()> {
-        self.exchange_messages(Request::InstallBuild, Some(executable))
+        self.run_exchange(Request::InstallBuild, |channel| {
+            channel.send_bytes(executable)?;
+            receive_response(channel)
+        })
     }
 
-    fn exchange_messages<T: DeserializeOwned>(&self, request: Request, upload: Option<&[u8]>) -> Result<T> {
+    pub fn download_build(&self, measurement: Measurement) -> Result<Vec<u8>> {
+        self.run_exchange(Request::GetBuild { measurement }, |channel| {
+            receive_response::<()>(channel)?;
+            Ok(channel.receive_bytes()?)
+        })
+    }
+
+    fn run_exchange<T>(
+        &self,
+        request: Request,
+        finish: impl FnOnce(&mut ControlChannel) -> Result<T>,
+    ) -> Result<T> {
         let exchange = || -> Result<T> {
             let address = self.host.resolve_address()?;
             let mut channel = ControlChannel::connect(address, &self.control_key, HANDSHAKE_TIMEOUT)?;
@@ -96,10 +112,7 @@ impl HostClient {
                 volume_id: self.volume_id,
                 request,
             })?;
-            if let Some(bytes) = upload {
-                channel.send_bytes(bytes)?;
-            }
-            channel.receive_json::<Result<T, String>>()?.map_err(|message| anyhow!(message))
+            finish(&mut channel)
         };
         exchange().with_context(|| self.describe_host())
     }
@@ -107,6 +120,10 @@ impl HostClient {
     fn describe_host(&self) -> String {
         format!("host {} at {}", self.host.name, self.host.address)
     }
+}
+
+fn receive_response<T: DeserializeOwned>(channel: &mut ControlChannel) -> Result<T> {
+    channel.receive_json::<Result<T, String>>()?.map_err(|message| anyhow!(message))
 }
 
 /// Calls `task` for all hosts at once, and returns the results in their order.

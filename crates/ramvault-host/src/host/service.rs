@@ -1,10 +1,11 @@
-//! Answers control requests, and keeps the host's layout equal to the cluster's newest.
+//! Answers control requests.
+
+mod synchronization;
 
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
@@ -12,16 +13,11 @@ use serde_json::{Value, to_value};
 use zeroize::Zeroizing;
 
 use crate::control::{
-    ChannelError, ControlChannel, Envelope, HANDSHAKE_TIMEOUT, HostClient, HostReport, REQUEST_TIMEOUT,
-    Request, query_hosts,
+    ChannelError, ControlChannel, Envelope, HANDSHAKE_TIMEOUT, HostReport, REQUEST_TIMEOUT, Request,
 };
-use crate::files::{load_json, remove_path, save_json};
+use crate::files::{remove_path, save_json};
 use crate::system::get_available_memory;
 use crate::{ClusterDirectory, Deployment, HostConfig, KeyKind, Layout, Supervisor};
-
-const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// Hosts asked per round, so that the cost of a round does not grow with the cluster.
-const SYNCHRONIZATION_PEER_COUNT: usize = 3;
 
 pub(super) struct Service {
     pub config: HostConfig,
@@ -33,7 +29,9 @@ pub(super) struct Service {
     layout: Mutex<Option<Arc<Layout>>>,
     /// Serializes everything that starts or stops enclaves. Status requests do not take it.
     change_lock: Mutex<()>,
-    next_peer_index: Mutex<usize>,
+    next_peer_index: AtomicUsize,
+    /// The host started without a state file, and has not learned yet whether the cluster has a volume.
+    is_bootstrapping: AtomicBool,
     exit_request: OnceLock<()>,
 }
 
@@ -53,7 +51,8 @@ impl Service {
             deployment,
             layout: Mutex::default(),
             change_lock: Mutex::default(),
-            next_peer_index: Mutex::default(),
+            next_peer_index: AtomicUsize::new(0),
+            is_bootstrapping: AtomicBool::new(true),
             exit_request: OnceLock::new(),
         })
     }
@@ -64,50 +63,6 @@ impl Service {
 
     pub fn wait_for_exit_request(&self) {
         self.exit_request.wait();
-    }
-
-    /// Starts the slots of the state file, except those that have moved while this host was down.
-    pub fn resume_slots(&self) -> Result<()> {
-        let path = self.directory.get_host_state_path(&self.config.name);
-        if !path.exists() {
-            return Ok(());
-        }
-        let saved: Arc<Layout> = load_json(&path)?;
-        let newest = self.fetch_newer_layout(&saved, self.deployment.hosts.len()).unwrap_or(saved);
-        let _guard = self.change_lock.lock();
-        self.apply_layout(newest)
-    }
-
-    /// Catches up with changes that this host missed behind a partition.
-    pub fn synchronize_layout(&self) {
-        let Some(current) = self.get_layout() else { return };
-        let Some(newer) = self.fetch_newer_layout(&current, SYNCHRONIZATION_PEER_COUNT) else { return };
-        let _guard = self.change_lock.lock();
-        // An erasure or a newer layout may have come in meanwhile.
-        if self.get_layout().is_some_and(|layout| Arc::ptr_eq(&layout, &current))
-            && let Err(error) = self.apply_layout(newer)
-        {
-            tracing::error!(error = format!("{error:#}"), "cannot apply another host's layout");
-        }
-    }
-
-    fn fetch_newer_layout(&self, current: &Layout, peer_count: usize) -> Option<Arc<Layout>> {
-        let mut peers: Vec<_> =
-            self.deployment.hosts.iter().filter(|host| host.name != self.config.name).collect();
-        let mut next_peer_index = self.next_peer_index.lock();
-        let first_index = next_peer_index.checked_rem(peers.len())?;
-        *next_peer_index = first_index + peer_count;
-        peers.rotate_left(first_index);
-        let clients = peers.into_iter().take(peer_count).map(|host| HostClient {
-            host: host.clone(),
-            control_key: self.control_key.clone(),
-            volume_id: Some(current.volume_id),
-        });
-        let known_generation = current.generation;
-        let results = query_hosts(clients.collect(), SYNCHRONIZATION_TIMEOUT, move |client| {
-            client.send_request::<Option<Arc<Layout>>>(Request::GetLayout { known_generation })
-        });
-        results.into_iter().flatten().flatten().max_by_key(|layout| layout.generation)
     }
 
     pub fn serve_connection(&self, stream: TcpStream) {
@@ -127,10 +82,13 @@ impl Service {
         // A replayed first handshake message gets this far, so the short timeout still applies.
         let envelope: Envelope = channel.receive_json()?;
         channel.reset_timeout(REQUEST_TIMEOUT);
-        let upload =
-            if let Request::InstallBuild = envelope.request { channel.receive_bytes()? } else { Vec::new() };
+        let mut executable = Vec::new();
+        if let Request::InstallBuild = envelope.request {
+            executable = channel.receive_bytes()?;
+        }
+        let is_download = matches!(envelope.request, Request::GetBuild { .. });
         let is_erasure = matches!(envelope.request, Request::EraseVolume);
-        let result = self.handle_request(envelope, &upload).map_err(|error| format!("{error:#}"));
+        let result = self.handle_request(envelope, &mut executable).map_err(|error| format!("{error:#}"));
         if let Err(error) = &result {
             tracing::warn!(error, "control request refused");
         }
@@ -138,16 +96,23 @@ impl Service {
         if is_erasure && result.is_ok() && self.deployment.local {
             self.exit_request.set(()).ok();
         }
-        sent
+        if is_download && result.is_ok() { channel.send_bytes(&executable) } else { sent }
     }
 
-    fn handle_request(&self, envelope: Envelope, upload: &[u8]) -> Result<Value> {
+    /// `executable` is the input of `InstallBuild` and the output of `GetBuild`.
+    fn handle_request(&self, envelope: Envelope, executable: &mut Vec<u8>) -> Result<Value> {
         let Envelope { host_name, volume_id, request } = envelope;
-        let is_query = matches!(request, Request::GetStatus { .. } | Request::GetLayout { .. });
+        let is_query = matches!(
+            request,
+            Request::GetStatus { .. } | Request::GetLayout { .. } | Request::GetBuild { .. }
+        );
+        let is_discovery = volume_id.is_none() && matches!(request, Request::GetLayout { .. });
         let _guard = (!is_query).then(|| self.change_lock.lock());
         let layout = self.get_layout();
         ensure!(host_name == self.config.name, "this address belongs to host {}", self.config.name);
-        if let Some(layout) = layout.as_ref().filter(|layout| Some(layout.volume_id) != volume_id) {
+        if let Some(layout) =
+            layout.as_ref().filter(|layout| Some(layout.volume_id) != volume_id && !is_discovery)
+        {
             bail!("the host serves another volume, {}", layout.volume_id);
         }
         let get_newer_layout = |generation| layout.clone().filter(|layout| layout.generation > generation);
@@ -163,9 +128,14 @@ impl Service {
             Request::HasBuild { measurement } => {
                 to_value(self.directory.get_executable_path(measurement).exists())
             }
-            Request::InstallBuild => to_value(self.directory.store_executable(upload)?),
+            Request::InstallBuild => to_value(self.directory.store_executable(executable)?),
+            Request::GetBuild { measurement } => {
+                *executable = self.directory.load_executable(measurement)?;
+                Ok(Value::Null)
+            }
             Request::StartFounders { slots, certificate } => {
                 ensure!(layout.is_none(), "the host already serves a volume");
+                self.is_bootstrapping.store(false, Ordering::Relaxed);
                 to_value(self.supervisor.start_founders(&slots, &certificate)?)
             }
             Request::ReserveSlot { slot } => to_value(self.supervisor.reserve_slot(slot)?),
@@ -195,12 +165,14 @@ impl Service {
         self.supervisor.apply_layout(&layout);
         tracing::info!(generation = layout.generation, "layout applied");
         *self.layout.lock() = Some(layout);
+        self.is_bootstrapping.store(false, Ordering::Relaxed);
         Ok(())
     }
 
     fn erase_volume(&self) -> Result<()> {
         remove_path(&self.directory.get_host_state_path(&self.config.name))?;
         *self.layout.lock() = None;
+        self.is_bootstrapping.store(false, Ordering::Relaxed);
         self.supervisor.stop_all();
         tracing::warn!("volume erased");
         Ok(())

@@ -281,6 +281,16 @@ fn read_lines(stream: impl Read, max_line_bytes: usize) -> impl Iterator<Item = 
 fn forward_log(id: SlotId, pid: u32, log: impl Read) {
     for line in read_lines(log, MAX_LOG_LINE_BYTES) {
         let line = String::from_utf8_lossy(&line);
-        tracing::info!(array = id.array, slot = id.slot, pid, line = line.trim_end(), "enclave output");
+        // A line is `TIMESTAMP LEVEL TEXT`. Anything else, such as a panic, deserves a warning.
+        match line.trim_end().split_once("  INFO ") {
+            Some((_, line)) => tracing::info!(array = id.array, slot = id.slot, pid, line, "enclave output"),
+            None => tracing::warn!(
+                array = id.array,
+                slot = id.slot,
+                pid,
+                line = line.trim_end(),
+                "enclave output"
+            ),
+        }
     }
 }

@@ -1,0 +1,160 @@
+//! What a volume of real processes survives, and what it refuses.
+
+mod support;
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+
+use ramvault::{Error, Options, Refusal, Volume, block_on};
+use ramvault_channel::ReleaseKey;
+use ramvault_host::{ArrayState, Build, LocalCluster, MemberState, SlotId, VolumeOptions};
+use support::updates::UpdateLoad;
+use support::{
+    ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until,
+};
+
+/// Returns `slots` of every array.
+fn select_members(cluster: &TestCluster, slots: &[usize]) -> Vec<(usize, usize)> {
+    (0..cluster.get_array_count()).flat_map(|array| slots.iter().map(move |&slot| (array, slot))).collect()
+}
+
+fn start_with_value() -> TestCluster {
+    let cluster = TestCluster::start(1, 64);
+    assert_success(cluster.write_sector(3, b"value"));
+    cluster
+}
+
+fn assert_value(cluster: &TestCluster) {
+    assert!(assert_success(cluster.read_sector(3)).starts_with(b"value\0"));
+}
+
+#[test]
+fn data_survives_the_replacement_of_all_enclaves_three_at_a_time_under_load() {
+    let cluster = TestCluster::start(2, 2000);
+    let before = cluster.get_status();
+    let load = UpdateLoad::start(cluster.attach());
+    for slots in Vec::from_iter(0..13).chunks(3) {
+        cluster.kill_members(&select_members(&cluster, slots));
+        load.wait_for_progress();
+        cluster.wait_until_healthy();
+    }
+    load.verify_with(|| cluster.attach());
+    for (old, new) in before.iter_members().zip(cluster.get_status().iter_members()) {
+        assert_ne!(old.pid, new.pid);
+        assert_eq!((new.address, new.restart_count), (old.address, 1));
+    }
+}
+
+#[test]
+fn reads_refuse_with_the_cause_after_four_simultaneous_losses() {
+    let cluster = start_with_value();
+    cluster.kill_members(&select_members(&cluster, &[0, 4, 8, 12]));
+    assert_refusal(cluster.read_sector(3), "9 of");
+    assert_refusal(cluster.write_sector(3, b"other"), "unavailable");
+    let status = cluster.get_status();
+    assert_eq!((status.get_state(), status.arrays[0].loss_tolerance), (ArrayState::Unavailable, -1));
+}
+
+#[test]
+fn reads_refuse_with_the_cause_after_all_enclaves_restart_blank() {
+    let cluster = start_with_value();
+    let volume = cluster.attach_with_options(Options::default()).unwrap();
+    assert!(volume.read(3).wait().unwrap().data().is_some());
+    cluster.kill_members(&select_members(&cluster, &Vec::from_iter(0..13)));
+    // The signer has this sector in its read cache, and cannot prove that it is still current.
+    assert!(matches!(volume.read(3).wait(), Err(Error::Unavailable { .. })));
+    drop(volume);
+    assert_refusal(cluster.read_sector(3), "blank");
+    assert_refusal(cluster.read_sector(4), "blank");
+}
+
+#[test]
+fn a_second_signer_fences_the_first() {
+    let cluster = TestCluster::start(2, 64);
+    let first = cluster.attach();
+    first.write(1, b"first").wait().unwrap();
+    let second = cluster.attach();
+    for sector in 0..8 {
+        second.write(sector, b"second").wait().unwrap();
+    }
+    assert!(first.read(1).wait().unwrap_err().is_fenced());
+    for sector in 0..8 {
+        assert!(first.write(sector, b"stale").wait().unwrap_err().is_fenced());
+        assert!(second.read(sector).wait().unwrap().data().unwrap().starts_with(b"second"));
+    }
+}
+
+#[test]
+fn paused_enclaves_are_left_alone_and_status_still_answers() {
+    let cluster = start_with_value();
+    let pids: Vec<_> = cluster.get_status().arrays[0].members[..3].iter().map(|member| member.pid).collect();
+    pids.iter().for_each(|pid| send_signal(pid.unwrap(), Signal::STOP));
+    let output = cluster.run(&["status", "--json"]);
+    assert!(!output.status.success());
+    let json: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(json["arrays"][0]["state"], "degraded");
+    assert_eq!(json["arrays"][0]["members"][2]["state"], "unreachable");
+    assert_eq!(json["arrays"][0]["members"][2]["pid"], pids[2].unwrap());
+    assert_value(&cluster);
+
+    pids.iter().for_each(|pid| send_signal(pid.unwrap(), Signal::CONT));
+    assert!(cluster.wait_until_healthy().iter_members().all(|member| member.restart_count == 0));
+
+    let host_pid = cluster.get_status().hosts[0].pid.unwrap();
+    send_signal(host_pid, Signal::STOP);
+    let status = cluster.get_status();
+    send_signal(host_pid, Signal::CONT);
+    assert!(status.hosts[0].error.as_ref().unwrap().contains("timeout"));
+    assert!(status.iter_members().all(|member| member.report.state == MemberState::Unreachable));
+}
+
+#[test]
+fn a_wrong_credential_is_refused_and_changes_nothing() {
+    let (cluster, other) = (start_with_value(), TestCluster::start(1, 64));
+    let epoch = cluster.get_status().arrays[0].members[0].report.epoch;
+    let (credential, addresses) =
+        (other.cluster().load_credential().unwrap(), cluster.cluster().get_addresses());
+    let result =
+        block_on(Volume::attach(&credential, &addresses)).and_then(|volume| volume.write(3, b"x").wait());
+    let message = result.unwrap_err().to_string();
+    assert!(message.contains("the credential is wrong"), "{message}");
+    assert!(cluster.get_status().arrays[0].members.iter().all(|member| member.report.epoch <= epoch));
+    assert_value(&cluster);
+}
+
+#[test]
+fn a_malformed_frame_is_refused_and_changes_nothing() {
+    let cluster = start_with_value();
+    let garbage_frame = [&64u32.to_le_bytes()[..], &[0xA5; 64]].concat();
+    let send_bytes = |address, bytes: &[u8]| {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        stream.write_all(bytes).unwrap();
+        stream
+    };
+    for member in cluster.get_status().iter_members() {
+        let (mut stream, mut length) = (send_bytes(member.address, &garbage_frame), [0; 4]);
+        stream.read_exact(&mut length).unwrap();
+        let mut body = vec![0; u32::from_le_bytes(length) as usize];
+        stream.read_exact(&mut body).unwrap();
+        assert_eq!(ramvault_channel::decode_refusal(&body), Some(Refusal::MalformedFrame));
+        // An oversized length loses the framing, so the member closes the connection.
+        send_bytes(member.address, &u32::MAX.to_le_bytes()).read_to_end(&mut Vec::new()).unwrap();
+    }
+    assert!(cluster.wait_until_healthy().iter_members().all(|member| member.restart_count == 0));
+    assert_value(&cluster);
+}
+
+#[test]
+fn an_unsigned_enclave_binary_is_refused_and_changes_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = VolumeOptions { array_count: 1, sector_count: 64, ..VolumeOptions::default() };
+    let local = LocalCluster::start(directory.path(), &options, Path::new(ENCLAVE), None).unwrap();
+    let build = Build::sign(Path::new(ENCLAVE), 1, &ReleaseKey::generate()).unwrap();
+    let clone = local.supervisor().start_clone_with_build(SlotId { array: 0, slot: 0 }, &build).unwrap();
+    wait_until("the clone exits", || clone.has_exited());
+    assert!(clone.get_refusal().unwrap().contains("unsigned enclave binary"));
+    let status = local.cluster().get_status();
+    assert!(status.is_healthy() && status.iter_members().all(|member| member.report.segment == 0));
+}

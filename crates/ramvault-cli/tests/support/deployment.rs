@@ -1,0 +1,100 @@
+//! Several `ramvault host` processes on loopback, each with only the files that a real host would have.
+
+use std::fmt::Write;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::process::{Child, Output};
+
+use ramvault_host::PortReservation;
+use tempfile::TempDir;
+
+use super::{TestCluster, assert_success, create_command, wait_until};
+
+pub struct TestHost {
+    pub name: String,
+    pub domain: String,
+    pub address: PortReservation,
+    directory: TempDir,
+    process: Option<Child>,
+}
+
+impl TestHost {
+    pub fn start(&mut self) {
+        self.process =
+            Some(create_command("host", self.directory.path()).args(["--name", &self.name]).spawn().unwrap());
+        wait_until("the host listens", || TcpStream::connect(self.address.address()).is_ok());
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.process.as_ref().unwrap().id()
+    }
+
+    /// Its enclaves exit with it.
+    pub fn kill(&mut self) {
+        if let Some(mut process) = self.process.take() {
+            process.kill().unwrap();
+            process.wait().unwrap();
+        }
+    }
+
+    /// Leaves what a new machine has after its installation.
+    pub fn remove_state(&self) {
+        for name in ["hosts", "builds"] {
+            std::fs::remove_dir_all(self.directory.path().join(name)).unwrap();
+        }
+    }
+}
+
+impl Drop for TestHost {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+pub struct TestDeployment {
+    /// The operator's directory.
+    pub directory: TempDir,
+    pub hosts: Vec<TestHost>,
+}
+
+impl TestDeployment {
+    /// Starts one host per entry of `domains`, named `h0`, `h1` and so on. `settings` are TOML lines for each.
+    pub fn start(domains: &[&str], settings: &str) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        assert_success(create_command("keygen", directory.path()).output().unwrap());
+        let create_host = |(index, domain): (usize, &&str)| TestHost {
+            name: format!("h{index}"),
+            domain: domain.to_string(),
+            address: PortReservation::reserve_address(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap(),
+            directory: tempfile::tempdir().unwrap(),
+            process: None,
+        };
+        let mut hosts: Vec<_> = domains.iter().enumerate().map(create_host).collect();
+        let mut text = "format_version = 1\n".to_owned();
+        for TestHost { name, domain, address, .. } in &hosts {
+            let address = address.address();
+            writeln!(
+                text,
+                "[[host]]\nname = {name:?}\ndomain = {domain:?}\naddress = \"{address}\"\n{settings}"
+            )
+            .unwrap();
+        }
+        std::fs::write(directory.path().join("hosts.toml"), text).unwrap();
+        for host in &mut hosts {
+            std::fs::create_dir(host.directory.path().join("keys")).unwrap();
+            for file in ["hosts.toml", "keys/platform.key", "keys/control.key"] {
+                std::fs::copy(directory.path().join(file), host.directory.path().join(file)).unwrap();
+            }
+            host.start();
+        }
+        Self { directory, hosts }
+    }
+
+    pub fn run_create(&self, arguments: &[&str]) -> Output {
+        create_command("create", self.directory.path()).args(arguments).output().unwrap()
+    }
+
+    pub fn create_volume(self, arguments: &[&str]) -> (TestCluster, Vec<TestHost>) {
+        assert_success(self.run_create(arguments));
+        (TestCluster::adopt(self.directory), self.hosts)
+    }
+}

@@ -1,0 +1,136 @@
+//! Rolling upgrades between different enclave binaries.
+
+mod support;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ramvault::{Volume, block_on};
+use ramvault_host::{Build, LocalCluster, MemberState, SlotId, UpgradeOptions, VolumeOptions};
+use support::updates::UpdateLoad;
+use support::{
+    ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until,
+};
+
+/// Writes the enclave with `suffix` appended: it behaves the same, and has another measurement.
+fn write_binary(directory: &Path, suffix: &str) -> PathBuf {
+    let path = directory.join(suffix);
+    std::fs::write(&path, [std::fs::read(ENCLAVE).unwrap(), suffix.into()].concat()).unwrap();
+    path
+}
+
+fn sign_binary(cluster: &TestCluster, path: &Path, release: &str) -> String {
+    let path = path.to_str().unwrap();
+    assert_success(cluster.run(&["sign", path, "--release", release]));
+    path.to_owned()
+}
+
+#[test]
+fn an_upgrade_under_load_replaces_one_slot_per_array_at_a_time() {
+    let cluster = TestCluster::start(2, 1000);
+    let load = UpdateLoad::start(cluster.attach());
+    let binary = sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2");
+    // The signature file is all that an upgrade needs from the release key's holder.
+    std::fs::remove_file(cluster.directory().join("keys/release.key")).unwrap();
+
+    let mut process = cluster.command("upgrade").arg(&binary).spawn().unwrap();
+    let mut saw_both_releases = false;
+    while process.try_wait().unwrap().is_none() {
+        for array in cluster.get_status().arrays {
+            assert!(
+                array.members.iter().filter(|member| member.report.state == MemberState::Refilling).count()
+                    <= 1
+            );
+            saw_both_releases |=
+                array.members.iter().any(|member| member.release != array.members[0].release);
+        }
+    }
+    assert!(process.wait().unwrap().success() && saw_both_releases);
+    let status = cluster.wait_until_healthy();
+    status.arrays.iter().for_each(|array| support::assert_separate_joins(array, 13));
+    for member in status.iter_members() {
+        assert_eq!((member.release, member.report.min_release, member.restart_count), (2, 2, 1));
+    }
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn an_upgrade_waits_for_all_voters_and_refuses_a_wrong_build() {
+    let cluster = TestCluster::start(1, 64);
+    let path = write_binary(cluster.directory(), "second");
+    assert_refusal(cluster.run(&["upgrade", path.to_str().unwrap()]), "is not signed");
+    assert_refusal(
+        cluster.run(&["upgrade", &sign_binary(&TestCluster::start(1, 64), &path, "2")]),
+        "release key",
+    );
+    assert_refusal(cluster.run(&["upgrade", &sign_binary(&cluster, &path, "1")]), "higher number");
+
+    let pids = [cluster.get_pid(0, 3), cluster.get_pid(0, 4)];
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    let binary = sign_binary(&cluster, &path, "2");
+    assert_refusal(cluster.run(&["upgrade", &binary, "--timeout-seconds", "1"]), "array 0 slot 3");
+    assert!(cluster.get_status().arrays[0].members.iter().all(|member| member.release == 1));
+
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    assert_success(cluster.run(&["upgrade", &binary]));
+    let old_binary = sign_binary(&cluster, &write_binary(cluster.directory(), "first"), "1");
+    assert_refusal(cluster.run(&["upgrade", &old_binary]), "release 1 is retired");
+}
+
+#[test]
+fn a_build_that_does_not_start_costs_one_slot_per_array_and_is_reverted() {
+    let cluster = TestCluster::start(1, 64);
+    assert_success(cluster.write_sector(1, b"value"));
+    let (broken_path, first_path) = (cluster.directory().join("broken"), cluster.directory().join("first"));
+    std::fs::copy("/bin/false", &broken_path).unwrap();
+    assert_refusal(cluster.run(&["upgrade", &sign_binary(&cluster, &broken_path, "2")]), "does not start");
+    assert!(cluster.get_status().arrays.iter().all(|array| array.loss_tolerance == 2));
+
+    std::fs::copy(ENCLAVE, &first_path).unwrap();
+    assert_success(cluster.run(&["upgrade", &sign_binary(&cluster, &first_path, "1")]));
+    assert!(assert_success(cluster.read_sector(1)).starts_with(b"value"));
+}
+
+/// The host offers the retired build for a dead slot, with the genesis that still admits it.
+#[test]
+fn a_retired_build_is_refused_and_receives_no_shard() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = VolumeOptions { array_count: 1, sector_count: 500, ..VolumeOptions::default() };
+    let local = LocalCluster::start(directory.path(), &options, Path::new(ENCLAVE), None).unwrap();
+    let (cluster, supervisor) = (local.cluster(), local.supervisor());
+    let attach_volume =
+        || block_on(Volume::attach(&cluster.load_credential().unwrap(), &cluster.get_addresses())).unwrap();
+    let load = UpdateLoad::start(attach_volume());
+    let key = cluster.directory().load_release_key().unwrap();
+    let old_build = Build::sign(Path::new(ENCLAVE), 1, &key).unwrap();
+    let new_build = Build::sign(&write_binary(directory.path(), "second"), 2, &key).unwrap();
+    cluster
+        .upgrade(&new_build, &UpgradeOptions { keep_min_release: false, timeout: TIMEOUT }, &|_, _, _| ())
+        .unwrap();
+
+    let id = SlotId { array: 0, slot: 6 };
+    send_signal(supervisor.get_enclave(id).unwrap().pid(), Signal::STOP);
+    let retired = supervisor.start_clone_with_build(id, &old_build).unwrap();
+    let get_retired_status = || retired.get_status(Duration::from_secs(60)).unwrap();
+    wait_until("every live member has refused it", || {
+        let refusals = get_retired_status().transport.slots.into_iter().filter_map(|slot| slot.last_refusal);
+        refusals
+            .filter(|refusal| *refusal == ramvault::Refusal::RetiredRelease { release: 1, min_release: 2 })
+            .count()
+            == 12
+    });
+    load.wait_for_progress();
+    let status = get_retired_status();
+    assert_eq!(status.member.role, ramvault_protocol::Role::Blank);
+    assert_eq!(
+        (status.transport.counters.handshake_count, status.transport.counters.received_message_count),
+        (0, 0)
+    );
+
+    // The same offer with the current build is admitted, so the release alone made the difference.
+    let current = supervisor.start_clone_with_build(id, &new_build).unwrap();
+    wait_until("the current build votes", || {
+        current.get_status(TIMEOUT).unwrap().member.role == ramvault_protocol::Role::Voter
+    });
+    load.verify_with(attach_volume);
+}

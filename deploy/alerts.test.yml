@@ -1,0 +1,76 @@
+# Run with `promtool test rules alerts.test.yml`. Each case lists all alerts that fire.
+rule_files: [alerts.yml]
+tests:
+  - name: hosts with 3 and 1 of the voters fail in turn
+    interval: 1m
+    input_series:
+      - {series: 'ramvault_array_slots{volume="v", array="0", role="home"}', values: '13x20'}
+      - {series: 'ramvault_array_required_voters{volume="v", array="0", role="home"}', values: '10x20'}
+      - {series: 'ramvault_member_voter{volume="v", array="0", role="home", instance="a"}', values: '9x20'}
+      - {series: 'ramvault_member_voter{volume="v", array="0", role="home", instance="b"}', values: '3 3 stale'}
+      - {series: 'ramvault_member_voter{volume="v", array="0", role="home", instance="c"}', values: '1x9 0x10'}
+      - {series: 'up{job="ramvault", instance="b"}', values: '1 1 0x18'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="RamvaultNoRedundancy"}', value: 1}
+          - {labels: '{alertname="RamvaultHostDown"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="RamvaultArrayUnavailable"}', value: 1}
+          - {labels: '{alertname="RamvaultArrayDegraded"}', value: 1}
+          - {labels: '{alertname="RamvaultHostDown"}', value: 1}
+  - name: a refill advances and then stalls
+    interval: 1m
+    input_series:
+      - {series: 'ramvault_member_up{slot="1"}', values: '1x20'}
+      - {series: 'ramvault_member_voter{slot="1"}', values: '0x20'}
+      - {series: 'ramvault_member_refill_ratio{slot="1"}', values: '0+0.05x10 0.5x10'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="RamvaultRefillStalled"}', value: 1}
+  - name: counters start to grow
+    interval: 1m
+    input_series:
+      - {series: 'ramvault_member_tamper_events_total{kind="shard"}', values: '0x4 1x5'}
+      - {series: 'ramvault_host_refused_connections_total', values: '0x4 1x5'}
+      - {series: 'ramvault_member_restarts_total', values: '0 0 1 1 1 1+4x5'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="RamvaultTamperDetected"}', value: 1}
+          - {labels: '{alertname="RamvaultControlRefused"}', value: 1}
+          - {labels: '{alertname="RamvaultCrashLoop"}', value: 1}
+  - name: gauges and latency stay high
+    interval: 1m
+    input_series:
+      - {series: 'ramvault_member_spare_shards', values: '10x4 90x15'}
+      - {series: 'ramvault_member_spare_shards_limit', values: '100x20'}
+      - {series: 'ramvault_member_damaged_sectors', values: '0x4 2x15'}
+      - {series: 'ramvault_commit_latency_seconds_bucket{le="0.001"}', values: '0+100x4 400x15'}
+      - {series: 'ramvault_commit_latency_seconds_bucket{le="0.1"}', values: '0+100x20'}
+      - {series: 'ramvault_commit_latency_seconds_bucket{le="+Inf"}', values: '0+100x20'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="RamvaultSpareMemoryFull"}', value: 1}
+          - {labels: '{alertname="RamvaultSectorsDamaged"}', value: 1}
+          - {labels: '{alertname="RamvaultCommitLatencyHigh"}', value: 1}

@@ -1,0 +1,74 @@
+# Prometheus rules for ramvault. Scrape every host's metrics_address under the job name "ramvault".
+# docs/operations.md has a runbook for each alert.
+groups:
+  - name: ramvault
+    rules:
+      # A host that is down reports no voters, so its members count as lost.
+      - record: ramvault:array_voters
+        expr: sum by (volume, array, role) (ramvault_member_voter)
+      - record: ramvault:array_loss_tolerance
+        expr: ramvault:array_voters - max by (volume, array, role) (ramvault_array_required_voters)
+
+      - alert: RamvaultArrayUnavailable
+        expr: ramvault:array_loss_tolerance < 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Array {{ $labels.array }} has too few voters and refuses all operations. Restart nothing."
+      - alert: RamvaultNoRedundancy
+        expr: ramvault:array_loss_tolerance == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Array {{ $labels.array }} loses its data with one more failure."
+      - alert: RamvaultArrayDegraded
+        expr: ramvault:array_voters < max by (volume, array, role) (ramvault_array_slots)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Array {{ $labels.array }} has had only {{ $value }} voters for 5 minutes."
+      - alert: RamvaultHostDown
+        expr: up{job="ramvault"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Host {{ $labels.instance }} does not answer."
+      - alert: RamvaultRefillStalled
+        expr: ramvault_member_up == 1 and max_over_time(ramvault_member_voter[5m]) == 0 and changes(ramvault_member_refill_ratio[5m]) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The refill of array {{ $labels.array }} slot {{ $labels.slot }} makes no progress."
+      - alert: RamvaultCrashLoop
+        expr: increase(ramvault_member_restarts_total[10m]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "Array {{ $labels.array }} slot {{ $labels.slot }} keeps restarting."
+      - alert: RamvaultSpareMemoryFull
+        expr: max by (volume, array, role) (ramvault_member_spare_shards / (ramvault_member_spare_shards_limit > 0)) > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Array {{ $labels.array }} is near its spare limit, at which writes pause."
+      - alert: RamvaultTamperDetected
+        expr: sum by (instance, kind) (increase(ramvault_member_tamper_events_total[10m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Members on {{ $labels.instance }} detected tampering of kind {{ $labels.kind }}."
+      - alert: RamvaultSectorsDamaged
+        expr: sum by (volume, array, role) (ramvault_member_damaged_sectors) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Array {{ $labels.array }} has shards that repair cannot rebuild."
+      - alert: RamvaultControlRefused
+        expr: increase(ramvault_host_refused_connections_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Host {{ $labels.instance }} refused a control connection."
+      # The signer exports this histogram (Volume::encode_metrics). Set the threshold for your network.
+      - alert: RamvaultCommitLatencyHigh
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(ramvault_commit_latency_seconds_bucket[5m]))) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 commit latency of signer {{ $labels.instance }} is above 10 ms."
