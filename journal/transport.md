@@ -70,3 +70,19 @@ The first version called `malloc_trim` 3 s after the last message. After 4 s of 
 still held 8.8 to 10 MB beyond their tables 12 s later. Two causes were fixed together: the scrub sends a message every second or two, so
 the timer never fired, and the kernel refuses `MADV_DONTNEED` on locked pages. The timer now follows the traffic rate, and the heap
 alone is unlocked during the call. The same run ends at 0.7 to 0.8 MB.
+
+## Probes after answers
+
+At first every message that no frame followed started probing after 2 s. That included each answer to a scrub request, so an idle array with data
+paid three more wakeups per answer. A message within 100 ms of a received frame no longer starts that timer. Two filled, idle clusters of 52
+enclaves ran side by side, for three periods of 15 s:
+
+| | wakeups/s | cores |
+|---|---|---|
+| before | 129, 127, 140 | 0.018, 0.022, 0.022 |
+| after | 57, 78, 63 | 0.012, 0.018, 0.014 |
+
+## Hostile proxy
+
+With 5% each of drop, delay, replay and reorder and 1% tamper on 26 enclaves, 15 s at 2,000 updates/s had 4,233 tampered frames and 26 handshakes
+at the members: one for each of the signer's connections.

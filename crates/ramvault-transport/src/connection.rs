@@ -20,6 +20,9 @@ const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(400);
 /// Probing starts this long after a message that no frame has followed.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A message this soon after a frame is probably an answer, which no frame has to follow. If it is a
+/// request, its retransmission starts `REPLY_TIMEOUT`.
+const ANSWER_INTERVAL: Duration = Duration::from_millis(100);
 /// Probing starts after this much silence. The listener waits a fifth longer, so one side probes.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// About 3 s. Probes are counted, not timed, so a process that was paused keeps its connections.
@@ -93,6 +96,7 @@ pub(crate) struct Connection {
     /// When to send the next `Hello` or probe.
     retry_at: Timestamp,
     last_message_at: Timestamp,
+    last_received_at: Timestamp,
 }
 
 impl Connection {
@@ -107,6 +111,7 @@ impl Connection {
             retry_count: 0,
             retry_at: Timestamp::MAX,
             last_message_at: now,
+            last_received_at: now,
         }
     }
 
@@ -136,7 +141,9 @@ impl Connection {
 
     /// Returns false if the message was dropped.
     pub(crate) fn queue_message(&mut self, now: Timestamp, message: &Message) -> bool {
-        self.retry_at = self.retry_at.min(now + REPLY_TIMEOUT);
+        if now >= self.last_received_at + ANSWER_INTERVAL {
+            self.retry_at = self.retry_at.min(now + REPLY_TIMEOUT);
+        }
         self.last_message_at = now;
         self.sender.queue_sealed(|output| {
             output.extend_from_slice(&[CONTENT_MESSAGE]);
@@ -288,6 +295,7 @@ impl Connection {
             effects.is_newly_established = true;
         }
         (self.retry_count, self.retry_at) = (0, now + self.keepalive_interval);
+        self.last_received_at = now;
         match &*payload {
             [CONTENT_MESSAGE, bytes @ ..] => match Message::decode(bytes) {
                 Ok(message) => {

@@ -122,6 +122,24 @@ fn replaces_idle_black_holed_connections() {
 }
 
 #[test]
+fn replaces_a_black_holed_connection_with_traffic_before_its_keepalive() {
+    let relay = Relay::new(0.0);
+    let mut network = Network::start_with(|_| bind_loopback(), |address| relay.add_target(address));
+    let client = network.connect_client();
+    network.deliver_message(client, Destination::Address(Slot(0)), 0, 1);
+    let client_key = network.get_node(client).key;
+    network.deliver_message(0, Destination::Node(client_key), client, 2);
+    let dial_count = network.get_node(client).endpoint.get_counters().dial_count;
+    relay.black_hole_open_connections();
+    for _ in 0..16 {
+        network.send_message(client, Destination::Address(Slot(0)), 3, 0);
+        network.advance_time(Duration::from_millis(500));
+    }
+    assert!(network.get_node(client).endpoint.get_counters().dial_count > dial_count);
+    network.deliver_message(client, Destination::Address(Slot(0)), 0, 4);
+}
+
+#[test]
 fn a_restart_ends_the_backoff_of_peers_and_clients() {
     let directory = tempfile::tempdir().unwrap();
     let bind_unix =
