@@ -1,13 +1,13 @@
 """Runs single measurements. Each cluster starts on first use, and each report is measured once."""
 
 import json
+import shutil
 import subprocess
 import sys
 import tempfile
 import time
 from contextlib import ExitStack
 from dataclasses import dataclass
-from functools import cached_property
 from pathlib import Path
 
 from generate_trace import TraceOptions, write_trace
@@ -16,7 +16,7 @@ from valkey_cluster import Report, ValkeyCluster, start_valkey
 PEAK_RATE = 20_000
 HEALTH_TIMEOUT_S = 120
 # Lets write-back and spare removal finish, so that they do not count against the next measurement.
-SETTLE_TIME_S = 2
+SETTLE_TIME_S = 1.5
 
 
 @dataclass(frozen=True)
@@ -34,14 +34,18 @@ class Measurements:
     def __init__(self, settings: Settings, stack: ExitStack) -> None:
         self.settings = settings
         self.reports: dict[str, Report] = {}
-        self._stack = stack
         self._directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="ramvault-")))
+        self._cluster_directory = self._directory / "cluster"
+        self._cluster_stack = stack.enter_context(ExitStack())
+        self._cluster_arguments: tuple[str, ...] | None = None
         self._valkey_stack = stack.enter_context(ExitStack())
         self._valkey: tuple[str, ValkeyCluster] | None = None
 
-    def run_bench(self, name: str, *arguments: str) -> Report:
+    def run_bench(self, name: str, *arguments: str, up_arguments: tuple[str, ...] = ()) -> Report:
         if name not in self.reports:
-            self.reports[name] = self._run_bench_command(name, *arguments)
+            self._prepare_cluster(up_arguments)
+            print(f"Measuring {name}", file=sys.stderr)
+            self.reports[name] = json.loads(subprocess.check_output(self._build_bench_command(*arguments)))
         return self.reports[name]
 
     def run_at_rate(self, operation: str, rate: int) -> Report:
@@ -60,9 +64,7 @@ class Measurements:
 
     def run_failover(self) -> Report:
         """Kills a signer at peak load, and starts its successor at once."""
-        self.run_bench(
-            "before failover", "--rate=1000"
-        )  # After this, `bench` starts its load without a survey.
+        self._prepare_cluster(())
         command = self._build_bench_command("--op=update", f"--rate={PEAK_RATE}", "--seconds=600")
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as signer:
             try:
@@ -76,7 +78,10 @@ class Measurements:
         return self.reports["failover"]
 
     def run_read_floor(self) -> Report:
-        command = [str(self.settings.binary_directory / "read-floor"), f"--arrays={self.settings.array_count}"]
+        command = [
+            str(self.settings.binary_directory / "read-floor"),
+            f"--arrays={self.settings.array_count}",
+        ]
         self.reports["read floor"] = json.loads(subprocess.check_output(command))
         return self.reports["read floor"]
 
@@ -104,40 +109,34 @@ class Measurements:
             self._valkey = variant, self._valkey_stack.enter_context(cluster)
         return self._valkey[1]
 
-    @cached_property
-    def _cluster_directory(self) -> Path:
-        directory = self._directory / "cluster"
-        arguments = [f"--arrays={self.settings.array_count}", f"--sectors={self.settings.sector_count}"]
-        start_time = time.monotonic()
-        command = self._build_command("up", directory, *arguments, *self.settings.up_arguments)
-        self._stack.callback(
-            subprocess.run, self._build_command("down", directory, "--yes"), stdout=sys.stderr
-        )
-        subprocess.run(command, check=True, stdout=sys.stderr)
-        self.reports["up"] = {"duration_s": time.monotonic() - start_time}
-        return directory
+    def _prepare_cluster(self, up_arguments: tuple[str, ...]) -> None:
+        """Leaves a full, healthy and idle cluster. Replaces one that has other `up_arguments`."""
+        if self._cluster_arguments != up_arguments:
+            self._cluster_arguments = None
+            self._cluster_stack.close()
+            self._cluster_stack.callback(shutil.rmtree, self._cluster_directory, ignore_errors=True)
+            self._cluster_stack.callback(
+                subprocess.run, self._build_command("down", "--yes"), stdout=sys.stderr
+            )
+            size = [f"--arrays={self.settings.array_count}", f"--sectors={self.settings.sector_count}"]
+            command = self._build_command("up", *size, *self.settings.up_arguments, *up_arguments)
+            subprocess.run(command, check=True, stdout=sys.stderr)
+            self._cluster_arguments = up_arguments
+        self._wait_until_healthy()
+        # An empty run fills the volume if it is new or has discarded sectors.
+        subprocess.run(self._build_command("bench", "--seconds=0"), check=True, stdout=subprocess.DEVNULL)
+        time.sleep(SETTLE_TIME_S)
 
-    def _build_command(self, subcommand: str, directory: Path, *arguments: str) -> list[str]:
-        return [
-            str(self.settings.binary_directory / "ramvault"),
-            subcommand,
-            f"--dir={directory}",
-            *arguments,
-        ]
+    def _build_command(self, subcommand: str, *arguments: str) -> list[str]:
+        binary = self.settings.binary_directory / "ramvault"
+        return [str(binary), subcommand, f"--dir={self._cluster_directory}", *arguments]
 
     def _build_bench_command(self, *arguments: str) -> list[str]:
         defaults = ["--json", f"--seconds={self.settings.duration_s}", *self.settings.bench_arguments]
-        return self._build_command("bench", self._cluster_directory, *defaults, *arguments)
-
-    def _run_bench_command(self, name: str, *arguments: str) -> Report:
-        self._wait_until_healthy()
-        print(f"Measuring {name}", file=sys.stderr)
-        time.sleep(SETTLE_TIME_S)
-        report: Report = json.loads(subprocess.check_output(self._build_bench_command(*arguments)))
-        return report
+        return self._build_command("bench", *defaults, *arguments)
 
     def _wait_until_healthy(self) -> None:
-        command = self._build_command("status", self._cluster_directory)
+        command = self._build_command("status")
         deadline = time.monotonic() + HEALTH_TIMEOUT_S
         while subprocess.run(command, capture_output=True, check=False).returncode != 0:
             if time.monotonic() > deadline:

@@ -8,6 +8,7 @@ import argparse
 import json
 import os
 import platform
+import signal
 import subprocess
 import sys
 from contextlib import ExitStack
@@ -79,6 +80,7 @@ def format_check(row: str, check: Check) -> str:
 
 def main() -> None:
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the clusters.
     settings = Settings(
         binary_directory=arguments.binary_directory or build_binaries(),
         array_count=arguments.arrays,

@@ -8,6 +8,7 @@ from measurements import PEAK_RATE, Measurements
 from valkey_cluster import Report
 
 CURVE_RATES = (5_000, PEAK_RATE, 50_000, 100_000, 200_000, 400_000, 600_000)
+MIN_FAULT_DURATION_S = 20
 OVERLOAD_RATE = 2_000_000
 VALKEY_TLS_VARIANTS = ("TLS", "TLS TCP_NODELAY")
 
@@ -64,14 +65,15 @@ def measure_update(measurements: Measurements) -> Iterator[Check]:
 def measure_cpu(measurements: Measurements) -> Iterator[Check]:
     """Cores at 20,000 updates/s, with and without polling."""
     yield Check("cores", measurements.run_at_rate("update", PEAK_RATE)["cpu_cores"], maximum=6)
-    report = measurements.run_bench("polling off", "--op=update", f"--rate={PEAK_RATE}", "--polling=false")
+    arguments = ["--op=update", f"--rate={PEAK_RATE}", "--polling=false"]
+    report = measurements.run_bench("polling off", *arguments, up_arguments=("--polling-us=0",))
     yield Check("cores with polling off", report["cpu_cores"], maximum=3)
     yield Check("update p99 with polling off, us", report["p99_us"])
 
 
 def measure_fault(measurements: Measurements, fault: str) -> Iterator[Check]:
     # The load must last until full redundancy; bench reports null otherwise.
-    duration_s = 2 * measurements.settings.duration_s
+    duration_s = max(MIN_FAULT_DURATION_S, measurements.settings.duration_s)
     arguments = ["--op=update", f"--rate={PEAK_RATE}", f"--seconds={duration_s}", f"--fault={fault}"]
     report = measurements.run_bench(fault, *arguments, "--fault-at=1", "--verify")
     recovery_s = report["recovery_s"]
@@ -160,7 +162,8 @@ def measure_overload(measurements: Measurements) -> Iterator[Check]:
     other_count = (
         report["error_count"] - error_counts.get("overloaded", 0) - error_counts.get("not_submitted", 0)
     )
-    yield Check("overload: writes/s / closed-loop peak", report["operations_per_s"] / peak_rate, minimum=0.5)
+    ratio = report["operations_per_s"] / peak_rate if peak_rate else None
+    yield Check("overload: writes/s / closed-loop peak", ratio, minimum=0.5)
     yield Check("overload: refusals as overloaded", error_counts.get("overloaded", 0))
     yield Check("overload: other errors and wrong answers", other_count + report["mismatch_count"], maximum=0)
 
@@ -194,7 +197,6 @@ def measure_curve(measurements: Measurements) -> Iterator[Check]:
 ROWS: dict[str, Callable[[Measurements], Iterator[Check]]] = {
     "write": measure_write,
     "update": measure_update,
-    "cpu": measure_cpu,
     "kill": measure_kill,
     "pause": measure_pause,
     "tenfold": measure_tenfold,
@@ -206,4 +208,5 @@ ROWS: dict[str, Callable[[Measurements], Iterator[Check]]] = {
     "overload": measure_overload,
     "traces": measure_traces,
     "curve": measure_curve,
+    "cpu": measure_cpu,  # Last, because it replaces the cluster.
 }

@@ -1,7 +1,6 @@
 //! Request traces in CSV, with the header `time_us,op,sector`.
 
 use std::fmt::Display;
-use std::io::Read;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ const COLUMN_NAMES: [&str; 3] = ["time_us", "op", "sector"];
 
 #[derive(Debug, thiserror::Error)]
 pub enum TraceError {
-    #[error("{0}; expected comma-separated UTF-8 text")]
+    #[error("{0}; expected CSV in UTF-8")]
     Csv(#[from] csv::Error),
     #[error("line {line}: the header {header:?} must have one column {column}; expected time_us,op,sector")]
     InvalidHeader { line: u64, header: String, column: &'static str },
@@ -32,14 +31,17 @@ pub struct Trace {
 }
 
 impl Trace {
-    /// Columns may be in any order, other columns and empty rows are ignored, and rows with equal
-    /// times keep their order.
-    pub fn parse(input: impl Read, capacity: u64) -> Result<Self, TraceError> {
+    /// Columns may be in any order. Other columns, empty rows and `#` comments are ignored, and rows
+    /// with equal times keep their order.
+    pub fn parse(bytes: &[u8], capacity: u64) -> Result<Self, TraceError> {
+        let delimiter = find_delimiter(bytes);
         let reader = csv::ReaderBuilder::new()
+            .delimiter(delimiter)
+            .comment(Some(b'#'))
             .has_headers(false)
             .flexible(true)
             .trim(csv::Trim::All)
-            .from_reader(input);
+            .from_reader(bytes);
         let is_empty = |record: &csv::StringRecord| record.iter().all(str::is_empty);
         let mut records = reader.into_records().filter(|record| !record.as_ref().is_ok_and(is_empty));
         let header = records.next().ok_or(TraceError::Empty)??;
@@ -54,9 +56,9 @@ impl Trace {
             if record.iter().skip(header.len()).any(|field| !field.is_empty()) {
                 return Err(TraceError::TooManyFields { line, expected: header.len(), actual: record.len() });
             }
-            let Microseconds(time) = time_column.parse(&record)?;
-            let request =
-                Request { kind: kind_column.parse(&record)?, sector: sector_column.parse(&record)? };
+            let time = Duration::from_micros(time_column.parse::<WholeNumber>(&record)?.0);
+            let WholeNumber(sector) = sector_column.parse(&record)?;
+            let request = Request { kind: kind_column.parse(&record)?, sector };
             if request.sector >= capacity {
                 return Err(TraceError::SectorOutOfRange { line, sector: request.sector, capacity });
             }
@@ -117,17 +119,22 @@ impl Column {
     }
 }
 
-struct Microseconds(Duration);
+struct WholeNumber(u64);
 
-impl FromStr for Microseconds {
+impl FromStr for WholeNumber {
     type Err = &'static str;
 
+    /// Data frames export `7` as `7.0`. Any other fraction could be a thousands separator.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        // Below 2^53, so that every whole number is exact. That includes Unix times.
-        let microseconds = text.parse::<f64>().ok().filter(|value| (0.0..9e15).contains(value));
-        let microseconds = microseconds.ok_or("expected a number of microseconds from 0 to 9e15")?;
-        Ok(Self(Duration::from_micros(microseconds.round() as u64)))
+        let digits = text.strip_suffix(".0").unwrap_or(text);
+        digits.parse().map(Self).map_err(|_| "expected a non-negative whole number without separators")
     }
+}
+
+/// Spreadsheets separate fields with a semicolon or a tab in some locales.
+fn find_delimiter(bytes: &[u8]) -> u8 {
+    let lines = bytes.split(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"#"));
+    lines.flatten().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',')
 }
 
 fn get_line(record: &csv::StringRecord) -> u64 {
@@ -152,7 +159,9 @@ mod tests {
         for text in [
             "time_us,op,sector\n0,write,7\n1500,discard,99",
             "\u{feff}Time_US,OP,Sector\r\n\r\n0,WRITE,7\r\n,,\r\n1500,Discard,99\r\n\r\n",
-            "sector, note, op, time_us\n 99 ,\"a, b\",discard,1.5e3\n7,,write,0.0,\n",
+            "sector, note, op, time_us\n 99 ,\"a, b\",discard,1500\n7,,write,0.0,\n",
+            "# host a, run 2\ntime_us;op;sector\n0;write;7.0\n1500;discard;99\n",
+            "time_us\top\tsector\n0\twrite\t7\n1500\tdiscard\t99\n",
             "time_us,op,sector\n1799325000000001,write,7\n1799325000001501,discard,99\n",
         ] {
             assert_eq!(parse_trace(text).unwrap().rows(), expected, "{text:?}");
@@ -167,7 +176,7 @@ mod tests {
             ("0,read,1\n", "line 1: the header \"0,read,1\" must have one column time_us"),
             ("time_us,op,sector,op\n0,read,1,read\n", "must have one column op"),
             ("time_us,op,sector\n0,read,1\n-5,read,1\n", "line 3: invalid time_us \"-5\""),
-            ("time_us,op,sector\nNaN,read,1\n", "line 2: invalid time_us \"NaN\""),
+            ("time_us;op;sector\n1.500;read;1\n", "line 2: invalid time_us \"1.500\""),
             ("time_us,op,sector\n0,erase,1\n", "line 2: invalid op \"erase\""),
             ("time_us,op,sector\n0,read\n", "line 2: invalid sector \"\""),
             ("time_us,op,sector\n0,read,1,000\n", "line 2: the row has 4 fields"),

@@ -1,6 +1,6 @@
 //! The arguments of `bench`, and their translation into a workload and options.
 
-use std::fs::File;
+use std::fs;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -122,9 +122,9 @@ impl Arguments {
             rate == 0,
             "--rate {rate} conflicts with the times in --trace; omit it, or pass 0 for a closed loop"
         );
-        let file = File::open(path).with_context(|| format!("cannot open the trace {}", path.display()))?;
+        let bytes = fs::read(path).with_context(|| format!("cannot read the trace {}", path.display()))?;
         let mut trace =
-            Trace::parse(file, capacity).with_context(|| format!("invalid trace {}", path.display()))?;
+            Trace::parse(&bytes, capacity).with_context(|| format!("invalid trace {}", path.display()))?;
         trace.truncate(self.seconds.unwrap_or(Duration::MAX));
         Ok(Workload::Trace { trace, is_closed_loop: self.rate.is_some() })
     }
