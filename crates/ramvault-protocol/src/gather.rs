@@ -181,7 +181,7 @@ impl Gather {
     /// Erases the collected shards of the sector at `index` that are older than the committed `version`.
     pub fn supersede(&mut self, index: usize, version: Version) {
         for (_, shards) in &mut self.replies {
-            shards.supersede(self.geometry, index, version);
+            shards.supersede(self.geometry, index, version, self.request.position);
         }
     }
 

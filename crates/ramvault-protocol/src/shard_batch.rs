@@ -134,16 +134,40 @@ impl ShardBatch {
     }
 
     /// Erases the shards at `index` if they are older than `version`, and leaves that version in their place.
-    pub(crate) fn supersede(&mut self, geometry: Geometry, index: usize, version: Version) {
-        let item = &mut self.items[index];
-        if let (Location::Data { primary, spare }, true) = (item.location, item.version < version) {
-            for offset in [primary, spare].into_iter().flatten() {
-                let tail = self.bytes.get_mut(offset as usize..).unwrap_or_default();
-                wipe(tail.get_mut(..geometry.shard_bytes()).unwrap_or_default());
-            }
-            item.version = version;
-            item.location = Location::Data { primary: None, spare: None };
+    /// If the sender had applied `version`, being at `position`, its cell is stale, and its version stays visible.
+    pub(crate) fn supersede(
+        &mut self,
+        geometry: Geometry,
+        index: usize,
+        version: Version,
+        position: Version,
+    ) {
+        if self.items[index].version < version && self.erase_shards(geometry, index) && version > position {
+            self.items[index].version = version;
         }
+    }
+
+    /// Erases the shards of each write whose sector and version satisfy `predicate`.
+    pub(crate) fn erase_writes(
+        &mut self,
+        geometry: Geometry,
+        predicate: impl Fn(SectorIndex, Version) -> bool,
+    ) {
+        for index in 0..self.len() {
+            if predicate(self.items[index].sector, self.items[index].version) {
+                self.erase_shards(geometry, index);
+            }
+        }
+    }
+
+    /// Returns false for a discard or an unknown version, which have no shards.
+    fn erase_shards(&mut self, geometry: Geometry, index: usize) -> bool {
+        let Location::Data { primary, spare } = &mut self.items[index].location else { return false };
+        for offset in [primary.take(), spare.take()].into_iter().flatten() {
+            let tail = self.bytes.get_mut(offset as usize..).unwrap_or_default();
+            wipe(tail.get_mut(..geometry.shard_bytes()).unwrap_or_default());
+        }
+        true
     }
 }
 

@@ -11,8 +11,8 @@ use ramvault_harness::simulator::{FaultLimit, Level, RunOptions, SweepOptions, S
 
 use crate::progress::create_progress_bar;
 
-/// A shorter sweep can miss a rare path by chance.
-const MIN_SEEDS_FOR_COVERAGE: u64 = 1000;
+/// A shorter or restricted sweep can miss a rare path by chance.
+const MIN_SEEDS_FOR_COVERAGE: u64 = 5000;
 
 #[derive(Clone, Copy, ValueEnum)]
 enum LevelArgument {
@@ -33,7 +33,7 @@ enum LimitArgument {
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Number of seeds to run
-    #[arg(long, value_name = "N", default_value = "2000")]
+    #[arg(long, value_name = "N", default_value = "5000")]
     seeds: NonZeroU64,
     /// First seed of the sweep
     #[arg(long, value_name = "SEED", default_value_t = 0)]
@@ -128,7 +128,8 @@ fn check_report(arguments: &Arguments, report: &SweepReport) -> anyhow::Result<(
         );
     }
     let missed_paths = report.coverage.list_missed_paths();
-    if report.seed_count >= MIN_SEEDS_FOR_COVERAGE && !missed_paths.is_empty() {
+    let is_unrestricted = arguments.level.is_none() && arguments.limit.is_none();
+    if is_unrestricted && report.seed_count >= MIN_SEEDS_FOR_COVERAGE && !missed_paths.is_empty() {
         bail!("the sweep never reached these paths: {}", missed_paths.join(", "));
     }
     Ok(())

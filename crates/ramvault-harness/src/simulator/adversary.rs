@@ -62,8 +62,8 @@ impl Fault {
     pub fn get_weight(self) -> usize {
         match self {
             Self::Partition | Self::BlockKinds => 4,
-            Self::Restart | Self::Isolate | Self::AdvanceClock => 3,
-            Self::CrashSigner | Self::ForkSigner | Self::Kill => 2,
+            Self::Restart | Self::Isolate | Self::AdvanceClock | Self::RaiseMinRelease => 3,
+            Self::CrashSigner | Self::ForkSigner | Self::Kill | Self::RestoreCell => 2,
             _ => 1,
         }
     }
@@ -175,14 +175,14 @@ impl Adversary {
             Fault::Corrupt => self.corrupt_sector(cluster, array, slot),
             Fault::RestoreCell => self.restore_cell(cluster, member),
             Fault::RaiseMinRelease => {
-                // Rolls the upgrade on by one slot, because `min_release` only rises once all have the build.
-                let old_member =
-                    cluster.get_record(array).iter_members().find(|(_, old)| old.release < self.release);
-                match old_member {
-                    Some((slot, old)) if self.may_take_down(cluster, array, slot.index()) => {
+                // Continues a rolling upgrade, because `min_release` only rises once all have the build.
+                let record = cluster.get_record(array).clone();
+                for (slot, old) in record.iter_members().filter(|(_, old)| old.release < self.release) {
+                    if count_down_slots_with(cluster, array, slot.index())
+                        <= cluster.get_config().geometry.parity_count()
+                    {
                         cluster.kill(NodeId::from_key(old.key));
                     }
-                    _ => {}
                 }
                 cluster.request_min_release(member, self.release);
             }
@@ -353,6 +353,10 @@ impl Adversary {
                 }
             }
             None if !cluster.is_alive(routed) => self.start_member(cluster, array, slot),
+            // Its successor has died. Without a writer or a scrub, no message tells it that it was replaced.
+            None if cluster.get_member(routed).role() != Role::Blank && cluster.get_commit(array).0 == 0 => {
+                cluster.kill(routed)
+            }
             _ => {}
         }
     }

@@ -56,6 +56,16 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
     let has_recovered = run.check_progress();
 
     let mut coverage = Coverage::default();
+    if !has_recovered && scenario.fault_limit == FaultLimit::Parity {
+        // The adversary cannot count a slot that members declare vacant, or a refill that meets damage.
+        let mut members = run.cluster.iter_nodes().filter(|&node| run.cluster.get_slot(node).is_some());
+        let has_cause = members.any(|node| {
+            let counters = run.cluster.get_status(node).counters;
+            counters.vacancies + counters.undecodable_writes > 0
+        });
+        assert!(has_cause, "durability: more than parity_count slots went down without the adversary");
+        coverage.add("parity_runs_beyond_limit", 1);
+    }
     run.workload.finish(&run.cluster, &mut coverage);
     coverage.add("steps", run.cluster.get_step_count());
     coverage.add("recovered_runs", has_recovered.into());
@@ -157,7 +167,10 @@ fn find_unsettled_state(cluster: &Cluster) -> Option<&'static str> {
                 () if status.provisional_count > 0 => Some("no entry is provisional"),
                 () if status.spare_count > 0 => Some("every spare is removed"),
                 () if status.damaged_count > 0 && !has_lost_sector => Some("every known damage is repaired"),
-                () if cluster.get_oracle(array).has_damage() => Some("the scrub has found all damage"),
+                // The scrub starts with the first commit.
+                () if cluster.get_oracle(array).has_damage() && status.commit.0 > 0 => {
+                    Some("the scrub has found all damage")
+                }
                 () => None,
             }
         })

@@ -162,12 +162,23 @@ impl Member {
         );
     }
 
-    pub(super) fn handle_catch_up_reply(&mut self, request_id: u64, reply: Reply) {
+    /// A request for spares does not hold `applied` back, so its replies must not keep what a write erases.
+    pub(super) fn supersede_catch_up_shards(&mut self, sector: SectorIndex, version: Version) {
+        let is_for_spares = self.catch_up.after < self.sequence.frontier();
+        let Some(request) = self.catch_up.request.as_mut().filter(|_| is_for_spares) else { return };
+        for reply in &mut request.replies {
+            reply.shards.erase_writes(self.geometry, |other, older| other == sector && older < version);
+        }
+    }
+
+    pub(super) fn handle_catch_up_reply(&mut self, request_id: u64, mut reply: Reply) {
         let Some(request) = self.catch_up.request.as_mut().filter(|request| request.request_id == request_id)
         else {
             return;
         };
         if reply.shards.iter_sectors().all(|sector| self.ranges.contains(sector)) {
+            let is_superseded = |sector, version| self.storage.find_newer_version(sector, version).is_some();
+            reply.shards.erase_writes(self.geometry, is_superseded);
             request.replies.retain(|earlier| earlier.from != reply.from);
             request.replies.push(reply);
             self.store_decodable_prefix();
@@ -225,8 +236,9 @@ impl Member {
             let holder_count = replies.iter().filter(|reply| reply.through >= version).count();
             let mut entry = ShardBatch::default();
             for (sector, answers) in writes {
-                // Only a peer's word that the write is superseded permits a skip. Silence never does.
-                if answers.len() < holder_count {
+                // Only a peer's word or a newer version in the table permits a skip. Silence never does.
+                if answers.len() < holder_count || self.storage.find_newer_version(sector, version).is_some()
+                {
                     self.counters.catch_up_skips += 1;
                     continue;
                 }

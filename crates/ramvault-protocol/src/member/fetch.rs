@@ -115,13 +115,12 @@ impl Member {
             return;
         };
         // The reply may have been delayed past a write that this member has applied since.
-        for (index, &sector) in
-            self.gathers[task_index].gather.request.sectors.iter().enumerate().take(shards.len())
-        {
+        let request = &self.gathers[task_index].gather.request;
+        for (index, &sector) in request.sectors.iter().enumerate().take(shards.len()) {
             if let Some(version) =
                 self.storage.find_newer_version(sector, shards.get(self.geometry, index).version)
             {
-                shards.supersede(self.geometry, index, version);
+                shards.supersede(self.geometry, index, version, request.position);
             }
         }
         if self.gathers[task_index].gather.add_reply(from, shards) {

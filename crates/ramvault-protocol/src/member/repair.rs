@@ -75,6 +75,11 @@ impl Member {
         outcome: Outcome,
         origin: Origin,
     ) {
+        // A repair that began before this write could put an older version over a cell that is damaged again.
+        if outcome != Outcome::Superseded {
+            self.gathers
+                .retain(|task| task.purpose != Purpose::Repair || task.gather.find_index(sector).is_none());
+        }
         match outcome {
             Outcome::Stored => self.repair.clear(sector),
             Outcome::Superseded => {}
@@ -88,11 +93,7 @@ impl Member {
                     self.repair.holds.insert(sector, version);
                 }
             }
-            Outcome::BlockedByDamage => {
-                // A repair that began before this write could return an older version.
-                self.gathers.retain(|task| task.purpose != Purpose::Repair);
-                self.report_bad_tags(&[sector]);
-            }
+            Outcome::BlockedByDamage => self.report_bad_tags(&[sector]),
         }
     }
 
@@ -139,7 +140,8 @@ impl Member {
                 );
             }
             // No spare that could help exists anywhere, so holding `stable` back would only block erasure.
-            if is_exhausted && is_usable && self.repair.holds.remove(&sector).is_some() {
+            let is_final = is_usable || matches!(resolution, Resolution::Unknown);
+            if is_exhausted && is_final && self.repair.holds.remove(&sector).is_some() {
                 self.writer.is_ack_pending = true;
             }
         }

@@ -199,6 +199,9 @@ impl Cluster {
         if let Corruption::SwapWith(other) = corruption {
             self.arrays[array].oracle.observe_corruption(view_index, SectorIndex(other));
         }
+        if let Corruption::Replace(_) = corruption {
+            self.arrays[array].oracle.observe_stale_cell();
+        }
         let member = self.get_member_mut(id).0;
         let offset = sector as usize * cell_bytes;
         let flip_bit = |cell: &mut [u8], bit: usize| cell[bit / 8 % cell_bytes] ^= 1 << (bit % 8);

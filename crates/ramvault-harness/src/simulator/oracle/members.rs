@@ -26,6 +26,8 @@ pub(super) struct MemberView {
     holdings: Vec<Holding>,
     /// Sectors that the host corrupted, each with the version that ends the damage.
     corrupted: Vec<(SectorIndex, Version)>,
+    /// Sectors with a cell that fails its tag check.
+    invalid_sectors: Vec<SectorIndex>,
     was_corrupted: bool,
     is_damaged: bool,
 }
@@ -60,7 +62,7 @@ impl ArrayOracle {
         if status.role == Role::Voter {
             self.listed_views[slot.index()] = Some(self.views.len());
         }
-        let (holdings, corrupted) = Default::default();
+        let (holdings, corrupted, invalid_sectors) = Default::default();
         self.views.push(MemberView {
             key,
             slot,
@@ -68,6 +70,7 @@ impl ArrayOracle {
             status,
             holdings,
             corrupted,
+            invalid_sectors,
             was_corrupted: false,
             is_damaged: false,
         });
@@ -78,6 +81,10 @@ impl ArrayOracle {
     pub fn observe_kill(&mut self, index: usize) {
         self.views[index].is_alive = false;
         self.needs_check = true;
+    }
+
+    pub fn observe_stale_cell(&mut self) {
+        self.has_stale_cell = true;
     }
 
     /// Call this before the corruption, and `observe_member` after it.
@@ -162,8 +169,10 @@ impl ArrayOracle {
                 && !held.is_discard
         });
         let corrupted = view.corrupted.iter().map(|&(sector, _)| sector);
-        let mut damaged = unrefilled.map(|held| held.sector).chain(corrupted).chain(invalid_sectors);
+        let mut damaged = unrefilled.map(|held| held.sector).chain(corrupted).chain(invalid_sectors.clone());
         view.is_damaged = damaged.any(|sector| !self.lost_sectors.contains(&sector));
+        view.was_corrupted |= !invalid_sectors.is_empty();
+        view.invalid_sectors = invalid_sectors;
     }
 
     /// A cell with a valid tag has exactly the bytes that the writer encoded. So no rolled-back shard
@@ -197,10 +206,7 @@ impl ArrayOracle {
         for spare in view.holdings.iter().filter(|held| held.location == ShardLocation::Spare) {
             let is_current =
                 view.find_table_cell(spare.sector).is_some_and(|cell| cell.version == spare.version);
-            assert!(
-                is_current || view.was_corrupted || self.lost_sectors.contains(&spare.sector),
-                "bounds: {key:?} keeps the superseded {spare:?}"
-            );
+            assert!(is_current || view.was_corrupted, "bounds: {key:?} keeps the superseded {spare:?}");
         }
         if status.role == Role::Voter {
             self.check_table_versions(view, status.last.min(status.commit));
@@ -213,7 +219,7 @@ impl ArrayOracle {
             let expected = self.log.find_newest_version(sector, applied);
             let actual = view.find_table_cell(sector).map(|cell| cell.version).unwrap_or_default();
             assert!(
-                actual >= expected || view.is_corrupted(sector) || self.lost_sectors.contains(&sector),
+                actual >= expected || view.is_corrupted(sector) || view.invalid_sectors.contains(&sector),
                 "freshness: voter {:?} has applied {applied}, but holds version {actual} of sector {sector}, expected {expected}",
                 view.key
             );
@@ -239,11 +245,12 @@ impl ArrayOracle {
     pub(super) fn check_erasure(&self, view: &MemberView) {
         for held in view.holdings.iter().filter(|held| held.has_shard && held.version < self.stable) {
             let newest = self.log.find_newest_version(held.sector, self.stable);
+            let is_from_stale_cell = held.location == ShardLocation::Buffer && self.has_stale_cell;
             // A member that missed an install may hold a rolled-back entry with any number.
             let is_rolled_back =
                 held.location == ShardLocation::Provisional && view.status.record != *self.get_record();
             assert!(
-                held.version >= newest || is_rolled_back || view.is_kept_by_host(held),
+                held.version >= newest || is_rolled_back || is_from_stale_cell || view.is_kept_by_host(held),
                 "erasure: {:?} has {held:?}, although version {newest} is at or below stable {}",
                 view.key,
                 self.stable

@@ -1,0 +1,113 @@
+//! Bugs that a sweep found, each reduced to its schedule. `journal/bugs/` explains them.
+
+use std::time::Duration;
+
+use ramvault_harness::simulator::MessageKind::{CatchUpReply, FetchReply, Write};
+use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, NodeId, ReadValue};
+use ramvault_protocol::{CellLayout, ShardLocation, Version};
+
+const FIRST_SHARD_BIT: usize = 8 * CellLayout::HEADER_BYTES;
+
+/// Returns the versions of the intact cells or shards of sector 0 at `location`.
+fn list_versions(cluster: &Cluster, member: NodeId, location: ShardLocation) -> Vec<Version> {
+    let mut versions = Vec::new();
+    cluster.get_member(member).visit_shards(|held| {
+        versions.extend(
+            (held.location == location && held.sector.0 == 0 && held.is_valid).then_some(held.version),
+        );
+    });
+    versions
+}
+
+#[test]
+fn the_scrub_alone_finds_an_old_cell_on_another_member() {
+    let mut config = ClusterConfig::new(10, 3);
+    config.member.scrub_period = Duration::from_secs(1);
+    let mut cluster = Cluster::new(config);
+    let (writer, member) = (cluster.attach(0), cluster.get_members(0)[5]);
+    cluster.write(writer, 0, 1);
+    cluster.wait_until_stable(writer);
+    let old_cell = cluster.copy_cell(member, 0);
+    cluster.write(writer, 0, 2);
+    cluster.wait_until_stable(writer);
+    let versions = list_versions(&cluster, member, ShardLocation::Table);
+
+    cluster.corrupt(member, 0, Corruption::Replace(old_cell));
+    assert_ne!(list_versions(&cluster, member, ShardLocation::Table), versions);
+    cluster.wait_until_healthy(0);
+    assert_eq!(list_versions(&cluster, member, ShardLocation::Table), versions);
+}
+
+#[test]
+fn a_sector_of_unknown_version_does_not_hold_stable_back() {
+    let mut cluster = Cluster::new(ClusterConfig::new(4, 2));
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    let isolation = cluster.isolate(&members[5..]);
+    cluster.begin_write(writer, 0, 1);
+    // Enough later writes that the writer no longer has the first one to resend.
+    for value in 0..=cluster.get_config().writer.tail_limit as u64 {
+        cluster.write(writer, 1, value);
+    }
+    cluster.declare_sector_lost(0, 0);
+    for &member in &members[..4] {
+        cluster.corrupt(member, 0, Corruption::FlipBit(FIRST_SHARD_BIT));
+        cluster.corrupt(member, 0, Corruption::FlipLogBit(FIRST_SHARD_BIT));
+    }
+
+    cluster.remove_rule(isolation);
+    cluster.wait_until_stable(writer);
+    assert!(cluster.get_status(members[5]).counters.undecodable_writes > 0);
+    assert_eq!(cluster.read(writer, 0), ReadValue::Corrupt);
+    cluster.write(writer, 0, 2);
+    assert_eq!(cluster.read(writer, 0), ReadValue::Written(2));
+}
+
+#[test]
+fn a_delayed_repair_does_not_put_an_old_version_back() {
+    let mut cluster = Cluster::new(ClusterConfig::new(4, 2));
+    let (writer, member) = (cluster.attach(0), cluster.get_members(0)[0]);
+    cluster.begin_batch(writer, &[(0, None)]);
+    cluster.wait_until_stable(writer);
+    cluster.corrupt(member, 0, Corruption::FlipBit(0));
+    let replies = cluster.hold_messages(move |sent| sent.to == member && sent.get_kind() == FetchReply);
+    assert_eq!(cluster.read(writer, 0), ReadValue::Discarded);
+    cluster.wait_until("the repair has its replies", |cluster| cluster.iter_held().count() == 5);
+
+    cluster.write(writer, 0, 1);
+    let version = cluster.get_commit(0);
+    cluster.wait_until_stable(writer);
+    cluster.corrupt(member, 0, Corruption::FlipBit(0));
+    cluster.release(replies);
+    cluster.run_for(Duration::from_millis(1));
+    assert!(list_versions(&cluster, member, ShardLocation::Table).iter().all(|&held| held == version));
+
+    assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
+    cluster.wait_until_healthy(0);
+}
+
+#[test]
+fn a_request_for_spares_keeps_no_overwritten_shard() {
+    let mut config = ClusterConfig::new(4, 1);
+    config.writer.omit_spares = true;
+    let mut cluster = Cluster::new(config);
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.wait_until_stable(writer);
+    let (member, laggard) = (members[0], members[4]);
+    let lag = cluster.hold_messages(move |sent| sent.to == laggard && sent.get_kind() == Write);
+    cluster.hold_messages(move |sent| sent.to == member && sent.get_kind() == CatchUpReply);
+    let old_version = cluster.get_commit(0).next();
+    cluster.begin_write(writer, 0, 1);
+    cluster.run_for(Duration::from_millis(1));
+    cluster.begin_write(writer, 0, 2);
+    cluster.wait_until("the member buffers the first value", |cluster| {
+        list_versions(cluster, member, ShardLocation::Buffer).contains(&old_version)
+    });
+
+    cluster.release(lag);
+    cluster.wait_until("the member applies the second value", |cluster| {
+        cluster.get_status(member).commit > old_version
+    });
+    cluster.deliver_held(|sent| sent.from == members[1]);
+    assert!(!list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
+    cluster.wait_until_stable(writer);
+}
