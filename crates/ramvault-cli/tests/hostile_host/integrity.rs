@@ -90,7 +90,6 @@ fn changed_shards_are_never_returned_and_are_repaired_on_read() {
 }
 
 #[test]
-#[ignore = "known bug: the scrub misses an old shard with its old tag"]
 fn scrub_repairs_changed_shards_without_a_signer() {
     let Some(scenario) = Scenario::start(Duration::from_millis(500)) else { return };
     for slots in [[0, 1, 2], [10, 11, 12]] {
