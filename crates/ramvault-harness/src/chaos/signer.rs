@@ -118,6 +118,7 @@ fn classify_error(error: &Error) -> Outcome {
         Error::Unavailable { .. } => Refusal::Unavailable,
         Error::Overloaded { .. } => Refusal::Overloaded,
         Error::Corrupt { .. } => Refusal::Corrupt,
+        Error::InvalidArgument(_) => Refusal::InvalidArgument,
         _ => Refusal::Other,
     })
 }

@@ -109,6 +109,8 @@ pub enum Refusal {
     Unavailable,
     Overloaded,
     Corrupt,
+    /// A batch across homes, in a volume without a cache array.
+    InvalidArgument,
     Other,
 }
 

@@ -12,8 +12,6 @@ use super::{Action, FaultRates, Parties, ProxyCounters};
 pub(super) const LENGTH_BYTES: usize = 4;
 /// With this much output pending the proxy stops reading, so the sender sees TCP backpressure.
 const MAX_OUTPUT_BYTES: usize = 4 << 20;
-/// An empty buffer above this capacity is freed, so that 12,000 idle directions stay small.
-const RETAINED_BUFFER_BYTES: usize = 16 << 10;
 const REORDER_TIMEOUT: Duration = Duration::from_millis(5);
 
 /// Work for the worker's timer queue.
@@ -88,19 +86,21 @@ impl Direction {
         }
     }
 
-    pub fn receive_bytes(&mut self, bytes: &[u8], injector: &mut FaultInjector) -> io::Result<()> {
+    pub fn receive_bytes(&mut self, bytes: &mut [u8], injector: &mut FaultInjector) -> io::Result<()> {
         let mut input = std::mem::take(&mut self.input);
-        input.extend_from_slice(bytes);
+        let bytes = if input.is_empty() {
+            bytes
+        } else {
+            input.extend_from_slice(bytes);
+            &mut input
+        };
         let mut offset = 0;
-        while let Some(frame) = get_frame(&input[offset..])? {
+        while let Some(frame) = get_frame(&bytes[offset..])? {
             let end = offset + frame.len();
-            self.receive_frame(&mut input[offset..end], injector);
+            self.receive_frame(&mut bytes[offset..end], injector);
             offset = end;
         }
-        input.drain(..offset);
-        if !input.is_empty() || input.capacity() <= RETAINED_BUFFER_BYTES {
-            self.input = input;
-        }
+        self.input = bytes[offset..].to_vec();
         Ok(())
     }
 
@@ -174,7 +174,7 @@ impl Direction {
             }
         }
         self.output_offset = 0;
-        self.output.clear();
-        self.output.shrink_to(RETAINED_BUFFER_BYTES);
+        // An idle direction keeps no buffer. There are 12,000 of them, and each sees bursts.
+        self.output = Vec::new();
     }
 }

@@ -275,7 +275,7 @@ impl Worker {
                 }
             };
             direction.is_readable = read_bytes == self.read_buffer.len() || direction.is_closing;
-            let bytes = &self.read_buffer[..read_bytes];
+            let bytes = &mut self.read_buffer[..read_bytes];
             if connection.route.is_some() {
                 direction.receive_bytes(bytes, &mut self.injector)?;
                 continue;
@@ -293,7 +293,7 @@ impl Worker {
             connection.streams[TARGET] = Some(stream);
             connection.route = Some((dialer, target));
             connection.apply_rules(&self.rules);
-            connection.directions[DIALER].receive_bytes(&[], &mut self.injector)?;
+            connection.directions[DIALER].receive_bytes(&mut [], &mut self.injector)?;
         }
     }
 
