@@ -361,6 +361,25 @@ impl Adversary {
         }
     }
 
+    /// Kills as many slots as parity allows, and leaves them dead until the next `stop_faults`.
+    pub fn start_outage(&mut self, cluster: &mut Cluster) {
+        let geometry = cluster.get_config().geometry;
+        for array in 0..cluster.get_array_count() {
+            for _ in 0..2 * geometry.parity_count() {
+                let slot = self.random.draw_index(geometry.slot_count());
+                if count_down_slots_with(cluster, array, slot) > geometry.parity_count() {
+                    continue;
+                }
+                for node in list_live_nodes(cluster, array) {
+                    if cluster.get_slot(node) == Some(Slot(slot as u8)) {
+                        cluster.kill(node);
+                    }
+                }
+                self.expiries.push((Timestamp::MAX, Expiry::Outage(array, slot)));
+            }
+        }
+    }
+
     /// From here on the network is reliable, clocks run, and only `supervise` acts.
     pub fn stop_faults(&mut self, cluster: &mut Cluster) {
         cluster.trace(format_args!("the faults stop"));

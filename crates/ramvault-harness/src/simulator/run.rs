@@ -9,7 +9,7 @@ use super::adversary::{Adversary, Fault};
 use super::coverage::Coverage;
 use super::random::Random;
 use super::scenario::{FaultLimit, Level, Scenario};
-use super::workload::{ArrayWorkload, VolumeWorkload, Workload};
+use super::workload::{ArrayWorkload, Redundancy, VolumeWorkload, Workload};
 use super::{Cluster, ClusterConfig, FIRST_RELEASE, NodeId};
 
 /// How long each part of the recovery may take, in virtual time.
@@ -53,7 +53,7 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
     };
     let mut run = Run { cluster, adversary, workload, random };
     run.inject_faults(&scenario);
-    let has_recovered = run.check_progress();
+    let has_recovered = run.check_progress(&scenario);
 
     let mut coverage = Coverage::default();
     if !has_recovered && scenario.fault_limit == FaultLimit::Parity {
@@ -114,10 +114,15 @@ impl Run {
     }
 
     /// Returns false if more than `parity_count` slots were down, so that no progress is promised.
-    fn check_progress(&mut self) -> bool {
+    fn check_progress(&mut self, scenario: &Scenario) -> bool {
         self.adversary.stop_faults(&mut self.cluster);
+        if scenario.has_final_outage {
+            self.adversary.start_outage(&mut self.cluster);
+            self.wait_until(|run| run.workload.advance_final_check(&mut run.cluster, Redundancy::Degraded));
+            self.adversary.stop_faults(&mut self.cluster);
+        }
         let has_recovered = self.wait_until(|run| find_unsettled_state(&run.cluster))
-            && self.wait_until(|run| run.workload.advance_final_check(&mut run.cluster))
+            && self.wait_until(|run| run.workload.advance_final_check(&mut run.cluster, Redundancy::Full))
             && self.wait_until(|run| find_unsettled_state(&run.cluster));
         if !has_recovered {
             self.workload.submit_operations(&mut self.cluster);

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use ramvault_codec::Geometry;
 use ramvault_protocol::volume::{VolumeConfig, WriteRouting, compute_home_sector_count};
 use ramvault_protocol::{MAX_WINDOW, MemberConfig, RefillMode, WriterConfig};
 
@@ -56,6 +57,8 @@ pub(super) struct Scenario {
     pub step_count: u64,
     /// Sector 0 is corrupted on any number of members. All other sectors must be unaffected.
     pub has_lost_sector: bool,
+    /// After the faults, operations must first finish while up to `parity_count` slots stay dead.
+    pub has_final_outage: bool,
 }
 
 const fn from_millis(milliseconds: u64) -> Duration {
@@ -80,6 +83,8 @@ impl Scenario {
             random.choose_weighted(&geometries).expect("the weights are positive");
         let volume = (level == Level::Volume).then(|| draw_volume_shape(random));
         let sector_counts = match &volume {
+            // A refill range has more than one sector from 32 sectors on.
+            None if random.draw_bool(0.02) => vec![33],
             None => vec![random.choose(&[1, 2, 2, 3, 3, 4, 6])],
             Some(shape) => {
                 let sector_count = compute_home_sector_count(shape.capacity, shape.home_count);
@@ -87,13 +92,17 @@ impl Scenario {
                 homes.chain(shape.line_count).collect()
             }
         };
+        // With large shards, a dozen writes fill a message, so resends and catch-up come in parts.
+        let has_large_shards = level == Level::Array && data_count == 4 && random.draw_bool(0.05);
+        let shard_bytes = if has_large_shards { Geometry::MAX_SHARD_BYTES } else { 32 };
+        let sector_counts = if has_large_shards { vec![16] } else { sector_counts };
         let cluster = ClusterConfig {
+            geometry: Geometry::new(data_count, parity_count, shard_bytes).expect("the geometry is valid"),
             sector_counts,
             member: draw_member_config(random),
             writer: draw_writer_config(random),
             seed: random.draw_seed(),
             trace: None,
-            ..ClusterConfig::new(data_count, parity_count)
         };
         let has_lost_sector = level == Level::Array && random.draw_bool(0.05);
         let mut fault_weights: Vec<_> = Fault::ALL
@@ -112,6 +121,7 @@ impl Scenario {
             action_count: random.choose(&[30, 80, 200]),
             step_count: 500 * (data_count + parity_count) as u64,
             has_lost_sector,
+            has_final_outage: random.draw_bool(0.4),
             cluster,
             volume,
         }

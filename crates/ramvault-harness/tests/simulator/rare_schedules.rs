@@ -109,3 +109,24 @@ fn a_late_commit_does_not_answer_a_fenced_writers_read() {
     assert_eq!(cluster.get_read_value(old_writer, read_token), Some(ReadValue::Fenced));
     assert_eq!(cluster.read(new_writer, 0), ReadValue::Written(2));
 }
+
+#[test]
+fn refilled_members_alone_can_bring_a_laggard_up_to_date() {
+    let mut cluster = Cluster::new(ClusterConfig::new(4, 2));
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    let isolation = cluster.isolate(&members[5..]);
+    cluster.write(writer, 0, 1);
+    cluster.kill(writer);
+    for slot in 0..3 {
+        let joiner = cluster.restart_member(0, slot);
+        cluster.wait_until("the joiner votes", |cluster| cluster.get_status(joiner).role == Role::Voter);
+    }
+
+    // Three primaries remain, so the value survives only through the spares that the refills delivered.
+    cluster.kill(members[3]);
+    cluster.kill(members[4]);
+    cluster.remove_rule(isolation);
+    let writer = cluster.attach(0);
+    assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
+    assert!(!cluster.has_exceeded_limit(0));
+}

@@ -111,3 +111,26 @@ fn a_request_for_spares_keeps_no_overwritten_shard() {
     assert!(!list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
     cluster.wait_until_stable(writer);
 }
+
+#[test]
+fn a_replaced_member_exits_although_its_successor_died_and_no_signer_runs() {
+    let mut config = ClusterConfig::new(4, 1);
+    config.member.scrub_period = Duration::from_secs(1);
+    // Only slot 0 has a range to scrub, so the replaced member has no reason to send.
+    config.sector_counts = vec![1];
+    let mut cluster = Cluster::new(config);
+    let (writer, replaced) = (cluster.attach(0), cluster.get_members(0)[3]);
+    cluster.write(writer, 0, 1);
+    cluster.wait_until_stable(writer);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.kill(writer);
+
+    let isolation = cluster.isolate(&[replaced]);
+    let successor = cluster.start_member(0, 3);
+    cluster.wait_until_healthy(0);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.kill(successor);
+    cluster.set_route(0, 3, replaced);
+    cluster.remove_rule(isolation);
+    cluster.wait_until("the replaced member exits", |cluster| !cluster.is_alive(replaced));
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Member;
 use crate::backoff::{compute_backoff, is_due};
 use crate::message::{Body, Progress};
-use crate::{Record, Slot, SlotSet, Timestamp, Version};
+use crate::{Destination, Record, Slot, SlotSet, Timestamp, Version};
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct PeerState {
@@ -131,6 +131,15 @@ impl Member {
         self.send_to_slot(slot, Body::Status { progress: self.get_progress(), is_request: false });
     }
 
+    /// A replaced member may still run at the address of a silent slot. It must exit before a new one can join.
+    pub(super) fn send_record_to_silent_slots(&mut self) {
+        for slot in
+            self.find_silent_slots(self.config.vacancy_timeout).intersection(self.get_other_slots()).iter()
+        {
+            self.send(Destination::Address(slot), Body::Record(self.record.clone()));
+        }
+    }
+
     /// The exchange runs only while something is unsettled and `stable` does not move, so an idle or a
     /// healthy array sends no status at all.
     pub(super) fn schedule_status_exchange(&mut self) {
@@ -150,6 +159,7 @@ impl Member {
     pub(super) fn handle_status_timeout(&mut self) {
         if is_due(self.peers.status_deadline, self.now) {
             self.peers.status_attempt_count += 1;
+            self.send_record_to_silent_slots();
             let backoff = compute_backoff(self.config.status_timeout, self.peers.status_attempt_count);
             self.peers.status_deadline = Some(self.now + backoff + self.draw_jitter(backoff));
             self.send_request(

@@ -40,6 +40,7 @@ impl Member {
         if self.is_voter() && self.sequence.commit() > Version(0) && !self.has_gather(Purpose::Scrub) {
             let range = self.scrub.next_index * self.geometry.slot_count() as u32 + u32::from(self.slot.0);
             self.scrub.next_index = (self.scrub.next_index + 1) % self.scrub.own_range_count;
+            self.send_record_to_silent_slots();
             // Each source checks its own tags as it answers.
             let sources = self.record.get_occupied_slots();
             self.start_gather(

@@ -120,6 +120,9 @@ impl ArrayOracle {
         self.views[index].status = status;
         self.scan_member(index, member);
         self.check_member(&self.views[index]);
+        if !self.has_corruption && !self.has_exceeded_limit {
+            self.check_spares(&self.views[index], member.progress().protected);
+        }
         self.needs_check = true;
     }
 
@@ -180,6 +183,7 @@ impl ArrayOracle {
     fn check_integrity(&self, view: &MemberView, held: HeldShard<'_>) {
         let HeldShard { location, sector, version, .. } = held;
         let record = &view.status.record;
+        let is_missing = held.bytes.is_none() && !held.is_discard;
         let write = match location {
             _ if version == Version(0) => return,
             ShardLocation::Buffer => return,
@@ -188,7 +192,7 @@ impl ArrayOracle {
             ShardLocation::Provisional => self.log.find_sent_write(record.get_epoch(), sector, version),
         };
         assert!(
-            write.is_some_and(|write| write.is_discard() == held.is_discard
+            write.is_some_and(|write| (is_missing || write.is_discard() == held.is_discard)
                 && write.matches_shard(self.geometry, held.shard_index, held.bytes)),
             "integrity: {:?} holds a {location:?} cell of sector {sector} version {version} that was never written so",
             view.key
@@ -210,6 +214,22 @@ impl ArrayOracle {
         }
         if status.role == Role::Voter {
             self.check_table_versions(view, status.last.min(status.commit));
+        }
+    }
+
+    /// Until `stable` passes a version, a member that claims it as protected has both of its shards.
+    fn check_spares(&self, view: &MemberView, protected: Version) {
+        let iter_shards =
+            |location| view.holdings.iter().filter(move |held| held.location == location && held.has_shard);
+        for cell in iter_shards(ShardLocation::Table)
+            .filter(|cell| cell.version > self.stable && cell.version <= protected)
+        {
+            let has_spare = iter_shards(ShardLocation::Spare).any(|spare| spare.sector == cell.sector);
+            assert!(
+                has_spare,
+                "durability: {:?} has no spare of {cell:?}, above stable {}",
+                view.key, self.stable
+            );
         }
     }
 

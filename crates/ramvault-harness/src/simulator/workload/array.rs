@@ -2,7 +2,7 @@
 
 use ramvault_protocol::{ArrayEvent, ReadError, SectorIndex};
 
-use super::Workload;
+use super::{Redundancy, Workload};
 use crate::simulator::coverage::Coverage;
 use crate::simulator::random::Random;
 use crate::simulator::{Cluster, NodeId};
@@ -18,8 +18,9 @@ struct Signer {
 }
 
 impl Signer {
-    fn is_idle(&self) -> bool {
-        let open_token = self.open_write.or(self.open_confirmation).or(self.open_wait_stable);
+    fn is_idle(&self, redundancy: Redundancy) -> bool {
+        let open_wait_stable = self.open_wait_stable.filter(|_| redundancy == Redundancy::Full);
+        let open_token = self.open_write.or(self.open_confirmation).or(open_wait_stable);
         self.is_attached && open_token.is_none() && self.open_reads.is_empty()
     }
 }
@@ -30,6 +31,8 @@ enum Phase {
     /// Reads every sector.
     Verify,
     Overwrite,
+    /// Follows a write of every sector, which may have filled the spare memory.
+    OverwriteAgain,
     /// Reads every sector again, a lost one included.
     VerifyOverwrite,
 }
@@ -102,7 +105,7 @@ impl ArrayWorkload {
                 let may_fail = match self.phase {
                     Phase::Faults => true,
                     Phase::Verify => is_lost && result == Err(ReadError::Corrupt),
-                    Phase::Overwrite | Phase::VerifyOverwrite => false,
+                    Phase::Overwrite | Phase::OverwriteAgain | Phase::VerifyOverwrite => false,
                 };
                 assert!(
                     result.is_ok() || may_fail,
@@ -154,8 +157,8 @@ impl Workload for ArrayWorkload {
         }
     }
 
-    fn advance_final_check(&mut self, cluster: &mut Cluster) -> Option<&'static str> {
-        if !self.signers.iter().all(Signer::is_idle) {
+    fn advance_final_check(&mut self, cluster: &mut Cluster, redundancy: Redundancy) -> Option<&'static str> {
+        if !self.signers.iter().all(|signer| signer.is_idle(redundancy)) {
             return Some("the signers' operations finish");
         }
         let owner = cluster.get_record(0).owner.map(|owner| NodeId::from_key(owner.key));
@@ -167,11 +170,16 @@ impl Workload for ArrayWorkload {
         self.phase = match self.phase {
             Phase::Faults => Phase::Verify,
             Phase::Verify => Phase::Overwrite,
-            Phase::Overwrite => Phase::VerifyOverwrite,
-            Phase::VerifyOverwrite => return None,
+            Phase::Overwrite if redundancy == Redundancy::Degraded => Phase::OverwriteAgain,
+            Phase::Overwrite | Phase::OverwriteAgain => Phase::VerifyOverwrite,
+            Phase::VerifyOverwrite => {
+                self.phase = Phase::Faults;
+                return None;
+            }
         };
-        if self.phase == Phase::Overwrite {
-            let writes: Vec<_> = sectors.map(|sector| (sector, Some(u64::MAX))).collect();
+        if matches!(self.phase, Phase::Overwrite | Phase::OverwriteAgain) {
+            self.last_value += 1;
+            let writes: Vec<_> = sectors.map(|sector| (sector, Some(self.last_value))).collect();
             signer.open_write = Some(cluster.begin_batch(signer.writer, &writes));
             signer.open_wait_stable = Some(cluster.begin_wait_stable(signer.writer));
         } else {

@@ -10,6 +10,13 @@ pub(super) use self::volume::VolumeWorkload;
 use super::Cluster;
 use super::coverage::Coverage;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Redundancy {
+    Full,
+    /// Some slots are dead, so `stable` need not move and nothing waits for an erasure.
+    Degraded,
+}
+
 pub(super) trait Workload {
     /// Starts a signer, which begins to attach.
     fn start_signer(&mut self, cluster: &mut Cluster);
@@ -24,8 +31,9 @@ pub(super) trait Workload {
     fn process_events(&mut self, cluster: &mut Cluster);
 
     /// Call it repeatedly after the faults have stopped. It lets the open operations finish, and then
-    /// verifies and overwrites every sector. Returns what it still waits for, or `None` at the end.
-    fn advance_final_check(&mut self, cluster: &mut Cluster) -> Option<&'static str>;
+    /// verifies and overwrites every sector. Returns what it still waits for, or `None` at the
+    /// end, after which it can start again.
+    fn advance_final_check(&mut self, cluster: &mut Cluster, redundancy: Redundancy) -> Option<&'static str>;
 
     /// Runs the checks that need the whole history, and adds this workload's counters.
     fn finish(&mut self, cluster: &Cluster, coverage: &mut Coverage);

@@ -8,9 +8,9 @@ use ramvault_protocol::volume::{
     VolumeError, VolumeLayout, VolumeVersion,
 };
 
-use super::Workload;
 use super::signer::{OpenUpdate, Request, Signer, Start};
 use super::volume_history::{VolumeHistory, Wallet};
+use super::{Redundancy, Workload};
 use crate::simulator::Cluster;
 use crate::simulator::coverage::Coverage;
 use crate::simulator::random::Random;
@@ -386,7 +386,7 @@ impl Workload for VolumeWorkload {
         }
     }
 
-    fn advance_final_check(&mut self, cluster: &mut Cluster) -> Option<&'static str> {
+    fn advance_final_check(&mut self, cluster: &mut Cluster, redundancy: Redundancy) -> Option<&'static str> {
         for index in 0..self.signers.len() {
             self.finish_updates(cluster, index, 1.0);
             self.drain_signer(cluster, index);
@@ -412,12 +412,15 @@ impl Workload for VolumeWorkload {
             step if step == capacity => {
                 self.submit_writes(cluster, index, vec![self.create_write(last_sector, None, None)])
             }
-            step if step == capacity + 1 => self.submit_wait_erased(cluster, index, last_sector),
+            step if step == capacity + 1 && redundancy == Redundancy::Full => {
+                self.submit_wait_erased(cluster, index, last_sector)
+            }
             _ if !self.signers[index].volume.is_idle() => return Some("every line is written back"),
             _ => {
                 let total: i64 =
                     self.known[..self.account_count as usize].iter().map(|&(_, balance)| balance).sum();
                 assert_eq!(total, 0, "atomicity: the transfers changed the total balance");
+                self.final_step = None;
                 return None;
             }
         }
