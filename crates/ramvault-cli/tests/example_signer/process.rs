@@ -1,0 +1,68 @@
+//! One running instance of the example signer.
+
+use std::collections::VecDeque;
+use std::io::{BufRead, BufReader, Write};
+use std::path::PathBuf;
+use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::LazyLock;
+
+use serde_json::Value;
+
+use crate::support::{Signal, TestCluster, send_signal};
+
+/// Cargo builds another package's examples only on request, so the test makes that request.
+static EXECUTABLE: LazyLock<PathBuf> = LazyLock::new(|| {
+    let output = Command::new(env!("CARGO"))
+        .args(["build", "--workspace", "--example", "wallet_signer", "--message-format=json"])
+        .args((!cfg!(debug_assertions)).then_some("--release"))
+        .stderr(Stdio::inherit())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "cannot build the example");
+    let mut messages = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
+    messages.find_map(|message| message.unwrap()["executable"].as_str().map(PathBuf::from)).unwrap()
+});
+
+pub struct SignerProcess {
+    child: Child,
+    answers: BufReader<ChildStdout>,
+    open_requests: VecDeque<Value>,
+}
+
+impl SignerProcess {
+    pub fn start(cluster: &TestCluster) -> Self {
+        let mut child = Command::new(&*EXECUTABLE)
+            .args(["credential", "addresses.json"].map(|name| cluster.directory().join(name)))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let answers = BufReader::new(child.stdout.take().unwrap());
+        Self { child, answers, open_requests: VecDeque::new() }
+    }
+
+    pub fn send_request(&mut self, request: &Value) {
+        // The process may have exited. Its request then gets no answer.
+        let _ = self.child.stdin.as_mut().unwrap().write_all(format!("{request}\n").as_bytes());
+        self.open_requests.push_back(request.clone());
+    }
+
+    /// Returns the oldest open request and its answer, which is null if the process exited first.
+    pub fn receive_answer(&mut self) -> Option<(Value, Value)> {
+        let request = self.open_requests.pop_front()?;
+        let mut line = String::new();
+        self.answers.read_line(&mut line).unwrap();
+        Some((request, if line.ends_with('\n') { serde_json::from_str(&line).unwrap() } else { Value::Null }))
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        send_signal(self.child.id(), signal);
+    }
+}
+
+impl Drop for SignerProcess {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
