@@ -24,6 +24,8 @@ pub(super) enum Fault {
     Partition,
     /// Blocks some kinds of message, to or from some nodes.
     BlockKinds,
+    /// Blocks one writer, so that its signer can lag on one array, or miss that it is fenced.
+    BlockWriter,
     /// Records all traffic and replays it later.
     Replay,
     AdvanceClock,
@@ -40,7 +42,7 @@ pub(super) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Restart,
         Self::Kill,
         Self::Clone,
@@ -48,6 +50,7 @@ impl Fault {
         Self::Isolate,
         Self::Partition,
         Self::BlockKinds,
+        Self::BlockWriter,
         Self::Replay,
         Self::AdvanceClock,
         Self::FreezeClock,
@@ -61,7 +64,7 @@ impl Fault {
 
     pub fn get_weight(self) -> usize {
         match self {
-            Self::Partition | Self::BlockKinds => 4,
+            Self::Partition | Self::BlockKinds | Self::BlockWriter => 4,
             Self::Restart | Self::Isolate | Self::AdvanceClock | Self::RaiseMinRelease => 3,
             Self::CrashSigner | Self::ForkSigner | Self::Kill | Self::RestoreCell => 2,
             _ => 1,
@@ -158,6 +161,7 @@ impl Adversary {
                 let kind_mask = if fault == Fault::Partition { u32::MAX } else { self.draw_kind_mask() };
                 self.block_messages(cluster, senders, receivers, kind_mask);
             }
+            Fault::BlockWriter => self.block_writer(cluster, nodes),
             Fault::Replay => {
                 let rule = cluster.copy_messages(move |sent| sent.involves_any(&[node]));
                 self.schedule_expiry(cluster, Expiry::Rule(rule));
@@ -250,6 +254,21 @@ impl Adversary {
             is_blocked(sent.get_kind()) && senders.contains(&sent.from) && receivers.contains(&sent.to)
         });
         self.schedule_expiry(cluster, Expiry::Rule(rule));
+    }
+
+    fn block_writer(&mut self, cluster: &mut Cluster, nodes: Vec<NodeId>) {
+        let (writers, mut members): (Vec<_>, Vec<_>) =
+            nodes.iter().partition(|&&node| cluster.get_slot(node).is_none());
+        let Some(writer) = self.random.try_choose(&writers) else { return };
+        if self.random.draw_bool(0.3) {
+            let reachable = self.draw_subset(&nodes);
+            members.retain(|member| !reachable.contains(member));
+        }
+        match self.random.draw_index(5) {
+            0 | 1 => self.block_messages(cluster, vec![writer], members, u32::MAX),
+            2 => self.block_messages(cluster, members, vec![writer], u32::MAX),
+            _ => self.block_messages(cluster, members, vec![writer], 1 << MessageKind::Record as u32),
+        }
     }
 
     fn corrupt_sector(&mut self, cluster: &mut Cluster, array: usize, slot: usize) {

@@ -82,7 +82,13 @@ impl Run {
             match self.random.choose_weighted(&scenario.fault_weights).filter(|_| is_fault) {
                 None => self.workload.submit_operations(&mut self.cluster),
                 Some(Fault::CrashSigner) => self.workload.crash_signer(&mut self.cluster),
-                Some(Fault::ForkSigner) => self.workload.start_signer(&mut self.cluster),
+                Some(Fault::ForkSigner) => {
+                    self.workload.start_signer(&mut self.cluster);
+                    // At once, because an attach that nothing blocks is over within a few steps.
+                    for _ in 0..self.random.draw_index(4) {
+                        self.adversary.inject_fault(&mut self.cluster, Fault::BlockWriter);
+                    }
+                }
                 Some(fault) => self.adversary.inject_fault(&mut self.cluster, fault),
             }
             self.adversary.supervise(&mut self.cluster);

@@ -30,6 +30,16 @@ pub enum Level {
     Volume,
 }
 
+/// Some seeds spend all their faults on one part of the protocol, whose bugs need several at once.
+#[derive(Clone, Copy)]
+enum Focus {
+    None,
+    /// Competing ballots.
+    Seals,
+    /// Several signers, each of which owns only some arrays or does not know that it is fenced.
+    Signers,
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct VolumeShape {
     pub capacity: u64,
@@ -109,10 +119,40 @@ impl Scenario {
             .iter()
             .map(|&fault| (fault, fault.get_weight() * random.choose(&[0, 0, 1, 1, 4])))
             .collect();
+        let mut network = draw_network_faults(random);
+        let focus = match level {
+            Level::Array => {
+                random.choose_weighted(&[(Focus::None, 14), (Focus::Seals, 4), (Focus::Signers, 2)])
+            }
+            Level::Volume => random.choose_weighted(&[(Focus::None, 1), (Focus::Signers, 1)]),
+        };
+        match focus {
+            Some(Focus::Seals) => {
+                use MessageKind::{Accept, Accepted, Attach, Level, Prepare, Record, Rejected};
+                for kind in [Attach, Prepare, Level, Accept, Accepted, Rejected, Record] {
+                    network.rates[kind as usize] = draw_rates(random, &[0.0, 0.3, 0.6]);
+                }
+                fault_weights = vec![
+                    (Fault::ForkSigner, 3),
+                    (Fault::AdvanceClock, 6),
+                    (Fault::BlockKinds, 2),
+                    (Fault::Isolate, 1),
+                ];
+            }
+            Some(Focus::Signers) => {
+                network = NetworkFaults { jitter: network.jitter, ..NetworkFaults::default() };
+                fault_weights = vec![
+                    (Fault::ForkSigner, 2),
+                    (Fault::CrashSigner, random.draw_index(2)),
+                    (Fault::BlockWriter, 6),
+                ];
+            }
+            Some(Focus::None) | None => {}
+        }
         fault_weights.extend(has_lost_sector.then_some((Fault::Corrupt, 20)));
         Self {
             fault_limit,
-            network: draw_network_faults(random),
+            network,
             batch_probability: random.choose(&[0.0, 0.1, 0.7]),
             fault_weights,
             fault_probability: random.choose(&[0.1, 0.3, 0.6]),
@@ -203,12 +243,11 @@ fn draw_volume_shape(random: &mut Random) -> VolumeShape {
     }
 }
 
+fn draw_rates(random: &mut Random, levels: &[f64]) -> FaultRates {
+    FaultRates { drop: random.choose(levels), delay: random.choose(levels), replay: random.choose(levels) }
+}
+
 fn draw_network_faults(random: &mut Random) -> NetworkFaults {
-    let draw_rates = |random: &mut Random, levels: &[f64]| FaultRates {
-        drop: random.choose(levels),
-        delay: random.choose(levels),
-        replay: random.choose(levels),
-    };
     let mut rates = [draw_rates(random, &[0.0, 0.0, 0.01, 0.05, 0.15]); MessageKind::ALL.len()];
     // A few kinds suffer far more, which stalls one protocol phase while the others continue.
     for _ in 0..random.draw_index(5) {

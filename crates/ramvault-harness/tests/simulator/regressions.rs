@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use ramvault_harness::simulator::MessageKind::{CatchUpReply, FetchReply, Write};
+use ramvault_harness::simulator::MessageKind::{Ack, CatchUpReply, FetchReply, Write};
 use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, NodeId, ReadValue};
-use ramvault_protocol::{CellLayout, ShardLocation, Version};
+use ramvault_protocol::{CellLayout, Role, ShardLocation, Version};
 
 const FIRST_SHARD_BIT: usize = 8 * CellLayout::HEADER_BYTES;
 
@@ -102,12 +102,14 @@ fn a_request_for_spares_keeps_no_overwritten_shard() {
     cluster.wait_until("the member buffers the first value", |cluster| {
         list_versions(cluster, member, ShardLocation::Buffer).contains(&old_version)
     });
+    cluster.deliver_held(|sent| sent.from == members[1]);
 
-    cluster.release(lag);
+    cluster.remove_rule(lag).into_iter().for_each(|sent| cluster.deliver(sent));
     cluster.wait_until("the member applies the second value", |cluster| {
         cluster.get_status(member).commit > old_version
     });
-    cluster.deliver_held(|sent| sent.from == members[1]);
+    assert!(!list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
+    cluster.deliver_held(|sent| sent.from == members[2]);
     assert!(!list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
     cluster.wait_until_stable(writer);
 }
@@ -133,4 +135,47 @@ fn a_replaced_member_exits_although_its_successor_died_and_no_signer_runs() {
     cluster.set_route(0, 3, replaced);
     cluster.remove_rule(isolation);
     cluster.wait_until("the replaced member exits", |cluster| !cluster.is_alive(replaced));
+}
+
+#[test]
+fn a_member_does_not_report_a_spare_that_it_could_not_decode() {
+    let mut config = ClusterConfig::new(4, 1);
+    config.writer.omit_spares = true;
+    let mut cluster = Cluster::new(config);
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.wait_until_stable(writer);
+    let (member, laggard) = (members[0], members[4]);
+    let lag = cluster.hold_messages(move |sent| sent.to == laggard && sent.get_kind() == Write);
+    let replies = cluster.hold_messages(move |sent| sent.to == member && sent.get_kind() == CatchUpReply);
+    let token = cluster.begin_write(writer, 0, 1);
+    cluster.wait_until("the write commits", |cluster| cluster.is_committed(writer, token));
+    let version = cluster.get_commit(0);
+    cluster.isolate(&[laggard]);
+
+    // One holder's answer is missing: a read quorum has answered, with three primaries.
+    cluster.deliver_held(|sent| sent.to == member && sent.from != members[3]);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(cluster.get_member(member).progress().protected < version);
+
+    cluster.release(replies);
+    cluster.wait_until("the member has its spare", |cluster| {
+        cluster.get_member(member).progress().protected == version
+    });
+    cluster.release(lag);
+    assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
+}
+
+#[test]
+fn a_read_waits_for_a_member_that_has_just_become_a_voter() {
+    let mut cluster = Cluster::new(ClusterConfig::new(4, 1));
+    let writer = cluster.attach(0);
+    cluster.write(writer, 0, 1);
+    cluster.wait_until_stable(writer);
+    let joiner = cluster.restart_member(0, 4);
+    cluster.drop_messages(move |sent| sent.from == joiner && sent.get_kind() == Ack);
+    cluster.wait_until("the joiner votes", |cluster| cluster.get_status(joiner).role == Role::Voter);
+
+    let member = cluster.get_members(0)[0];
+    cluster.corrupt(member, 0, Corruption::FlipBit(FIRST_SHARD_BIT));
+    assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
 }

@@ -14,6 +14,7 @@ const UNDECODABLE_ATTEMPTS: u32 = 3;
 pub(super) struct Reply {
     pub from: Slot,
     pub commit: Version,
+    pub protected: Version,
     pub through: Version,
     pub shards: ShardBatch,
 }
@@ -274,7 +275,12 @@ impl Member {
         let is_forced =
             self.acceptor.level_request.is_some_and(|request| request.is_forced && version <= request.start);
         let answered: SlotSet = replies.iter().map(|reply| reply.from).chain([self.slot]).collect();
+        // Without damage, either set of holders would decode. A missing spare alone is no damage.
+        let holders = replies.iter().filter(|reply| reply.through >= version);
+        let is_damaged = holders.clone().count() >= self.geometry.read_quorum()
+            || holders.filter(|reply| reply.protected >= version).count() >= self.geometry.decode_quorum();
         (version <= self.sequence.commit() || is_forced)
+            && is_damaged
             && self.catch_up.attempt_count >= UNDECODABLE_ATTEMPTS
             && answered.len() >= self.geometry.read_quorum()
     }

@@ -284,7 +284,13 @@ impl Member {
             Body::CatchUpReply { request_id, progress, through, shards } => {
                 self.handle_catch_up_reply(
                     request_id,
-                    catch_up::Reply { from, commit: progress.commit, through, shards },
+                    catch_up::Reply {
+                        from,
+                        commit: progress.commit,
+                        protected: progress.protected,
+                        through,
+                        shards,
+                    },
                 );
             }
             Body::RefillReply { range, shards, .. } => self.handle_refill_reply(range, &shards),

@@ -157,8 +157,8 @@ impl ArrayWriter {
     fn complete_reads(&mut self, mut batch: ReadBatch) {
         let gather = &batch.gather;
         let occupied = self.record.get_occupied_slots();
-        let is_exhausted =
-            self.select_slots(|link| link.is_voter).difference(gather.get_answered_slots()).is_empty();
+        // A member that was refilling may have become a voter, whose answer is on its way.
+        let is_exhausted = occupied.difference(gather.get_answered_slots()).is_empty();
         let mut faults = Vec::new();
         for Read { token, sector, deadline, overtaking_value } in std::mem::take(&mut batch.reads) {
             let value = overtaking_value.or_else(|| {
