@@ -13,7 +13,9 @@ use super::content::parse_content;
 use super::driver::get_max_thread_count;
 use super::volume::Failure;
 
-const OPEN_OPERATIONS_PER_THREAD: usize = 1024;
+/// Three quarters of the default `max_open_operations`.
+const MAX_OPEN_OPERATIONS: u64 = 12_288;
+const OPEN_CHUNKS_PER_THREAD: usize = 2;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -109,29 +111,33 @@ impl VolumeTarget {
     }
 }
 
-/// Calls `submit` for each index below `count`, with a sliding window of open operations per thread.
+/// Calls `submit` for each index below `count`, in chunks. Submitting one operation per completion
+/// would leave the arrays nothing to batch.
 fn run_sweep<F: Future<Output = Result<(), SweepError>>>(
     count: u64,
     submit: impl Fn(u64) -> F + Sync,
     on_progress: impl Fn(u64) + Sync,
 ) -> Result<(), SweepError> {
-    const PROGRESS_STEP: u64 = 256;
     let has_failed = AtomicBool::new(false);
     let thread_count = get_max_thread_count() as u64;
+    let chunk_length = MAX_OPEN_OPERATIONS / thread_count / OPEN_CHUNKS_PER_THREAD as u64;
     let run_thread = |thread_index: u64| {
-        let range = count * thread_index / thread_count..count * (thread_index + 1) / thread_count;
-        let mut unsubmitted = range.clone();
-        let mut window = VecDeque::new();
-        for index in range.clone().take_while(|_| !has_failed.load(Ordering::Relaxed)) {
-            window.extend(unsubmitted.by_ref().take(OPEN_OPERATIONS_PER_THREAD - window.len()).map(&submit));
-            let operation = window.pop_front().expect("the operation for index was submitted");
-            wait_with_retries(operation, || submit(index))
-                .inspect_err(|_| has_failed.store(true, Ordering::Relaxed))?;
-            if (index + 1 - range.start).is_multiple_of(PROGRESS_STEP) {
-                on_progress(PROGRESS_STEP);
+        let chunk_starts =
+            (thread_index * chunk_length..count).step_by((thread_count * chunk_length) as usize);
+        let mut chunks = chunk_starts
+            .take_while(|_| !has_failed.load(Ordering::Relaxed))
+            .map(|start| (start, Vec::from_iter((start..count.min(start + chunk_length)).map(&submit))));
+        let mut window: VecDeque<_> = chunks.by_ref().take(OPEN_CHUNKS_PER_THREAD).collect();
+        while let Some((start, operations)) = window.pop_front() {
+            let operation_count = operations.len();
+            // The last operation usually finishes last, so waiting for it first saves a wakeup for each other one.
+            for (offset, operation) in operations.into_iter().enumerate().rev() {
+                wait_with_retries(operation, || submit(start + offset as u64))
+                    .inspect_err(|_| has_failed.store(true, Ordering::Relaxed))?;
             }
+            on_progress(operation_count as u64);
+            window.extend(chunks.next());
         }
-        on_progress((range.end - range.start) % PROGRESS_STEP);
         Ok(())
     };
     thread::scope(|scope| {

@@ -44,7 +44,7 @@ struct Arguments {
     #[arg(long, default_value_t = 10)]
     seconds: u32,
     /// Open writes in a closed loop
-    #[arg(long, default_value = "16384")]
+    #[arg(long, default_value = "8192")]
     depth: NonZero<usize>,
     /// Generator threads. They also send, so one alone would delay requests
     #[arg(long, default_value = "4")]
@@ -53,11 +53,21 @@ struct Arguments {
 
 struct Cluster {
     shards: Vec<Arc<Shard>>,
+    is_closed_loop: bool,
 }
 
 impl Target for Cluster {
     fn submit(&self, request: Request, completion: Completion) {
-        self.shards[request.sector as usize % self.shards.len()].submit_write(request.sector, completion);
+        let shard_count = self.shards.len() as u64;
+        let own_index = request.sector % shard_count;
+        // With an equal share for each shard, the slowest would limit the others and understate the peak.
+        let index = if self.is_closed_loop {
+            let indices = (own_index..shard_count).chain(0..own_index);
+            indices.min_by_key(|&index| self.shards[index as usize].get_queue_length()).unwrap_or(own_index)
+        } else {
+            own_index
+        };
+        self.shards[index as usize].submit_write(request.sector - own_index + index, completion);
     }
 }
 
@@ -75,7 +85,10 @@ fn main() -> anyhow::Result<()> {
     let tls_config = arguments.certificate.as_deref().map(load_tls_config).transpose()?;
     let connect_shard =
         |&port| Shard::connect(port, tls_config.as_ref(), arguments.connections.get(), arguments.replicas);
-    let cluster = Cluster { shards: arguments.ports.iter().map(connect_shard).collect::<Result<_, _>>()? };
+    let cluster = Cluster {
+        shards: arguments.ports.iter().map(connect_shard).collect::<Result<_, _>>()?,
+        is_closed_loop: arguments.rate == 0,
+    };
     let workload = Workload::Synthetic {
         kind: OperationKind::Write,
         distribution: arguments.distribution,

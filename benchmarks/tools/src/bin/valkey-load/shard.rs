@@ -19,6 +19,14 @@ struct PendingWrite {
     completion: Completion,
 }
 
+/// What one connection has in flight.
+#[derive(Default)]
+struct Batch {
+    writes: Vec<PendingWrite>,
+    /// Reused, because allocating 260 KB per batch costs page faults.
+    request: Vec<u8>,
+}
+
 struct Dispatcher {
     idle_connections: Vec<usize>,
     queue: VecDeque<PendingWrite>,
@@ -26,8 +34,7 @@ struct Dispatcher {
 
 pub struct Shard {
     connections: Vec<Connection>,
-    /// The batch in flight on each connection.
-    batches: Vec<Mutex<Vec<PendingWrite>>>,
+    batches: Vec<Mutex<Batch>>,
     dispatcher: Mutex<Dispatcher>,
     replica_count: u32,
 }
@@ -60,6 +67,10 @@ impl Shard {
         Ok(shard)
     }
 
+    pub fn get_queue_length(&self) -> usize {
+        self.dispatcher.lock().queue.len()
+    }
+
     pub fn submit_write(&self, key: u64, completion: Completion) {
         let mut dispatcher = self.dispatcher.lock();
         if let Some(index) = dispatcher.idle_connections.pop() {
@@ -72,15 +83,16 @@ impl Shard {
         }
     }
 
-    fn send_batch(&self, index: usize, batch: Vec<PendingWrite>) {
-        let mut request = Vec::with_capacity(4200 * batch.len());
-        for &PendingWrite { key, .. } in &batch {
+    fn send_batch(&self, index: usize, writes: Vec<PendingWrite>) {
+        let mut batch = self.batches[index].lock();
+        batch.request.clear();
+        for &PendingWrite { key, .. } in &writes {
             let value = build_content(key, Stamp { run_id: 0, sequence: 1 });
-            append_command(&mut request, &[b"SET", key.to_string().as_bytes(), &value]);
+            append_command(&mut batch.request, &[b"SET", key.to_string().as_bytes(), &value]);
         }
-        append_command(&mut request, &[b"WAIT", self.replica_count.to_string().as_bytes(), b"0"]);
-        *self.batches[index].lock() = batch;
-        self.connections[index].send(&request).unwrap_or_else(|error| exit_with_error(error.into()));
+        append_command(&mut batch.request, &[b"WAIT", self.replica_count.to_string().as_bytes(), b"0"]);
+        batch.writes = writes;
+        self.connections[index].send(&batch.request).unwrap_or_else(|error| exit_with_error(error.into()));
     }
 
     fn receive_replies(&self, index: usize) -> anyhow::Result<std::convert::Infallible> {
@@ -92,7 +104,7 @@ impl Shard {
                 set_count += 1;
                 continue;
             }
-            let batch = std::mem::take(&mut *self.batches[index].lock());
+            let batch = std::mem::take(&mut self.batches[index].lock().writes);
             let acknowledged_count = reply.strip_prefix(':').and_then(|count| count.parse().ok());
             ensure!(
                 acknowledged_count >= Some(self.replica_count) && set_count == batch.len(),
