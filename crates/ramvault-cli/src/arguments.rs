@@ -56,13 +56,25 @@ impl AttachArguments {
     /// Also refreshes the cluster's addresses.
     pub fn check_signer(&self, cluster: &Cluster) -> anyhow::Result<()> {
         let start = Instant::now();
-        while cluster.get_status().is_signer_connected() && !self.force {
+        loop {
+            let status = cluster.get_status();
+            if self.force {
+                return Ok(());
+            }
+            let errors: Vec<_> = status.hosts.iter().filter_map(|host| host.error.as_ref()).collect();
+            ensure!(
+                errors.len() < status.hosts.len(),
+                "no host answers ({}), so a signer may be connected; pass --force to attach anyway",
+                errors[0]
+            );
+            if !status.is_signer_connected() {
+                return Ok(());
+            }
             ensure!(
                 start.elapsed() < DISCONNECT_TIMEOUT,
                 "a signer is connected to the volume, and attaching would fence it; pass --force to do that"
             );
             std::thread::sleep(Duration::from_millis(20));
         }
-        Ok(())
     }
 }

@@ -45,7 +45,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
         format!("signer {signer}, release {}, {resident_bytes} resident", releases.join(" and ")),
         String::new(),
         format!(
-            "{:6} {:5} {:11} {:>8}  {:16} {:>11} {:>9}",
+            "{:7} {:5} {:11} {:>8}  {:16} {:>11} {:>9}",
             "ARRAY", "ROLE", "STATE", "CAN LOSE", "SLOTS", "PROVISIONAL", "SPARES"
         ),
     ];
@@ -57,7 +57,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     lines.extend(listed.map(|(index, array)| format_row(&index.to_string(), &[array])));
     let folded: Vec<_> = status.arrays.iter().filter(|array| is_folded(array)).collect();
     if !folded.is_empty() {
-        lines.push(format_row(&format!("{} x", folded.len()), &folded));
+        lines.push(format_row(&format!("{} more", folded.len()), &folded));
     }
     if !status.is_healthy() {
         lines.push("\n# voter   r refilling   b blank, waiting to join   . unreachable".to_owned());
@@ -75,7 +75,7 @@ fn format_row(label: &str, arrays: &[&ArrayStatus]) -> String {
     let (first, members) = (arrays[0], || arrays.iter().flat_map(|array| &array.members));
     let tolerance = if first.loss_tolerance < 0 { "-".to_owned() } else { first.loss_tolerance.to_string() };
     let mut row = format!(
-        "{label:6} {:5} {:11} {tolerance:>8}  {:16} {:>11} {:>9}",
+        "{label:7} {:5} {:11} {tolerance:>8}  {:16} {:>11} {:>9}",
         first.role,
         first.state,
         first.members.iter().map(get_symbol).collect::<String>(),

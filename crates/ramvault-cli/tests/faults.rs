@@ -104,7 +104,11 @@ fn paused_enclaves_are_left_alone_and_status_still_answers() {
     let host_pid = cluster.get_status().hosts[0].pid.unwrap();
     send_signal(host_pid, Signal::STOP);
     let status = cluster.get_status();
+    let outputs = [cluster.read_sector(3), cluster.run(&["read", "3", "--force"])];
     send_signal(host_pid, Signal::CONT);
+    let [unforced, forced] = outputs;
+    assert_refusal(unforced, "no host answers");
+    assert!(assert_success(forced).starts_with(b"value"));
     assert!(status.hosts[0].error.as_ref().unwrap().contains("timeout"));
     assert!(status.iter_members().all(|member| member.report.state == MemberState::Unreachable));
 }
