@@ -88,6 +88,7 @@ pub(super) struct Adversary {
     /// (member, sector, cell)
     old_cells: Vec<(NodeId, u32, Vec<u8>)>,
     has_restored_cell: bool,
+    last_bit: usize,
     /// The release of the enclaves that the host starts.
     release: Release,
 }
@@ -105,6 +106,7 @@ impl Adversary {
             expiries: Vec::new(),
             old_cells: Vec::new(),
             has_restored_cell: false,
+            last_bit: seed as u16 as usize,
             release: FIRST_RELEASE + 1,
         }
     }
@@ -280,7 +282,9 @@ impl Adversary {
         }
         let sector = if is_lost { 0 } else { self.random.draw_index(sector_count) as u32 };
         let other_sector = self.random.draw_index(sector_count) as u32;
-        let bit = self.random.draw_index(8 * CellLayout::get_cell_bytes(cluster.get_config().geometry));
+        // The stride is odd, so no bit repeats. A second flip would restore an old cell.
+        self.last_bit += 37;
+        let bit = self.last_bit;
         let is_written = |cell: Vec<u8>| cell[..CellLayout::HEADER_BYTES].iter().any(|&byte| byte != 0);
         // Moving a never-written cell erases one, which is a stale cell and has a tighter limit.
         let can_swap = !is_lost

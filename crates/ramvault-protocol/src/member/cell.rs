@@ -117,6 +117,8 @@ pub(super) fn is_unwritten(cell: &[u8]) -> bool {
 /// Makes `cell` fail every check, for a sector whose version is not known.
 pub(super) fn invalidate(cell: &mut [u8]) {
     wipe(cell);
+    // Otherwise one flipped bit would turn it into a cell that was never written.
+    cell[CellLayout::TAG].fill(u8::MAX);
     cell[CellLayout::KIND] = KIND_INVALID;
 }
 

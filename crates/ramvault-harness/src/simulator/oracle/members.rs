@@ -91,7 +91,9 @@ impl ArrayOracle {
     pub fn observe_corruption(&mut self, index: usize, sector: SectorIndex) {
         let view = &mut self.views[index];
         let version = view.find_table_cell(sector).map(|cell| cell.version).unwrap_or_default();
-        view.corrupted.push((sector, version));
+        // The cell may be invalid already.
+        let applied = view.status.last.min(view.status.commit);
+        view.corrupted.push((sector, version.max(self.log.find_newest_version(sector, applied))));
         view.was_corrupted = true;
         self.has_corruption = true;
     }
