@@ -54,6 +54,8 @@ fn wait_erased_leaves_no_shard_in_any_member() {
             return;
         };
         let volume = fixture.attach();
+        // The home attaches after `attach` returns, and must do so before its frames are held.
+        volume.read(SECTOR).wait().unwrap();
         // Slot 12 misses the write, so it also passes through the buffers of catch-up or a resend.
         let rule = fixture.drop_frames(HOME, Parties::CLIENTS, Parties::from_slots([12]));
         let mut shards_by_array = Vec::new();

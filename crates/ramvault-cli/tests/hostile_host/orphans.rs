@@ -32,6 +32,10 @@ impl Scenario {
     fn attach_signer(&self) -> SignerProcess {
         let signer = self.recorder.start_signer().unwrap();
         signer.wait_until_attached().unwrap();
+        // The home attaches after the cache array, and this write waits for it.
+        self.recorder
+            .run_sweep(&signer, [Operation::Write { sector: SECTOR_COUNT - 1 }].into_iter(), |_| true)
+            .unwrap();
         signer
     }
 
