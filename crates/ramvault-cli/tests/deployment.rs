@@ -137,6 +137,19 @@ fn a_retiring_host_gives_up_one_slot_per_array_at_a_time() {
 }
 
 #[test]
+fn a_retiring_host_keeps_its_slots_while_another_host_is_unreachable() {
+    let (cluster, mut hosts) =
+        TestDeployment::start(&["a", "b", "c", "d", "e", "f", "g"], "").create_volume(&SMALL_VOLUME);
+    let generation = cluster.cluster().get_layout().generation;
+    hosts[6].kill();
+    assert_refusal(
+        cluster.run(&["move", "--from", "h0", "--timeout-seconds", "1"]),
+        "on host h6 is not a voter",
+    );
+    assert_eq!(Cluster::open(cluster.directory()).unwrap().get_layout().generation, generation);
+}
+
+#[test]
 fn a_new_volume_at_the_same_addresses_serves_no_old_credential() {
     // The range is below the ephemeral ports, and starts where this process's pid suggests.
     let is_free = |port: u16| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();

@@ -99,8 +99,10 @@ impl Cluster {
         hosts.distribute_build(build.certificate().measurement, |_| true)?;
 
         let layout = hosts.found_volume(options, build, &placement, progress).inspect_err(|_| {
-            // The first error is the one to report. `down` repeats this if it fails.
-            hosts.run_on_hosts(|_| true, |client| client.send_request::<()>(Request::EraseVolume)).ok();
+            // The first error is the one to report. Whoever started a local host also stops it.
+            if !hosts.deployment.local {
+                hosts.run_on_hosts(|_| true, |client| client.send_request::<()>(Request::EraseVolume)).ok();
+            }
         })?;
         hosts.volume_id = Some(layout.volume_id);
         let cluster = Self { hosts, layout: Mutex::new(layout.clone()) };

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Cluster, POLL_INTERVAL, Progress, check_crash_loop};
+use super::{Cluster, POLL_INTERVAL, Progress, check_crash_loop, is_reachable};
 use crate::files::try_lock_file;
 use crate::{ArrayStatus, Layout, SlotId};
 
@@ -50,8 +50,10 @@ impl Cluster {
                 return Ok(());
             }
             progress("replacing members", (slots.len() - pending.len()) as u64, slots.len() as u64);
-            let selected: Vec<_> =
-                status.arrays.iter().filter_map(|array| select_slot(array, &pending)).collect();
+            // A host that missed a layout would later restart its slot on top of the next one.
+            let can_publish = status.iter_members().all(|member| is_reachable(&status, &member.host));
+            let arrays = status.arrays.iter().filter(|_| can_publish);
+            let selected: Vec<_> = arrays.filter_map(|array| select_slot(array, &pending)).collect();
             if selected.is_empty() {
                 status.iter_members().try_for_each(check_crash_loop)?;
                 let blocker = status.iter_members().find(|member| !member.is_voter());

@@ -1,0 +1,37 @@
+# Supervising 845 processes
+
+## Problem
+
+A killed enclave must return at once at the same address, `status` must answer in 2 s with any processes paused, and an idle cluster must use almost no CPU.
+
+## Decisions
+
+The alternatives were rejected on paper, not measured.
+
+| question | chosen | rejected |
+|---|---|---|
+| Keeping the port | The host holds a bound, non-listening `SO_REUSEADDR` socket. The kernel then never picks that port for one of the mesh's 5,000 outgoing connections. | Rebinding with retries can fail for as long as such a connection lives. Passing a listener would make dialers wait in a dead enclave's backlog. |
+| Talking to enclaves | Non-blocking writes, and a thread per enclave that reads responses. At most one status request is outstanding. | A blocking call holds a lock while an enclave is paused, and loses address updates that time out. |
+| Measuring the binary | Hash a private copy, and execute that. | `/proc/PID/exe` is unreadable once the enclave is non-dumpable. Running the installed file would break every restart after a package update. |
+| Backoff | Only after more than 3 consecutive exits within 2 s of the start. SIGKILL resets the count. | Counting kills would delay recovery exactly when a fault repeats. |
+| Descriptors | Raise the soft limit to the hard limit. | Three per enclave cannot fit in 1,024. |
+| CPU accounting | Each process's CPU clock, read once more from its zombie. | `/proc/PID/stat` has 10 ms ticks, and an idle enclave uses less than one in a measurement. |
+
+## Measured
+
+64 arrays and 3 million sectors, development build, on a 32-vCPU VM that other jobs kept busy (load average 100 to 325). One run each.
+
+| | |
+|---|---|
+| `up`, 832 enclaves, soft limit 1,024 | 4.5 s |
+| `up`, 845 enclaves | 1.7 s |
+| `status` | 0.08 s |
+| `status` with 195 or all 845 enclaves paused | 1.06 s, 1.04 s |
+| `status` with the host process paused | 1.71 s |
+| `read`, including attach; with 3 of every array paused | 0.32 s; 1.26 s |
+| `read` refused, with 4 cache members lost; with all paused | 4.1 s; 5.1 s |
+| `down` | 0.3 s |
+| Host process | 70 MB resident, 2,542 descriptors |
+| Idle CPU of the host and 832 enclaves, over 5 s | 0.05 cores |
+
+With 3 enclaves of every array killed, 12 arrays were healthy after 3.6 s, which is the refill's pacing. The one run on 64 arrays took 15 s, under the highest load above; the cause was not isolated.
