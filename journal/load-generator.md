@@ -51,3 +51,5 @@ with 12,288 open filled 500,000 sectors in 4.9 s instead of 6.4 s (one run each,
 
 We guessed that the slowest shard held up the shared window. Balancing the shards cut the closed-loop p99 from
 231 ms to 40 ms, but did not close the gap in throughput.
+The current version also reuses its request buffers; that is not yet measured. Until it is, take `valkey-load`'s
+peak without TLS to be 10 to 20% below what Valkey can do.
