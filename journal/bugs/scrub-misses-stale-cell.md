@@ -1,6 +1,7 @@
 # The scrub missed an old shard with its old tag
 
-Found by `hostile_host::integrity::scrub_repairs_changed_shards_without_a_signer`, on real processes.
+Found by `hostile_host::integrity::scrub_repairs_changed_shards_without_a_signer`, on real processes, and independently
+by the simulator's progress check in its first 1,000 seeds.
 
 ## Schedule
 
@@ -22,5 +23,6 @@ like a current one without a shard.
 
 ## Fix
 
-The receiver sends the hint at that point, when its newer version is at or below the request's `position`. The sender
-had applied `position`, so delay cannot explain its answer.
+An answer keeps its version when the newer one is at or below the request's `position`. The sender had applied `position`,
+so delay cannot explain its answer. Its shards are still erased.
+`the_scrub_alone_finds_an_old_cell_on_another_member` is the simulator's schedule.

@@ -1,9 +1,7 @@
 //! The simulated signers.
 
 mod array;
-mod signer;
 mod volume;
-mod volume_history;
 
 pub(super) use self::array::ArrayWorkload;
 pub(super) use self::volume::VolumeWorkload;

@@ -7,7 +7,7 @@ use ramvault_protocol::volume::{
 };
 use ramvault_protocol::{Epoch, Timestamp};
 
-use super::volume_history::Floors;
+use super::history::Floors;
 use crate::simulator::{Cluster, NodeId};
 
 #[derive(Clone, Copy, Debug)]

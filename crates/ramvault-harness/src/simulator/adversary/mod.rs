@@ -1,13 +1,16 @@
-//! The hostile host: injects random faults, and otherwise restarts enclaves as a supervisor would.
+//! The hostile host: injects random faults into processes, the network and the clocks.
+
+mod memory;
+mod supervisor;
 
 use std::time::Duration;
 
-use ramvault_protocol::{CellLayout, Release, Role, Slot, Timestamp};
+use ramvault_protocol::{Release, Slot, Timestamp};
 
-use super::cluster::{NetworkFaults, RuleAction};
+use super::cluster::RuleAction;
 use super::random::Random;
 use super::scenario::{FaultLimit, Scenario};
-use super::{Cluster, Corruption, FIRST_RELEASE, MessageKind, NodeId, RuleId};
+use super::{Cluster, FIRST_RELEASE, MessageKind, NodeId, RuleId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {
@@ -273,152 +276,12 @@ impl Adversary {
         }
     }
 
-    fn corrupt_sector(&mut self, cluster: &mut Cluster, array: usize, slot: usize) {
-        let member = cluster.get_members(array)[slot];
-        let sector_count = cluster.get_config().sector_counts[array] as usize;
-        let is_lost = !cluster.get_oracle(array).get_lost_sectors().is_empty() && self.random.draw_bool(0.8);
-        if !cluster.is_alive(member) || cluster.get_member(member).role() == Role::Blank {
-            return;
-        }
-        let sector = if is_lost { 0 } else { self.random.draw_index(sector_count) as u32 };
-        let other_sector = self.random.draw_index(sector_count) as u32;
-        // The stride is odd, so no bit repeats. A second flip would restore an old cell.
-        self.last_bit += 37;
-        let bit = self.last_bit;
-        let is_written = |cell: Vec<u8>| cell[..CellLayout::HEADER_BYTES].iter().any(|&byte| byte != 0);
-        // Moving a never-written cell erases one, which is a stale cell and has a tighter limit.
-        let can_swap = !is_lost
-            && [sector, other_sector].into_iter().all(|sector| is_written(cluster.copy_cell(member, sector)));
-        let corruption = match self.random.draw_index(4) {
-            0 if can_swap => Corruption::SwapWith(other_sector),
-            1 => Corruption::FlipLogBit(bit),
-            _ => Corruption::FlipBit(bit),
-        };
-        if is_lost || self.may_corrupt(cluster, array, slot, self.has_restored_cell) {
-            cluster.corrupt(member, sector, corruption);
-        }
-    }
-
-    /// A read quorum and a write quorum share `decode_quorum` members, and one of them must be truthful.
-    fn may_corrupt(&self, cluster: &Cluster, array: usize, slot: usize, has_stale_cell: bool) -> bool {
-        let is_outvoted =
-            count_down_slots_with(cluster, array, slot) < cluster.get_config().geometry.decode_quorum();
-        self.may_take_down(cluster, array, slot) && (is_outvoted || !has_stale_cell)
-    }
-
-    fn restore_cell(&mut self, cluster: &mut Cluster, member: NodeId) {
-        let Some((member, sector, cell)) = self.old_cells.pop() else {
-            let sector_count = cluster.get_config().sector_counts[cluster.get_array(member)];
-            let sector = self.random.draw_index(sector_count as usize) as u32;
-            return self.old_cells.push((member, sector, cluster.copy_cell(member, sector)));
-        };
-        let (array, slot) =
-            (cluster.get_array(member), cluster.get_slot(member).expect("it is a member").index());
-        let is_within_limit =
-            self.fault_limit == FaultLimit::Parity && cluster.get_oracle(array).get_lost_sectors().is_empty();
-        if is_within_limit && cluster.is_alive(member) && self.may_corrupt(cluster, array, slot, true) {
-            self.has_restored_cell = true;
-            cluster.corrupt(member, sector, Corruption::Replace(cell));
-        }
-    }
-
     fn schedule_expiry(&mut self, cluster: &Cluster, expiry: Expiry) {
         let duration = self
             .random
             .draw_logarithmic_duration(self.max_outage)
             .max(self.random.draw_logarithmic_duration(self.max_outage));
         self.expiries.push((cluster.get_time() + duration, expiry));
-    }
-
-    /// Ends the faults that have expired, and repairs the slots that are not in an outage.
-    pub fn supervise(&mut self, cluster: &mut Cluster) {
-        let now = cluster.get_time();
-        for (_, expiry) in self.expiries.extract_if(.., |(time, _)| *time <= now) {
-            match expiry {
-                Expiry::Rule(rule) => {
-                    cluster.trace(format_args!("end of {rule:?}"));
-                    let spread = self.random.choose(&[Duration::ZERO, Duration::from_millis(5)]);
-                    // A bounded share, because a long outage holds mostly repeats of the same requests.
-                    let held = cluster.remove_rule(rule);
-                    let probability = 200.0 / held.len().max(1) as f64;
-                    for envelope in held {
-                        if self.random.draw_bool(probability) {
-                            cluster.send(envelope, self.random.draw_duration(spread));
-                        }
-                    }
-                }
-                Expiry::FrozenClock(node) => cluster.set_clock_frozen(node, false),
-                Expiry::Outage(..) => {}
-            }
-        }
-        for array in 0..cluster.get_array_count() {
-            for slot in cluster.get_down_slots(array).iter().map(Slot::index) {
-                let is_outage = |(_, expiry): &(_, Expiry)| matches!(*expiry, Expiry::Outage(a, s) if (a, s) == (array, slot));
-                if !self.expiries.iter().any(is_outage) {
-                    self.repair_slot(cluster, array, slot);
-                }
-            }
-        }
-    }
-
-    /// Leaves one process at the slot's address that is, or can become, its member.
-    fn repair_slot(&mut self, cluster: &mut Cluster, array: usize, slot: usize) {
-        let routed = cluster.get_members(array)[slot];
-        let listed = cluster.get_record(array).slots[slot].member.map(|member| NodeId::from_key(member.key));
-        match listed.filter(|&listed| cluster.is_alive(listed)) {
-            Some(listed) if self.random.draw_bool(0.05) => {
-                cluster.set_route(array, slot, listed);
-                for node in list_live_nodes(cluster, array) {
-                    let is_rival = node != listed && cluster.get_slot(node) == Some(Slot(slot as u8));
-                    if is_rival && cluster.get_member(node).role() == Role::Blank {
-                        cluster.kill(node);
-                    }
-                }
-            }
-            None if !cluster.is_alive(routed) => self.start_member(cluster, array, slot),
-            // Its successor has died. Without a writer or a scrub, no message tells it that it was replaced.
-            None if cluster.get_member(routed).role() != Role::Blank && cluster.get_commit(array).0 == 0 => {
-                cluster.kill(routed)
-            }
-            _ => {}
-        }
-    }
-
-    /// Kills as many slots as parity allows, and leaves them dead until the next `stop_faults`.
-    pub fn start_outage(&mut self, cluster: &mut Cluster) {
-        let geometry = cluster.get_config().geometry;
-        for array in 0..cluster.get_array_count() {
-            for _ in 0..2 * geometry.parity_count() {
-                let slot = self.random.draw_index(geometry.slot_count());
-                if count_down_slots_with(cluster, array, slot) > geometry.parity_count() {
-                    continue;
-                }
-                for node in list_live_nodes(cluster, array) {
-                    if cluster.get_slot(node) == Some(Slot(slot as u8)) {
-                        cluster.kill(node);
-                    }
-                }
-                self.expiries.push((Timestamp::MAX, Expiry::Outage(array, slot)));
-            }
-        }
-    }
-
-    /// From here on the network is reliable, clocks run, and only `supervise` acts.
-    pub fn stop_faults(&mut self, cluster: &mut Cluster) {
-        cluster.trace(format_args!("the faults stop"));
-        cluster.set_network_faults(NetworkFaults::default(), 0.0);
-        self.expiries.iter_mut().for_each(|(time, _)| *time = Timestamp::ZERO);
-        self.supervise(cluster);
-        cluster.heal();
-        // A supervisor runs one process per slot, so clones that no record lists end here.
-        for node in cluster.iter_nodes() {
-            let (array, Some(slot)) = (cluster.get_array(node), cluster.get_slot(node)) else { continue };
-            if cluster.get_member(node).role() == Role::Blank
-                && cluster.get_members(array)[slot.index()] != node
-            {
-                cluster.kill(node);
-            }
-        }
     }
 }
 

@@ -1,0 +1,102 @@
+//! The host's benign side: it ends faults and restarts enclaves.
+
+use std::time::Duration;
+
+use ramvault_protocol::{Role, Slot, Timestamp};
+
+use super::{Adversary, Expiry, count_down_slots_with, list_live_nodes};
+use crate::simulator::cluster::NetworkFaults;
+use crate::simulator::{Cluster, NodeId};
+
+impl Adversary {
+    /// Ends the faults that have expired, and repairs the slots that are not in an outage.
+    pub fn supervise(&mut self, cluster: &mut Cluster) {
+        let now = cluster.get_time();
+        for (_, expiry) in self.expiries.extract_if(.., |(time, _)| *time <= now) {
+            match expiry {
+                Expiry::Rule(rule) => {
+                    cluster.trace(format_args!("end of {rule:?}"));
+                    let spread = self.random.choose(&[Duration::ZERO, Duration::from_millis(5)]);
+                    // A bounded share, because a long outage holds mostly repeats of the same requests.
+                    let held = cluster.remove_rule(rule);
+                    let probability = 200.0 / held.len().max(1) as f64;
+                    for envelope in held {
+                        if self.random.draw_bool(probability) {
+                            cluster.send(envelope, self.random.draw_duration(spread));
+                        }
+                    }
+                }
+                Expiry::FrozenClock(node) => cluster.set_clock_frozen(node, false),
+                Expiry::Outage(..) => {}
+            }
+        }
+        for array in 0..cluster.get_array_count() {
+            for slot in cluster.get_down_slots(array).iter().map(Slot::index) {
+                let is_outage = |(_, expiry): &(_, Expiry)| matches!(*expiry, Expiry::Outage(a, s) if (a, s) == (array, slot));
+                if !self.expiries.iter().any(is_outage) {
+                    self.repair_slot(cluster, array, slot);
+                }
+            }
+        }
+    }
+
+    /// Leaves one process at the slot's address that is, or can become, its member.
+    fn repair_slot(&mut self, cluster: &mut Cluster, array: usize, slot: usize) {
+        let routed = cluster.get_members(array)[slot];
+        let listed = cluster.get_record(array).slots[slot].member.map(|member| NodeId::from_key(member.key));
+        match listed.filter(|&listed| cluster.is_alive(listed)) {
+            Some(listed) if self.random.draw_bool(0.05) => {
+                cluster.set_route(array, slot, listed);
+                for node in list_live_nodes(cluster, array) {
+                    let is_rival = node != listed && cluster.get_slot(node) == Some(Slot(slot as u8));
+                    if is_rival && cluster.get_member(node).role() == Role::Blank {
+                        cluster.kill(node);
+                    }
+                }
+            }
+            None if !cluster.is_alive(routed) => self.start_member(cluster, array, slot),
+            // Its successor has died. Without a writer or a scrub, no message tells it that it was replaced.
+            None if cluster.get_member(routed).role() != Role::Blank && cluster.get_commit(array).0 == 0 => {
+                cluster.kill(routed)
+            }
+            _ => {}
+        }
+    }
+
+    /// Kills as many slots as parity allows, and leaves them dead until the next `stop_faults`.
+    pub fn start_outage(&mut self, cluster: &mut Cluster) {
+        let geometry = cluster.get_config().geometry;
+        for array in 0..cluster.get_array_count() {
+            for _ in 0..2 * geometry.parity_count() {
+                let slot = self.random.draw_index(geometry.slot_count());
+                if count_down_slots_with(cluster, array, slot) > geometry.parity_count() {
+                    continue;
+                }
+                for node in list_live_nodes(cluster, array) {
+                    if cluster.get_slot(node) == Some(Slot(slot as u8)) {
+                        cluster.kill(node);
+                    }
+                }
+                self.expiries.push((Timestamp::MAX, Expiry::Outage(array, slot)));
+            }
+        }
+    }
+
+    /// From here on the network is reliable, clocks run, and only `supervise` acts.
+    pub fn stop_faults(&mut self, cluster: &mut Cluster) {
+        cluster.trace(format_args!("the faults stop"));
+        cluster.set_network_faults(NetworkFaults::default(), 0.0);
+        self.expiries.iter_mut().for_each(|(time, _)| *time = Timestamp::ZERO);
+        self.supervise(cluster);
+        cluster.heal();
+        // A supervisor runs one process per slot, so clones that no record lists end here.
+        for node in cluster.iter_nodes() {
+            let (array, Some(slot)) = (cluster.get_array(node), cluster.get_slot(node)) else { continue };
+            if cluster.get_member(node).role() == Role::Blank
+                && cluster.get_members(array)[slot.index()] != node
+            {
+                cluster.kill(node);
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Checks each result that the volume gives a caller.
+
+use ramvault_protocol::Plaintext;
+use ramvault_protocol::volume::{Completion, Outcome, SectorWrite, VolumeError, VolumeVersion};
+
+use super::history::Wallet;
+use super::signer::{Request, Start};
+use super::{VolumeWorkload, get_balance};
+use crate::simulator::Cluster;
+
+/// Reads the sector and the version from a stored header, independently of the volume's own decoder.
+fn parse_header(plaintext: &Plaintext) -> (u64, VolumeVersion) {
+    let header = u128::from_le_bytes(plaintext.header);
+    let counter = (header >> 64) as u64 & (u64::MAX >> 1);
+    ((header as u32).into(), VolumeVersion { epoch: (header >> 32) as u32, counter })
+}
+
+impl VolumeWorkload {
+    pub(super) fn handle_completion(
+        &mut self,
+        cluster: &mut Cluster,
+        index: usize,
+        completion: Completion<(Request, Start)>,
+    ) {
+        let Completion { context: (request, start), result } = completion;
+        let signer = &mut self.signers[index];
+        cluster.trace(format_args!("signer {:?} completes {request:?}: {result:?}", signer.writers[0]));
+        if let Request::BeginUpdate { update_index } = request {
+            let position = signer.updates.iter().position(|update| update.update_index == update_index);
+            let position = position.expect("an update's input arrives once");
+            match result {
+                Ok(Outcome::UpdateReady(value)) => signer.updates[position].value = Some(value),
+                _ => drop(signer.updates.remove(position)),
+            }
+            return self.finish_updates(cluster, index, 0.7);
+        }
+        let is_answer = matches!(result, Ok(_) | Err(VolumeError::Conflict { .. }));
+        assert!(
+            !is_answer || signer.epoch >= Some(start.owner_epoch),
+            "fencing: epoch {:?} got {result:?} for an operation that began after epoch {} attached",
+            signer.epoch,
+            start.owner_epoch
+        );
+        self.final_step = self.final_step.map(|step| step + u64::from(result.is_ok()));
+        match (request, result) {
+            (Request::Read { sector }, Ok(Outcome::Read(value))) => {
+                self.known[sector as usize] = (value.version, get_balance(&value));
+                self.history.observe_read(sector, value.version, Some(value.content), &start.floors);
+                self.coverage.add("volume_reads", 1);
+            }
+            (Request::Write { write_index }, Ok(Outcome::Written(version))) => {
+                self.handle_commit(cluster, write_index, version)
+            }
+            (Request::Write { .. }, Err(VolumeError::OutcomeUnknown(_))) => {
+                self.coverage.add("unknown_outcomes", 1)
+            }
+            (Request::Write { write_index }, Err(error)) => {
+                self.history.observe_refusal(write_index);
+                if let VolumeError::Conflict { sector, expected, actual } = error {
+                    assert_ne!(
+                        expected, actual,
+                        "linearizability: sector {sector} conflicts with its own version"
+                    );
+                    self.history.observe_read(sector, actual, None, &start.floors);
+                }
+            }
+            (Request::WaitErased { sector, version }, Ok(Outcome::Erased)) => {
+                self.erased_below[sector as usize] = version.max(self.erased_below[sector as usize]);
+                self.check_erasure(cluster);
+                self.coverage.add("erasures", 1);
+            }
+            (_, Err(VolumeError::Corrupt(cause))) => {
+                let has_corruption =
+                    (0..cluster.get_array_count()).any(|array| cluster.get_oracle(array).has_corruption());
+                assert!(has_corruption, "durability: {request:?} failed without any corruption: {cause}");
+            }
+            (_, Err(_)) => {}
+            (_, Ok(outcome)) => panic!("{request:?} completed with {outcome:?}"),
+        }
+    }
+
+    fn handle_commit(&mut self, cluster: &Cluster, write_index: usize, version: VolumeVersion) {
+        self.history.observe_commit(write_index, version);
+        for SectorWrite { sector, body, .. } in self.history.get_writes(write_index) {
+            let balance = body.as_ref().map_or(0, |body| Wallet::decode(body).balance);
+            self.known[*sector as usize] = (version, balance);
+            if body.is_none() {
+                let location = self.layout.locate_sector(*sector).expect("the sector is in range");
+                let home_value = cluster.get_oracle(location.home).get_newest_plaintext(location.index);
+                let home_version = home_value.map(|plaintext| parse_header(plaintext).1);
+                assert!(
+                    home_version >= Some(version),
+                    "erasure: discard {version} of sector {sector} is not at its home"
+                );
+            }
+        }
+        let is_transfer =
+            matches!(self.history.get_writes(write_index), [first, _] if first.sector < self.account_count);
+        self.coverage.add(if is_transfer { "transfers" } else { "volume_writes" }, 1);
+    }
+
+    pub(super) fn check_erasure(&self, cluster: &Cluster) {
+        for array in 0..cluster.get_array_count() {
+            for (sector, version) in cluster.get_oracle(array).iter_held_plaintexts().map(parse_header) {
+                let limit = self.erased_below[sector as usize];
+                assert!(
+                    version >= limit,
+                    "erasure: array {array} holds version {version} of sector {sector}, erased below {limit}"
+                );
+            }
+        }
+    }
+}
