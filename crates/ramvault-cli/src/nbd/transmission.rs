@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use futures_util::stream::{self, StreamExt};
 use ramvault::SECTOR_BYTES;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::UnixStream;
@@ -19,6 +20,16 @@ pub const CONNECTION_BUDGET_BYTES: u32 = MAX_PAYLOAD_BYTES;
 const MIN_REQUEST_BYTES: u32 = SECTOR_BYTES as u32;
 /// One system call moves many small messages. Longer payloads bypass these buffers.
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
+/// A longer request runs in a task of its own, so that one connection can use several cores.
+const MAX_INLINE_BYTES: u32 = 64 << 10;
+
+/// A request that has been received whole.
+struct OpenRequest {
+    request: Request,
+    /// The data of a write, nothing for other commands, or the reason to refuse the request.
+    payload: Result<Vec<u8>, ErrorCode>,
+    budget: OwnedSemaphorePermit,
+}
 
 struct Reply {
     cookie: u64,
@@ -28,62 +39,82 @@ struct Reply {
 }
 
 /// Serves requests until the client disconnects or the server stops, then finishes the open ones.
+///
+/// Receiving, executing and sending share one task, so that a burst of completions costs one wakeup and
+/// one system call (journal/nbd.md). None of the three waits for another except through the budget.
 pub async fn serve_requests<S: SectorStore>(
     stream: UnixStream,
     device: Arc<Device<S>>,
     mut stop: watch::Receiver<()>,
 ) -> io::Result<()> {
     let (reader, writer) = stream.into_split();
-    let budget = Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES as usize));
+    let budget = &Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES as usize));
     // The budget bounds this queue.
     let (replies, reply_receiver) = mpsc::unbounded_channel();
-    let sender = tokio::spawn(send_replies(writer, reply_receiver));
-    let received = tokio::select! {
-        received = receive_requests(reader, &device, &budget, &replies) => received,
-        () = replies.closed() => Ok(()),
-        _ = stop.changed() => Ok(()),
+    let size = device.size();
+    let execute_requests = async move {
+        let reader = BufReader::with_capacity(STREAM_BUFFER_BYTES, reader);
+        let mut received = Ok(());
+        let requests = stream::try_unfold(reader, |mut reader| async move {
+            Ok(receive_request(&mut reader, size, budget).await?.map(|request| (request, reader)))
+        });
+        requests
+            .take_until(stop.changed())
+            .filter_map(|request| std::future::ready(request.map_err(|error| received = Err(error)).ok()))
+            .for_each_concurrent(None, |request| answer_request(&device, request, &replies))
+            .await;
+        received
     };
-    drop(replies);
-    let sent = sender.await?;
-    // Requests outlive a broken connection, which counts toward the connection limit until they end.
-    let _whole_budget = budget.acquire_many(CONNECTION_BUDGET_BYTES).await;
+    let (received, sent) = tokio::join!(biased; execute_requests, send_replies(writer, reply_receiver));
     received.and(sent)
 }
 
-async fn receive_requests<S: SectorStore>(
-    reader: OwnedReadHalf,
-    device: &Arc<Device<S>>,
+/// Returns `None` once the client has disconnected.
+async fn receive_request(
+    reader: &mut BufReader<OwnedReadHalf>,
+    size: u64,
     budget: &Arc<Semaphore>,
-    replies: &mpsc::UnboundedSender<Reply>,
-) -> io::Result<()> {
-    let mut reader = BufReader::with_capacity(STREAM_BUFFER_BYTES, reader);
-    while !reader.fill_buf().await?.is_empty() {
-        let request = wire::read_request(&mut reader).await?;
-        if request.command == command::DISCONNECT {
-            break;
-        }
-        let validation = validate_request(&request, device.size());
-        let held_bytes = if validation.is_ok() && has_data(&request) { request.length } else { 0 };
-        let permit = budget.clone().acquire_many_owned(held_bytes.max(MIN_REQUEST_BYTES)).await;
-        let permit = permit.expect("the budget is never closed");
-
-        let mut buffer = vec![0; held_bytes as usize];
-        match (request.command, validation) {
-            (command::WRITE, Ok(())) => _ = reader.read_exact(&mut buffer).await?,
-            (command::WRITE, Err(_)) => wire::skip_bytes(&mut reader, request.length).await?,
-            _ => {}
-        }
-        let (device, replies) = (device.clone(), replies.clone());
-        tokio::spawn(async move {
-            let result = match validation {
-                Ok(()) => execute_request(&device, request, buffer).await,
-                Err(code) => Err(code),
-            };
-            // This fails only if the connection is broken.
-            let _ = replies.send(Reply { cookie: request.cookie, result, _budget: permit });
-        });
+) -> io::Result<Option<OpenRequest>> {
+    if reader.fill_buf().await?.is_empty() {
+        return Ok(None);
     }
-    Ok(())
+    let request = wire::read_request(reader).await?;
+    if request.command == command::DISCONNECT {
+        return Ok(None);
+    }
+    let validation = validate_request(&request, size);
+    let held_bytes = if validation.is_ok() && has_data(&request) { request.length } else { 0 };
+    let budget = budget.clone().acquire_many_owned(held_bytes.max(MIN_REQUEST_BYTES)).await;
+    let budget = budget.expect("the budget is never closed");
+
+    let mut payload = validation.map(|()| Vec::new());
+    match (request.command, &mut payload) {
+        (command::WRITE, Ok(data)) => {
+            *data = vec![0; request.length as usize];
+            reader.read_exact(data).await?;
+        }
+        (command::WRITE, Err(_)) => wire::skip_bytes(reader, request.length).await?,
+        _ => {}
+    }
+    Ok(Some(OpenRequest { request, payload, budget }))
+}
+
+async fn answer_request<S: SectorStore>(
+    device: &Arc<Device<S>>,
+    OpenRequest { request, payload, budget }: OpenRequest,
+    replies: &mpsc::UnboundedSender<Reply>,
+) {
+    let result = match payload {
+        Ok(payload) if request.length > MAX_INLINE_BYTES => {
+            let device = device.clone();
+            let task = tokio::spawn(async move { execute_request(&device, request, payload).await });
+            task.await.unwrap_or(Err(ErrorCode::Io))
+        }
+        Ok(payload) => execute_request(device, request, payload).await,
+        Err(code) => Err(code),
+    };
+    // This fails only if the connection is broken.
+    let _ = replies.send(Reply { cookie: request.cookie, result, _budget: budget });
 }
 
 fn has_data(request: &Request) -> bool {
@@ -107,22 +138,23 @@ fn validate_request(request: &Request, size: u64) -> Result<(), ErrorCode> {
     }
 }
 
-/// Runs a valid request. `buffer` holds the data of a write, or receives that of a read.
+/// Runs a valid request. Returns the data of a read.
 async fn execute_request<S: SectorStore>(
     device: &Device<S>,
     request: Request,
-    mut buffer: Vec<u8>,
+    payload: Vec<u8>,
 ) -> Result<Vec<u8>, ErrorCode> {
     let Request { offset, length, .. } = request;
+    let mut output = vec![0; if request.command == command::READ { length as usize } else { 0 }];
     let result = match request.command {
-        command::READ => device.read_range(offset, &mut buffer).await,
-        command::WRITE => device.write_range(offset, &std::mem::take(&mut buffer)).await,
+        command::READ => device.read_range(offset, &mut output).await,
+        command::WRITE => device.write_range(offset, &payload).await,
         // Enclaves reserve memory for every sector, so a discarded one still satisfies `NO_HOLE`.
         command::TRIM | command::WRITE_ZEROES => device.zero_range(offset, length as usize).await,
         // A flush: every write that was answered is already committed.
         _ => Ok(()),
     };
-    result.map(|()| buffer).map_err(|_| ErrorCode::Io)
+    result.map(|()| output).map_err(|_| ErrorCode::Io)
 }
 
 async fn send_replies(writer: OwnedWriteHalf, mut replies: mpsc::UnboundedReceiver<Reply>) -> io::Result<()> {
