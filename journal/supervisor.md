@@ -34,4 +34,8 @@ The alternatives were rejected on paper, not measured.
 | Host process | 70 MB resident, 2,542 descriptors |
 | Idle CPU of the host and 832 enclaves, over 5 s | 0.05 cores |
 
-With 3 enclaves of every array killed, 12 arrays were healthy after 3.6 s, which is the refill's pacing. The one run on 64 arrays took 15 s, under the highest load above; the cause was not isolated.
+With 3 enclaves of every array killed, 12 arrays were healthy after 3.6 s, which is the refill's pacing. Two runs on 64 arrays took 15 s and 11 s, at load averages above 120.
+In a third, the host missed the status timeout during the 195 restarts, so that all members showed as unreachable. A status request waited for each slot's lock, which a restart holds while it spawns.
+That wait is now limited to 100 ms per pass. It is the likely cause, not a proven one.
+
+A release build (`tests/full_size.rs`, 845 enclaves) was up in 2.1 s and idled at 0.025 cores. Its largest empty enclave had 6.0 MB resident, shared code included.

@@ -27,6 +27,8 @@ use crate::{
 const BOOT_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long all enclaves together have to answer a status request.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a status request waits for all slots that are in the middle of a restart.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Puts something, such as a proxy, between an enclave and whoever dials it.
 pub trait AddressTranslator: Send + Sync {
@@ -152,7 +154,8 @@ impl Supervisor {
     pub(crate) fn get_statuses(&self) -> Vec<SlotStatus> {
         let start = Instant::now();
         let runners: Vec<_> = self.runners.lock().values().cloned().collect();
-        let enclaves: Vec<_> = runners.iter().map(|runner| runner.get_enclave()).collect();
+        let enclaves: Vec<_> =
+            runners.iter().map(|runner| runner.get_enclave_before(start + LOCK_TIMEOUT)).collect();
         enclaves.iter().flatten().for_each(|enclave| enclave.request_status());
         let wait_for_report = |enclave: &Option<Arc<Enclave>>| {
             let status =
@@ -160,10 +163,11 @@ impl Supervisor {
             status.map(MemberReport::from).unwrap_or_default()
         };
         let reports: Vec<_> = enclaves.iter().map(wait_for_report).collect();
+        let deadline = Instant::now() + LOCK_TIMEOUT;
         let answers = runners.iter().zip(&enclaves).zip(reports);
         answers
             .filter_map(|((runner, enclave), report)| {
-                runner.get_status(&self.config.name, enclave.as_ref(), report)
+                runner.get_status(&self.config.name, enclave.as_ref(), report, deadline)
             })
             .collect()
     }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -92,6 +92,12 @@ impl SlotRunner {
         }
     }
 
+    /// Starting a process holds the lock, which takes long on a saturated machine. A status request
+    /// waits only until `deadline`, so that restarts cannot make the whole host miss its timeout.
+    pub fn get_enclave_before(&self, deadline: Instant) -> Option<Arc<Enclave>> {
+        self.state.try_lock_until(deadline)?.enclave.clone()
+    }
+
     pub fn get_array(&self) -> Result<Arc<ArrayLayout>> {
         self.state.lock().array.clone().with_context(|| format!("{} has no array yet", self.id))
     }
@@ -132,8 +138,10 @@ impl SlotRunner {
         host: &str,
         enclave: Option<&Arc<Enclave>>,
         report: MemberReport,
+        deadline: Instant,
     ) -> Option<SlotStatus> {
-        let state = self.state.lock();
+        let resident_bytes = enclave.and_then(|enclave| get_resident_bytes(enclave.pid())).unwrap_or(0);
+        let state = self.state.try_lock_until(deadline)?;
         let pid = state.enclave.as_ref().map(|enclave| enclave.pid());
         let is_recovered =
             state.enclave.as_ref().is_some_and(|enclave| enclave.get_uptime() >= MIN_HEALTHY_UPTIME);
@@ -147,7 +155,7 @@ impl SlotRunner {
             release: state.certificate.as_ref()?.release,
             restart_count: state.start_count.saturating_sub(1),
             crash_loop_cause: is_crash_loop.then(|| state.crash_cause.clone()),
-            resident_bytes: pid.and_then(get_resident_bytes).unwrap_or(0),
+            resident_bytes,
             report: if pid == enclave.map(|enclave| enclave.pid()) {
                 report
             } else {
