@@ -34,12 +34,15 @@ pub struct ProxyConfig {
     pub rates: FaultRates,
     pub seed: u64,
     pub thread_count: usize,
+    /// This array gets threads of its own, so that its frames do not queue behind all other arrays'
+    /// bulk traffic. It is meant for the cache array, which carries every commit.
+    pub dedicated_array: Option<usize>,
 }
 
 impl Default for ProxyConfig {
     fn default() -> Self {
         let core_count = thread::available_parallelism().map_or(1, usize::from);
-        Self { rates: FaultRates::NONE, seed: 0, thread_count: (core_count / 4).clamp(1, 8) }
+        Self { rates: FaultRates::NONE, seed: 0, thread_count: (core_count / 2).clamp(1, 16), dedicated_array: None }
     }
 }
 
@@ -82,7 +85,10 @@ struct WorkerHandle {
 
 /// Every method returns once its change is in effect. Dropping the proxy closes all connections.
 pub struct Proxy {
+    /// The shared workers, then those of the dedicated array.
     workers: Vec<WorkerHandle>,
+    shared_count: usize,
+    dedicated_array: Option<usize>,
     addresses: Mutex<foldhash::HashMap<LinkId, SocketAddr>>,
     next_rule_id: AtomicU64,
 }
@@ -99,8 +105,10 @@ impl Proxy {
             let thread = thread::Builder::new().name("proxy".into()).spawn(move || worker.run())?;
             Ok(WorkerHandle { commands, waker, counters, thread: Some(thread) })
         };
-        let workers = (0..config.thread_count.max(1)).map(start_worker).collect::<io::Result<_>>()?;
-        Ok(Self { workers, addresses: Mutex::default(), next_rule_id: AtomicU64::new(0) })
+        let (shared_count, dedicated_array) = (config.thread_count.max(1), config.dedicated_array);
+        let dedicated_count = dedicated_array.map_or(0, |_| shared_count.div_ceil(8));
+        let workers = (0..shared_count + dedicated_count).map(start_worker).collect::<io::Result<_>>()?;
+        Ok(Self { workers, shared_count, dedicated_array, addresses: Mutex::default(), next_rule_id: AtomicU64::new(0) })
     }
 
     /// Returns the loopback address that forwards to `target`. A link that exists keeps its address
@@ -154,7 +162,9 @@ impl Proxy {
 
     /// Spreads the slots of each array over the workers, because one array may carry most of the traffic.
     fn get_owner(&self, link: LinkId) -> &WorkerHandle {
-        &self.workers[(link.array + usize::from(link.slot)) % self.workers.len()]
+        let (shared, dedicated) = self.workers.split_at(self.shared_count);
+        let workers = if self.dedicated_array == Some(link.array) { dedicated } else { shared };
+        &workers[(link.array + usize::from(link.slot)) % workers.len()]
     }
 
     fn broadcast(&self, create_command: impl Fn() -> Command) {

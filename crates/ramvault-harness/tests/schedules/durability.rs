@@ -35,6 +35,8 @@ fn acks_of_members_that_restarted_in_turn_form_no_quorum() {
     assert!(!script.is_committed(writer, token));
     assert!(!script.has_exceeded_limit(0));
     script.kill(writer);
+    // The rule must also catch the resends that were in flight at the kill.
+    script.run_for(SETTLING_TIME);
     script.remove_rule(entries);
     script.resume_service(Written(V1));
 }

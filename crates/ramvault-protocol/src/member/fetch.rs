@@ -15,6 +15,9 @@ const FINAL_ATTEMPT: u32 = 3;
 /// A gather without a quorum is dropped after this many timeouts. Whoever needs it asks again.
 const MAX_ATTEMPTS: u32 = 6;
 
+/// Limits the effect on later timeouts of replies that an outage has delayed.
+const MAX_FETCH_LATENCY: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
     Refill { range: u32 },
@@ -26,6 +29,7 @@ pub(super) struct GatherTask {
     pub gather: Gather,
     pub purpose: Purpose,
     pub deadline: Timestamp,
+    start_time: Timestamp,
     attempt_count: u32,
 }
 
@@ -71,9 +75,10 @@ impl Member {
         Some(Body::FetchReply { request_id: fetch.request_id, progress: self.get_progress(), shards })
     }
 
-    /// Allows for a few large replies queued on a slow link.
+    /// Allows for a few large replies queued on a slow link, and for more once replies are that slow:
+    /// a reply that is only queued must not be requested again.
     pub(super) fn get_fetch_timeout(&self, attempt_count: u32) -> Duration {
-        compute_backoff(self.config.retry_timeout * 5, attempt_count)
+        compute_backoff((self.config.retry_timeout * 5).max(self.fetch_latency * 2), attempt_count)
     }
 
     pub(super) fn has_gather(&self, purpose: Purpose) -> bool {
@@ -89,7 +94,7 @@ impl Member {
     ) {
         let gather = Gather::new(self.geometry, self.create_request_id(), position, sectors);
         let mut task =
-            GatherTask { gather, purpose, deadline: self.now + self.get_fetch_timeout(0), attempt_count: 0 };
+            GatherTask { gather, purpose, deadline: self.now + self.get_fetch_timeout(0), start_time: self.now, attempt_count: 0 };
         self.ask_sources(&mut task.gather, sources);
         self.gathers.push(task);
     }
@@ -125,6 +130,8 @@ impl Member {
         }
         if self.gathers[task_index].gather.add_reply(from, shards) {
             let task = self.gathers.swap_remove(task_index);
+            let latency = self.now.saturating_sub(task.start_time).min(MAX_FETCH_LATENCY);
+            self.fetch_latency = (self.fetch_latency * 7 + latency) / 8;
             self.advance_gather(task);
         }
     }

@@ -14,6 +14,7 @@ mod proposer;
 mod ranges;
 mod refill;
 mod refill_decoder;
+mod refill_window;
 mod repair;
 mod replication;
 mod scrub;
@@ -88,6 +89,8 @@ pub struct Member {
     announcer: install::Announcer,
     catch_up: catch_up::CatchUp,
     gathers: Vec<fetch::GatherTask>,
+    /// The moving average of the time from the start of a gather to a reply.
+    fetch_latency: std::time::Duration,
     refill: Option<refill::Refill>,
     repair: repair::Repair,
     scrub: scrub::Scrub,
@@ -144,6 +147,7 @@ impl Member {
             announcer: install::Announcer::default(),
             catch_up: catch_up::CatchUp::default(),
             gathers: Vec::new(),
+            fetch_latency: Default::default(),
             refill: None,
             repair: repair::Repair::default(),
             scrub: scrub::Scrub::default(),

@@ -3,19 +3,24 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::refill_window::RefillWindow;
 use super::storage::Origin;
 use super::{Member, RefillMode, Role};
 use crate::backoff::find_earliest;
 use crate::message::Body;
 use crate::{Content, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
-/// Keeps the replies in flight within the transport's queues, whatever the host configures.
-const MAX_REFILL_WINDOW: u32 = 256;
-
 #[derive(Clone, Copy)]
 struct OpenRange {
     deadline: Timestamp,
+    request_time: Timestamp,
     attempt_count: u32,
+}
+
+impl OpenRange {
+    fn new(now: Timestamp) -> Self {
+        Self { deadline: now, request_time: now, attempt_count: 0 }
+    }
 }
 
 pub(super) struct Refill {
@@ -24,6 +29,7 @@ pub(super) struct Refill {
     /// Every lower range is done or open.
     next_range: u32,
     open_ranges: BTreeMap<u32, OpenRange>,
+    window: RefillWindow,
     /// The highest version that was left to the log.
     skipped: Version,
     started: Timestamp,
@@ -36,8 +42,8 @@ impl Refill {
     }
 
     /// Returns when pacing and the window allow the next range, if one remains.
-    fn find_next_range_time(&self, window: u32) -> Option<Timestamp> {
-        let has_room = self.open_ranges.len() < window.clamp(1, MAX_REFILL_WINDOW) as usize;
+    fn find_next_range_time(&self) -> Option<Timestamp> {
+        let has_room = self.open_ranges.len() < self.window.size();
         let has_next = (self.next_range as usize) < self.is_done.len();
         (has_room && has_next).then(|| self.started + self.range_interval * self.next_range)
     }
@@ -54,6 +60,7 @@ impl Member {
             done_count: 0,
             next_range: 0,
             open_ranges: BTreeMap::new(),
+            window: RefillWindow::new(self.config.refill_window, self.config.retry_timeout * 5 / 2, self.now),
             skipped: Version(0),
             started: self.now,
             range_interval: self.config.refill_duration.min(slowest) / range_count,
@@ -63,35 +70,38 @@ impl Member {
     /// A new record has cancelled the decoders' gathers. Finished ranges stay valid.
     pub(super) fn restart_refill_requests(&mut self) {
         for open_range in self.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut()) {
-            *open_range = OpenRange { deadline: self.now, attempt_count: 0 };
+            *open_range = OpenRange::new(self.now);
         }
     }
 
     pub(super) fn get_refill_deadline(&self) -> Option<Timestamp> {
         let refill = self.refill.as_ref()?;
-        let retry_time = refill.open_ranges.values().map(|open_range| open_range.deadline).min();
-        find_earliest([retry_time, refill.find_next_range_time(self.config.refill_window)])
+        let retry_time = refill.open_ranges.values().take(refill.window.size()).map(|open_range| open_range.deadline).min();
+        find_earliest([retry_time, refill.find_next_range_time()])
     }
 
     pub(super) fn drive_refill(&mut self) {
         let Some(mut refill) = self.refill.take() else { return };
-        while refill.find_next_range_time(self.config.refill_window).is_some_and(|time| time <= self.now) {
+        refill.window.check_congestion(self.now, refill.open_ranges.len());
+        while refill.find_next_range_time().is_some_and(|time| time <= self.now) {
             // Another joiner's request may have delivered this range already.
             if !refill.is_done[refill.next_range as usize] {
                 refill
                     .open_ranges
-                    .insert(refill.next_range, OpenRange { deadline: self.now, attempt_count: 0 });
+                    .insert(refill.next_range, OpenRange::new(self.now));
             }
             refill.next_range += 1;
         }
         let first_needed_range = refill.open_ranges.first_key_value().map_or(0, |(&range, _)| range);
-        for (&range, open_range) in &mut refill.open_ranges {
+        // After the window has shrunk, the ranges beyond it are not requested again yet.
+        for (&range, open_range) in refill.open_ranges.iter_mut().take(refill.window.size()) {
             if open_range.deadline <= self.now {
                 let decoder = self.choose_decoder(range, open_range.attempt_count);
                 self.send_request(decoder.into_iter().collect(), &Body::Refill { range, first_needed_range });
                 // Longer than the decoder's own first timeout, after which it replaces a dead source.
                 open_range.deadline =
                     self.now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(2));
+                open_range.request_time = self.now;
                 open_range.attempt_count = open_range.attempt_count.saturating_add(1);
             }
         }
@@ -130,7 +140,10 @@ impl Member {
         }
         refill.is_done[range as usize] = true;
         refill.done_count += 1;
-        refill.open_ranges.remove(&range);
+        let open_count = refill.open_ranges.len();
+        if let Some(OpenRange { request_time, attempt_count: 1, .. }) = refill.open_ranges.remove(&range) {
+            refill.window.record_reply(self.now, self.now.saturating_sub(request_time), open_count);
+        }
         self.refill = Some(refill);
         self.drive_refill();
     }

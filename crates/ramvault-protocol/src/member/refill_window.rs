@@ -1,0 +1,104 @@
+//! Congestion control for refill.
+//!
+//! Many joiners may share a link or a CPU. With a fixed window their replies queue for longer than the
+//! retry timeouts, and the repeated requests then take the capacity (journal/bugs/refill-congestion-collapse.md).
+
+use std::time::Duration;
+
+use crate::Timestamp;
+
+const INITIAL_SIZE: usize = 2;
+/// Keeps the replies in flight within the transport's queues, whatever the host configures.
+const MAX_SIZE: u32 = 256;
+
+/// The number of ranges that a joiner may have requested at once. It grows with each fast reply, and
+/// halves when no reply is fast for a while. Random loss slows only some replies, and so does not shrink it.
+pub(super) struct RefillWindow {
+    size: usize,
+    max_size: usize,
+    /// A reply is fast if it took at most this much longer than the fastest so far.
+    max_queue_delay: Duration,
+    min_latency: Option<Duration>,
+    /// The time of the last fast reply, of the last halving, or at which no range was open.
+    interval_start: Timestamp,
+}
+
+impl RefillWindow {
+    pub fn new(max_size: u32, max_queue_delay: Duration, now: Timestamp) -> Self {
+        let max_size = max_size.clamp(1, MAX_SIZE) as usize;
+        Self { size: INITIAL_SIZE.min(max_size), max_size, max_queue_delay, min_latency: None, interval_start: now }
+    }
+
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    fn get_target_latency(&self) -> Duration {
+        self.min_latency.unwrap_or_default().saturating_add(self.max_queue_delay)
+    }
+
+    /// Takes the reply to a range that was requested once, with `open_count` ranges open including it.
+    pub fn record_reply(&mut self, now: Timestamp, latency: Duration, open_count: usize) {
+        self.min_latency = Some(self.min_latency.map_or(latency, |min_latency| min_latency.min(latency)));
+        if latency <= self.get_target_latency() {
+            self.interval_start = now;
+            // A window that pacing does not fill has not been tested.
+            self.size = (self.size + usize::from(open_count >= self.size)).min(self.max_size);
+        }
+    }
+
+    pub fn check_congestion(&mut self, now: Timestamp, open_count: usize) {
+        let is_congested = now.saturating_sub(self.interval_start) > self.get_target_latency().saturating_mul(2);
+        if is_congested && open_count > 0 {
+            self.size = self.size.div_ceil(2).max(INITIAL_SIZE.min(self.max_size));
+        }
+        if is_congested || open_count == 0 {
+            self.interval_start = now;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the window after each reply, on a path where a range takes `round_trip_ms` plus
+    /// `queue_ms` for each open range, and every `loss_period`-th reply takes a retry timeout longer.
+    fn simulate_path(round_trip_ms: u64, queue_ms: u64, loss_period: usize) -> Vec<usize> {
+        let mut now = Duration::ZERO;
+        let mut window = RefillWindow::new(32, Duration::from_millis(50), now);
+        let deliver_reply = |reply_index: usize| {
+            let open_count = window.size();
+            let latency = Duration::from_millis(round_trip_ms + queue_ms * open_count as u64);
+            let loss_delay = Duration::from_millis(if reply_index.is_multiple_of(loss_period) { 100 } else { 0 });
+            now += latency / open_count as u32;
+            window.record_reply(now, latency + loss_delay, open_count);
+            window.check_congestion(now, open_count);
+            window.size()
+        };
+        (1..=1000).map(deliver_reply).collect()
+    }
+
+    #[test]
+    fn stays_fully_open_without_a_queue_despite_distance_and_loss() {
+        for (round_trip_ms, loss_period) in [(1, usize::MAX), (400, usize::MAX), (2, 2)] {
+            assert!(simulate_path(round_trip_ms, 0, loss_period)[100..].iter().all(|&size| size == 32));
+        }
+    }
+
+    #[test]
+    fn keeps_a_shared_queue_near_the_target_delay() {
+        assert_eq!(simulate_path(1, 20, usize::MAX).into_iter().max(), Some(5));
+    }
+
+    #[test]
+    fn shrinks_while_no_reply_arrives() {
+        let mut window = RefillWindow::new(32, Duration::from_millis(50), Duration::ZERO);
+        (0..40).for_each(|_| window.record_reply(Duration::ZERO, Duration::ZERO, 32));
+        let check_at = |step: u64| {
+            window.check_congestion(Duration::from_millis(101 * step), 32);
+            window.size()
+        };
+        assert_eq!((0..6).map(check_at).collect::<Vec<_>>(), [32, 16, 8, 4, 2, 2]);
+    }
+}
