@@ -42,7 +42,12 @@ pub struct ProxyConfig {
 impl Default for ProxyConfig {
     fn default() -> Self {
         let core_count = thread::available_parallelism().map_or(1, usize::from);
-        Self { rates: FaultRates::NONE, seed: 0, thread_count: (core_count / 2).clamp(1, 16), dedicated_array: None }
+        Self {
+            rates: FaultRates::NONE,
+            seed: 0,
+            thread_count: (core_count / 2).clamp(1, 16),
+            dedicated_array: None,
+        }
     }
 }
 
@@ -108,7 +113,13 @@ impl Proxy {
         let (shared_count, dedicated_array) = (config.thread_count.max(1), config.dedicated_array);
         let dedicated_count = dedicated_array.map_or(0, |_| shared_count.div_ceil(8));
         let workers = (0..shared_count + dedicated_count).map(start_worker).collect::<io::Result<_>>()?;
-        Ok(Self { workers, shared_count, dedicated_array, addresses: Mutex::default(), next_rule_id: AtomicU64::new(0) })
+        Ok(Self {
+            workers,
+            shared_count,
+            dedicated_array,
+            addresses: Mutex::default(),
+            next_rule_id: AtomicU64::new(0),
+        })
     }
 
     /// Returns the loopback address that forwards to `target`. A link that exists keeps its address

@@ -93,8 +93,13 @@ impl Member {
         sources: SlotSet,
     ) {
         let gather = Gather::new(self.geometry, self.create_request_id(), position, sectors);
-        let mut task =
-            GatherTask { gather, purpose, deadline: self.now + self.get_fetch_timeout(0), start_time: self.now, attempt_count: 0 };
+        let mut task = GatherTask {
+            gather,
+            purpose,
+            deadline: self.now + self.get_fetch_timeout(0),
+            start_time: self.now,
+            attempt_count: 0,
+        };
         self.ask_sources(&mut task.gather, sources);
         self.gathers.push(task);
     }

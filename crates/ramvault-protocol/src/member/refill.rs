@@ -76,7 +76,12 @@ impl Member {
 
     pub(super) fn get_refill_deadline(&self) -> Option<Timestamp> {
         let refill = self.refill.as_ref()?;
-        let retry_time = refill.open_ranges.values().take(refill.window.size()).map(|open_range| open_range.deadline).min();
+        let retry_time = refill
+            .open_ranges
+            .values()
+            .take(refill.window.size())
+            .map(|open_range| open_range.deadline)
+            .min();
         find_earliest([retry_time, refill.find_next_range_time()])
     }
 
@@ -86,9 +91,7 @@ impl Member {
         while refill.find_next_range_time().is_some_and(|time| time <= self.now) {
             // Another joiner's request may have delivered this range already.
             if !refill.is_done[refill.next_range as usize] {
-                refill
-                    .open_ranges
-                    .insert(refill.next_range, OpenRange::new(self.now));
+                refill.open_ranges.insert(refill.next_range, OpenRange::new(self.now));
             }
             refill.next_range += 1;
         }

@@ -26,7 +26,13 @@ pub(super) struct RefillWindow {
 impl RefillWindow {
     pub fn new(max_size: u32, max_queue_delay: Duration, now: Timestamp) -> Self {
         let max_size = max_size.clamp(1, MAX_SIZE) as usize;
-        Self { size: INITIAL_SIZE.min(max_size), max_size, max_queue_delay, min_latency: None, interval_start: now }
+        Self {
+            size: INITIAL_SIZE.min(max_size),
+            max_size,
+            max_queue_delay,
+            min_latency: None,
+            interval_start: now,
+        }
     }
 
     pub fn size(&self) -> usize {
@@ -48,7 +54,8 @@ impl RefillWindow {
     }
 
     pub fn check_congestion(&mut self, now: Timestamp, open_count: usize) {
-        let is_congested = now.saturating_sub(self.interval_start) > self.get_target_latency().saturating_mul(2);
+        let is_congested =
+            now.saturating_sub(self.interval_start) > self.get_target_latency().saturating_mul(2);
         if is_congested && open_count > 0 {
             self.size = self.size.div_ceil(2).max(INITIAL_SIZE.min(self.max_size));
         }
@@ -70,7 +77,8 @@ mod tests {
         let deliver_reply = |reply_index: usize| {
             let open_count = window.size();
             let latency = Duration::from_millis(round_trip_ms + queue_ms * open_count as u64);
-            let loss_delay = Duration::from_millis(if reply_index.is_multiple_of(loss_period) { 100 } else { 0 });
+            let loss_delay =
+                Duration::from_millis(if reply_index.is_multiple_of(loss_period) { 100 } else { 0 });
             now += latency / open_count as u32;
             window.record_reply(now, latency + loss_delay, open_count);
             window.check_congestion(now, open_count);
