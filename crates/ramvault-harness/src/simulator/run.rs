@@ -13,7 +13,7 @@ use super::workload::{ArrayWorkload, Redundancy, VolumeWorkload, Workload};
 use super::{Cluster, ClusterConfig, FIRST_RELEASE, NodeId};
 
 /// How long each part of the recovery may take, in virtual time.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Bounds a recovery that sends without letting virtual time pass.
 const MAX_STEP_COUNT: u64 = 2_000_000;
@@ -149,7 +149,7 @@ impl Run {
                 }
                 panic!("progress: waited {elapsed:?} without faults until {pending}");
             }
-            self.advance(Duration::from_millis(1) + elapsed / 8, 10_000);
+            self.advance(Duration::from_millis(1) + elapsed / 16, 10_000);
             self.adversary.supervise(&mut self.cluster);
         }
         false

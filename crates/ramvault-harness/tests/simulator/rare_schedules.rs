@@ -130,3 +130,34 @@ fn refilled_members_alone_can_bring_a_laggard_up_to_date() {
     assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
     assert!(!cluster.has_exceeded_limit(0));
 }
+
+#[test]
+fn a_proposer_prefers_the_highest_accepted_ballot_to_its_own() {
+    let mut cluster = Cluster::new(ClusterConfig::new(4, 2));
+    let members: [_; 6] = cluster.get_members(0).try_into().unwrap();
+    let [first_proposer, _, second_proposer, ..] = members;
+    cluster.drop_messages(move |sent| {
+        sent.get_kind() == Probe && ![first_proposer, second_proposer].contains(&sent.from)
+    });
+
+    // Only its proposer accepts ballot 1.
+    let loser = cluster.begin_attach(0);
+    cluster.drop_messages(move |sent| sent.from == loser && sent.to != first_proposer);
+    let accepts = cluster.hold_messages(|sent| sent.get_kind() == Accept);
+    cluster.wait_until("ballot 1 sends its accepts", |cluster| cluster.iter_held().count() == 5);
+    cluster.remove_rule(accepts);
+    let isolation = cluster.isolate(&[first_proposer]);
+
+    let winner = cluster.begin_attach(0);
+    cluster.drop_messages(move |sent| sent.get_kind() == Record && sent.from == second_proposer);
+    cluster.wait_until("ballot 2 is decided", |cluster| cluster.get_record(0).segment == Segment(1));
+    assert!(cluster.get_record(0).is_owner(winner.get_key()));
+
+    // The first proposer's own promise, with ballot 1, is the first that it receives.
+    cluster.isolate(&[second_proposer, winner, loser]);
+    cluster.remove_rule(isolation);
+    cluster.wait_until("a third ballot is decided", |cluster| {
+        cluster.get_member(first_proposer).record().segment == Segment(1)
+    });
+    assert!(cluster.get_member(first_proposer).record().is_owner(winner.get_key()));
+}

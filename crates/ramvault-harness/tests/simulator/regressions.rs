@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ramvault_harness::simulator::MessageKind::{Ack, CatchUpReply, FetchReply, Write};
 use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, NodeId, ReadValue};
+use ramvault_protocol::message::Body;
 use ramvault_protocol::{CellLayout, Role, ShardLocation, Version};
 
 const FIRST_SHARD_BIT: usize = 8 * CellLayout::HEADER_BYTES;
@@ -102,14 +103,17 @@ fn a_request_for_spares_keeps_no_overwritten_shard() {
     cluster.wait_until("the member buffers the first value", |cluster| {
         list_versions(cluster, member, ShardLocation::Buffer).contains(&old_version)
     });
-    cluster.deliver_held(|sent| sent.from == members[1]);
 
-    cluster.remove_rule(lag).into_iter().for_each(|sent| cluster.deliver(sent));
+    // Both entries commit at once, so that `stable` is still below the first and the request stays open.
+    cluster.drop_messages(
+        move |sent| matches!(&sent.message.body, Body::Ack(ack) if ack.progress.last == old_version),
+    );
+    cluster.release(lag);
     cluster.wait_until("the member applies the second value", |cluster| {
         cluster.get_status(member).commit > old_version
     });
     assert!(!list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
-    cluster.deliver_held(|sent| sent.from == members[2]);
+    assert_eq!(cluster.deliver_held(|sent| sent.from == members[2]), 1);
     assert!(!list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
     cluster.wait_until_stable(writer);
 }
@@ -178,4 +182,44 @@ fn a_read_waits_for_a_member_that_has_just_become_a_voter() {
     let member = cluster.get_members(0)[0];
     cluster.corrupt(member, 0, Corruption::FlipBit(FIRST_SHARD_BIT));
     assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
+}
+
+#[test]
+fn an_undecodable_orphan_delays_a_seal_by_seconds_at_most() {
+    let mut cluster = Cluster::new(ClusterConfig::new(10, 3));
+    let (old_writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.write(old_writer, 1, 1);
+    cluster.wait_until_stable(old_writer);
+    let holders = members[..5].to_vec();
+    cluster.drop_messages(move |sent| sent.from == old_writer && !holders.contains(&sent.to));
+    cluster.begin_write(old_writer, 0, 2);
+    cluster.run_for(Duration::from_millis(1));
+    cluster.kill(old_writer);
+    // The three that died may have had the write, so the seal must keep it.
+    members[10..].iter().for_each(|&member| cluster.kill(member));
+    cluster.declare_sector_lost(0, 0);
+    cluster.corrupt(members[0], 0, Corruption::FlipLogBit(FIRST_SHARD_BIT));
+
+    let writer = cluster.begin_attach(0);
+    assert!(cluster.run_until(Duration::from_secs(5), |cluster| cluster.is_attached(writer)));
+    assert_eq!(cluster.read(writer, 1), ReadValue::Written(1));
+    assert_eq!(cluster.read(writer, 0), ReadValue::Corrupt);
+}
+
+#[test]
+fn an_entry_whose_spares_are_undecodable_does_not_block_later_commits() {
+    let mut config = ClusterConfig::new(4, 1);
+    config.writer.omit_spares = true;
+    let mut cluster = Cluster::new(config);
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.wait_until_stable(writer);
+    cluster.kill(members[4]);
+    cluster.begin_write(writer, 0, 1);
+    cluster.run_for(Duration::from_millis(1));
+    cluster.declare_sector_lost(0, 0);
+    cluster.corrupt(members[0], 0, Corruption::FlipLogBit(FIRST_SHARD_BIT));
+
+    cluster.write(writer, 1, 2);
+    assert_eq!(cluster.read(writer, 1), ReadValue::Written(2));
+    assert_eq!(cluster.read(writer, 0), ReadValue::Corrupt);
 }

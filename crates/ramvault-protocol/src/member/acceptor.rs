@@ -20,6 +20,11 @@ pub(super) struct Acceptor {
     pub sealed_since: Option<Timestamp>,
     /// Waits for catch-up to reach its `start`.
     pub level_request: Option<LevelRequest>,
+    /// The ballot that is leveling, and since when.
+    leveling: Option<(Ballot, Timestamp)>,
+    /// Ballots of any proposer that stalled while leveling. Proposers take turns, so a count of each
+    /// one's own failures would grow `slot_count` times more slowly.
+    pub level_failure_count: u32,
 }
 
 impl Member {
@@ -33,6 +38,12 @@ impl Member {
         if let Some(promised) = self.acceptor.promised.filter(|&promised| promised > ballot) {
             self.send_to_slot(from, Body::Rejected { promised });
             return false;
+        }
+        if let Some((_, since)) = self.acceptor.leveling.take_if(|(earlier, _)| *earlier < ballot) {
+            // A ballot that a competitor ends sooner has not had time to fail.
+            let has_stalled = since + self.config.retry_timeout * 4 <= self.now;
+            self.acceptor.level_failure_count =
+                self.acceptor.level_failure_count.saturating_add(has_stalled.into());
         }
         self.acceptor.promised = Some(ballot);
         self.acceptor.sealed_since.get_or_insert(self.now);
@@ -53,6 +64,7 @@ impl Member {
     pub(super) fn handle_level(&mut self, from: Slot, ballot: Ballot, start: Version, is_forced: bool) {
         if ballot.proposer == from && self.promise(from, ballot) {
             self.acceptor.level_request = Some(LevelRequest { ballot, start, is_forced });
+            self.acceptor.leveling.get_or_insert((ballot, self.now));
             self.expedite_catch_up();
         }
     }
@@ -70,6 +82,7 @@ impl Member {
         // Accepting also promises. Otherwise a voter that missed the Prepare could still accept a lower ballot.
         if self.promise(from, ballot) {
             self.acceptor.accepted = Some((ballot, record));
+            self.acceptor.leveling = None;
             self.send_to_slot(from, Body::Accepted { ballot });
         }
     }

@@ -43,6 +43,8 @@ pub(super) struct CatchUp {
     /// The oldest entry without spares, and when the member stops waiting for `stable` to pass it.
     spare_timer: Option<(Version, Timestamp)>,
     spares_needed_through: Version,
+    /// Set while damage keeps an uncommitted entry from getting its spares. Only a seal resolves that.
+    pub blocked_since: Option<Timestamp>,
     /// Refill could not tell the version of some sector, so this member's log is incomplete through here.
     pub incomplete_through: Version,
 }
@@ -86,6 +88,7 @@ impl Member {
         if need.is_none_or(|need| need.after != catch_up.after) {
             catch_up.after = need.map_or(Version(0), |need| need.after);
             (catch_up.deadline, catch_up.request, catch_up.attempt_count) = (None, None, 0);
+            catch_up.blocked_since = None;
         }
         if need.is_some() {
             catch_up.deadline.get_or_insert(self.now + self.config.retry_timeout);
@@ -245,10 +248,17 @@ impl Member {
                 }
                 let resolution =
                     decode_version(self.geometry, &mut self.code, sector, version, answers.into_iter());
-                if matches!(resolution, Resolution::Undecodable(_))
-                    && !self.may_store_undecodable(version, replies)
-                {
-                    return version.previous();
+                if matches!(resolution, Resolution::Undecodable(_)) {
+                    if !self.is_damage_evident(version, replies) {
+                        return version.previous();
+                    }
+                    if !self.may_store_undecodable(version) {
+                        // The writer resends a missing entry, but no spare.
+                        if self.sequence.contains(version) {
+                            self.catch_up.blocked_since.get_or_insert(self.now);
+                        }
+                        return version.previous();
+                    }
                 }
                 encode_resolution(
                     self.geometry,
@@ -269,19 +279,23 @@ impl Member {
         through
     }
 
-    /// An uncommitted write is stored without shards only for a seal that cannot otherwise finish, so
-    /// the writer never counts such a member toward a commit.
-    fn may_store_undecodable(&self, version: Version, replies: &[Reply]) -> bool {
-        let is_forced =
-            self.acceptor.level_request.is_some_and(|request| request.is_forced && version <= request.start);
+    /// Returns true if the holders that have answered would decode `version` were they intact.
+    /// A missing spare alone is no damage.
+    fn is_damage_evident(&self, version: Version, replies: &[Reply]) -> bool {
         let answered: SlotSet = replies.iter().map(|reply| reply.from).chain([self.slot]).collect();
-        // Without damage, either set of holders would decode. A missing spare alone is no damage.
         let holders = replies.iter().filter(|reply| reply.through >= version);
-        let is_damaged = holders.clone().count() >= self.geometry.read_quorum()
+        let has_enough_holders = holders.clone().count() >= self.geometry.read_quorum()
             || holders.filter(|reply| reply.protected >= version).count() >= self.geometry.decode_quorum();
-        (version <= self.sequence.commit() || is_forced)
-            && is_damaged
+        has_enough_holders
             && self.catch_up.attempt_count >= UNDECODABLE_ATTEMPTS
             && answered.len() >= self.geometry.read_quorum()
+    }
+
+    /// An uncommitted write is stored without shards only for a seal that cannot otherwise finish, so
+    /// the writer never counts such a member toward a commit.
+    fn may_store_undecodable(&self, version: Version) -> bool {
+        let is_forced =
+            self.acceptor.level_request.is_some_and(|request| request.is_forced && version <= request.start);
+        version <= self.sequence.commit() || is_forced
     }
 }

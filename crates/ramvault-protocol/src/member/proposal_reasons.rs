@@ -131,6 +131,7 @@ impl Member {
         find_earliest([
             self.reasons.since,
             self.acceptor.sealed_since,
+            self.catch_up.blocked_since,
             has_provisional.then(|| self.writer.last_message_time + self.config.orphan_timeout),
             oldest_request.map(|since| since + self.config.vacancy_timeout),
         ])
@@ -162,6 +163,7 @@ impl Member {
             && probe.writer_silent_voters.len() >= self.geometry.read_quorum();
         self.is_sealed()
             || has_orphans
+            || self.catch_up.blocked_since.is_some()
             || self.reasons.has_request()
             || self.record.iter_members().any(|(slot, _)| self.is_vacancy_justified(probe, slot))
     }

@@ -67,7 +67,6 @@ pub(super) struct Proposer {
     /// No proposal starts before this, so that another proposer can finish.
     pub hold_until: Timestamp,
     failure_count: u32,
-    level_failure_count: u32,
     highest_round: u64,
 }
 
@@ -122,7 +121,7 @@ impl Member {
             }
             Phase::Prepare { ballot, .. } => Body::Prepare { ballot },
             Phase::Level { ballot, ref record } => {
-                let is_forced = self.proposer.level_failure_count >= FORCED_LEVEL_FAILURES;
+                let is_forced = self.acceptor.level_failure_count >= FORCED_LEVEL_FAILURES;
                 Body::Level { ballot, start: record.start, is_forced }
             }
             Phase::Accept { ballot, ref record } => Body::Accept { ballot, record: record.clone() },
@@ -132,9 +131,8 @@ impl Member {
     }
 
     fn abandon_proposal(&mut self) {
-        if let Some(proposal) = self.proposer.proposal.take() {
+        if self.proposer.proposal.take().is_some() {
             self.proposer.failure_count = self.proposer.failure_count.saturating_add(1);
-            self.proposer.level_failure_count += u32::from(matches!(proposal.phase, Phase::Level { .. }));
         }
         self.hold_proposals();
     }
@@ -251,7 +249,7 @@ impl Member {
                 let has_waited =
                     proposal.retry_count > 0 || answer_count == self.record.get_occupied_slots().len();
                 answer_count >= self.geometry.read_quorum()
-                    && (self.proposer.level_failure_count == 0 || has_waited)
+                    && (self.acceptor.level_failure_count == 0 || has_waited)
             }
             Phase::Level { .. } | Phase::Accept { .. } => answer_count >= self.geometry.write_quorum(),
         }
