@@ -35,7 +35,19 @@ The alternatives were rejected on paper, not measured.
 | Idle CPU of the host and 832 enclaves, over 5 s | 0.05 cores |
 
 With 3 enclaves of every array killed, 12 arrays were healthy after 3.6 s, which is the refill's pacing. Two runs on 64 arrays took 15 s and 11 s, at load averages above 120.
-In a third, the host missed the status timeout during the 195 restarts, so that all members showed as unreachable. A status request waited for each slot's lock, which a restart holds while it spawns.
-That wait is now limited to 100 ms per pass. It is the likely cause, not a proven one.
 
 A release build (`tests/full_size.rs`, 845 enclaves) was up in 2.1 s and idled at 0.025 cores. Its largest empty enclave had 6.0 MB resident, shared code included.
+
+## Open: status during a mass restart
+
+With 845 enclaves on 4 contended cores (load average 110 to 310), the first `status` after 195 kills finds the host silent, and shows every member as unreachable.
+The command still ends in 1.7 s, and a later one is right within 4 s. It also happened once in three runs on 32 contended cores. Timestamps put 1.7 to 1.8 s in the loop that sends the requests, against 0.03 s at rest.
+
+| attempt | first status timed out |
+|---|---|
+| Limit the wait for each slot's lock to 100 ms (kept) | 3 of 3 |
+| And nice -15 for the status thread | 5 of 5 |
+| And no blocking on an enclave's lock | 3 of 4; without the nice value, 4 of 4 |
+| Without the nice value, and with a deadline on the sending loop | 4 of 4 |
+
+The locks were a wrong guess. The remaining suspect is that the thread gets too little CPU among hundreds of starting processes. Not tried: a limit on concurrent restarts, or an early reply with only the pids.
