@@ -145,7 +145,11 @@ fn a_refused_assignment_changes_nothing() {
     );
     let error = assign_modified(&|assignment| assignment.genesis.sector_count = u32::MAX);
     assert!(matches!(error, RequestError::TableExceedsBudget { .. }), "{error}");
-    let modifications: [&dyn Fn(&mut Assignment); 4] = [
+    let modifications: [&dyn Fn(&mut Assignment); 8] = [
+        &|assignment| assignment.member_config.retry_timeout = Duration::MAX,
+        &|assignment| assignment.member_config.orphan_timeout = Duration::MAX,
+        &|assignment| assignment.member_config.status_timeout = Duration::ZERO,
+        &|assignment| assignment.member_config.scrub_period = Duration::MAX,
         &|assignment| assignment.slot = Slot(1),
         &|assignment| assignment.slot = Slot(255),
         &|assignment| assignment.genesis.founders.clear(),

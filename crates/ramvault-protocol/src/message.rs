@@ -19,6 +19,12 @@ pub const MAX_FETCH_SECTORS: usize = 128;
 /// A sender stops adding entries to a message at this size. One more entry still fits the limit.
 pub(crate) const TARGET_MESSAGE_BYTES: usize = 96 << 10;
 
+/// Returns an upper bound on the encoded size of every message of an array.
+pub(crate) fn estimate_largest_message_bytes(shard_bytes: usize, sector_count: u32) -> usize {
+    let get_batch_bytes = |limit: usize| limit.min(sector_count as usize) * (2 * shard_bytes + 32) + 1024;
+    get_batch_bytes(MAX_FETCH_SECTORS).max(TARGET_MESSAGE_BYTES + get_batch_bytes(crate::MAX_ENTRY_WRITES))
+}
+
 /// A message for the transport, which may drop it.
 #[derive(Clone, Debug)]
 pub struct Transmit {

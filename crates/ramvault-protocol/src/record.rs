@@ -3,6 +3,7 @@
 use ramvault_codec::{Geometry, compute_digest};
 use serde::{Deserialize, Serialize};
 
+use crate::message::{MAX_MESSAGE_BYTES, estimate_largest_message_bytes};
 use crate::{ArrayId, Destination, Epoch, Identity, NodeKey, Release, Segment, Slot, SlotSet, Version};
 
 /// What an array is created with. Its hash is the array id, so a new blank array has a different id.
@@ -31,6 +32,10 @@ pub enum GenesisError {
     RetiredRelease { release: Release, min_release: Release },
     #[error("sector_count is 0, expected at least 1")]
     NoSectors,
+    #[error(
+        "shard_bytes is {shard_bytes}, so a message can have {message_bytes} bytes, above {MAX_MESSAGE_BYTES}"
+    )]
+    ShardTooLarge { shard_bytes: usize, message_bytes: usize },
 }
 
 impl Genesis {
@@ -46,6 +51,11 @@ impl Genesis {
         }
         if self.sector_count == 0 {
             return Err(GenesisError::NoSectors);
+        }
+        let shard_bytes = self.geometry.shard_bytes();
+        let message_bytes = estimate_largest_message_bytes(shard_bytes, self.sector_count);
+        if message_bytes > MAX_MESSAGE_BYTES {
+            return Err(GenesisError::ShardTooLarge { shard_bytes, message_bytes });
         }
         for (index, &Identity { key, release }) in self.founders.iter().enumerate() {
             if self.founders[..index].iter().any(|other| other.key == key) {

@@ -69,6 +69,11 @@ fn creation_refuses_invalid_evidence_and_shapes() {
         CreateError::SectorSize { array: ArrayName::Home(0), actual: 256 }
     );
     assert!(matches!(get_error(&|spec| spec.homes[0].founders.truncate(12)), CreateError::Genesis { .. }));
+    let use_large_shards = |spec: &mut VolumeSpec| {
+        spec.homes[0].geometry = Geometry::new(2, 1, 2080).unwrap();
+        spec.homes[0].founders.truncate(3);
+    };
+    assert!(get_error(&use_large_shards).to_string().contains("shard_bytes is 2080"));
     assert!(matches!(get_error(&|spec| spec.cache_line_count = 0), CreateError::Genesis { .. }));
     assert!(matches!(get_error(&|spec| spec.capacity = 0), CreateError::Layout(_)));
     assert!(matches!(get_error(&|spec| spec.homes.clear()), CreateError::Layout(_)));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ramvault_codec::{Geometry, ShardTagger, wipe};
+use ramvault_codec::{Geometry, SecretBytes, ShardTagger, wipe};
 
 use crate::{SectorIndex, Version};
 
@@ -56,6 +56,29 @@ pub(super) struct CellAddress {
     pub is_spare: bool,
 }
 
+pub(super) type Tag = [u8; CellLayout::TAG.end];
+
+/// The cell of a write that may be rolled back. Its tag is kept with the member's bookkeeping until the
+/// commit, so a copy of `bytes` is never valid in the table, where its version would hide a committed one.
+pub(super) struct ProvisionalCell {
+    /// Empty for a missing spare.
+    pub bytes: SecretBytes,
+    pub tag: Tag,
+}
+
+impl ProvisionalCell {
+    pub fn new(mut bytes: SecretBytes) -> Self {
+        Self { tag: bytes.first_chunk_mut().map(std::mem::take).unwrap_or_default(), bytes }
+    }
+
+    pub fn into_committed(mut self) -> SecretBytes {
+        if let Some(tag) = self.bytes.first_chunk_mut() {
+            *tag = self.tag;
+        }
+        self.bytes
+    }
+}
+
 pub(super) struct CellCodec {
     tagger: ShardTagger,
     tag_count: u64,
@@ -97,7 +120,17 @@ impl CellCodec {
         if is_unwritten(cell) {
             return Some((Version(0), CellValue::Empty));
         }
-        let (tag, covered) = cell.split_first_chunk()?;
+        self.read_with_tag(cell, cell.first_chunk()?, address)
+    }
+
+    /// Checks `cell` against `tag` instead of its own tag field.
+    pub fn read_with_tag<'a>(
+        &self,
+        cell: &'a [u8],
+        tag: &Tag,
+        address: CellAddress,
+    ) -> Option<(Version, CellValue<'a>)> {
+        let covered = &cell[CellLayout::TAG.end..];
         let value = match cell[CellLayout::KIND] {
             KIND_EMPTY => CellValue::Empty,
             KIND_SHARD => CellValue::Shard(&cell[CellLayout::HEADER_BYTES..]),

@@ -4,6 +4,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::SetupError;
+
+const MIN_TIMER: Duration = Duration::from_millis(1);
+const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+
 /// Where a joiner's shards are decoded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RefillMode {
@@ -72,6 +77,28 @@ impl Default for MemberConfig {
 }
 
 impl MemberConfig {
+    /// Refuses a duration that would overflow a deadline, or a timer that would never let the member sleep.
+    pub(super) fn validate(&self) -> Result<(), SetupError> {
+        let durations = [
+            ("retry_timeout", self.retry_timeout, MIN_TIMER),
+            ("probe_timeout", self.probe_timeout, Duration::ZERO),
+            ("proposal_stagger", self.proposal_stagger, Duration::ZERO),
+            ("orphan_timeout", self.orphan_timeout, MIN_TIMER),
+            ("status_timeout", self.status_timeout, MIN_TIMER),
+            ("spare_timeout", self.spare_timeout, Duration::ZERO),
+            ("vacancy_timeout", self.vacancy_timeout, Duration::ZERO),
+            ("scrub_period", self.scrub_period, Duration::ZERO),
+            ("min_scrub_interval", self.min_scrub_interval, MIN_TIMER),
+            ("refill_duration", self.refill_duration, Duration::ZERO),
+        ];
+        match durations.into_iter().find(|(_, actual, min)| !(*min..=MAX_DURATION).contains(actual)) {
+            Some((name, actual, min)) => {
+                Err(SetupError::DurationOutOfRange { name, actual, min, max: MAX_DURATION })
+            }
+            None => Ok(()),
+        }
+    }
+
     /// By default an array of up to 196,608 sectors can keep a spare of each, and never gives up on a slot.
     pub fn get_spare_limit(&self, sector_count: u32) -> u64 {
         self.spare_limit.unwrap_or(u64::from(sector_count / 32).max(1 << 18))

@@ -39,11 +39,11 @@ impl Member {
         let storage = &self.storage;
         let get_shard_index =
             |slot: Slot, is_spare| slot.index() + usize::from(is_spare) * self.geometry.slot_count();
-        let mut visit_cell = |location, sector, is_spare, cell: &'a [u8]| {
-            if cell.is_empty() {
-                return;
-            }
-            let value = storage.codec.read(cell, CellAddress { sector, is_spare }).map(|(_, value)| value);
+        let mut visit_cell = |location, sector, is_spare, cell: &'a [u8], tag: Option<&cell::Tag>| {
+            let Some(own_tag) = cell.first_chunk() else { return };
+            let address = CellAddress { sector, is_spare };
+            let value =
+                storage.codec.read_with_tag(cell, tag.unwrap_or(own_tag), address).map(|(_, value)| value);
             visit(HeldShard {
                 location,
                 sector,
@@ -56,14 +56,15 @@ impl Member {
         };
         let cells = (*storage.table).as_ref().chunks_exact(CellLayout::get_cell_bytes(self.geometry));
         for (index, cell) in (0..).zip(cells).filter(|(_, cell)| !cell::is_unwritten(cell)) {
-            visit_cell(ShardLocation::Table, SectorIndex(index), false, cell);
+            visit_cell(ShardLocation::Table, SectorIndex(index), false, cell, None);
         }
         for (&(_, sector), cell) in &storage.spares {
-            visit_cell(ShardLocation::Spare, sector, true, cell);
+            visit_cell(ShardLocation::Spare, sector, true, cell, None);
         }
         for write in storage.provisional.values().flatten() {
-            visit_cell(ShardLocation::Provisional, write.sector, false, &write.primary);
-            visit_cell(ShardLocation::Provisional, write.sector, true, &write.spare);
+            for (is_spare, cell) in [(false, &write.primary), (true, &write.spare)] {
+                visit_cell(ShardLocation::Provisional, write.sector, is_spare, &cell.bytes, Some(&cell.tag));
+            }
         }
 
         let gathered = self
@@ -102,11 +103,9 @@ impl Member {
         let spares = self.storage.spares.iter_mut().map(|(&(_, sector), cell)| (sector, &mut **cell));
         let provisional = self.storage.provisional.values_mut().flatten();
         spares
-            .chain(
-                provisional.flat_map(|write| {
-                    [(write.sector, &mut *write.primary), (write.sector, &mut *write.spare)]
-                }),
-            )
+            .chain(provisional.flat_map(|write| {
+                [(write.sector, &mut *write.primary.bytes), (write.sector, &mut *write.spare.bytes)]
+            }))
             .filter(|(_, cell)| !cell.is_empty())
     }
 }

@@ -24,6 +24,7 @@ mod storage;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ramvault_codec::{ErasureCode, Geometry};
 use rand::{RngExt, SeedableRng};
@@ -60,6 +61,8 @@ pub enum SetupError {
     WrongSlot { expected: Slot, actual: Slot },
     #[error("table memory has {actual} bytes, expected at least {expected}")]
     TableTooSmall { expected: usize, actual: usize },
+    #[error("{name} is {actual:?}, expected {min:?} to {max:?}")]
+    DurationOutOfRange { name: &'static str, actual: Duration, min: Duration, max: Duration },
 }
 
 /// Call [`Member::handle_message`] and [`Member::handle_timeout`] with a batch of inputs, then drain
@@ -111,6 +114,7 @@ impl Member {
     pub fn new(setup: MemberSetup, now: Timestamp) -> Result<Self, SetupError> {
         let MemberSetup { genesis, identity, slot, memory, seed, config } = setup;
         genesis.validate()?;
+        config.validate()?;
         let geometry = genesis.geometry;
         if slot.index() >= geometry.slot_count() {
             return Err(SetupError::SlotOutOfRange { slot, slot_count: geometry.slot_count() });
@@ -321,7 +325,7 @@ impl Member {
     }
 
     /// Returns a random duration below `limit`, which spreads the timers of different members.
-    fn draw_jitter(&mut self, limit: std::time::Duration) -> std::time::Duration {
+    fn draw_jitter(&mut self, limit: Duration) -> Duration {
         limit.mul_f64(self.random.random())
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ramvault_codec::{Geometry, SecretBytes, wipe};
 
-use super::cell::{self, CellAddress, CellCodec, CellLayout, CellValue};
+use super::cell::{self, CellAddress, CellCodec, CellLayout, CellValue, ProvisionalCell, Tag};
 use crate::{Content, SectorIndex, SectorShards, Version};
 
 /// Spares removed in one step, so that a large backlog causes no long pause.
@@ -19,8 +19,8 @@ impl<T: AsRef<[u8]> + AsMut<[u8]> + Send> TableMemory for T {}
 pub(super) struct ProvisionalWrite {
     pub sector: SectorIndex,
     is_missing: bool,
-    pub primary: SecretBytes,
-    pub spare: SecretBytes,
+    pub primary: ProvisionalCell,
+    pub spare: ProvisionalCell,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -133,8 +133,8 @@ impl Storage {
         let write = ProvisionalWrite {
             sector,
             is_missing: primary == CellValue::Missing,
-            primary: self.create_cell(get_primary_address(sector), version, primary),
-            spare: self.create_cell(get_spare_address(sector), version, spare),
+            primary: ProvisionalCell::new(self.create_cell(get_primary_address(sector), version, primary)),
+            spare: ProvisionalCell::new(self.create_cell(get_spare_address(sector), version, spare)),
         };
         self.provisional.entry(version).or_default().push(write);
         self.provisional_count += 1;
@@ -144,8 +144,9 @@ impl Storage {
     pub fn add_spare(&mut self, SectorShards { sector, version, content }: SectorShards<'_>) {
         let cell = self.create_cell(get_spare_address(sector), version, split_content(content).1);
         let mut provisional = self.provisional.get_mut(&version).into_iter().flatten();
-        let provisional = provisional.find(|write| write.sector == sector).map(|write| &mut write.spare);
-        if let Some(spare) = provisional.or(self.spares.get_mut(&(version, sector))) {
+        if let Some(write) = provisional.find(|write| write.sector == sector) {
+            write.spare = ProvisionalCell::new(cell);
+        } else if let Some(spare) = self.spares.get_mut(&(version, sector)) {
             *spare = cell;
         }
     }
@@ -197,10 +198,10 @@ impl Storage {
         for ProvisionalWrite { sector, is_missing, primary, spare } in writes {
             let outcome = self.admit(sector, version, is_missing, Origin::Log);
             if matches!(outcome, Outcome::Stored | Outcome::StoredWithoutShards) {
-                self.get_cell_mut(sector).copy_from_slice(&primary);
+                self.get_cell_mut(sector).copy_from_slice(&primary.into_committed());
             }
             if outcome.is_logged() && version > stable {
-                self.spares.insert((version, sector), spare);
+                self.spares.insert((version, sector), spare.into_committed());
             }
             outcomes.push((sector, version, outcome));
         }
@@ -272,31 +273,35 @@ impl Storage {
         };
         let spare = self.spares.get(&(version, sector));
         let spare = spare.map_or(Some(CellValue::Missing), |cell| {
-            self.read_version(cell, get_spare_address(sector), version)
+            self.read_version((cell, None), get_spare_address(sector), version)
         });
         combine_cells(sector, version, Some(primary), spare)
     }
 
+    /// `tag` is set for a provisional cell.
     fn read_version<'a>(
         &self,
-        cell: &'a [u8],
+        (cell, tag): (&'a [u8], Option<&Tag>),
         address: CellAddress,
         version: Version,
     ) -> Option<CellValue<'a>> {
         if cell.is_empty() {
             return Some(CellValue::Missing);
         }
-        self.codec.read(cell, address).filter(|&(stored, _)| stored == version).map(|(_, value)| value)
+        let checked = self.codec.read_with_tag(cell, tag.or(cell.first_chunk())?, address);
+        checked.filter(|&(stored, _)| stored == version).map(|(_, value)| value)
     }
 
     /// Returns the logged writes above `after`, in order of version. Superseded writes are not logged.
     pub fn iter_log(&self, after: Version) -> impl Iterator<Item = CheckedShards<'_>> {
-        let committed = self
-            .spares
-            .range((after.next(), SectorIndex(0))..)
-            .map(|(&(version, sector), spare)| (version, sector, self.get_cell(sector), &**spare));
+        let committed =
+            self.spares.range((after.next(), SectorIndex(0))..).map(|(&(version, sector), spare)| {
+                (version, sector, (self.get_cell(sector), None), (&**spare, None))
+            });
         let provisional = self.provisional.range(after.next()..).flat_map(|(&version, writes)| {
-            writes.iter().map(move |write| (version, write.sector, &*write.primary, &*write.spare))
+            writes.iter().map(move |ProvisionalWrite { sector, primary, spare, .. }| {
+                (version, *sector, (&*primary.bytes, Some(&primary.tag)), (&*spare.bytes, Some(&spare.tag)))
+            })
         });
         committed.chain(provisional).map(|(version, sector, primary, spare)| {
             let primary = self.read_version(primary, get_primary_address(sector), version);

@@ -6,6 +6,9 @@ use super::ArrayWriter;
 use crate::message::Progress;
 use crate::{Slot, SlotSet, Timestamp, Version};
 
+/// Keeps every timeout that derives from the round trip in range, whatever the clock does.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
+
 /// What one member has been sent and has acknowledged, all in the current segment.
 #[derive(Clone, Default)]
 pub(super) struct Tally {
@@ -74,7 +77,7 @@ pub(super) struct RoundTrip(Duration);
 impl RoundTrip {
     pub fn add_sample(&mut self, now: Timestamp, stamp: u64) {
         // The cap keeps a member that resumes after a pause from inflating every timeout.
-        let cap = self.0 * 4 + Duration::from_millis(1);
+        let cap = (self.0 * 4 + Duration::from_millis(1)).min(MAX_ROUND_TRIP);
         let sample = now.saturating_sub(Duration::from_nanos(stamp)).min(cap);
         self.0 = (self.0 * 15 + sample) / 16;
     }

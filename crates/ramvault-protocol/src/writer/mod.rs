@@ -24,6 +24,10 @@ use crate::{
     Record, Slot, Timestamp, Transmit, Version,
 };
 
+/// The host controls the clock, and confirmations need stamps that only increase. The clock therefore
+/// raises a stamp no further than this, which leaves 2^63 increments.
+const MAX_STAMP_TIME: u128 = 1 << 63;
+
 pub struct WriterSetup {
     pub genesis: Genesis,
     /// This signer's fresh boot key, as its sessions prove it.
@@ -226,7 +230,7 @@ impl ArrayWriter {
 
     /// Returns the time in nanoseconds, raised if necessary so that no two stamps are equal.
     fn create_stamp(&mut self) -> u64 {
-        self.last_stamp = (self.last_stamp + 1).max(self.now.as_nanos() as u64);
+        self.last_stamp = (self.last_stamp + 1).max(self.now.as_nanos().min(MAX_STAMP_TIME) as u64);
         self.last_stamp
     }
 

@@ -190,6 +190,12 @@ impl Cluster {
         self.get_member_mut(id).0.table_mut()[sector as usize * cell_bytes..][..cell_bytes].to_vec()
     }
 
+    /// Returns the spare and provisional cells of `sector`.
+    pub fn copy_log_cells(&mut self, id: NodeId, sector: u32) -> Vec<Vec<u8>> {
+        let cells = self.get_member_mut(id).0.iter_log_cells_mut();
+        cells.filter(|(other, _)| other.0 == sector).map(|(_, cell)| cell.to_vec()).collect()
+    }
+
     /// The slot counts as down until the member has repaired the sector, unless the sector is declared lost.
     pub fn corrupt(&mut self, id: NodeId, sector: u32, corruption: Corruption) {
         self.trace(format_args!("corrupt {} sector {sector}: {corruption:?}", self.nodes[id.0]));

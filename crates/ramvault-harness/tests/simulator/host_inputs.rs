@@ -1,0 +1,74 @@
+//! Memory contents and clocks that the host controls and the sweep does not draw.
+//! `journal/bugs/` explains each schedule.
+
+use std::time::Duration;
+
+use ramvault_harness::simulator::MessageKind::Ack;
+use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, ReadValue};
+
+#[test]
+fn a_rolled_back_cell_in_one_table_does_not_hide_an_acknowledged_write() {
+    // The orphan's version is equal to the acknowledged write's, or one higher.
+    for (orphan_value, earlier_orphan_count) in [(None, 0), (None, 1), (Some(9), 1)] {
+        let mut cluster = Cluster::new(ClusterConfig::new(10, 3));
+        let (writer, member) = (cluster.attach(0), cluster.get_members(0)[0]);
+        cluster.write(writer, 0, 1);
+        cluster.wait_until_stable(writer);
+        cluster.drop_messages(move |sent| sent.from == writer && sent.to != member);
+        for _ in 0..earlier_orphan_count {
+            cluster.begin_write(writer, 1, 1);
+            cluster.run_for(Duration::from_millis(1));
+        }
+        cluster.begin_batch(writer, &[(0, orphan_value)]);
+        cluster.run_for(Duration::from_millis(1));
+        let orphan_cell = cluster.copy_log_cells(member, 0).remove(0);
+        cluster.kill(writer);
+
+        let successor = cluster.attach(0);
+        cluster.write(successor, 0, 2);
+        cluster.wait_until_stable(successor);
+        assert!(cluster.get_status(member).counters.rollbacks > 0);
+        cluster.corrupt(member, 0, Corruption::Replace(orphan_cell));
+        assert_eq!(cluster.read(successor, 0), ReadValue::Written(2));
+        cluster.wait_until_healthy(0);
+        assert_eq!(cluster.get_status(member).counters.repairs, 1);
+    }
+}
+
+#[test]
+fn a_clock_jump_does_not_confirm_a_fenced_writer() {
+    // Each margin ends the range of a 64-bit stamp at another message.
+    for margin in 0..40 {
+        let mut cluster = Cluster::new(ClusterConfig::new(4, 1));
+        let writer = cluster.begin_attach(0);
+        cluster.set_clock_frozen(writer, true);
+        cluster.run_for(Duration::from_secs(1));
+        assert!(cluster.is_attached(writer));
+
+        cluster.hold_messages(move |sent| sent.to == writer);
+        cluster.advance_clock(writer, Duration::from_nanos(u64::MAX - margin));
+        cluster.begin_write(writer, 0, 1);
+        cluster.run_for(Duration::from_millis(1));
+        let successor = cluster.attach(0);
+        cluster.write(successor, 0, 2);
+
+        let tokens = [(); 20].map(|()| {
+            cluster.run_for(Duration::from_millis(1));
+            cluster.begin_confirm(writer)
+        });
+        assert!(cluster.deliver_held(|sent| sent.get_kind() == Ack) > 0);
+        cluster.run_for(Duration::from_millis(1));
+        assert!(!cluster.is_confirmed(writer, tokens[0]), "margin {margin}");
+    }
+}
+
+#[test]
+fn a_writer_serves_after_the_largest_clock_jump() {
+    let mut cluster = Cluster::new(ClusterConfig::new(10, 3));
+    let writer = cluster.attach(0);
+    cluster.advance_clock(writer, Duration::from_secs(i64::MAX as u64));
+    for value in 0..100 {
+        cluster.write(writer, 0, value);
+        assert_eq!(cluster.read(writer, 0), ReadValue::Written(value));
+    }
+}
