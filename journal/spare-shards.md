@@ -19,3 +19,6 @@ Now every write that is not superseded is logged, whatever happens to its primar
 
 **When to give up on a slot.** A vacant slot is down, so vacating turns a delay into a loss. It therefore happens only when spare memory is three quarters full. The default limit is 262,144 spares (117 MB of cells) or
 1/32 of the table. An array of up to 196,608 sectors never reaches it, so its paused members are simply waited for.
+
+**Entries without spares on a slow network.** An isolated entry becomes stable after about two round trips. Beyond `spare_timeout` (50 ms), every member of a healthy array decodes its spares from all 13 logs, which costs
+more bytes than the spares would have. In the simulator, with one write per 500 ms, that happened to no entry at round trips up to 25 ms, and to every entry at 50 and 200 ms. With one write per 5 ms it never happened.

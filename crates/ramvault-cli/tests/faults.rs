@@ -162,3 +162,21 @@ fn an_unsigned_enclave_binary_is_refused_and_changes_nothing() {
     let status = local.cluster().get_status();
     assert!(status.is_healthy() && status.iter_members().all(|member| member.report.segment == 0));
 }
+
+/// A thread's own malloc arena reserves 64 MiB of the lock limit, and makes every later heap trim fail.
+#[test]
+fn the_threads_that_back_a_large_table_leave_no_arena() {
+    // Each table has 269 MB, and only the joiner's is touched.
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "600000", "--no-cache"]);
+    assert_success(cluster.write_sector(0, b"value"));
+    cluster.kill_member(0, 0);
+    cluster.wait_until_healthy();
+    let read_status = |slot: usize, field: &str| -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.get_pid(0, slot))).unwrap();
+        let value = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
+        value.trim_end_matches("kB").trim().parse().unwrap()
+    };
+    wait_until("the joiner's threads have exited", || read_status(0, "Threads:") == 1);
+    let extra_kilobytes = read_status(0, "VmSize:").saturating_sub(read_status(1, "VmSize:"));
+    assert!(extra_kilobytes < 48 << 10, "the joiner maps {extra_kilobytes} kB more than a founder");
+}

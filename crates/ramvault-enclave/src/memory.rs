@@ -65,6 +65,12 @@ impl TableRange {
     /// half of the joiner's only thread (journal/refill.md).
     pub(crate) fn populate_in_background(self) {
         let thread_count = (self.byte_count / MIN_BYTES_PER_POPULATE_THREAD).min(MAX_POPULATE_THREADS);
+        // `trim_heap` computes the heap's range from the size of all arenas, so threads must not add any.
+        #[cfg(target_env = "gnu")]
+        // SAFETY: `mallopt` has no preconditions, and no other thread runs yet.
+        unsafe {
+            libc::mallopt(libc::M_ARENA_MAX, 1);
+        }
         for thread_index in 0..thread_count {
             let offsets =
                 (0..self.byte_count).step_by(POPULATE_STEP_BYTES).skip(thread_index).step_by(thread_count);
@@ -128,7 +134,7 @@ pub(crate) fn trim_heap(memory_lock: &MemoryLock) -> io::Result<()> {
     use rustix::mm::{MlockFlags, mlock_with, munlock};
 
     let is_locked = *memory_lock == MemoryLock::Locked;
-    // SAFETY: the C functions have no preconditions. The main arena of a single-threaded process ends
+    // SAFETY: the C functions have no preconditions. The process's only arena ends
     // at the program break, and locking or unlocking a range does not change its contents.
     unsafe {
         let heap_bytes = libc::mallinfo2().arena;
