@@ -41,10 +41,15 @@ pub struct VolumeArguments {
     #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().cache_line_count)]
     cache_lines: u32,
 
-    /// Microseconds for which a busy cache member polls before it sleeps; 0 turns polling off
-    #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().cache_polling_us,
-          value_parser = value_parser!(u64).range(..=1_000_000))]
-    polling_us: u64,
+    /// Microseconds for which a busy cache member polls before it sleeps; 0 turns polling off [default:
+    /// 1000 if --cache-cpus applies, else 0]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(..=1_000_000))]
+    polling_us: Option<u64>,
+
+    /// CPUs that the cache members share, in a local cluster on 16 CPUs or more; 0 turns CPU affinity off
+    /// for all members
+    #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().cache_cpu_count)]
+    cache_cpus: usize,
 
     /// Where a restarted member's shards are decoded
     #[arg(long, value_name = "MODE", default_value = "declustered", ignore_case = true)]
@@ -77,6 +82,7 @@ impl VolumeArguments {
             cache_geometry: (!self.no_cache).then_some(cache_geometry),
             cache_line_count: self.cache_lines,
             cache_polling_us: self.polling_us,
+            cache_cpu_count: self.cache_cpus,
             member_config: MemberConfig {
                 refill_mode: match self.refill_mode {
                     RefillModeArgument::Declustered => RefillMode::Declustered,

@@ -53,13 +53,27 @@ pub struct Assignment {
     #[serde(default)]
     pub member_config: MemberConfig,
     /// How long to poll after a client's message before sleeping. That saves the next message a
-    /// wakeup, and costs up to a core per enclave, so it is zero by default. Set it only for an array
-    /// that is busy and has cores of its own. See `journal/transport.md`.
+    /// wakeup, and keeps the enclave's CPU busy, so it is zero by default. Set it only for an array
+    /// that is busy and has cores of its own. See `journal/polling-and-affinity.md`.
     #[serde(default)]
     pub polling_time: Duration,
+    /// `None` leaves the choice of CPU to the kernel.
+    #[serde(default)]
+    pub cpu_affinity: Option<CpuAffinity>,
     /// A limit on the table below [`MAX_TABLE_BYTES`](crate::MAX_TABLE_BYTES).
     #[serde(default)]
     pub table_budget_bytes: Option<u64>,
+}
+
+/// The CPUs on which an enclave runs. One that it cannot use only disables affinity and polling.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CpuAffinity {
+    /// While its traffic is light. Other members of its array share this CPU.
+    pub shared_cpu: usize,
+    /// Otherwise.
+    pub bulk_cpus: Vec<usize>,
+    /// The most bytes per second, sent and received, that count as light.
+    pub max_shared_bytes_per_s: u64,
 }
 
 impl Assignment {
@@ -72,6 +86,7 @@ impl Assignment {
             addresses,
             member_config: MemberConfig::default(),
             polling_time: Duration::ZERO,
+            cpu_affinity: None,
             table_budget_bytes: None,
         }
     }

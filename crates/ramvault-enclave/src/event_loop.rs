@@ -39,7 +39,7 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
     let origin = Instant::now();
     loop {
         let now = origin.elapsed();
-        let is_polling = enclave.service.as_ref().is_some_and(|service| service.is_polling(now));
+        let is_polling = enclave.service.as_ref().is_some_and(|service| service.scheduling.is_polling(now));
         let timeout = match &enclave.service {
             _ if is_polling || control_state == ControlState::Ready => Some(Duration::ZERO),
             service => {
@@ -74,9 +74,9 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
             tracing::debug!("exiting: the control socket closed");
             return Ok(());
         }
-        if is_polling && events.is_empty() {
-            // Enclaves outnumber cores, so polling must not keep a runnable process waiting.
-            std::thread::yield_now();
+        // Also after a message: the same round has probably reached the next member on this CPU.
+        if let Some(service) = enclave.service.as_mut().filter(|_| is_polling) {
+            service.scheduling.yield_cpu(now);
         }
     }
 }

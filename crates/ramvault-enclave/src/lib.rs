@@ -4,6 +4,7 @@
 pub mod control;
 mod event_loop;
 mod memory;
+mod scheduling;
 mod service;
 
 pub use event_loop::run_enclave;

@@ -12,6 +12,7 @@ use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listen
 
 use crate::control::{Assignment, EnclaveStatus, MAX_POLLING_TIME, MemoryLock, RequestError};
 use crate::memory::{TableRange, lock_memory, map_table, trim_heap};
+use crate::scheduling::Scheduling;
 
 /// The heap is trimmed once the next `TRIM_TRAFFIC_BYTES` have taken this long. It cannot wait for
 /// silence, because the scrub never stops. The delay exceeds the transport's buffer release delay.
@@ -71,8 +72,7 @@ pub(crate) struct Service {
     table_bytes: u64,
     table_range: TableRange,
     memory_lock: MemoryLock,
-    polling_time: Duration,
-    polling_deadline: Timestamp,
+    pub(crate) scheduling: Scheduling,
     /// The member's timers are held until this time, or until a read quorum of peers is connected.
     timers_held_until: Timestamp,
     read_quorum: usize,
@@ -85,7 +85,7 @@ pub(crate) struct Service {
 impl Service {
     pub(crate) fn start(
         PreparedMember { member, identity, table_range }: PreparedMember,
-        Assignment { genesis, slot, evidence, addresses, polling_time, .. }: Assignment,
+        Assignment { genesis, slot, evidence, addresses, polling_time, cpu_affinity, .. }: Assignment,
         boot_key: BootKey,
         listener: Listener,
         registry: Arc<Registry>,
@@ -122,8 +122,7 @@ impl Service {
             table_bytes,
             table_range,
             memory_lock,
-            polling_time,
-            polling_deadline: now,
+            scheduling: Scheduling::new(now, polling_time, cpu_affinity),
             timers_held_until: if role == Role::Blank { now + MAX_JOIN_DELAY } else { Timestamp::ZERO },
             read_quorum: genesis.geometry.read_quorum(),
             trim_at: None,
@@ -137,10 +136,6 @@ impl Service {
 
     fn get_member_deadline(&self) -> Option<Timestamp> {
         self.member.poll_timeout().map(|deadline| deadline.max(self.timers_held_until))
-    }
-
-    pub(crate) fn is_polling(&self, now: Timestamp) -> bool {
-        now < self.polling_deadline
     }
 
     pub(crate) fn is_retired(&self) -> bool {
@@ -158,12 +153,13 @@ impl Service {
             self.member.handle_timeout(now);
             self.flush_output(now);
         }
-        self.trim_heap_after_burst(now);
-    }
-
-    fn trim_heap_after_burst(&mut self, now: Timestamp) {
         let counters = self.endpoint.get_counters();
         let traffic_bytes = counters.sent_bytes + counters.received_bytes;
+        self.scheduling.update_affinity(now, traffic_bytes);
+        self.trim_heap_after_burst(now, traffic_bytes);
+    }
+
+    fn trim_heap_after_burst(&mut self, now: Timestamp, traffic_bytes: u64) {
         if traffic_bytes >= self.traffic_bytes + TRIM_TRAFFIC_BYTES {
             (self.traffic_bytes, self.trim_at) = (traffic_bytes, Some(now + TRIM_DELAY));
         } else if self.trim_at.take_if(|trim_at| *trim_at <= now).is_some()
@@ -177,7 +173,7 @@ impl Service {
         match event {
             EndpointEvent::Message { from, message } => {
                 if matches!(from, Peer::Client(_)) {
-                    self.polling_deadline = now + self.polling_time;
+                    self.scheduling.record_client_message(now);
                 }
                 self.member.handle_message(now, from, message);
             }

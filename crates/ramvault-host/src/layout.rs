@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use anyhow::{Result, ensure};
 use ramvault::Addresses;
 use ramvault_channel::ReleaseCertificate;
+use ramvault_enclave::control::CpuAffinity;
 use ramvault_protocol::{ArrayId, Genesis, MemberConfig};
 use ramvault_transport::Address;
 use serde::{Deserialize, Serialize};
@@ -63,6 +64,9 @@ pub struct MemberLayout {
     /// The advertised address.
     pub address: SocketAddr,
     pub certificate: ReleaseCertificate,
+    /// Set only in a local cluster on a large machine.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cpu_affinity: Option<CpuAffinity>,
 }
 
 impl ArrayLayout {

@@ -5,6 +5,7 @@
 //! A [`Cluster`] is the operator's side: it creates, inspects and changes the layout through the hosts'
 //! control listeners. A [`LocalCluster`] is both, with one host on loopback.
 
+mod affinity;
 mod builds;
 mod cluster;
 mod control;

@@ -8,6 +8,7 @@ use ramvault_channel::{
     ArrayPolicy, FrameKind, HandshakeError, Initiator, LocalNode, MAX_FRAME_BYTES, MAX_HANDSHAKE_FRAME_BYTES,
     OpenError, Opener, Refusal, Session, accept_hello, decode_refusal, encode_refusal,
 };
+use ramvault_codec::SecretBytes;
 use ramvault_protocol::{Message, NodeKey, Peer, Slot, Timestamp};
 
 use crate::dialer::AddressHint;
@@ -35,6 +36,11 @@ const BUFFER_RELEASE_DELAY: Duration = Duration::from_secs(1);
 const CONTENT_MESSAGE: u8 = 0;
 const CONTENT_PROBE: u8 = 1;
 const CONTENT_HINTS: u8 = 2;
+
+pub(crate) fn encode_message(message: &Message, output: &mut SecretBytes) {
+    output.extend_from_slice(&[CONTENT_MESSAGE]);
+    message.encode(output);
+}
 
 /// The state that all connections of an endpoint share.
 pub(crate) struct Context {
@@ -141,14 +147,15 @@ impl Connection {
 
     /// Returns false if the message was dropped.
     pub(crate) fn queue_message(&mut self, now: Timestamp, message: &Message) -> bool {
+        self.record_send(now);
+        self.sender.queue_sealed(|output| encode_message(message, output))
+    }
+
+    pub(crate) fn record_send(&mut self, now: Timestamp) {
         if now >= self.last_received_at + ANSWER_INTERVAL {
             self.retry_at = self.retry_at.min(now + REPLY_TIMEOUT);
         }
         self.last_message_at = now;
-        self.sender.queue_sealed(|output| {
-            output.extend_from_slice(&[CONTENT_MESSAGE]);
-            message.encode(output);
-        })
     }
 
     pub(crate) fn queue_hints(&mut self, hints: &[AddressHint]) {

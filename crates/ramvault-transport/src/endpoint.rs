@@ -1,6 +1,7 @@
 //! All connections of one node to one array.
 
 mod io;
+mod offload;
 mod routing;
 
 use std::collections::VecDeque;
@@ -14,6 +15,7 @@ use ramvault_channel::{ArrayPolicy, LocalNode, Refusal};
 use ramvault_protocol::{Genesis, Message, NodeKey, Peer, Release, Slot, Timestamp, Transmit};
 
 use self::io::Link;
+pub use self::offload::SendJob;
 use self::routing::Route;
 use crate::connection::Context;
 use crate::dialer::{BackoffLimits, SlotDialer};
@@ -194,7 +196,11 @@ impl Endpoint {
             self.context.counters.unroutable_count += 1;
             return false;
         };
-        let is_queued = self.get_link(index).connection.queue_message(now, &transmit.message);
+        let link = self.get_link(index);
+        if link.is_lent || !link.deferred_messages.is_empty() {
+            return self.defer_message(now, index, transmit.message.clone());
+        }
+        let is_queued = link.connection.queue_message(now, &transmit.message);
         let counters = &mut self.context.counters;
         *if is_queued { &mut counters.sent_message_count } else { &mut counters.dropped_count } += 1;
         self.schedule_write(index);

@@ -13,7 +13,7 @@ mod socket;
 mod status;
 
 pub use address::{Address, AddressError};
-pub use endpoint::{Endpoint, EndpointEvent, EndpointSetup};
+pub use endpoint::{Endpoint, EndpointEvent, EndpointSetup, SendJob};
 pub use ramvault_channel::{MAX_FRAME_BYTES, Preamble, Refusal};
 pub use reader::{FrameReader, ReadError, ReadOutcome};
 pub use socket::Listener;

@@ -33,6 +33,15 @@ impl SendHalf {
         }
     }
 
+    /// Returns this half, and leaves one without a key, which drops every sealed frame.
+    pub(crate) fn replace_with_placeholder(&mut self) -> Self {
+        std::mem::replace(self, Self::new(Arc::clone(&self.socket)))
+    }
+
+    pub(crate) fn has_same_socket(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.socket, &other.socket)
+    }
+
     pub(crate) fn set_sealer(&mut self, sealer: Sealer) {
         self.sealer = Some(sealer);
     }

@@ -10,6 +10,8 @@ use crate::{Error, WriteRouting, WriterConfig};
 /// With fewer cores, a polling thread takes its core from the signer's other threads.
 const MIN_POLLING_CORE_COUNT: usize = 8;
 const CORES_PER_HOME_THREAD: usize = 4;
+const CORES_PER_SENDER_THREAD: usize = 8;
+const MAX_DEFAULT_SENDER_THREAD_COUNT: usize = 4;
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// Limits and tuning for [`Volume::attach_with_options`](crate::Volume::attach_with_options).
@@ -35,6 +37,14 @@ pub struct Options {
     /// Lets the cache array's thread poll instead of sleep while it has traffic, which lowers
     /// latency and costs up to one core. The default is on with 8 cores or more.
     pub polling: bool,
+    /// Threads that encrypt and write the cache array's frames at high write rates. The default is one
+    /// per 8 cores, at most 4.
+    pub sender_thread_count: usize,
+    /// The writes per second from which the sender threads are used. The default is 60,000.
+    ///
+    /// 0 uses them always, which shortens each commit but costs a core per thread. Choose it if cores
+    /// are free (`journal/sender-threads.md`).
+    pub sender_thread_rate: u64,
     /// Whether a write goes to the cache array or to its home.
     pub write_routing: WriteRouting,
     /// The longest that a write stays only in the cache array. The default is 1 s.
@@ -55,6 +65,9 @@ impl Default for Options {
             read_cache_sectors: config.read_cache_sectors,
             home_thread_count: None,
             polling: get_core_count() >= MIN_POLLING_CORE_COUNT,
+            sender_thread_count: (get_core_count() / CORES_PER_SENDER_THREAD)
+                .min(MAX_DEFAULT_SENDER_THREAD_COUNT),
+            sender_thread_rate: 60_000,
             write_routing: config.write_routing,
             write_back_delay: config.write_back_delay,
             cache_writer: WriterConfig::default(),

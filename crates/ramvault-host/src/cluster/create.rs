@@ -11,12 +11,14 @@ use ramvault_enclave::MAX_TABLE_BYTES;
 use ramvault_protocol::{CellLayout, Genesis, MemberConfig};
 
 use super::{Cluster, HostSet, Progress, create_candidate, estimate_member_bytes, save_layout};
+use crate::affinity::CpuPlan;
 use crate::control::{Founder, HostClient, HostReport, Request};
 use crate::placement::Planner;
 use crate::{ArrayLayout, ArrayRole, Build, ClusterDirectory, KeyKind, Layout, MemberLayout, SlotId};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
 const CACHE_REFILL_DURATION: Duration = Duration::from_millis(500);
+const SHARED_CPU_POLLING_US: u64 = 1000;
 /// Founders per request, which sets the steps of the progress bar.
 const FOUNDER_BATCH_SIZE: usize = 64;
 
@@ -31,7 +33,11 @@ pub struct VolumeOptions {
     /// An upper limit; a small volume gets fewer lines.
     pub cache_line_count: u32,
     /// How long a busy member of the cache array polls before it sleeps. 0 turns polling off.
-    pub cache_polling_us: u64,
+    /// `None` polls only if the members share CPUs, because it otherwise costs a core per member.
+    pub cache_polling_us: Option<u64>,
+    /// The CPUs that the cache array's members share, in a local cluster on 16 CPUs or more. 0 leaves
+    /// every member's CPU to the kernel, which suits a machine that runs other compute-bound work.
+    pub cache_cpu_count: usize,
     pub member_config: MemberConfig,
 }
 
@@ -43,7 +49,8 @@ impl Default for VolumeOptions {
             geometry: Geometry::STANDARD,
             cache_geometry: Some(Geometry::STANDARD),
             cache_line_count: ramvault::DEFAULT_CACHE_LINE_COUNT,
-            cache_polling_us: 0,
+            cache_polling_us: None,
+            cache_cpu_count: 2,
             member_config: MemberConfig::default(),
         }
     }
@@ -166,15 +173,26 @@ impl HostSet {
 
         let homes = credential.homes().iter().map(|genesis| (ArrayRole::Home, genesis));
         let arrays = homes.chain(credential.cache().map(|genesis| (ArrayRole::Cache, genesis)));
+        let volume_id = credential.homes()[0].compute_id();
+        let cpu_plan =
+            CpuPlan::for_this_machine(options.cache_cpu_count, options.array_count, volume_id.0[0].into())
+                .filter(|_| self.deployment.local);
+        let default_polling_us = if cpu_plan.is_some() { SHARED_CPU_POLLING_US } else { 0 };
         let create_array = |(array, (role, genesis)): (usize, (ArrayRole, &Genesis))| {
             let members = placement[array].iter().zip(&founders[array]).map(|(host, founder)| MemberLayout {
                 host: host.clone(),
                 address: founder.address,
                 certificate: build.certificate().clone(),
+                cpu_affinity: cpu_plan
+                    .as_ref()
+                    .map(|plan| plan.get_affinity(founder.slot, genesis.founders.len())),
             });
             let (member_config, polling_us) = match role {
                 ArrayRole::Home => (options.member_config.clone(), 0),
-                ArrayRole::Cache => (options.get_cache_member_config(), options.cache_polling_us),
+                ArrayRole::Cache => (
+                    options.get_cache_member_config(),
+                    options.cache_polling_us.unwrap_or(default_polling_us),
+                ),
             };
             ArrayLayout {
                 role,
@@ -185,7 +203,7 @@ impl HostSet {
             }
         };
         let layout = Layout {
-            volume_id: credential.homes()[0].compute_id(),
+            volume_id,
             generation: 1,
             capacity: options.sector_count,
             arrays: arrays.enumerate().map(create_array).collect(),

@@ -211,6 +211,7 @@ impl Enclave {
         let addresses = array.get_addresses().into_iter().map(Some).collect();
         let assignment = Assignment {
             member_config: array.member_config.clone(),
+            cpu_affinity: array.members[usize::from(self.id.slot)].cpu_affinity.clone(),
             polling_time: Duration::from_micros(array.polling_us),
             ..Assignment::new(array.genesis.clone(), Slot(self.id.slot), evidence.clone(), addresses)
         };

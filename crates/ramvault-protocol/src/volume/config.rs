@@ -61,7 +61,8 @@ impl Default for VolumeConfig {
             write_back_delay: Duration::from_secs(1),
             write_back_batch_sectors: 64,
             write_routing: WriteRouting::Automatic,
-            direct_write_backlog: 256,
+            // A lower value is metastable: direct writes cost 13 wakeups each and so prolong a stall.
+            direct_write_backlog: 4_096,
             direct_write_rate: 250_000,
         }
     }

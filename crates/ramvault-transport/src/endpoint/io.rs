@@ -9,7 +9,7 @@ use mio::Interest;
 use mio::event::Event;
 use mio::unix::SourceFd;
 use ramvault_channel::Refusal;
-use ramvault_protocol::{Slot, Timestamp};
+use ramvault_protocol::{Message, Slot, Timestamp};
 use socket2::Socket;
 
 use super::Endpoint;
@@ -30,6 +30,9 @@ pub(super) struct Link {
     pub(super) connection: Connection,
     /// The slot and address that were dialed, or `None` if the link was accepted.
     pub(super) dial_target: Option<(Slot, Address)>,
+    /// Whether a `SendJob` holds the connection's sending half.
+    pub(super) is_lent: bool,
+    pub(super) deferred_messages: Vec<Message>,
     socket: Arc<Socket>,
     reader: FrameReader,
     is_read_scheduled: bool,
@@ -82,6 +85,8 @@ impl Endpoint {
                 None => Connection::accept(sender, now),
             },
             dial_target,
+            is_lent: false,
+            deferred_messages: Vec::new(),
             socket,
             reader: FrameReader::default(),
             is_read_scheduled: false,
@@ -249,11 +254,19 @@ impl Endpoint {
     }
 
     pub(super) fn write_link(&mut self, now: Timestamp, index: usize) {
-        let token = self.get_token(index);
         let Some(link) = &mut self.links[index] else { return };
         link.is_write_scheduled = false;
+        // A lent link appears to have nothing queued. That clears `is_blocked`, so the job's own result
+        // registers for writability again, and an edge that fired meanwhile is not lost.
+        let result = link.connection.sender.write_queued();
+        self.finish_write(now, index, result);
+    }
+
+    pub(super) fn finish_write(&mut self, now: Timestamp, index: usize, result: io::Result<usize>) {
+        let token = self.get_token(index);
+        let Some(link) = &mut self.links[index] else { return };
         self.context.counters.write_call_count += 1;
-        let result = link.connection.sender.write_queued().and_then(|sent_bytes| {
+        let result = result.and_then(|sent_bytes| {
             self.context.counters.sent_bytes += sent_bytes as u64;
             let is_blocked = link.connection.sender.get_queued_bytes() > 0;
             if is_blocked == std::mem::replace(&mut link.is_blocked, is_blocked) {

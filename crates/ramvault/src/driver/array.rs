@@ -3,6 +3,7 @@
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayWriter, Slot, Timestamp};
 use ramvault_transport::{Endpoint, EndpointEvent};
 
+use super::senders::SenderPool;
 use super::shared_state::ArrayLinks;
 use crate::ConnectionFailures;
 
@@ -11,6 +12,7 @@ pub(super) struct ArrayConnection {
     pub index: usize,
     /// When this array next needs an iteration. Zero after any input.
     pub deadline: Timestamp,
+    pub senders: Option<SenderPool>,
     slot_count: u8,
     writer: ArrayWriter,
     endpoint: Endpoint,
@@ -21,7 +23,16 @@ pub(super) struct ArrayConnection {
 impl ArrayConnection {
     pub fn new(index: usize, slot_count: usize, writer: ArrayWriter, endpoint: Endpoint) -> Self {
         let (deadline, slot_count) = (Timestamp::ZERO, slot_count as u8);
-        Self { index, deadline, slot_count, writer, endpoint, have_links_changed: true, has_written: false }
+        Self {
+            index,
+            deadline,
+            senders: None,
+            slot_count,
+            writer,
+            endpoint,
+            have_links_changed: true,
+            has_written: false,
+        }
     }
 
     pub fn handle_readiness(&mut self, event: &mio::event::Event) {
@@ -30,9 +41,21 @@ impl ArrayConnection {
     }
 
     pub fn handle_command(&mut self, now: Timestamp, command: ArrayCommand) {
-        self.has_written |= matches!(command, ArrayCommand::Write { .. });
+        if let ArrayCommand::Write { writes, .. } = &command {
+            self.has_written = true;
+            if let Some(senders) = &mut self.senders {
+                senders.record_writes(writes.iter().filter(|(_, value)| value.is_some()).count());
+            }
+        }
         self.writer.handle_command(now, command);
         self.deadline = Timestamp::ZERO;
+    }
+
+    pub fn finish_send_jobs(&mut self, now: Timestamp) {
+        while let Some(job) = self.senders.as_ref().and_then(SenderPool::poll_finished_job) {
+            self.endpoint.finish_send_job(now, job);
+            self.deadline = Timestamp::ZERO;
+        }
     }
 
     /// Reads from the sockets, runs the timers, and appends the writer's events to `events`.
@@ -57,8 +80,16 @@ impl ArrayConnection {
     /// Group-commits the queued commands, writes to the sockets, and sets the next deadline.
     pub fn send(&mut self, now: Timestamp, events: &mut Vec<(usize, ArrayEvent)>) {
         self.writer.flush(now);
+        let is_parallel = self.senders.as_mut().is_some_and(|senders| senders.is_needed(now));
         while let Some(transmit) = self.writer.poll_transmit() {
-            self.endpoint.send(now, &transmit);
+            if is_parallel {
+                self.endpoint.defer_send(now, transmit);
+            } else {
+                self.endpoint.send(now, &transmit);
+            }
+        }
+        if let Some(senders) = &self.senders {
+            self.endpoint.take_send_jobs().for_each(|job| senders.submit_job(job));
         }
         self.endpoint.flush(now);
         self.collect_events(events);

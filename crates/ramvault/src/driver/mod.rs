@@ -6,7 +6,7 @@
 
 mod array;
 mod descriptors;
-
+mod senders;
 mod shared_state;
 mod signal;
 mod start;

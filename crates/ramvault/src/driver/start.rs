@@ -13,6 +13,7 @@ use ramvault_protocol::{ArrayWriter, Epoch, Timestamp, WriterSetup};
 use ramvault_transport::{Endpoint, EndpointSetup};
 
 use super::array::ArrayConnection;
+use super::senders::{SenderPool, SenderSetup};
 use super::shared_state::SharedState;
 use super::signal::WorkerSignal;
 use super::worker::{ExitGuard, WAKER_TOKEN, Worker};
@@ -86,11 +87,24 @@ impl Driver {
         let state = Mutex::new(SharedState::new(volume, array_workers, attach_sender));
         let driver = Arc::new(Self { clock_origin: Instant::now(), layout, state, signals });
 
+        let cache_polling_duration = if options.polling { POLLING_DURATION } else { Duration::ZERO };
+        if let Some(cache_arrays) = worker_arrays.get_mut(home_worker_count)
+            && options.sender_thread_count > 0
+        {
+            let setup = SenderSetup {
+                thread_count: options.sender_thread_count,
+                min_writes_per_s: options.sender_thread_rate,
+                polling_duration: cache_polling_duration,
+                worker: home_worker_count,
+            };
+            cache_arrays[0].senders = Some(SenderPool::start(&driver, setup).map_err(convert_error)?);
+        }
+
         // All workers exist before the first spawn, so that a failed spawn drops the others' guards too.
         let workers: Vec<_> = (polls.into_iter().zip(worker_arrays).enumerate())
             .map(|(index, (poll, arrays))| {
-                let is_polling = options.polling && index == home_worker_count;
-                let polling_duration = if is_polling { POLLING_DURATION } else { Duration::ZERO };
+                let polling_duration =
+                    if index == home_worker_count { cache_polling_duration } else { Duration::ZERO };
                 (Worker::new(index, poll, arrays, polling_duration), ExitGuard::new(Arc::clone(&driver)))
             })
             .collect();

@@ -55,6 +55,9 @@ impl Worker {
                 }
             }
             let is_notified = driver.signals[self.index].take_notification();
+            if is_notified {
+                self.arrays.iter_mut().for_each(|array| array.finish_send_jobs(now));
+            }
             if is_notified || !self.events.is_empty() || self.volume_deadline <= now {
                 let instructions = driver.exchange(self.index, &mut self.events, &mut self.commands);
                 if instructions.is_stopping {

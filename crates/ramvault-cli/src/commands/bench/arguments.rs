@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
-use ramvault::{Options, WriteRouting};
+use ramvault::{Options, WriteRouting, WriterConfig};
 use ramvault_harness::load::{Distribution, LoadOptions, OperationKind, Trace, Workload};
 
 use super::fault::FaultArguments;
@@ -85,6 +85,26 @@ pub struct Arguments {
     #[arg(long, value_name = "N", help_heading = "Signer")]
     home_threads: Option<NonZero<usize>>,
 
+    /// Threads that send to the cache array at high rates [default: by core count]
+    #[arg(long, value_name = "N", help_heading = "Signer")]
+    sender_threads: Option<u8>,
+
+    /// Writes per second from which the sender threads are used [default: the library's]
+    #[arg(long, value_name = "N", help_heading = "Signer")]
+    sender_thread_rate: Option<u64>,
+
+    /// Acknowledgments that commit an entry of the cache array, from its write quorum to 10
+    #[arg(long, value_name = "N", help_heading = "Signer")]
+    commit_quorum: Option<usize>,
+
+    /// Cache members that get an entry at once; the others get it within 1 ms [default: the library's]
+    #[arg(long, value_name = "N", help_heading = "Signer")]
+    eager_members: Option<usize>,
+
+    /// Uncommitted entries of the cache array at which new writes wait [default: the library's]
+    #[arg(long, value_name = "N", help_heading = "Signer")]
+    max_open_entries: Option<usize>,
+
     /// The size of the read cache; 0 disables it [default: the library's]
     #[arg(long, value_name = "N", help_heading = "Signer")]
     read_cache_sectors: Option<usize>,
@@ -140,6 +160,14 @@ impl Arguments {
             },
             home_thread_count: self.home_threads.map(NonZero::get),
             read_cache_sectors: self.read_cache_sectors.unwrap_or(defaults.read_cache_sectors),
+            sender_thread_count: self.sender_threads.map_or(defaults.sender_thread_count, usize::from),
+            sender_thread_rate: self.sender_thread_rate.unwrap_or(defaults.sender_thread_rate),
+            cache_writer: WriterConfig {
+                commit_quorum: self.commit_quorum.unwrap_or(defaults.cache_writer.commit_quorum),
+                eager_count: self.eager_members.unwrap_or(defaults.cache_writer.eager_count),
+                max_open_entries: self.max_open_entries.unwrap_or(defaults.cache_writer.max_open_entries),
+                ..defaults.cache_writer
+            },
             ..defaults
         }
     }

@@ -1,0 +1,87 @@
+//! Lends a link's sending half to another thread, which encodes, encrypts and writes its messages.
+
+use std::io;
+
+use ramvault_protocol::{Message, Timestamp, Transmit};
+
+use super::Endpoint;
+use crate::connection::encode_message;
+use crate::sender::SendHalf;
+
+/// Messages are dropped while this many wait for a link's sending half.
+const MAX_DEFERRED_MESSAGES: usize = 256;
+
+/// The deferred messages of one link. Call [`run`](Self::run) on any thread, then pass it to
+/// [`Endpoint::finish_send_job`]. The link sends nothing else in between.
+pub struct SendJob {
+    link_index: usize,
+    sender: SendHalf,
+    messages: Vec<Message>,
+    sent_count: u64,
+    dropped_count: u64,
+    result: io::Result<usize>,
+}
+
+impl SendJob {
+    /// Is constant for a link, and distinct among the links of an endpoint.
+    pub fn link_index(&self) -> usize {
+        self.link_index
+    }
+
+    /// Encrypts the messages and makes one system call.
+    pub fn run(&mut self) {
+        for message in self.messages.drain(..) {
+            let is_queued = self.sender.queue_sealed(|output| encode_message(&message, output));
+            *if is_queued { &mut self.sent_count } else { &mut self.dropped_count } += 1;
+        }
+        self.result = self.sender.write_queued();
+    }
+}
+
+impl Endpoint {
+    /// Like [`send`](Self::send), but leaves the work to a job from [`take_send_jobs`](Self::take_send_jobs).
+    pub fn defer_send(&mut self, now: Timestamp, transmit: Transmit) {
+        match self.find_link(transmit.destination) {
+            Some(index) => _ = self.defer_message(now, index, transmit.message),
+            None => self.context.counters.unroutable_count += 1,
+        }
+    }
+
+    pub(super) fn defer_message(&mut self, now: Timestamp, index: usize, message: Message) -> bool {
+        let link = self.get_link(index);
+        link.connection.record_send(now);
+        let has_room = link.deferred_messages.len() < MAX_DEFERRED_MESSAGES;
+        if has_room {
+            link.deferred_messages.push(message);
+        }
+        self.context.counters.dropped_count += u64::from(!has_room);
+        has_room
+    }
+
+    /// Returns a job for each link that has deferred messages and no unfinished job.
+    pub fn take_send_jobs(&mut self) -> impl Iterator<Item = SendJob> {
+        self.links.iter_mut().enumerate().filter_map(|(link_index, link)| {
+            let link = link.as_mut().filter(|link| !link.is_lent && !link.deferred_messages.is_empty())?;
+            link.is_lent = true;
+            Some(SendJob {
+                link_index,
+                sender: link.connection.sender.replace_with_placeholder(),
+                messages: std::mem::take(&mut link.deferred_messages),
+                sent_count: 0,
+                dropped_count: 0,
+                result: Ok(0),
+            })
+        })
+    }
+
+    /// Takes back a job of this endpoint. Its link may have closed since.
+    pub fn finish_send_job(&mut self, now: Timestamp, job: SendJob) {
+        self.context.counters.sent_message_count += job.sent_count;
+        self.context.counters.dropped_count += job.dropped_count;
+        let link = self.links[job.link_index].as_mut();
+        if let Some(link) = link.filter(|link| link.connection.sender.has_same_socket(&job.sender)) {
+            (link.connection.sender, link.is_lent) = (job.sender, false);
+            self.finish_write(now, job.link_index, job.result);
+        }
+    }
+}
