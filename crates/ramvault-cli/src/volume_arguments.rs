@@ -42,7 +42,7 @@ pub struct VolumeArguments {
     cache_lines: u32,
 
     /// Microseconds for which a busy cache member polls before it sleeps; 0 turns polling off [default:
-    /// 1000 if --cache-cpus applies, else 0]
+    /// 400 if --cache-cpus applies, else 0]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(..=1_000_000))]
     polling_us: Option<u64>,
 

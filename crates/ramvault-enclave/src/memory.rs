@@ -19,6 +19,9 @@ const MIN_BYTES_PER_POPULATE_THREAD: usize = 256 << 20;
 /// One huge page, because the call holds the address space's lock and the heap may wait for that.
 const POPULATE_STEP_BYTES: usize = 2 << 20;
 
+/// Covers the largest cache array, and takes about 10 ms.
+const MAX_SYNCHRONOUS_POPULATE_BYTES: usize = 16 << 20;
+
 /// Excludes this process from core dumps. It also denies `ptrace` and `/proc/PID/mem` to processes
 /// without `CAP_SYS_PTRACE`.
 pub fn disable_core_dumps() -> io::Result<()> {
@@ -59,6 +62,15 @@ pub(crate) struct TableRange {
 impl TableRange {
     pub(crate) fn new(table: &MmapMut) -> Self {
         Self { address: table.as_ptr().expose_provenance(), byte_count: table.len() }
+    }
+
+    /// Has the kernel back a small table now, so that no commit waits for a page fault.
+    pub(crate) fn populate_if_small(self) {
+        if self.byte_count <= MAX_SYNCHRONOUS_POPULATE_BYTES {
+            let address = std::ptr::with_exposed_provenance_mut(self.address);
+            // SAFETY: populating changes no contents, and fails if the range is no longer mapped.
+            let _ = unsafe { madvise(address, self.byte_count, rustix::mm::Advice::LinuxPopulateWrite) };
+        }
     }
 
     /// Has the kernel back the table in ascending order, ahead of a refill. Page faults otherwise take

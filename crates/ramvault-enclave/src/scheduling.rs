@@ -22,6 +22,7 @@ const CONTENTION_BACKOFF: Duration = Duration::from_millis(20);
 pub(crate) struct Scheduling {
     polling_time: Duration,
     polling_deadline: Timestamp,
+    last_message_time: Timestamp,
     contended_until: Timestamp,
     affinity: Option<CpuAffinity>,
     /// `None` until the first update.
@@ -36,6 +37,7 @@ impl Scheduling {
         Self {
             polling_time,
             polling_deadline: now,
+            last_message_time: now,
             contended_until: now,
             affinity,
             is_bulk: None,
@@ -45,8 +47,12 @@ impl Scheduling {
         }
     }
 
+    /// Polls only after a gap that polling would have covered, so a member with sparse traffic sleeps.
     pub fn record_client_message(&mut self, now: Timestamp) {
-        self.polling_deadline = now + self.polling_time;
+        let gap = now.saturating_sub(std::mem::replace(&mut self.last_message_time, now));
+        if !gap.is_zero() && gap <= self.polling_time {
+            self.polling_deadline = now + self.polling_time;
+        }
     }
 
     /// Off the shared CPU, polling would cost a core per member.
@@ -114,6 +120,7 @@ mod tests {
             assert_eq!(scheduling.select_cpus(now, traffic_bytes), expected_cpus, "at {time_ms} ms");
             assert_eq!(scheduling.is_polling(now), is_polling, "at {time_ms} ms");
         }
-        assert!(!scheduling.is_polling(Duration::from_millis(2300)));
+        scheduling.record_client_message(Duration::from_millis(2400));
+        assert!(!scheduling.is_polling(Duration::from_millis(2400)));
     }
 }

@@ -71,6 +71,8 @@ pub(crate) struct Service {
     release_key: [u8; 32],
     table_bytes: u64,
     table_range: TableRange,
+    /// A member that polls is latency-critical, so its first client message backs its whole table.
+    should_populate_table: bool,
     memory_lock: MemoryLock,
     pub(crate) scheduling: Scheduling,
     /// The member's timers are held until this time, or until a read quorum of peers is connected.
@@ -121,6 +123,7 @@ impl Service {
             release_key: genesis.release_key,
             table_bytes,
             table_range,
+            should_populate_table: !polling_time.is_zero(),
             memory_lock,
             scheduling: Scheduling::new(now, polling_time, cpu_affinity),
             timers_held_until: if role == Role::Blank { now + MAX_JOIN_DELAY } else { Timestamp::ZERO },
@@ -174,6 +177,9 @@ impl Service {
             EndpointEvent::Message { from, message } => {
                 if matches!(from, Peer::Client(_)) {
                     self.scheduling.record_client_message(now);
+                    if std::mem::take(&mut self.should_populate_table) {
+                        self.table_range.populate_if_small();
+                    }
                 }
                 self.member.handle_message(now, from, message);
             }

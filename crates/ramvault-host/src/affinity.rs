@@ -1,5 +1,6 @@
 //! Assigns CPUs to the members of a local cluster (`journal/polling-and-affinity.md`).
 
+use ramvault::Geometry;
 use ramvault_enclave::control::CpuAffinity;
 use rustix::thread::{CpuSet, sched_getaffinity};
 
@@ -11,10 +12,11 @@ const MIN_CPU_COUNT: usize = 16;
 const SHARED_CPU_BYTES_PER_S: u64 = 200_000_000;
 
 /// The cache array's members share a few CPUs, each home's members share one, and a quarter of the
-/// CPUs is left to the signer.
+/// CPUs is left to the signer. The last cache CPU takes the slots that a commit does not wait for.
 pub(crate) struct CpuPlan {
     cache_cpus: Vec<usize>,
     home_cpus: Vec<usize>,
+    signer_cpus: Vec<usize>,
     home_count: usize,
 }
 
@@ -35,20 +37,32 @@ impl CpuPlan {
             return None;
         }
         cpus.rotate_left(rotation % cpu_count);
-        cpus.truncate(cpu_count - cpu_count / 4);
+        let signer_cpus = cpus.split_off(cpu_count - cpu_count / 4);
         let home_cpus = cpus.split_off(cache_cpu_count.min(cpu_count / 2));
-        Some(Self { cache_cpus: cpus, home_cpus, home_count })
+        Some(Self { cache_cpus: cpus, home_cpus, signer_cpus, home_count })
     }
 
-    pub fn get_affinity(&self, id: SlotId, slot_count: usize) -> CpuAffinity {
-        let (shared_cpu, sharing_count) = if id.array < self.home_count {
-            (self.home_cpus[id.array % self.home_cpus.len()], slot_count)
-        } else {
-            let cpu_count = self.cache_cpus.len();
-            (self.cache_cpus[usize::from(id.slot) % cpu_count], slot_count.div_ceil(cpu_count))
+    pub fn get_affinity(&self, id: SlotId, geometry: Geometry) -> CpuAffinity {
+        let (slot, slot_count, eager_count) =
+            (usize::from(id.slot), geometry.slot_count(), geometry.write_quorum());
+        let (shared_cpu, sharing_count) = match self.cache_cpus.split_last() {
+            _ if id.array < self.home_count => (self.home_cpus[id.array % self.home_cpus.len()], slot_count),
+            Some((_, eager_cpus @ [_, ..])) if slot < eager_count => {
+                (eager_cpus[slot % eager_cpus.len()], eager_count.div_ceil(eager_cpus.len()))
+            }
+            Some((&lazy_cpu, [_, ..])) => (lazy_cpu, slot_count - eager_count),
+            _ => (self.cache_cpus[0], slot_count),
         };
-        let max_shared_bytes_per_s = SHARED_CPU_BYTES_PER_S / sharing_count as u64;
-        CpuAffinity { shared_cpu, bulk_cpus: self.home_cpus.clone(), max_shared_bytes_per_s }
+        // A mass refill of the homes must not delay the cache array's own.
+        let bulk_cpus = match id.array < self.home_count {
+            true => self.home_cpus.clone(),
+            false => [&self.cache_cpus[..], &self.signer_cpus].concat(),
+        };
+        CpuAffinity {
+            shared_cpu,
+            bulk_cpus,
+            max_shared_bytes_per_s: SHARED_CPU_BYTES_PER_S / sharing_count as u64,
+        }
     }
 }
 
@@ -58,13 +72,14 @@ mod tests {
 
     #[test]
     fn cache_homes_and_signer_get_disjoint_cpus() {
-        let plan = CpuPlan::new((0..16).collect(), 2, 64, 15).unwrap();
+        let plan = CpuPlan::new((0..16).collect(), 3, 64, 15).unwrap();
         let get_cpus = |array| {
-            (0..4).map(|slot| plan.get_affinity(SlotId { array, slot }, 13).shared_cpu).collect::<Vec<_>>()
+            [0, 1, 7, 8, 12]
+                .map(|slot| plan.get_affinity(SlotId { array, slot }, Geometry::STANDARD).shared_cpu)
         };
-        assert_eq!(get_cpus(64), [15, 0, 15, 0]);
-        assert_eq!(get_cpus(12), [3; 4]);
-        assert_eq!(plan.home_cpus, (1..=10).collect::<Vec<_>>());
+        assert_eq!(get_cpus(64), [15, 0, 0, 1, 1]);
+        assert_eq!(get_cpus(12), [5; 5]);
+        assert_eq!(plan.home_cpus, (2..=10).collect::<Vec<_>>());
     }
 
     #[test]

@@ -31,6 +31,7 @@
 #![deny(unsafe_code)]
 
 mod addresses;
+mod body_reserve;
 mod creation;
 mod credential;
 mod driver;

@@ -12,6 +12,8 @@ const MIN_POLLING_CORE_COUNT: usize = 8;
 const CORES_PER_HOME_THREAD: usize = 4;
 const CORES_PER_SENDER_THREAD: usize = 8;
 const MAX_DEFAULT_SENDER_THREAD_COUNT: usize = 4;
+/// Entries grow with the round trip, so a slow network gets fewer and larger messages.
+const CACHE_OPEN_ENTRY_COUNT: usize = 3;
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// Limits and tuning for [`Volume::attach_with_options`](crate::Volume::attach_with_options).
@@ -49,7 +51,7 @@ pub struct Options {
     pub write_routing: WriteRouting,
     /// The longest that a write stays only in the cache array. The default is 1 s.
     pub write_back_delay: Duration,
-    /// Timers and batching for the cache array.
+    /// Timers and batching for the cache array. By default only a write quorum gets an entry at once.
     pub cache_writer: WriterConfig,
     /// Timers and batching for each home array.
     pub home_writer: WriterConfig,
@@ -70,7 +72,11 @@ impl Default for Options {
             sender_thread_rate: 60_000,
             write_routing: config.write_routing,
             write_back_delay: config.write_back_delay,
-            cache_writer: WriterConfig::default(),
+            cache_writer: WriterConfig {
+                eager_count: 0,
+                max_open_entries: CACHE_OPEN_ENTRY_COUNT,
+                ..WriterConfig::default()
+            },
             home_writer: WriterConfig::default(),
         }
     }

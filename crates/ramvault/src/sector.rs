@@ -1,11 +1,9 @@
 //! A sector as callers read and write it.
 
-use std::sync::Arc;
+use ramvault_protocol::volume::{SectorContent, SectorValue, SectorWrite};
 
-use ramvault_codec::SecretBytes;
-use ramvault_protocol::volume::{Body, SectorContent, SectorValue, SectorWrite};
-
-use crate::{Error, InvalidArgument, SECTOR_BYTES, Version};
+use crate::body_reserve::BodyReserve;
+use crate::{Error, Version};
 
 /// One version of a sector. Clones share the bytes, and the last one wipes them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +35,7 @@ impl Sector {
         }
     }
 
-    /// Returns [`SECTOR_BYTES`] bytes if the state is [`SectorState::Written`].
+    /// Returns [`SECTOR_BYTES`](crate::SECTOR_BYTES) bytes if the state is [`SectorState::Written`].
     pub fn data(&self) -> Option<&[u8]> {
         match &self.0.content {
             SectorContent::Written(body) => Some(body),
@@ -53,23 +51,13 @@ pub struct BatchWrite<'a> {
     pub sector: u64,
     /// If set, the whole batch has no effect unless the sector has this version.
     pub expected: Option<Version>,
-    /// At most [`SECTOR_BYTES`] bytes, padded with zeros. `None` discards the sector.
+    /// At most [`SECTOR_BYTES`](crate::SECTOR_BYTES) bytes, padded with zeros. `None` discards the sector.
     pub data: Option<&'a [u8]>,
 }
 
 impl BatchWrite<'_> {
-    pub(crate) fn copy_to_write(&self) -> Result<SectorWrite, Error> {
-        let body = self.data.map(copy_to_body).transpose()?;
+    pub(crate) fn copy_to_write(&self, reserve: &BodyReserve) -> Result<SectorWrite, Error> {
+        let body = self.data.map(|data| reserve.copy_to_body(data)).transpose()?;
         Ok(SectorWrite { sector: self.sector, body, expected_version: self.expected })
     }
-}
-
-pub(crate) fn copy_to_body(data: &[u8]) -> Result<Body, Error> {
-    let Some(padding_bytes) = SECTOR_BYTES.checked_sub(data.len()) else {
-        return Err(InvalidArgument::BodyLength { expected: SECTOR_BYTES, actual: data.len() }.into());
-    };
-    let mut body = SecretBytes::with_capacity(SECTOR_BYTES);
-    body.extend_from_slice(data);
-    body.append_zeroed(padding_bytes);
-    Ok(Arc::new(body))
 }

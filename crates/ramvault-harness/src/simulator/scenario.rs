@@ -232,6 +232,7 @@ fn draw_volume_shape(random: &mut Random) -> VolumeShape {
         write_back_delay: from_millis(random.choose(&[1, 20, 1000])),
         write_back_batch_sectors: random.choose(&[1, 2, 64]),
         write_routing: random.choose(&routings),
+        line_reuse_rate: random.choose(&[0, defaults.line_reuse_rate]),
         direct_write_backlog: random.choose(&[1, 2, defaults.direct_write_backlog]),
         ..defaults
     };

@@ -18,7 +18,8 @@ use crate::{ArrayLayout, ArrayRole, Build, ClusterDirectory, KeyKind, Layout, Me
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
 const CACHE_REFILL_DURATION: Duration = Duration::from_millis(500);
-const SHARED_CPU_POLLING_US: u64 = 1000;
+/// Longer than the time between rounds at 20,000 writes/s.
+const SHARED_CPU_POLLING_US: u64 = 400;
 /// Founders per request, which sets the steps of the progress bar.
 const FOUNDER_BATCH_SIZE: usize = 64;
 
@@ -50,7 +51,7 @@ impl Default for VolumeOptions {
             cache_geometry: Some(Geometry::STANDARD),
             cache_line_count: ramvault::DEFAULT_CACHE_LINE_COUNT,
             cache_polling_us: None,
-            cache_cpu_count: 2,
+            cache_cpu_count: 3,
             member_config: MemberConfig::default(),
         }
     }
@@ -183,9 +184,7 @@ impl HostSet {
                 host: host.clone(),
                 address: founder.address,
                 certificate: build.certificate().clone(),
-                cpu_affinity: cpu_plan
-                    .as_ref()
-                    .map(|plan| plan.get_affinity(founder.slot, genesis.founders.len())),
+                cpu_affinity: cpu_plan.as_ref().map(|plan| plan.get_affinity(founder.slot, genesis.geometry)),
             });
             let (member_config, polling_us) = match role {
                 ArrayRole::Home => (options.member_config.clone(), 0),

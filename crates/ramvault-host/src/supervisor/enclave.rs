@@ -20,7 +20,8 @@ use rustix::net::SendFlags;
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 
 use super::launcher::Launcher;
-use crate::{ArrayLayout, SlotId};
+use super::refill_pacing::RefillPacing;
+use crate::{ArrayLayout, ArrayRole, SlotId};
 
 const MAX_LOG_LINE_BYTES: usize = 4096;
 
@@ -31,6 +32,7 @@ pub struct Enclave {
     listen_address: SocketAddr,
     certificate: ReleaseCertificate,
     started_at: Instant,
+    refill_pacing: Arc<Mutex<RefillPacing>>,
     socket: UnixStream,
     child: Mutex<Child>,
     state: Mutex<State>,
@@ -74,6 +76,7 @@ impl Enclave {
             listen_address,
             certificate: certificate.clone(),
             started_at: Instant::now(),
+            refill_pacing: launcher.refill_pacing.clone(),
             socket,
             child: Mutex::new(child),
             state: Mutex::default(),
@@ -209,8 +212,20 @@ impl Enclave {
     fn send_assignment(&self, state: &mut State) {
         let (Some((_, evidence)), Some(array)) = (&state.attestation, &state.array) else { return };
         let addresses = array.get_addresses().into_iter().map(Some).collect();
+        let mut member_config = array.member_config.clone();
+        // The cache array guards the whole volume, so it keeps its pace.
+        if array.role == ArrayRole::Home {
+            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+            let sector_count = array.genesis.sector_count;
+            self.refill_pacing.lock().limit_refill_rate(
+                Instant::now(),
+                core_count,
+                sector_count,
+                &mut member_config,
+            );
+        }
         let assignment = Assignment {
-            member_config: array.member_config.clone(),
+            member_config,
             cpu_affinity: array.members[usize::from(self.id.slot)].cpu_affinity.clone(),
             polling_time: Duration::from_micros(array.polling_us),
             ..Assignment::new(array.genesis.clone(), Slot(self.id.slot), evidence.clone(), addresses)

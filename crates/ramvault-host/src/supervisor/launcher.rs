@@ -3,16 +3,20 @@
 use std::collections::{BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use ramvault_channel::{Measurement, PlatformKey};
 
+use super::refill_pacing::RefillPacing;
 use crate::ClusterDirectory;
 use crate::system::get_cpu_seconds;
 
 pub(super) struct Launcher {
     pub platform_key: PlatformKey,
+    pub refill_pacing: Arc<Mutex<RefillPacing>>,
     directory: ClusterDirectory,
     measurements: Mutex<HashMap<PathBuf, (FileVersion, Measurement)>>,
     processes: Mutex<Processes>,
@@ -29,7 +33,13 @@ struct Processes {
 
 impl Launcher {
     pub fn new(directory: ClusterDirectory, platform_key: PlatformKey) -> Self {
-        Self { platform_key, directory, measurements: Mutex::default(), processes: Mutex::default() }
+        Self {
+            platform_key,
+            refill_pacing: Arc::default(),
+            directory,
+            measurements: Mutex::default(),
+            processes: Mutex::default(),
+        }
     }
 
     /// Returns the path of a stored build and the hash of that file, which is what the platform attests.
@@ -52,6 +62,7 @@ impl Launcher {
     }
 
     pub fn remove_process(&self, pid: u32) {
+        self.refill_pacing.lock().record_exit(Instant::now());
         let mut processes = self.processes.lock();
         processes.live_pids.remove(&pid);
         processes.exited_cpu_seconds += get_cpu_seconds(pid).unwrap_or(0.0);

@@ -2,6 +2,7 @@
 
 mod enclave;
 mod launcher;
+mod refill_pacing;
 mod slot;
 
 use std::collections::{BTreeMap, BTreeSet};

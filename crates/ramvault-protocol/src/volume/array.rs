@@ -97,7 +97,7 @@ impl<C> VolumeState<C> {
         while let Some(write) = self.arrays[array].open_writes.pop_front_if(|write| write.token <= token) {
             match write.kind {
                 WriteKind::Line(value) => self.handle_line_commit(write.entry, value),
-                WriteKind::Home(version) => self.release_line_if_clean(write.entry, version, &mut releases),
+                WriteKind::Home(version) => self.handle_home_commit(write.entry, version, &mut releases),
                 WriteKind::Release => has_committed_release = true,
             }
             self.sectors.unpin(write.entry);

@@ -40,6 +40,8 @@ pub struct VolumeConfig {
     pub write_back_delay: Duration,
     /// Sectors per write-back batch, at most 64.
     pub write_back_batch_sectors: usize,
+    /// From this many written sectors per second, a clean line waits for a write to reuse it.
+    pub line_reuse_rate: u64,
     pub write_routing: WriteRouting,
     /// `Automatic` writes directly while the cache array has this many uncommitted sector writes.
     pub direct_write_backlog: usize,
@@ -60,6 +62,7 @@ impl Default for VolumeConfig {
             read_cache_sectors: 49_152,
             write_back_delay: Duration::from_secs(1),
             write_back_batch_sectors: 64,
+            line_reuse_rate: 2_000,
             write_routing: WriteRouting::Automatic,
             // A lower value is metastable: direct writes cost 13 wakeups each and so prolong a stall.
             direct_write_backlog: 4_096,

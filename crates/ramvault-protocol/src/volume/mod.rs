@@ -19,6 +19,7 @@ mod erase;
 mod error;
 mod header;
 mod layout;
+mod line_reuse;
 mod lock;
 mod operation;
 mod read;

@@ -27,7 +27,7 @@ impl RateMeter {
         self.current_count += sector_count;
     }
 
-    fn get_sectors_per_second(&self, now: Timestamp) -> u64 {
+    pub fn get_sectors_per_second(&self, now: Timestamp) -> u64 {
         if now >= self.window_end + RATE_WINDOW {
             return 0;
         }

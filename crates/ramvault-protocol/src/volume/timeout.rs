@@ -12,7 +12,11 @@ impl<C> VolumeState<C> {
     /// When to call `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let attach_deadline = matches!(self.status, VolumeStatus::Attaching).then_some(self.attach.deadline);
-        [attach_deadline, self.expiry_deadline, self.lines.write_back_deadline].into_iter().flatten().min()
+        let release_deadline = self.lines.clean_lines.front().map(|line| line.due_time);
+        [attach_deadline, self.expiry_deadline, self.lines.write_back_deadline, release_deadline]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// May be called at any time.
@@ -22,6 +26,7 @@ impl<C> VolumeState<C> {
         if self.expiry_deadline.is_some_and(|deadline| deadline <= self.now) {
             self.expire_operations();
         }
+        self.release_clean_lines(|volume, line| line.due_time <= volume.now);
         self.run_timed_write_back();
         self.run_woken_operations();
     }

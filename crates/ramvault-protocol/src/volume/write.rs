@@ -37,6 +37,9 @@ impl<C> VolumeState<C> {
 
     fn send_operation(&mut self, id: OperationId, array: usize) {
         let is_cached = Some(array) == self.layout.cache_array();
+        if is_cached {
+            self.release_lines_for(id);
+        }
         let position = self.get_next_position(array);
         let version = self.next_version;
         self.next_version.counter += 1;

@@ -1,9 +1,11 @@
 //! The life of a line: allocation, write-back to the home, and release.
 
+use std::collections::VecDeque;
 use std::mem;
 
 use super::array::{ArrayWrites, WriteKind};
 use super::header::encode_value;
+use super::line_reuse::CleanLine;
 use super::sectors::EntryKey;
 use super::{MAX_BATCH_SECTORS, OperationId, SectorValue, VolumeLayout, VolumeState, VolumeVersion};
 use crate::{SectorIndex, Timestamp};
@@ -16,13 +18,15 @@ pub(super) struct LinePool {
     /// Includes lines whose release is uncommitted: the cache array commits it before any reuse.
     pub free_lines: Vec<SectorIndex>,
     pub used_count: usize,
+    /// Oldest first. They count as used.
+    pub clean_lines: VecDeque<CleanLine>,
     /// Writes that can go nowhere but to the cache array, and found no line.
     pub waiters: Vec<OperationId>,
     /// When the next timed write-back starts.
     pub write_back_deadline: Option<Timestamp>,
     /// The earliest start of the next timed write-back, which spreads the homes over time.
     pub next_turn: Timestamp,
-    quota: usize,
+    pub quota: usize,
     /// A home whose queue is this long writes back without waiting: three quarters of its share.
     pressure_threshold: usize,
     /// Homes whose queue reached the threshold during the current commit event.
@@ -36,6 +40,7 @@ impl LinePool {
         Self {
             free_lines: Vec::new(),
             used_count: 0,
+            clean_lines: VecDeque::new(),
             waiters: Vec::new(),
             write_back_deadline: None,
             next_turn: Timestamp::ZERO,
@@ -51,6 +56,7 @@ impl<C> VolumeState<C> {
     /// done when `is_idle` holds. Skipping it is safe: the successor loads the lines.
     pub fn start_write_back(&mut self, now: Timestamp) {
         self.advance_clock(now);
+        self.release_clean_lines(|_, _| true);
         for home in 0..self.layout.home_count() {
             while self.get_write_back_due_time(home).is_some() {
                 self.write_back_batch(home);

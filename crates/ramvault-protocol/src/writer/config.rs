@@ -10,7 +10,7 @@ pub struct WriterConfig {
     pub tail_limit: usize,
     /// Acknowledgments that commit an entry, between the write quorum and the read quorum.
     pub commit_quorum: usize,
-    /// The members that get an entry at once. The others get it after `lazy_delay`, with later entries,
+    /// The members that get an entry at once. The others get it within `lazy_delay`, with later entries,
     /// which saves their wakeups and also covers for an eager member that has stopped.
     pub eager_count: usize,
     pub lazy_delay: Duration,

@@ -42,8 +42,9 @@ impl ArrayWriter {
             return retry_time;
         }
         let tally = &link.tally;
-        let delay =
-            |is_eager: bool, since: Timestamp| if is_eager { since } else { since + self.config.lazy_delay };
+        // Distinct delays keep the lazy members' large messages out of the same round.
+        let lazy_delay = self.config.lazy_delay - self.config.lazy_delay / 32 * u32::from(slot.0);
+        let delay = |is_eager: bool, since: Timestamp| if is_eager { since } else { since + lazy_delay };
 
         let first_unsent = self.log.find_index(tally.sent_through.next().max(self.log.get_tail_start()));
         let entry_time =

@@ -44,6 +44,7 @@ impl Schedule {
             write_routing: *routings.choose(&mut random).unwrap(),
             direct_write_backlog: random.random_range(1..6),
             direct_write_rate: *[200, 250_000].choose(&mut random).unwrap(),
+            line_reuse_rate: seed % 2 * 2_000,
             ..VolumeConfig::default()
         };
         if has_faults {

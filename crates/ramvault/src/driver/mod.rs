@@ -27,6 +27,7 @@ pub(crate) use self::descriptors::reserve_descriptors;
 use self::shared_state::{Effects, Request, SharedState};
 use self::signal::WorkerSignal;
 use crate::Error;
+use crate::body_reserve::BodyReserve;
 use crate::metrics::Metrics;
 use crate::operation::OutcomeReceiver;
 
@@ -40,6 +41,7 @@ thread_local! {
 }
 
 pub(crate) struct Driver {
+    pub body_reserve: BodyReserve,
     clock_origin: Instant,
     layout: VolumeLayout,
     state: Mutex<SharedState>,

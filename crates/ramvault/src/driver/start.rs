@@ -18,6 +18,7 @@ use super::shared_state::SharedState;
 use super::signal::WorkerSignal;
 use super::worker::{ExitGuard, WAKER_TOKEN, Worker};
 use super::{Driver, reserve_descriptors};
+use crate::body_reserve::BodyReserve;
 use crate::{Addresses, Credential, Error, Options};
 
 /// An epoll instance, its clone for the endpoints, and an eventfd.
@@ -85,7 +86,13 @@ impl Driver {
         let (attach_sender, attach_receiver) = oneshot::channel();
         let volume = VolumeState::new(layout.clone(), options.create_volume_config(), Timestamp::ZERO);
         let state = Mutex::new(SharedState::new(volume, array_workers, attach_sender));
-        let driver = Arc::new(Self { clock_origin: Instant::now(), layout, state, signals });
+        let driver = Arc::new(Self {
+            body_reserve: BodyReserve::start(),
+            clock_origin: Instant::now(),
+            layout,
+            state,
+            signals,
+        });
 
         let cache_polling_duration = if options.polling { POLLING_DURATION } else { Duration::ZERO };
         if let Some(cache_arrays) = worker_arrays.get_mut(home_worker_count)
