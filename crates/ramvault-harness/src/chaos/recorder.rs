@@ -90,6 +90,10 @@ impl Recorder {
         }
     }
 
+    pub fn sector_count(&self) -> u64 {
+        self.sector_count
+    }
+
     pub(super) fn lock_ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock()
     }

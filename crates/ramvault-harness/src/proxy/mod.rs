@@ -147,6 +147,12 @@ impl Proxy {
         self.broadcast(|| Command::Disconnect { array, parties });
     }
 
+    /// Drops all further frames on the present client connections of every array, and leaves them open.
+    /// Later connections work, so one signer can be partitioned while another attaches.
+    pub fn blackhole_clients(&self) {
+        self.broadcast(|| Command::BlackholeClients);
+    }
+
     pub fn set_rates(&self, rates: FaultRates) {
         self.broadcast(|| Command::SetRates(rates));
     }

@@ -155,3 +155,17 @@ fn redirect_moves_only_the_given_dialers() {
     assert_eq!(receive_frame(&mut peer), None);
     fixture.connect(Some(5), &fixture.listener);
 }
+
+#[test]
+fn blackhole_affects_only_present_client_connections() {
+    let fixture = Fixture::start();
+    let (mut old_client, mut old_target) = fixture.connect(None, &fixture.listener);
+    let (mut peer, mut peer_target) = fixture.connect(Some(5), &fixture.listener);
+    fixture.proxy.blackhole_clients();
+    fixture.connect(None, &fixture.listener);
+    send_frame(&mut peer, b"delivered");
+    assert_eq!(receive_frame(&mut peer_target).unwrap(), b"delivered");
+    send_frame(&mut old_client, b"dropped");
+    drop(old_client);
+    assert_eq!(receive_frame(&mut old_target), None);
+}

@@ -14,7 +14,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::connection::{Deferred, Direction, FaultInjector, get_frame, parse_dialer};
-use super::{FaultRates, LinkId, Parties, ProxyCounters, Rule, RuleId};
+use super::{Action, FaultRates, LinkId, Parties, ProxyCounters, Rule, RuleId};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 /// Marks the token of a listener. The token of a stream is `2 * connection_id + side`.
@@ -29,6 +29,7 @@ pub(super) enum Command {
     AddLink { link: LinkId, listener: TcpListener, target: SocketAddr },
     Redirect { link: LinkId, dialers: Parties, target: SocketAddr },
     Disconnect { array: usize, parties: Parties },
+    BlackholeClients,
     SetRates(FaultRates),
     AddRule(RuleId, Rule),
     RemoveRules(Vec<RuleId>),
@@ -47,6 +48,7 @@ struct Connection {
     /// The dialer and its target, known once the preamble has arrived.
     route: Option<(Parties, SocketAddr)>,
     is_established: bool,
+    is_blackholed: bool,
     streams: [Option<TcpStream>; 2],
     /// Indexed by the sending side.
     directions: [Direction; 2],
@@ -62,7 +64,8 @@ impl Connection {
                     && rule.senders.intersects(parties[side])
                     && rule.receivers.intersects(parties[1 - side])
             });
-            direction.set_action(matching_rules.map(|rule| rule.action).max());
+            let blackhole_action = self.is_blackholed.then_some(Action::Drop);
+            direction.set_action(matching_rules.map(|rule| rule.action).max().max(blackhole_action));
         }
     }
 }
@@ -159,6 +162,12 @@ impl Worker {
                 let ends = connection.route.map_or(target, |(dialer, _)| dialer.union(target));
                 connection.link.array != array || !parties.intersects(ends)
             }),
+            Command::BlackholeClients => {
+                for connection in self.connections.values_mut() {
+                    connection.is_blackholed = matches!(connection.route, Some((Parties::CLIENTS, _)));
+                    connection.apply_rules(&self.rules);
+                }
+            }
             Command::SetRates(rates) => self.injector.rates = rates,
             Command::AddRule(id, rule) => {
                 self.rules.push((id, rule));
@@ -203,8 +212,14 @@ impl Worker {
                 }
             };
             let directions = Default::default();
-            let connection =
-                Connection { link: link.id, route: None, is_established: false, streams, directions };
+            let connection = Connection {
+                link: link.id,
+                route: None,
+                is_established: false,
+                is_blackholed: false,
+                streams,
+                directions,
+            };
             self.connections.insert(self.next_id, connection);
         }
     }
