@@ -11,7 +11,7 @@ use crate::fixture::*;
 
 /// With one home array, a sector's index in the table is its number.
 const SECTOR_COUNT: u64 = 64;
-const NO_SCRUB: Duration = Duration::from_secs(1_000_000_000);
+const NO_SCRUB: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 type Table = Vec<Vec<u8>>;
 
