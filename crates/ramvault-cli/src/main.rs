@@ -11,6 +11,11 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// Sector bodies are freed on other threads than allocate them, which makes glibc's allocator lock,
+/// trim and fault (journal/throughput.md).
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Durable, rollback-proof 4 KiB sectors, stored only in the RAM of enclaves.
 #[derive(Parser)]
 #[command(name = "ramvault", version)]

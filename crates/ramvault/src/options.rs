@@ -77,7 +77,7 @@ impl Default for Options {
                 max_open_entries: CACHE_OPEN_ENTRY_COUNT,
                 ..WriterConfig::default()
             },
-            home_writer: WriterConfig::default(),
+            home_writer: WriterConfig { max_open_entries: 2, ..WriterConfig::default() },
         }
     }
 }

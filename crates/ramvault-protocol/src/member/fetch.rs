@@ -66,6 +66,7 @@ impl Member {
         let mut shards =
             ShardBatch::with_capacity(fetch.sectors.len(), fetch.sectors.len() * self.geometry.shard_bytes());
         let mut damaged = Vec::new();
+        self.storage.prefetch_cells(fetch.sectors.iter().copied());
         for &sector in fetch.sectors.iter() {
             let checked = self.storage.read_table(sector);
             shards.push(checked.shards);

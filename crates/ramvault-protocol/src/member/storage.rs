@@ -9,6 +9,7 @@ use crate::{Content, SectorIndex, SectorShards, Version};
 
 /// Spares removed in one step, so that a large backlog causes no long pause.
 const SPARE_REMOVAL_STEP: usize = 2048;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Zeroed memory for the table. The enclave supplies a locked mapping, the simulator a vector.
 pub trait TableMemory: AsRef<[u8]> + AsMut<[u8]> + Send {}
@@ -118,6 +119,15 @@ impl Storage {
         &mut (*self.table).as_mut()[range]
     }
 
+    /// Loads the cells of `sectors` together, so that their cache misses overlap.
+    pub fn prefetch_cells(&self, sectors: impl Iterator<Item = SectorIndex>) {
+        let mut sum = 0;
+        for sector in sectors {
+            sum = self.get_cell(sector).chunks(CACHE_LINE_BYTES).fold(sum, |sum, line| sum ^ line[0]);
+        }
+        std::hint::black_box(sum);
+    }
+
     /// A missing spare is an empty cell, which keeps the write in the log at no cost.
     fn create_cell(&mut self, address: CellAddress, version: Version, value: CellValue<'_>) -> SecretBytes {
         if address.is_spare && value == CellValue::Missing {
@@ -195,6 +205,7 @@ impl Storage {
         stable: Version,
         outcomes: &mut Vec<(SectorIndex, Version, Outcome)>,
     ) {
+        self.prefetch_cells(writes.iter().map(|write| write.sector));
         for ProvisionalWrite { sector, is_missing, primary, spare } in writes {
             let outcome = self.admit(sector, version, is_missing, Origin::Log);
             if matches!(outcome, Outcome::Stored | Outcome::StoredWithoutShards) {

@@ -70,6 +70,14 @@ impl<C> VolumeState<C> {
         Ok(Some(cache))
     }
 
+    /// The backlog includes direct writes. Otherwise a closed loop would refill the cache array's queue
+    /// as fast as it drains, and stay at that array's rate.
+    pub(super) fn is_bulk_load(&self) -> bool {
+        self.config.write_routing == WriteRouting::Automatic
+            && (self.sent_operation_count >= self.config.direct_write_backlog
+                || self.write_rate.get_sectors_per_second(self.now) > self.config.direct_write_rate)
+    }
+
     fn get_open_direct_write(&self, key: EntryKey, cache: usize) -> Option<WritePosition> {
         Some(self.sectors[key].last_write).filter(|&write| write.array != cache && !self.is_committed(write))
     }
@@ -90,8 +98,7 @@ impl<C> VolumeState<C> {
             WriteRouting::Automatic => {
                 target.is_discard
                     || self.get_open_direct_write(target.entry, cache).is_some()
-                    || self.arrays[cache].get_open_write_count() >= self.config.direct_write_backlog
-                    || self.write_rate.get_sectors_per_second(self.now) > self.config.direct_write_rate
+                    || self.is_bulk_load()
                     || !self.lines.waiters.is_empty()
                     || !self.has_lines_for(id)
             }

@@ -66,6 +66,8 @@ pub struct VolumeState<C> {
     /// Whether an operation waits for a confirmation that has not been sent.
     pub(super) is_confirmation_requested: bool,
     pub(super) open_load_count: usize,
+    /// Open operations whose writes have been sent.
+    pub(super) sent_operation_count: usize,
     pub(super) write_rate: RateMeter,
     /// When to look for expired operations next.
     pub(super) expiry_deadline: Option<Timestamp>,
@@ -95,6 +97,7 @@ impl<C> VolumeState<C> {
             confirmations: Barrier::default(),
             is_confirmation_requested: false,
             open_load_count: 0,
+            sent_operation_count: 0,
             write_rate: RateMeter::default(),
             expiry_deadline: None,
             zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes())),
@@ -234,6 +237,7 @@ impl<C> VolumeState<C> {
     pub(super) fn remove_operation(&mut self, id: OperationId) -> OpenOperation<C> {
         self.release_locks(id);
         let operation = self.scheduler.remove(id);
+        self.sent_operation_count -= usize::from(operation.is_sent);
         for target in &operation.targets {
             self.sectors.unpin(target.entry);
         }

@@ -70,6 +70,7 @@ impl<C> VolumeState<C> {
         self.write_rate.add_sectors(self.now, sector_count as u64);
 
         self.scheduler[id].is_sent = true;
+        self.sent_operation_count += 1;
         self.release_locks(id);
         self.wait_for_commit(position, id);
         // A commit on the deciding array is itself a confirmation.

@@ -125,8 +125,10 @@ impl<C> VolumeState<C> {
         }
     }
 
+    /// A bulk load counts, because a sector cannot be written directly while it has a line.
     fn is_under_pressure(&self, home: usize) -> bool {
         !self.lines.waiters.is_empty()
+            || self.is_bulk_load()
             || self.arrays[home].write_back_queue.len() >= self.lines.pressure_threshold
     }
 

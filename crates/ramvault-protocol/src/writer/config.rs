@@ -18,6 +18,7 @@ pub struct WriterConfig {
     /// have it, and members decode their own spares if one falls silent.
     pub omit_spares: bool,
     /// New writes wait, and so share an entry, while this many entries are uncommitted. A full entry never waits.
+    /// Reads share a request in the same way.
     pub max_open_entries: usize,
     /// How long a commit waits for another message to carry it to the members.
     pub notice_delay: Duration,

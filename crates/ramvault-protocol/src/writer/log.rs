@@ -67,6 +67,11 @@ impl Log {
             .filter(|&index| index < self.tail.len())
     }
 
+    fn has_full_entry_queued(&self) -> bool {
+        let weights = self.queue.iter().take(MAX_ENTRY_WRITES).map(|queued| queued.writes.len().max(1));
+        weights.sum::<usize>() >= MAX_ENTRY_WRITES
+    }
+
     /// Erases the committed entries that every member holds, and those beyond `limit`.
     pub fn trim_tail(&mut self, held_by_all: Version, limit: usize) {
         while self.get_tail_start() <= self.commit
@@ -88,8 +93,7 @@ impl ArrayWriter {
             let room = self.config.window.saturating_sub(self.log.uncommitted_weight);
             let has_room = room >= first.writes.len().max(1) || self.log.uncommitted_weight == 0;
             let open_count = (self.log.assigned.0 - self.log.commit.0) as usize;
-            if !has_room
-                || (open_count >= self.config.max_open_entries && self.log.queue.len() < MAX_ENTRY_WRITES)
+            if !has_room || (open_count >= self.config.max_open_entries && !self.log.has_full_entry_queued())
             {
                 break;
             }

@@ -49,6 +49,15 @@ impl Reads {
         find_earliest([retry_time, self.queue.front().map(|read| read.deadline)])
     }
 
+    /// A partial batch waits behind `open_limit` others, so batches grow with the round trip. A batch that
+    /// has timed out does not count, because it may never finish.
+    fn can_start_batch(&self, open_limit: usize) -> bool {
+        let count_open = || self.batches.iter().filter(|batch| batch.retry_count == 0).count();
+        !self.queue.is_empty()
+            && self.batches.len() < MAX_OPEN_BATCHES
+            && (self.queue.len() >= MAX_FETCH_SECTORS || count_open() < open_limit)
+    }
+
     pub fn record_commit(&mut self, writes: Vec<SectorWrite>) {
         for batch in &mut self.batches {
             for (sector, value) in &writes {
@@ -87,7 +96,7 @@ impl ArrayWriter {
             let batch = self.reads.batches.swap_remove(index);
             self.retry_batch(batch);
         }
-        while !self.reads.queue.is_empty() && self.reads.batches.len() < MAX_OPEN_BATCHES {
+        while self.reads.can_start_batch(self.config.max_open_entries) {
             let read_count = self.reads.queue.len().min(MAX_FETCH_SECTORS);
             let mut reads: Vec<_> = self.reads.queue.drain(..read_count).collect();
             reads.sort_by_key(|read| read.sector);

@@ -6,6 +6,7 @@
 
 mod array;
 mod descriptors;
+mod inbox;
 mod senders;
 mod shared_state;
 mod signal;
@@ -14,17 +15,17 @@ mod worker;
 
 use std::cell::Cell;
 use std::fmt;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use futures_channel::oneshot;
-use parking_lot::Mutex;
 use ramvault_protocol::volume::{
     Operation, OperationId, SectorValue, UpdateDecision, VolumeLayout, VolumeStatus,
 };
 use ramvault_protocol::{ArrayCommand, ArrayEvent, Timestamp};
 
 pub(crate) use self::descriptors::reserve_descriptors;
-use self::shared_state::{Effects, Request, SharedState};
+use self::shared_state::{Effects, Request, SharedState, Submission};
 use self::signal::WorkerSignal;
 use crate::Error;
 use crate::body_reserve::BodyReserve;
@@ -35,6 +36,9 @@ use crate::operation::OutcomeReceiver;
 /// cache array's thread.
 const TIMER_WORKER: usize = 0;
 
+/// Beyond this many queued submissions, a caller waits for the lock and applies them itself.
+const MAX_QUEUED_SUBMISSIONS: usize = 256;
+
 thread_local! {
     /// Keeps the allocations of `Effects` between operations.
     static REUSABLE_EFFECTS: Cell<Effects> = Cell::default();
@@ -44,7 +48,10 @@ pub(crate) struct Driver {
     pub body_reserve: BodyReserve,
     clock_origin: Instant,
     layout: VolumeLayout,
+    /// Not `parking_lot`'s, whose fair unlock hands the lock to a thread that may wait for a CPU.
     state: Mutex<SharedState>,
+    /// Operations that the next holder of `state` submits.
+    submissions: Mutex<Vec<Submission>>,
     /// By worker.
     signals: Vec<WorkerSignal>,
 }
@@ -58,8 +65,8 @@ pub(crate) enum UpdateInput {
 /// What a worker must do next, besides its commands.
 struct Instructions {
     is_stopping: bool,
-    /// When the timer worker must call `exchange` again.
-    deadline: Option<Timestamp>,
+    /// When the worker must call `exchange` again.
+    deadline: Timestamp,
 }
 
 impl Driver {
@@ -69,6 +76,15 @@ impl Driver {
 
     fn get_time(&self) -> Timestamp {
         self.clock_origin.elapsed()
+    }
+
+    /// `ExitGuard` needs the state after a panic, so poisoning is ignored.
+    fn lock_state(&self) -> MutexGuard<'_, SharedState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn lock_submissions(&self) -> MutexGuard<'_, Vec<Submission>> {
+        self.submissions.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Runs `input` under the lock, then performs the state machine's outputs outside it.
@@ -86,7 +102,10 @@ impl Driver {
         let mut effects = REUSABLE_EFFECTS.try_with(Cell::take).unwrap_or_default();
         let now = self.get_time();
         let output = {
-            let mut state = self.state.lock();
+            let mut state = self.lock_state();
+            // Before any other input, so that each thread's calls take effect in order.
+            std::mem::swap(&mut state.submissions, &mut self.lock_submissions());
+            state.apply_submissions(now, &mut effects);
             let result = input(&mut state, now);
             state.collect_effects(now, &mut effects);
             read_output(&mut state, result)
@@ -99,16 +118,15 @@ impl Driver {
     /// Submits `operation`, or completes it with the error that its validation returned.
     pub fn submit(&self, operation: Result<Operation, Error>) -> OutcomeReceiver {
         let (sender, receiver) = oneshot::channel();
-        self.apply_input(|state, now| match (state.get_open_volume(), operation) {
-            (Ok(volume), Ok(operation)) => {
-                volume.submit(now, operation, Request { sender, submit_time: now })
-            }
-            (Err(error), _) | (_, Err(error)) => {
-                state.metrics.record_error(&error);
-                // The receiver is not polled yet, so this wakes no task under the lock.
-                let _ = sender.send(Err(error));
-            }
-        });
+        let request = Request { sender, submit_time: self.get_time() };
+        let mut submissions = self.lock_submissions();
+        submissions.push((operation, request));
+        // The first caller applies the operations that others queue while it waits for the lock.
+        let must_apply = submissions.len() == 1 || submissions.len() >= MAX_QUEUED_SUBMISSIONS;
+        drop(submissions);
+        if must_apply {
+            self.apply_input(|_, _| ());
+        }
         receiver
     }
 
@@ -147,7 +165,7 @@ impl Driver {
     }
 
     pub fn get_metrics(&self) -> Metrics {
-        let state = self.state.lock();
+        let state = self.lock_state();
         let mut metrics = state.metrics.clone();
         metrics.0.connected_member_count = state.links.iter().map(|links| links.connected_count as u64).sum();
         if let Some(volume) = &state.volume {
@@ -167,15 +185,19 @@ impl Driver {
         commands: &mut Vec<(usize, ArrayCommand)>,
     ) -> Instructions {
         let deliver_events = |state: &mut SharedState, now| {
-            let Some(volume) = &mut state.volume else { return events.clear() };
+            let Some(volume) = &mut state.volume else {
+                events.clear();
+                return now;
+            };
             for (array, event) in events.drain(..) {
                 volume.handle_event(now, array, event);
             }
             if worker == TIMER_WORKER && volume.poll_timeout().is_some_and(|deadline| deadline <= now) {
                 volume.handle_timeout(now);
             }
+            now
         };
-        self.apply_input_then(deliver_events, |state, ()| state.take_commands(worker, commands))
+        self.apply_input_then(deliver_events, |state, now| state.take_commands(now, worker, commands))
     }
 
     fn record_worker_exit(&self, has_failed: bool) {

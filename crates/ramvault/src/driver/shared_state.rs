@@ -4,9 +4,10 @@ use std::mem;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use ramvault_protocol::volume::{Body, Outcome, VolumeError, VolumeState, VolumeStatus};
+use ramvault_protocol::volume::{Body, Operation, Outcome, VolumeError, VolumeState, VolumeStatus};
 use ramvault_protocol::{ArrayCommand, Epoch, Timestamp};
 
+use super::inbox::{BatchPolicy, Inbox};
 use super::signal::WorkerSignal;
 use super::{Instructions, TIMER_WORKER};
 use crate::metrics::Metrics;
@@ -23,6 +24,9 @@ pub(super) struct Request {
     pub sender: OutcomeSender,
     pub submit_time: Timestamp,
 }
+
+/// An operation, or the error that its validation returned.
+pub(super) type Submission = (Result<Operation, Error>, Request);
 
 /// One array's sessions, as its worker last reported them.
 #[derive(Clone, Default)]
@@ -43,17 +47,12 @@ enum Phase {
     Stopping,
 }
 
-#[derive(Default)]
-struct Inbox {
-    commands: Vec<(usize, ArrayCommand)>,
-    /// Whether the worker has been notified since it last took its commands.
-    is_notified: bool,
-}
-
 pub(super) struct SharedState {
     /// `None` once a worker has exited.
     pub volume: Option<VolumeState<Request>>,
     pub metrics: Metrics,
+    /// Empty between lock holds.
+    pub submissions: Vec<Submission>,
     /// By array.
     pub links: Vec<ArrayLinks>,
     /// The worker of each array.
@@ -100,9 +99,10 @@ impl SharedState {
         Self {
             volume: Some(volume),
             metrics: Metrics::default(),
+            submissions: Vec::new(),
             links: vec![ArrayLinks::default(); array_workers.len()],
+            inboxes: (0..worker_count).map(|_| Inbox::new(array_workers.len())).collect(),
             array_workers,
-            inboxes: (0..worker_count).map(|_| Inbox::default()).collect(),
             workers_to_notify: Vec::new(),
             timer_deadline: Timestamp::MAX,
             phase: Phase::Open,
@@ -141,6 +141,20 @@ impl SharedState {
         error
     }
 
+    pub fn apply_submissions(&mut self, now: Timestamp, effects: &mut Effects) {
+        let mut submissions = mem::take(&mut self.submissions);
+        for (operation, request) in submissions.drain(..) {
+            match (self.get_open_volume(), operation) {
+                (Ok(volume), Ok(operation)) => volume.submit(now, operation, request),
+                (Err(error), _) | (_, Err(error)) => {
+                    self.metrics.record_error(&error);
+                    effects.completions.push((request.sender, Err(error)));
+                }
+            }
+        }
+        self.submissions = submissions;
+    }
+
     pub fn collect_effects(&mut self, now: Timestamp, effects: &mut Effects) {
         self.advance_close(now);
         while let Some(completion) = self.volume.as_mut().and_then(VolumeState::poll_completion) {
@@ -152,8 +166,10 @@ impl SharedState {
         }
         while let Some((array, command)) = self.volume.as_mut().and_then(VolumeState::poll_command) {
             let worker = self.array_workers[array];
-            self.inboxes[worker].commands.push((array, command));
-            self.notify_worker(worker);
+            let policy = self.get_batch_policy(worker);
+            if self.inboxes[worker].push_command(now, array, command, policy) {
+                self.notify_worker(worker);
+            }
         }
         if let Some(volume) = &mut self.volume {
             volume.take_released_bodies(&mut effects.released_bodies);
@@ -177,6 +193,14 @@ impl SharedState {
         Some((self.attach_sender.take()?, result))
     }
 
+    fn get_batch_policy(&self, worker: usize) -> BatchPolicy {
+        let Some(volume) = &self.volume else { return BatchPolicy::IMMEDIATE };
+        let layout = volume.get_layout();
+        let policy = BatchPolicy::for_home(volume.get_open_operation_count(), layout.home_count());
+        let is_cache_worker = layout.cache_array().is_some_and(|cache| self.array_workers[cache] == worker);
+        if is_cache_worker { policy.for_confirmation() } else { policy }
+    }
+
     fn notify_worker(&mut self, worker: usize) {
         if !mem::replace(&mut self.inboxes[worker].is_notified, true) {
             self.workers_to_notify.push(worker);
@@ -195,15 +219,15 @@ impl SharedState {
 
     pub fn take_commands(
         &mut self,
+        now: Timestamp,
         worker: usize,
         commands: &mut Vec<(usize, ArrayCommand)>,
     ) -> Instructions {
-        let inbox = &mut self.inboxes[worker];
-        inbox.is_notified = false;
-        mem::swap(&mut inbox.commands, commands);
-        let deadline = if worker == TIMER_WORKER { self.get_deadline() } else { None };
+        let policy = self.get_batch_policy(worker);
+        let mut deadline = self.inboxes[worker].take_commands(now, policy, commands);
         if worker == TIMER_WORKER {
-            self.timer_deadline = deadline.unwrap_or(Timestamp::MAX);
+            self.timer_deadline = self.get_deadline().unwrap_or(Timestamp::MAX);
+            deadline = deadline.min(self.timer_deadline);
         }
         Instructions { is_stopping: self.phase == Phase::Stopping, deadline }
     }

@@ -1,12 +1,11 @@
 //! Assigns the arrays to worker threads and starts them.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_channel::oneshot;
 use mio::{Poll, Waker};
-use parking_lot::Mutex;
 use ramvault_channel::{LocalNode, generate_random_bytes};
 use ramvault_protocol::volume::VolumeState;
 use ramvault_protocol::{ArrayWriter, Epoch, Timestamp, WriterSetup};
@@ -91,6 +90,7 @@ impl Driver {
             clock_origin: Instant::now(),
             layout,
             state,
+            submissions: Mutex::default(),
             signals,
         });
 

@@ -22,7 +22,7 @@ pub(super) struct Worker {
     /// How long to poll instead of sleep after traffic.
     polling_duration: Duration,
     polling_deadline: Timestamp,
-    /// When the volume's timers are due, if this is the timer worker.
+    /// When a batch of commands is due, or the volume's timers if this is the timer worker.
     volume_deadline: Timestamp,
     readiness: Events,
     events: Vec<(usize, ArrayEvent)>,
@@ -51,7 +51,7 @@ impl Worker {
             for array in self.arrays.iter_mut().filter(|array| array.deadline <= now) {
                 array.receive(now, &mut self.events);
                 if let Some(links) = array.take_changed_links() {
-                    driver.state.lock().links[array.index] = links;
+                    driver.lock_state().links[array.index] = links;
                 }
             }
             let is_notified = driver.signals[self.index].take_notification();
@@ -63,7 +63,7 @@ impl Worker {
                 if instructions.is_stopping {
                     return self.arrays.iter_mut().for_each(|array| array.send_final_commit(now));
                 }
-                self.volume_deadline = instructions.deadline.unwrap_or(Timestamp::MAX);
+                self.volume_deadline = instructions.deadline;
                 self.dispatch_commands(now);
             }
             for array in self.arrays.iter_mut().filter(|array| array.deadline <= now) {

@@ -1,0 +1,114 @@
+//! The commands that wait for one worker. Under a deep queue they also wait for each other, because a
+//! batch costs a wakeup of every member whatever its size (journal/throughput.md).
+
+use std::time::Duration;
+
+use ramvault_protocol::{ArrayCommand, Timestamp};
+
+/// With fewer open operations, latency matters more than CPU time and nothing waits.
+const MIN_OPEN_OPERATIONS: usize = 256;
+/// One read request, or two entries.
+const MAX_BATCH_SECTORS: usize = 128;
+/// A batch that does not fill waits this long for each sector of its size.
+const DELAY_PER_SECTOR: Duration = Duration::from_micros(100);
+
+/// When an array's queued commands go to its worker.
+#[derive(Clone, Copy)]
+pub(super) struct BatchPolicy {
+    sector_count: usize,
+    delay: Duration,
+}
+
+impl BatchPolicy {
+    pub const IMMEDIATE: Self = Self { sector_count: 0, delay: Duration::ZERO };
+
+    /// A batch is one home's share of the open operations. Filling it takes about one round trip at any
+    /// load, and a closed loop of any depth still fills it.
+    pub fn for_home(open_operation_count: usize, home_count: usize) -> Self {
+        let sector_count = (open_operation_count / home_count).min(MAX_BATCH_SECTORS);
+        if open_operation_count < MIN_OPEN_OPERATIONS {
+            return Self::IMMEDIATE;
+        }
+        Self { sector_count, delay: DELAY_PER_SECTOR * sector_count as u32 }
+    }
+
+    /// A confirmation may wait for a fraction of the time that its operations spend in a home's batch.
+    pub fn for_confirmation(self) -> Self {
+        Self { sector_count: 1, delay: self.delay / 10 }
+    }
+}
+
+#[derive(Default)]
+struct Batch {
+    commands: Vec<ArrayCommand>,
+    sector_count: usize,
+    start: Timestamp,
+}
+
+impl Batch {
+    fn get_due_time(&self, policy: BatchPolicy) -> Timestamp {
+        if self.sector_count >= policy.sector_count { Timestamp::ZERO } else { self.start + policy.delay }
+    }
+}
+
+pub(super) struct Inbox {
+    /// By array.
+    batches: Vec<Batch>,
+    /// The arrays whose batch has commands.
+    pending_arrays: Vec<usize>,
+    /// When the worker calls `take_commands` without a notification.
+    deadline: Timestamp,
+    /// Whether the worker has been notified since it last took its commands.
+    pub is_notified: bool,
+}
+
+impl Inbox {
+    pub fn new(array_count: usize) -> Self {
+        let batches = (0..array_count).map(|_| Batch::default()).collect();
+        Self { batches, pending_arrays: Vec::new(), deadline: Timestamp::MAX, is_notified: false }
+    }
+
+    /// Returns whether the worker must be notified.
+    pub fn push_command(
+        &mut self,
+        now: Timestamp,
+        array: usize,
+        command: ArrayCommand,
+        policy: BatchPolicy,
+    ) -> bool {
+        let batch = &mut self.batches[array];
+        if batch.commands.is_empty() {
+            batch.start = now;
+            self.pending_arrays.push(array);
+        }
+        batch.sector_count += match &command {
+            ArrayCommand::Write { writes, .. } => writes.len(),
+            ArrayCommand::Confirm { .. } => 0,
+            ArrayCommand::Attach { .. } | ArrayCommand::Read { .. } | ArrayCommand::WaitStable { .. } => 1,
+        };
+        batch.commands.push(command);
+        batch.get_due_time(policy) < self.deadline
+    }
+
+    /// Appends the batches that are due to `commands`, and returns when the next one is.
+    pub fn take_commands(
+        &mut self,
+        now: Timestamp,
+        policy: BatchPolicy,
+        commands: &mut Vec<(usize, ArrayCommand)>,
+    ) -> Timestamp {
+        (self.is_notified, self.deadline) = (false, Timestamp::MAX);
+        self.pending_arrays.retain(|&array| {
+            let batch = &mut self.batches[array];
+            let due_time = batch.get_due_time(policy);
+            if due_time <= now {
+                batch.sector_count = 0;
+                commands.extend(batch.commands.drain(..).map(|command| (array, command)));
+            } else {
+                self.deadline = self.deadline.min(due_time);
+            }
+            due_time > now
+        });
+        self.deadline
+    }
+}
