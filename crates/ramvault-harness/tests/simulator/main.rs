@@ -2,6 +2,7 @@
 //! `RAMVAULT_TRACE=1` prints every step of a scripted test.
 
 mod host_inputs;
+mod latency;
 mod rare_schedules;
 mod regressions;
 mod sweep;

@@ -1,0 +1,68 @@
+//! The sweep delays only a share of the messages. Here every message takes half a round trip.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ramvault_harness::simulator::{Cluster, ClusterConfig, Envelope, ReadValue};
+use ramvault_protocol::{Role, Timestamp};
+
+/// In simulated time, so the limit does not depend on the machine.
+const MAX_ROUND_TRIPS: u32 = 100;
+
+struct DistantCluster {
+    cluster: Cluster,
+    round_trip: Duration,
+    in_flight: VecDeque<(Timestamp, Envelope)>,
+}
+
+impl DistantCluster {
+    fn wait_until(&mut self, description: &str, condition: impl Fn(&Cluster) -> bool) {
+        let Self { cluster, round_trip, in_flight } = self;
+        let start = cluster.get_time();
+        while !condition(cluster) {
+            let now = cluster.get_time();
+            assert!(now < start + *round_trip * MAX_ROUND_TRIPS, "round trip {round_trip:?}: {description}");
+            in_flight
+                .extend(cluster.take_held(|_| true).into_iter().map(|sent| (now + *round_trip / 2, sent)));
+            while let Some((_, sent)) = in_flight.pop_front_if(|(arrival_time, _)| *arrival_time <= now) {
+                cluster.deliver(sent);
+            }
+            cluster.run_for(*round_trip / 100);
+        }
+    }
+}
+
+#[test]
+fn seals_and_refills_finish_when_the_round_trip_exceeds_every_first_timeout() {
+    for (round_trip_ms, omit_spares) in [(20, false), (60, false), (200, false), (200, true)] {
+        let mut config = ClusterConfig::new(10, 3);
+        config.writer.omit_spares = omit_spares;
+        let mut cluster = Cluster::new(config);
+        cluster.hold_messages(|_| true);
+        let round_trip = Duration::from_millis(round_trip_ms);
+        let mut distant = DistantCluster { cluster, round_trip, in_flight: VecDeque::new() };
+
+        let writer = distant.cluster.begin_attach(0);
+        distant.wait_until("the writer attaches", |cluster| cluster.is_attached(writer));
+        let token = distant.cluster.begin_write(writer, 0, 1);
+        distant.wait_until("a write commits", |cluster| cluster.is_committed(writer, token));
+
+        let joiners = [0, 5, 12].map(|slot| distant.cluster.restart_member(0, slot));
+        for _ in 0..5 {
+            let token = distant.cluster.begin_write(writer, 0, 2);
+            distant.wait_until("a write commits during the joins", |cluster| {
+                cluster.is_committed(writer, token)
+            });
+        }
+        distant.wait_until("the joiners vote", |cluster| {
+            joiners.iter().all(|&joiner| cluster.get_status(joiner).role == Role::Voter)
+        });
+
+        distant.cluster.kill(writer);
+        let successor = distant.cluster.begin_attach(0);
+        distant.wait_until("a successor attaches", |cluster| cluster.is_attached(successor));
+        let token = distant.cluster.begin_read(successor, 0);
+        distant.wait_until("a read ends", |cluster| cluster.get_read_value(successor, token).is_some());
+        assert_eq!(distant.cluster.get_read_value(successor, token), Some(ReadValue::Written(2)));
+    }
+}
