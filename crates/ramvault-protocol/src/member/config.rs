@@ -69,7 +69,7 @@ impl Default for MemberConfig {
             scrub_period: Duration::from_secs(15 * 60),
             min_scrub_interval: Duration::from_millis(100),
             refill_mode: RefillMode::default(),
-            refill_window: 32,
+            refill_window: 192,
             refill_duration: Duration::from_secs(3),
             min_refill_rate: 16_000,
         }
