@@ -54,7 +54,8 @@ impl Scenario {
         rules.push(fixture.drop_frames(*array, Parties::CLIENTS, Parties::from_slots(holder_count..13)));
         let unknown_count = recorder.summarize_load().unknown_count;
         recorder.send_operations(&signer, (0..OPEN_WRITE_COUNT).map(|sector| Operation::Write { sector }));
-        fixture.wait_for_members(*array, &holders, |member| member.provisional_count > 0);
+        // A smaller count could be the release of an earlier write's line, which all members have.
+        fixture.wait_for_members(*array, &holders, |member| member.provisional_count >= 64);
         drop(signer);
         fixture.proxy().disconnect(*array, Parties::CLIENTS);
         fixture.proxy().remove_rules(&rules);
@@ -75,8 +76,9 @@ fn check_resolution_without_successor(array: usize) -> Duration {
     let mut max_duration = Duration::ZERO;
     // 4 holders cannot decode, so the seal rolls back. 13 holders make it roll forward.
     for holder_count in [4, 13] {
+        let before = fixture.get_status(array, 0).unwrap().member.counters;
         scenario.orphan_writes(holder_count);
-        let (crash_time, before) = (Instant::now(), fixture.get_status(array, 0).unwrap().member.counters);
+        let crash_time = Instant::now();
         for array in 0..=array {
             fixture
                 .wait_for_members(array, &fixture.list_slots(array), |member| member.provisional_count == 0);
@@ -84,8 +86,8 @@ fn check_resolution_without_successor(array: usize) -> Duration {
         max_duration = max_duration.max(crash_time.elapsed());
         let after = fixture.wait_until_stable(array)[0].member.counters;
         match holder_count {
-            4 => assert!(after.rollbacks > before.rollbacks),
-            _ => assert!(after.roll_forwards > before.roll_forwards),
+            4 => assert!(after.rollbacks > before.rollbacks, "array {array}: {after:?}"),
+            _ => assert!(after.roll_forwards > before.roll_forwards, "array {array}: {after:?}"),
         }
         scenario.verify_history();
     }
