@@ -7,4 +7,5 @@ Found by the simulator's progress check, in 1 of 450,000 seeds.
 3. A proposer that has failed backs off longer than the others, so the ten voters take turns. The first to reach three failures came after 26 rounds and 45 s.
 
 Each voter now counts the stalled ballots of every proposer. A ballot counts only if it leveled for four retry timeouts, so
-competing proposers do not force a level. In the scripted schedule, `an_undecodable_orphan_delays_a_seal_by_seconds_at_most`, the attach takes 1.3 s.
+competing proposers do not force a level.
+`an_undecodable_orphan_delays_a_seal_by_seconds_at_most` is the schedule, and requires the attach within 5 s.

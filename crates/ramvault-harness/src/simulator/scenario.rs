@@ -161,7 +161,8 @@ impl Scenario {
             action_count: random.choose(&[30, 80, 200]),
             step_count: 500 * (data_count + parity_count) as u64,
             has_lost_sector,
-            has_final_outage: random.draw_bool(0.4),
+            // A seal does not give up on an undecodable write while a member is merely silent.
+            has_final_outage: random.draw_bool(0.4) && !has_lost_sector,
             cluster,
             volume,
         }

@@ -184,42 +184,47 @@ fn a_read_waits_for_a_member_that_has_just_become_a_voter() {
     assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
 }
 
+/// Leaves sector 0 with the value 1, and an orphan on slots 0 to 4 that one corrupt cell makes undecodable.
+fn create_undecodable_orphan() -> Cluster {
+    let mut cluster = Cluster::new(ClusterConfig::new(10, 3));
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.write(writer, 0, 1);
+    cluster.wait_until_stable(writer);
+    let holders = members[..5].to_vec();
+    cluster.drop_messages(move |sent| sent.from == writer && !holders.contains(&sent.to));
+    cluster.begin_write(writer, 0, 2);
+    cluster.run_for(Duration::from_millis(1));
+    cluster.kill(writer);
+    cluster.corrupt(members[0], 0, Corruption::FlipLogBit(FIRST_SHARD_BIT));
+    cluster
+}
+
 #[test]
 fn an_undecodable_orphan_delays_a_seal_by_seconds_at_most() {
-    let mut cluster = Cluster::new(ClusterConfig::new(10, 3));
-    let (old_writer, members) = (cluster.attach(0), cluster.get_members(0));
-    cluster.write(old_writer, 1, 1);
-    cluster.wait_until_stable(old_writer);
-    let holders = members[..5].to_vec();
-    cluster.drop_messages(move |sent| sent.from == old_writer && !holders.contains(&sent.to));
-    cluster.begin_write(old_writer, 0, 2);
-    cluster.run_for(Duration::from_millis(1));
-    cluster.kill(old_writer);
-    // The three that died may have had the write, so the seal must keep it.
-    members[10..].iter().for_each(|&member| cluster.kill(member));
+    let mut cluster = create_undecodable_orphan();
+    // These three may have had the write, so the seal must keep it.
     cluster.declare_sector_lost(0, 0);
-    cluster.corrupt(members[0], 0, Corruption::FlipLogBit(FIRST_SHARD_BIT));
-
+    for slot in 10..13 {
+        cluster.restart_member(0, slot);
+    }
     let writer = cluster.begin_attach(0);
     assert!(cluster.run_until(Duration::from_secs(5), |cluster| cluster.is_attached(writer)));
-    assert_eq!(cluster.read(writer, 1), ReadValue::Written(1));
+    assert_eq!(cluster.read(writer, 1), ReadValue::Unwritten);
     assert_eq!(cluster.read(writer, 0), ReadValue::Corrupt);
 }
 
 #[test]
-fn an_entry_whose_spares_are_undecodable_does_not_block_later_commits() {
-    let mut config = ClusterConfig::new(4, 1);
-    config.writer.omit_spares = true;
-    let mut cluster = Cluster::new(config);
-    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
-    cluster.wait_until_stable(writer);
-    cluster.kill(members[4]);
-    cluster.begin_write(writer, 0, 1);
-    cluster.run_for(Duration::from_millis(1));
-    cluster.declare_sector_lost(0, 0);
-    cluster.corrupt(members[0], 0, Corruption::FlipLogBit(FIRST_SHARD_BIT));
+fn a_seal_waits_for_a_slow_member_before_it_commits_an_undecodable_orphan() {
+    let mut cluster = create_undecodable_orphan();
+    let isolation = cluster.isolate(&cluster.get_members(0)[10..11]);
+    for slot in 11..13 {
+        cluster.restart_member(0, slot);
+    }
+    let writer = cluster.begin_attach(0);
+    assert!(!cluster.run_until(Duration::from_secs(20), |cluster| cluster.is_attached(writer)));
 
-    cluster.write(writer, 1, 2);
-    assert_eq!(cluster.read(writer, 1), ReadValue::Written(2));
-    assert_eq!(cluster.read(writer, 0), ReadValue::Corrupt);
+    cluster.remove_rule(isolation);
+    cluster.wait_until("the writer attaches", |cluster| cluster.is_attached(writer));
+    assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
+    assert!(!cluster.has_exceeded_limit(0));
 }

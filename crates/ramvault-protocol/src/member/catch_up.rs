@@ -43,8 +43,6 @@ pub(super) struct CatchUp {
     /// The oldest entry without spares, and when the member stops waiting for `stable` to pass it.
     spare_timer: Option<(Version, Timestamp)>,
     spares_needed_through: Version,
-    /// Set while damage keeps an uncommitted entry from getting its spares. Only a seal resolves that.
-    pub blocked_since: Option<Timestamp>,
     /// Refill could not tell the version of some sector, so this member's log is incomplete through here.
     pub incomplete_through: Version,
 }
@@ -88,7 +86,6 @@ impl Member {
         if need.is_none_or(|need| need.after != catch_up.after) {
             catch_up.after = need.map_or(Version(0), |need| need.after);
             (catch_up.deadline, catch_up.request, catch_up.attempt_count) = (None, None, 0);
-            catch_up.blocked_since = None;
         }
         if need.is_some() {
             catch_up.deadline.get_or_insert(self.now + self.config.retry_timeout);
@@ -248,17 +245,10 @@ impl Member {
                 }
                 let resolution =
                     decode_version(self.geometry, &mut self.code, sector, version, answers.into_iter());
-                if matches!(resolution, Resolution::Undecodable(_)) {
-                    if !self.is_damage_evident(version, replies) {
-                        return version.previous();
-                    }
-                    if !self.may_store_undecodable(version) {
-                        // The writer resends a missing entry, but no spare.
-                        if self.sequence.contains(version) {
-                            self.catch_up.blocked_since.get_or_insert(self.now);
-                        }
-                        return version.previous();
-                    }
+                if matches!(resolution, Resolution::Undecodable(_))
+                    && !(self.is_damage_evident(version, replies) && self.may_store_undecodable(version))
+                {
+                    return version.previous();
                 }
                 encode_resolution(
                     self.geometry,

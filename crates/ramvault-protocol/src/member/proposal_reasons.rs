@@ -131,7 +131,6 @@ impl Member {
         find_earliest([
             self.reasons.since,
             self.acceptor.sealed_since,
-            self.catch_up.blocked_since,
             has_provisional.then(|| self.writer.last_message_time + self.config.orphan_timeout),
             oldest_request.map(|since| since + self.config.vacancy_timeout),
         ])
@@ -163,9 +162,14 @@ impl Member {
             && probe.writer_silent_voters.len() >= self.geometry.read_quorum();
         self.is_sealed()
             || has_orphans
-            || self.catch_up.blocked_since.is_some()
             || self.reasons.has_request()
             || self.record.iter_members().any(|(slot, _)| self.is_vacancy_justified(probe, slot))
+    }
+
+    /// Returns true if each member outside `promised` is down: refilling, or named by a `Join`.
+    pub(super) fn are_other_slots_down(&self, promised: SlotSet) -> bool {
+        let voters = self.peers.select(|peer| peer.is_voter).intersection(self.record.get_occupied_slots());
+        voters.difference(promised).iter().all(|slot| self.reasons.joins.contains_key(&slot))
     }
 
     fn is_vacancy_justified(&self, probe: &ProbeResult, slot: Slot) -> bool {

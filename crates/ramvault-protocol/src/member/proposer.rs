@@ -35,6 +35,7 @@ enum Phase {
     Level {
         ballot: Ballot,
         record: Arc<Record>,
+        is_forced: bool,
     },
     Accept {
         ballot: Ballot,
@@ -120,8 +121,7 @@ impl Member {
                 Body::Probe { probe_id }
             }
             Phase::Prepare { ballot, .. } => Body::Prepare { ballot },
-            Phase::Level { ballot, ref record } => {
-                let is_forced = self.acceptor.level_failure_count >= FORCED_LEVEL_FAILURES;
+            Phase::Level { ballot, ref record, is_forced } => {
                 Body::Level { ballot, start: record.start, is_forced }
             }
             Phase::Accept { ballot, ref record } => Body::Accept { ballot, record: record.clone() },
@@ -226,16 +226,24 @@ impl Member {
             }
             Phase::Prepare { ballot, adopted: Some((_, record)), .. } => {
                 self.counters.adopted_records += 1;
-                self.start_phase(Phase::Level { ballot, record });
+                self.start_level(ballot, record, proposal.answered);
             }
             Phase::Prepare { ballot, probe, holdings, adopted: None } => {
                 let record = Arc::new(self.create_next_record(self.choose_start(holdings), &probe));
-                self.start_phase(Phase::Level { ballot, record });
+                self.start_level(ballot, record, proposal.answered);
             }
-            Phase::Level { ballot, record } => self.start_phase(Phase::Accept { ballot, record }),
+            Phase::Level { ballot, record, .. } => self.start_phase(Phase::Accept { ballot, record }),
             Phase::Accept { record, .. } => self.announce_decision(record),
         }
         true
+    }
+
+    /// A forced level can commit an undecodable write over a good value. A member that is merely slow could
+    /// supply the shards, or show that the write never committed, so every such member must have promised.
+    fn start_level(&mut self, ballot: Ballot, record: Arc<Record>, promised: SlotSet) {
+        let is_forced =
+            self.acceptor.level_failure_count >= FORCED_LEVEL_FAILURES && self.are_other_slots_down(promised);
+        self.start_phase(Phase::Level { ballot, record, is_forced });
     }
 
     fn is_phase_complete(&self, proposal: &Proposal) -> bool {

@@ -1,0 +1,60 @@
+# The simulator
+
+## Problem
+
+The bugs that matter need several faults at exact moments. A million seeds had to fit in about ten minutes on 24 cores,
+which leaves 14 ms per seed, and a violation had to be found without drawing every fault that would make it visible.
+
+## Decisions
+
+**Check what members hold, not only what clients see.** A missing spare reaches a client only if the adversary then kills exactly the right members
+before a laggard catches up. The oracle instead removes the worst set of further members after each step, and counts the shards that remain. With spares
+removed from the code, the third seed fails. Of the nine protocol bugs that sweeps found, none gave a client a wrong value: they showed as stale, unerased or
+too few shards, as a needless error, or as a stall.
+
+**Rebuild the log from the wire.** The oracle decodes and decrypts each entry itself. The committed log is then the linearization order, and
+checking a read is a lookup. At the volume, a sector's versions serve the same purpose. A search such as `porcupine-rs` was not tried here: it is
+exponential in the writes of unknown outcome, which these runs produce on purpose. The chaos run uses it, so the two checks are independent.
+
+**Inspect one node per step.** A member's memory is scanned only if the step could have changed it. Checks across members use cached views.
+A seed takes about 3,300 steps and 4 ms with the test profile.
+
+**Count steps between faults, not time.** An exchange takes 0.2 ms of virtual time and a timeout 20 ms or more, so a fault at a random time almost always
+falls between two exchanges. The pause between actions is limited by a number of steps, drawn from 0 to 512 on a logarithmic scale.
+
+**Small geometries carry the sweep.** At 4+1 and 4+2 one fault puts a quorum at its boundary, and a round costs a fraction of the messages.
+30% of the array runs and 10% of the volume runs use 10+3 or 10+5.
+
+## What the mutation run changed
+
+The first version passed 100,000 seeds with two failures, and looked strong. Five of 29 mutations then survived 30,000 seeds and every scripted test.
+
+| survivor | cause | change | result |
+|---|---|---|---|
+| no spares on refill | A refill waits for a read quorum that has applied the write, so a loss needs three replacements behind one laggard | A direct check that a `protected` version has its spare; a script | caught at seed 3. The check also found a real bug, `bugs/missing-spare-taken-for-damage.md` |
+| no epoch order at homes | An unblocked attach ends within a few steps, and members tell the predecessor at once | Seeds that only fork signers and block single writers, starting at the fork | caught at seed 461 |
+| uncommitted write-back | The mutation changed only lines that already had a committed value, and such a line hides the home copy | Mutate the first write of a line | caught at seed 113, by the total balance |
+| serving before the home is attached | Equivalent: the array writer holds commands until it is attached, and members refuse a reader that is not the owner | Remove all three guards | caught |
+| first accepted record adopted | Needs three ballots with different records | Seeds that only disturb ballots; a script | only the script catches it |
+
+Wrong guess: that seeds with 30% to 60% loss and delay of Paxos messages would find the two Paxos mutations. They found neither in 50,000 seeds.
+The probe and the backoff make competing ballots rare, and the level phase is a second promise. Those rules rest on scripted tests.
+
+A mutant's failure is worth reading. One that only removed a notification failed the durability check, which it could not explain. It had shifted the
+schedule onto a real bug, `bugs/forced-level-destroyed-a-good-value.md`.
+
+## False alarms
+
+Each was fixed in the checker, by narrowing an exemption to its cause.
+
+- A corrupted version field detaches the old spare from its cell. Closing that needs a tag check on every overwrite, 86 ns on each of 13 members,
+  against a host that can already write to the member's memory. The spare is removed when `stable` passes it. `docs/testing.md` states the limit.
+- A peer buffers the shard of an old cell that the host has put back.
+- An array that never committed runs no scrub, so it notices neither a corrupt empty cell nor a replaced member.
+- A read can time out after the faults stop, when its timeout of 500 ms is shorter than a member's retry backoff. The final check repeats such a read within its own limit.
+- The same bit flipped twice restores an old cell, for which the limit is tighter. The adversary no longer repeats a bit.
+
+## Not simulated
+
+Sessions, framing and message encoding, the client library's threads, more than 33 sectors per array, and windows near `MAX_WINDOW`.
+The chaos run and the fuzz targets cover the first two.
