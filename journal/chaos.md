@@ -28,14 +28,22 @@ wider by two pipe hops, which can hide a violation shorter than that, and the re
 
 ## Does it catch anything?
 
-MUTATIONS
+Three defects were put into the volume layer, one at a time, and `ramvault chaos --seconds 40` was run on each.
+
+| defect | first version of the faults | now |
+|---|---|---|
+| writes bypass the update lock | `DoubleSpend` in a 2 s run | not rerun |
+| a read returns an uncommitted value | missed: a killed signer's last writes had reached all members, and were rolled forward | `DoubleSpend` in a 7 s run, since they reach only 4 members before the kill |
+| reads are not confirmed | missed: members told the old signer at once that it was fenced. Partitioning it was not enough, probably because its hot sectors waited for writes | `FencedSignerServed` in a 2 s run, since it reads 16 cold sectors before and after the attach |
 
 ## The proxy
 
 It is one mio loop per thread with edge-triggered readiness, and forwards whole frames.
 
-- Keeping 16 KiB of input and output buffer per direction took the `chaos` process to 1.5 GB within a minute at 845 enclaves. Idle
-  directions now keep none. That was not measured by itself; the larger part was refill traffic queued in the proxy.
+- The `chaos` process grew by 11 MB/s at 845 enclaves. The first guess was the 32 KiB that each of 12,000 directions kept, and idle
+  directions now keep none, but the growth stayed. `smaps` showed about 250 malloc arenas of up to 8 MB each, and growth only while statuses
+  were polled. Each status request runs on new threads, which glibc gives its arenas in turn, and each arena keeps its peak. It ends
+  at 8 arenas per core.
 - With shared threads, the cache array's frames queued behind 64 refills, which no real network with separate links would do. It has its own threads now.
 
 ## Tests that were wrong
@@ -44,7 +52,8 @@ It is one mio loop per thread with edge-triggered readiness, and forwards whole 
 |---|---|---|
 | vacant slots | expected `spare_count <= spare_limit`, and saw 4,224 of 4,096. The writer pauses at the limit with writes already sent | the limit plus one window |
 | orphans, rollback | took dropping a `Volume` for a crash, but that finishes its open writes | SIGKILL of a signer process; or a close while its frames are dropped |
+| orphans | once saw no rollback. Any provisional write ended its wait, probably an earlier line release that all members had | waits for 64 |
 | erasure, orphans | held the home's frames before the home had attached, which happens after `attach` returns | an operation on the home comes first |
 
 The frame-fault test at 20,000 updates/s failed once, with 15,936 updates not sent and none refused or wrong. It ran beside a full-size
-chaos run at a load average of 240 on 32 cores. It needs about 5 free cores.
+chaos run at a load average of 240 on 32 cores. At a load average of 54 it passed with no failed update.

@@ -25,3 +25,14 @@ The simulator has no bandwidth limit, so it could not find this.
   none does (`member/refill_window.rs`). It reacts to delay, not to timeouts, because a dead source or random loss
   is no reason to slow down.
 - A decoder's fetch timeout is at least twice the moving average of its replies' latency.
+
+The same command afterwards, with the cache array on its own proxy threads as well:
+
+| | before | after |
+|---|---|---|
+| load average on 32 cores, from other work too | 75-85 | 180-290 |
+| operations refused as unavailable, whole run | 1,362,518 | 264 |
+| peak resident memory of the enclaves | 49 GB | 23 GB |
+| time to full redundancy | 68 s | 76 s |
+
+The time did not improve, on a much busier machine: 15 GB still has to cross the proxy. These are single runs, and the three changes were not measured apart.
