@@ -48,6 +48,19 @@ impl BodyReserve {
         Ok(body)
     }
 
+    /// Wipes and keeps each body that has no other reference. Freeing it could wait for the allocator's
+    /// lock, which the background thread holds during its page faults.
+    pub fn recycle_bodies(&self, bodies: &mut Vec<Body>) {
+        bodies.retain_mut(|body| Arc::get_mut(body).map(|bytes| ramvault_codec::wipe(bytes)).is_some());
+        if !bodies.is_empty()
+            && let Some(mut buffers) = self.buffers.try_lock()
+        {
+            let room = (2 * MAX_BUFFER_COUNT).saturating_sub(buffers.len());
+            buffers.extend(bodies.drain(bodies.len().saturating_sub(room)..));
+        }
+        bodies.clear();
+    }
+
     fn take_buffer(&self) -> Option<Body> {
         let mut buffers = self.buffers.try_lock()?;
         let (body, is_low) = (buffers.pop(), buffers.len() < MAX_BUFFER_COUNT / 2);
@@ -66,7 +79,7 @@ impl Drop for BodyReserve {
 
 /// Returns `None` once the reserve is dropped.
 fn refill_buffers(buffers: &Weak<Mutex<Vec<Body>>>) -> Option<()> {
-    let missing_count = (MAX_BUFFER_COUNT - buffers.upgrade()?.lock().len()).min(MAX_BUFFER_COUNT / 2);
+    let missing_count = MAX_BUFFER_COUNT.saturating_sub(buffers.upgrade()?.lock().len()).min(MAX_BUFFER_COUNT / 2);
     let mut allocated: Vec<_> = (0..missing_count).map(|_| allocate_body(&[])).collect();
     buffers.upgrade()?.lock().append(&mut allocated);
     Some(())

@@ -110,7 +110,7 @@ impl Driver {
             state.collect_effects(now, &mut effects);
             read_output(&mut state, result)
         };
-        effects.perform(&self.signals);
+        effects.perform(&self.signals, &self.body_reserve);
         let _ = REUSABLE_EFFECTS.try_with(|cell| cell.set(effects));
         output
     }

@@ -10,6 +10,7 @@ use ramvault_protocol::{ArrayCommand, Epoch, Timestamp};
 use super::inbox::{BatchPolicy, Inbox};
 use super::signal::WorkerSignal;
 use super::{Instructions, TIMER_WORKER};
+use crate::body_reserve::BodyReserve;
 use crate::metrics::Metrics;
 use crate::operation::OutcomeSender;
 use crate::{ArrayName, ConnectionFailures, Error, UnavailableCause};
@@ -80,9 +81,9 @@ pub(super) struct Effects {
 }
 
 impl Effects {
-    pub fn perform(&mut self, signals: &[WorkerSignal]) {
+    pub fn perform(&mut self, signals: &[WorkerSignal], body_reserve: &BodyReserve) {
         self.workers_to_notify.drain(..).for_each(|worker| signals[worker].notify());
-        self.released_bodies.clear();
+        body_reserve.recycle_bodies(&mut self.released_bodies);
         // A send fails only if the caller has dropped its future.
         for (sender, result) in self.completions.drain(..) {
             let _ = sender.send(result);
