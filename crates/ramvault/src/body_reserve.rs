@@ -79,7 +79,8 @@ impl Drop for BodyReserve {
 
 /// Returns `None` once the reserve is dropped.
 fn refill_buffers(buffers: &Weak<Mutex<Vec<Body>>>) -> Option<()> {
-    let missing_count = MAX_BUFFER_COUNT.saturating_sub(buffers.upgrade()?.lock().len()).min(MAX_BUFFER_COUNT / 2);
+    let missing_count =
+        MAX_BUFFER_COUNT.saturating_sub(buffers.upgrade()?.lock().len()).min(MAX_BUFFER_COUNT / 2);
     let mut allocated: Vec<_> = (0..missing_count).map(|_| allocate_body(&[])).collect();
     buffers.upgrade()?.lock().append(&mut allocated);
     Some(())

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use ramvault_channel::testing::TestKeys;
 use ramvault_channel::{LocalNode, decode_refusal};
-use ramvault_protocol::{Destination, Slot};
-use ramvault_transport::{Address, Listener, Refusal};
+use ramvault_protocol::message::Body;
+use ramvault_protocol::{Destination, Message, Segment, Slot, Transmit};
+use ramvault_transport::{Address, Listener, Refusal, SendJob};
 
 use crate::network::{Network, SLOT_COUNT, bind_loopback};
 use crate::relay::Relay;
@@ -288,4 +289,39 @@ fn a_client_overtakes_a_backlog_between_members() {
     network.get_node(0).is_paused = false;
     network.wait_until(|network| network.get_node(0).received.len() == SLOT_COUNT);
     assert!(network.get_node(0).received[..2].iter().any(|(_, id)| *id == 2));
+}
+
+#[test]
+fn send_jobs_keep_the_order_and_survive_a_closed_link() {
+    let mut network = Network::start();
+    let client = network.connect_client();
+    let (client_key, now) = (network.get_node(client).key, network.get_time());
+    let defer_message = |network: &mut Network, slot, id| {
+        let message = Message { segment: Segment(id), body: Body::GetRecord };
+        let transmit = Transmit { destination: Destination::Address(Slot(slot)), message };
+        network.get_node(client).endpoint.defer_send(now, transmit);
+    };
+    let take_jobs =
+        |network: &mut Network| network.get_node(client).endpoint.take_send_jobs().collect::<Vec<_>>();
+    let finish_jobs = |network: &mut Network, jobs: Vec<SendJob>| {
+        for mut job in jobs {
+            job.run();
+            network.get_node(client).endpoint.finish_send_job(now, job);
+        }
+    };
+    defer_message(&mut network, 1, 0);
+    defer_message(&mut network, 2, 0);
+    let jobs = take_jobs(&mut network);
+    assert_eq!(jobs.len(), 2);
+
+    // While its link is lent, a message waits for the next job.
+    assert!(network.send_message(client, Destination::Address(Slot(1)), 1, 0));
+    assert!(take_jobs(&mut network).is_empty());
+    network.kill_node(2);
+    network.wait_until(|network| !network.get_node(client).endpoint.is_connected(Slot(2)));
+    finish_jobs(&mut network, jobs);
+    let jobs = take_jobs(&mut network);
+    finish_jobs(&mut network, jobs);
+    network.deliver_message(client, Destination::Address(Slot(1)), 1, 2);
+    assert_eq!(network.get_node(1).received[..3], [0, 1, 2].map(|id| (client_key, id)));
 }
