@@ -3,6 +3,7 @@
 use ramvault::Geometry;
 use ramvault_enclave::control::CpuAffinity;
 use rustix::thread::{CpuSet, sched_getaffinity};
+use serde::{Deserialize, Serialize};
 
 use crate::SlotId;
 
@@ -10,6 +11,16 @@ use crate::SlotId;
 const MIN_CPU_COUNT: usize = 16;
 /// The traffic at which a shared CPU is about half busy.
 const SHARED_CPU_BYTES_PER_S: u64 = 200_000_000;
+
+/// Disjoint CPUs for the threads of a signer on a local cluster's machine. Empty lists mean no affinity.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SignerCpus {
+    pub cache_thread: Vec<usize>,
+    /// The threads that submit operations.
+    pub callers: Vec<usize>,
+    /// Includes the home members' CPUs, which bulk traffic needs.
+    pub home_threads: Vec<usize>,
+}
 
 /// The cache array's members share a few CPUs, each home's members share one, and a quarter of the
 /// CPUs is left to the signer. The last cache CPU takes the slots that a commit does not wait for.
@@ -40,6 +51,15 @@ impl CpuPlan {
         let signer_cpus = cpus.split_off(cpu_count - cpu_count / 4);
         let home_cpus = cpus.split_off(cache_cpu_count.min(cpu_count / 2));
         Some(Self { cache_cpus: cpus, home_cpus, signer_cpus, home_count })
+    }
+
+    pub fn get_signer_cpus(&self) -> SignerCpus {
+        let (callers, home_threads) = self.signer_cpus[1..].split_at(self.signer_cpus.len() / 4);
+        SignerCpus {
+            cache_thread: vec![self.signer_cpus[0]],
+            callers: callers.to_vec(),
+            home_threads: [home_threads, &self.home_cpus].concat(),
+        }
     }
 
     pub fn get_affinity(&self, id: SlotId, geometry: Geometry) -> CpuAffinity {
@@ -79,6 +99,11 @@ mod tests {
         };
         assert_eq!(get_cpus(64), [15, 0, 0, 1, 1]);
         assert_eq!(get_cpus(12), [5; 5]);
+        let signer = plan.get_signer_cpus();
+        assert_eq!(
+            [&signer.cache_thread[..], &signer.callers, &signer.home_threads[..2]].concat(),
+            [11, 12, 13, 14]
+        );
         assert_eq!(plan.home_cpus, (2..=10).collect::<Vec<_>>());
     }
 

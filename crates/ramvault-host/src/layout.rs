@@ -45,6 +45,8 @@ pub struct Layout {
     pub generation: u64,
     pub capacity: u64,
     pub arrays: Vec<ArrayLayout>,
+    #[serde(default)]
+    pub signer_cpus: crate::SignerCpus,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

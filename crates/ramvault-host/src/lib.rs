@@ -22,6 +22,7 @@ mod status;
 mod supervisor;
 mod system;
 
+pub use affinity::SignerCpus;
 pub use builds::{Build, find_enclave_binary};
 pub use cluster::{Cluster, MoveOptions, Progress, UpgradeOptions, VolumeOptions};
 pub use deployment::{Deployment, HostConfig};

@@ -31,6 +31,7 @@
 #![deny(unsafe_code)]
 
 mod addresses;
+mod affinity;
 mod body_reserve;
 mod creation;
 mod credential;
@@ -55,6 +56,7 @@ pub use ramvault_protocol::{Genesis, NodeKey, Release, WriterConfig};
 pub use ramvault_transport::Address;
 
 pub use addresses::Addresses;
+pub use affinity::set_thread_cpus;
 pub use creation::{
     ArraySpec, CreateError, DEFAULT_CACHE_LINE_COUNT, VolumeSpec, create_volume, get_cache_line_count,
     get_home_sector_count,

@@ -39,6 +39,15 @@ pub struct Options {
     /// Lets the cache array's thread poll instead of sleep while it has traffic, which lowers
     /// latency and costs up to one core. The default is on with 8 cores or more.
     pub polling: bool,
+    /// The CPUs of the cache array's thread. Empty, the default, leaves the choice to the kernel, because
+    /// the library cannot know which CPUs are free.
+    ///
+    /// In a virtual machine the kernel often queues a woken thread behind a running one while other CPUs
+    /// are idle, so write-back delays commits by a millisecond. If latency matters, give this thread, the
+    /// home threads and the callers disjoint CPUs (`journal/polling-and-affinity.md`).
+    pub cache_thread_cpus: Vec<usize>,
+    /// The CPUs of the home arrays' threads and the sender threads. Empty by default.
+    pub home_thread_cpus: Vec<usize>,
     /// Threads that encrypt and write the cache array's frames at high write rates. The default is one
     /// per 8 cores, at most 4.
     pub sender_thread_count: usize,
@@ -69,6 +78,8 @@ impl Default for Options {
             polling: get_core_count() >= MIN_POLLING_CORE_COUNT,
             sender_thread_count: (get_core_count() / CORES_PER_SENDER_THREAD)
                 .min(MAX_DEFAULT_SENDER_THREAD_COUNT),
+            cache_thread_cpus: Vec::new(),
+            home_thread_cpus: Vec::new(),
             sender_thread_rate: 60_000,
             write_routing: config.write_routing,
             write_back_delay: config.write_back_delay,

@@ -41,6 +41,8 @@ pub struct LoadOptions {
     /// off because it costs a core per thread. Turn it on when `schedule_lag_p99_us` is a large part of
     /// `p99_us` (`journal/load-generator.md`).
     pub busy_wait: bool,
+    /// The CPUs of the generator's threads. It is ignored if it has fewer CPUs than there are threads.
+    pub cpus: Vec<usize>,
 }
 
 impl LoadOptions {
@@ -63,6 +65,7 @@ impl Default for LoadOptions {
             depth: Self::DEFAULT_DEPTH,
             timeout: Duration::from_secs(5),
             busy_wait: false,
+            cpus: Vec::new(),
         }
     }
 }
@@ -143,7 +146,12 @@ pub fn run_load(
                 let schedule = workload.create_schedule(index as u64, thread_count as u64);
                 let depth = (options.depth.get() + index) / thread_count;
                 let samples = Arc::clone(&sample_buffers[index]);
-                scope.spawn(move || run.run_thread(schedule, depth, samples))
+                scope.spawn(move || {
+                    if options.cpus.len() >= thread_count {
+                        ramvault::set_thread_cpus(&options.cpus);
+                    }
+                    run.run_thread(schedule, depth, samples)
+                })
             })
             .collect();
         while !threads.iter().all(|thread| thread.is_finished()) {
@@ -295,7 +303,7 @@ mod tests {
             thread_count: NonZero::new(3),
             depth: NonZero::new(10).unwrap(),
             timeout: Duration::from_millis(500),
-            busy_wait: false,
+            ..LoadOptions::default()
         };
         let report =
             run_load(&target, &create_closed_loop(Duration::from_secs(2)), &options, &AtomicBool::new(false));

@@ -204,6 +204,7 @@ impl HostSet {
         let layout = Layout {
             volume_id,
             generation: 1,
+            signer_cpus: cpu_plan.as_ref().map(CpuPlan::get_signer_cpus).unwrap_or_default(),
             capacity: options.sector_count,
             arrays: arrays.enumerate().map(create_array).collect(),
         };

@@ -30,18 +30,21 @@ pub(super) struct SenderSetup {
     pub min_writes_per_s: u64,
     /// How long a thread polls for its next job before it sleeps.
     pub polling_duration: Duration,
+    pub cpus: Vec<usize>,
     /// The worker that takes the finished jobs.
     pub worker: usize,
 }
 
 impl SenderPool {
     pub fn start(driver: &Arc<Driver>, setup: SenderSetup) -> io::Result<Self> {
-        let SenderSetup { thread_count, min_writes_per_s, polling_duration, worker } = setup;
+        let SenderSetup { thread_count, min_writes_per_s, polling_duration, cpus, worker } = setup;
         let (finished_queue, finished_jobs) = channel();
         let start_thread = |index| {
             let (job_queue, jobs) = channel();
             let (driver, finished_queue) = (Arc::clone(driver), finished_queue.clone());
+            let cpus = cpus.clone();
             std::thread::Builder::new().name(format!("ramvault-send{index}")).spawn(move || {
+                crate::set_thread_cpus(&cpus);
                 while let Some(mut job) = receive_job(&jobs, polling_duration) {
                     job.run();
                     // This fails only once the worker has exited.

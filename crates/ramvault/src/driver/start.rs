@@ -18,7 +18,7 @@ use super::signal::WorkerSignal;
 use super::worker::{ExitGuard, WAKER_TOKEN, Worker};
 use super::{Driver, reserve_descriptors};
 use crate::body_reserve::BodyReserve;
-use crate::{Addresses, Credential, Error, Options};
+use crate::{Addresses, Credential, Error, Options, set_thread_cpus};
 
 /// An epoll instance, its clone for the endpoints, and an eventfd.
 const DESCRIPTORS_PER_WORKER: usize = 3;
@@ -102,6 +102,7 @@ impl Driver {
                 thread_count: options.sender_thread_count,
                 min_writes_per_s: options.sender_thread_rate,
                 polling_duration: cache_polling_duration,
+                cpus: options.home_thread_cpus.clone(),
                 worker: home_worker_count,
             };
             cache_arrays[0].senders = Some(SenderPool::start(&driver, setup).map_err(convert_error)?);
@@ -122,10 +123,17 @@ impl Driver {
             } else {
                 "ramvault-cache".into()
             };
-            std::thread::Builder::new()
-                .name(name)
-                .spawn(|| guard.run_worker(worker))
-                .map_err(convert_error)?;
+            let cpus = if index < home_worker_count {
+                &options.home_thread_cpus
+            } else {
+                &options.cache_thread_cpus
+            }
+            .clone();
+            let run_thread = move || {
+                set_thread_cpus(&cpus);
+                guard.run_worker(worker);
+            };
+            std::thread::Builder::new().name(name).spawn(run_thread).map_err(convert_error)?;
         }
         Ok((driver, attach_receiver))
     }

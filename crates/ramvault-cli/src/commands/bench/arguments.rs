@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
 use ramvault::{Options, WriteRouting, WriterConfig};
 use ramvault_harness::load::{Distribution, LoadOptions, OperationKind, Trace, Workload};
+use ramvault_host::{Cluster, SignerCpus};
 
 use super::fault::FaultArguments;
 use crate::arguments::AttachArguments;
@@ -76,6 +77,10 @@ pub struct Arguments {
     /// Whether the cache array's thread polls while it has traffic [default: by core count]
     #[arg(long, value_name = "BOOL", value_parser = BoolishValueParser::new(), help_heading = "Signer")]
     polling: Option<bool>,
+
+    /// Leave the signer's threads to the kernel, instead of the CPUs that `up` set aside for them
+    #[arg(long, help_heading = "Signer")]
+    no_affinity: bool,
 
     /// Where writes go
     #[arg(long, value_enum, default_value = "automatic", help_heading = "Signer")]
@@ -149,7 +154,11 @@ impl Arguments {
         Ok(Workload::Trace { trace, is_closed_loop: self.rate.is_some() })
     }
 
-    pub(super) fn create_volume_options(&self) -> Options {
+    pub(super) fn select_cpus(&self, cluster: &Cluster) -> SignerCpus {
+        if self.no_affinity { SignerCpus::default() } else { cluster.get_layout().signer_cpus.clone() }
+    }
+
+    pub(super) fn create_volume_options(&self, cpus: &SignerCpus) -> Options {
         let defaults = Options::default();
         Options {
             polling: self.polling.unwrap_or(defaults.polling),
@@ -160,6 +169,8 @@ impl Arguments {
             },
             home_thread_count: self.home_threads.map(NonZero::get),
             read_cache_sectors: self.read_cache_sectors.unwrap_or(defaults.read_cache_sectors),
+            cache_thread_cpus: cpus.cache_thread.clone(),
+            home_thread_cpus: cpus.home_threads.clone(),
             sender_thread_count: self.sender_threads.map_or(defaults.sender_thread_count, usize::from),
             sender_thread_rate: self.sender_thread_rate.unwrap_or(defaults.sender_thread_rate),
             cache_writer: WriterConfig {
@@ -172,12 +183,13 @@ impl Arguments {
         }
     }
 
-    pub(super) fn create_load_options(&self) -> LoadOptions {
+    pub(super) fn create_load_options(&self, cpus: SignerCpus) -> LoadOptions {
         LoadOptions {
             thread_count: self.threads.map(Into::into),
             depth: self.depth,
             timeout: Options::default().operation_timeout,
             busy_wait: self.busy_wait,
+            cpus: cpus.callers,
         }
     }
 }

@@ -33,9 +33,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
     let addresses = cluster.get_addresses();
     let attach_start = Instant::now();
-    let volume =
-        block_on(Volume::attach_with_options(&credential, &addresses, arguments.create_volume_options()))
-            .context("cannot attach")?;
+    let volume = block_on(Volume::attach_with_options(
+        &credential,
+        &addresses,
+        arguments.create_volume_options(&arguments.select_cpus(&cluster)),
+    ))
+    .context("cannot attach")?;
     let has_committed = VolumeTarget::rewrite_first_sector(&volume).context("cannot access sector 0")?;
     let attach_to_first_commit = has_committed.then(|| attach_start.elapsed());
 
@@ -77,7 +80,7 @@ fn measure_load(
         signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
     }
     let is_finished = &AtomicBool::new(false);
-    let options = arguments.create_load_options();
+    let options = arguments.create_load_options(arguments.select_cpus(cluster));
 
     let initial_cluster_cpu_s = cluster.get_status().get_cpu_seconds();
     let initial_signer_cpu_time = get_process_cpu_time();
