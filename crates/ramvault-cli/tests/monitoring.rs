@@ -42,11 +42,15 @@ fn metrics_pass_promtool_and_cover_every_name_in_the_alert_rules() {
     cluster.kill_member(0, 2);
     let status = cluster.wait_until_healthy();
     let metrics = scrape_metrics(&cluster);
-    assert_success(run_with_input(Command::new("promtool").args(["check", "metrics"]), metrics.as_bytes()));
+    let signer_metrics = volume.encode_metrics();
+    for text in [&metrics, &signer_metrics] {
+        assert_success(run_with_input(Command::new("promtool").args(["check", "metrics"]), text.as_bytes()));
+    }
+    assert!(signer_metrics.lines().any(|line| line == "ramvault_commit_latency_seconds_count 1"));
     assert_eq!(sum_samples(&metrics, "ramvault_member_voter"), status.iter_members().count() as f64);
     assert_eq!(sum_samples(&metrics, "ramvault_member_restarts_total"), 1.0);
 
-    let all_metrics = metrics + &volume.encode_metrics();
+    let all_metrics = metrics + &signer_metrics;
     let rules = std::fs::read_to_string(get_deploy_path("alerts.yml")).unwrap();
     let words = rules.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     for name in words.filter(|word| word.starts_with("ramvault_")) {

@@ -130,7 +130,7 @@ impl Metrics {
         } += 1;
     }
 
-    fn encode(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+    fn encode(&self, encoder: &mut DescriptorEncoder, format: TextFormat) -> fmt::Result {
         let Self(counters, latencies) = self;
         let help = "Time from the submission of a write to its commit acknowledgment.";
         latencies.commit.encode(encoder, "ramvault_commit_latency_seconds", help)?;
@@ -146,15 +146,27 @@ impl Metrics {
             ("corrupt", counters.corrupt_count),
             ("invalid_argument", counters.invalid_argument_count),
         ];
-        encode_counters(encoder, "ramvault_client_errors", "Failed operations.", "kind", &errors)?;
+        format.encode_counters(encoder, "ramvault_client_errors", "Failed operations.", "kind", &errors)?;
         let writes = [
             ("cache", counters.cache_write_count),
             ("direct", counters.direct_write_count),
             ("write_back", counters.write_back_count),
         ];
-        encode_counters(encoder, "ramvault_client_writes", "Writes sent to an array.", "route", &writes)?;
+        format.encode_counters(
+            encoder,
+            "ramvault_client_writes",
+            "Writes sent to an array.",
+            "route",
+            &writes,
+        )?;
         let reads = [("home", counters.home_read_count), ("memory", counters.memory_read_count)];
-        encode_counters(encoder, "ramvault_client_reads", "Sector values loaded.", "source", &reads)?;
+        format.encode_counters(
+            encoder,
+            "ramvault_client_reads",
+            "Sector values loaded.",
+            "source",
+            &reads,
+        )?;
 
         let gauges = [
             ("ramvault_client_open_operations", "Unfinished operations.", counters.open_operation_count),
@@ -168,25 +180,45 @@ impl Metrics {
     }
 }
 
-fn encode_counters(
-    encoder: &mut DescriptorEncoder,
-    name: &str,
-    help: &str,
-    label_name: &str,
-    counts: &[(&str, u64)],
-) -> fmt::Result {
-    let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
-    counts.iter().try_for_each(|&(label, count)| {
-        family.encode_family(&[(label_name, label)])?.encode_counter::<NoLabelSet, _, u64>(&count, None)
-    })
+/// The formats differ in one point: only in the classic one does a counter's family name end in `_total`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum TextFormat {
+    Classic,
+    OpenMetrics,
+}
+
+impl TextFormat {
+    fn encode_counters(
+        self,
+        encoder: &mut DescriptorEncoder,
+        name: &str,
+        help: &str,
+        label_name: &str,
+        counts: &[(&str, u64)],
+    ) -> fmt::Result {
+        let family_name = match self {
+            Self::Classic => format!("{name}_total"),
+            Self::OpenMetrics => name.to_owned(),
+        };
+        let mut family = encoder.encode_descriptor(&family_name, help, None, MetricType::Counter)?;
+        counts.iter().try_for_each(|&(label, count)| {
+            let labels = [(label_name, label)];
+            let mut sample = family.encode_family(&labels)?;
+            match self {
+                // `encode_counter` would append `_total` again.
+                Self::Classic => sample.encode_gauge(&(count as i64)),
+                Self::OpenMetrics => sample.encode_counter::<NoLabelSet, _, u64>(&count, None),
+            }
+        })
+    }
 }
 
 /// Reads the metrics at each scrape, and reports none once the volume is gone.
 #[derive(Debug)]
-pub(crate) struct VolumeCollector(pub Weak<Driver>);
+pub(crate) struct VolumeCollector(pub Weak<Driver>, pub TextFormat);
 
 impl Collector for VolumeCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        self.0.upgrade().map_or(Ok(()), |driver| driver.get_metrics().encode(&mut encoder))
+        self.0.upgrade().map_or(Ok(()), |driver| driver.get_metrics().encode(&mut encoder, self.1))
     }
 }

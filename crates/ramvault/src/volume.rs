@@ -7,7 +7,7 @@ use prometheus_client::registry::Registry;
 use ramvault_protocol::volume::{Operation as Request, OperationId, Outcome, UpdateDecision};
 
 use crate::driver::{Driver, UpdateInput};
-use crate::metrics::VolumeCollector;
+use crate::metrics::{TextFormat, VolumeCollector};
 use crate::{
     Addresses, BatchWrite, Credential, Error, InvalidArgument, MAX_BATCH_SECTORS, MetricsSnapshot, Operation,
     Options, Sector, Version,
@@ -219,16 +219,21 @@ impl Volume {
 
     /// Adds this volume's metrics, named `ramvault_*`, to `registry`. That does not keep the volume open.
     pub fn register_metrics(&self, registry: &mut Registry) {
-        registry.register_collector(Box::new(VolumeCollector(Arc::downgrade(self.get_driver()))));
+        registry.register_collector(self.create_collector(TextFormat::OpenMetrics));
     }
 
-    /// Returns this volume's metrics in the OpenMetrics text format, which Prometheus scrapes.
+    /// Returns this volume's metrics in the Prometheus text format, `text/plain; version=0.0.4`.
     pub fn encode_metrics(&self) -> String {
         let mut registry = Registry::default();
-        self.register_metrics(&mut registry);
+        registry.register_collector(self.create_collector(TextFormat::Classic));
         let mut text = String::new();
-        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string accepts any text");
+        prometheus_client::encoding::text::encode_registry(&mut text, &registry)
+            .expect("a string accepts any text");
         text
+    }
+
+    fn create_collector(&self, format: TextFormat) -> Box<VolumeCollector> {
+        Box::new(VolumeCollector(Arc::downgrade(self.get_driver()), format))
     }
 }
 

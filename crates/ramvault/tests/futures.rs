@@ -124,7 +124,13 @@ fn metrics_count_each_result() {
     block_on(volume.update(0, increment_counter)).unwrap();
     volume.read(0).wait().unwrap();
     volume.read(8).wait().unwrap_err();
+    let (mut registry, mut open_metrics_text) =
+        (prometheus_client::registry::Registry::default(), String::new());
+    volume.register_metrics(&mut registry);
+    prometheus_client::encoding::text::encode(&mut open_metrics_text, &registry).unwrap();
     let text = volume.encode_metrics();
+    assert!(open_metrics_text.contains("# TYPE ramvault_client_errors counter\n"));
+    assert!(text.contains("# TYPE ramvault_client_errors_total counter\n"));
     for expected in [
         "ramvault_commit_latency_seconds_count 2\n",
         "ramvault_commit_latency_seconds_bucket{le=\"+Inf\"} 2\n",
@@ -132,6 +138,8 @@ fn metrics_count_each_result() {
         "ramvault_client_errors_total{kind=\"invalid_argument\"} 1\n",
         "ramvault_client_fenced 0\n",
     ] {
-        assert!(text.contains(expected), "{expected:?} is not in {text}");
+        for text in [&text, &open_metrics_text] {
+            assert!(text.contains(expected), "{expected:?} is not in {text}");
+        }
     }
 }
