@@ -101,6 +101,27 @@ fn a_dead_host_is_replaced_and_starts_nothing_when_it_returns() {
 }
 
 #[test]
+fn an_operator_needs_only_the_host_list_and_the_control_key() {
+    let (cluster, mut hosts) = TestDeployment::start(&SIX_DOMAINS, "").create_volume(&SMALL_VOLUME);
+    let load = UpdateLoad::start(cluster.attach());
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::create_dir(directory.path().join("keys")).unwrap();
+    for file in ["hosts.toml", "keys/control.key"] {
+        std::fs::copy(cluster.directory().join(file), directory.path().join(file)).unwrap();
+    }
+    hosts[0].kill();
+    let mut command = support::create_command("move", directory.path());
+    assert_success(command.args(["--from", "h0", "--dead"]).output().unwrap());
+    cluster.wait_until_healthy();
+    for file in ["addresses.json", "layout.json"] {
+        let read_file = |path: &std::path::Path| std::fs::read(path.join(file)).unwrap();
+        assert!(read_file(directory.path()) == read_file(cluster.directory()), "{file} differs");
+    }
+    assert!(directory.path().join("builds").exists());
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
 fn a_host_that_missed_a_move_stops_its_old_members() {
     let (cluster, hosts) = TestDeployment::start(&SIX_DOMAINS, "").create_volume(&SMALL_VOLUME);
     let load = UpdateLoad::start(cluster.attach());

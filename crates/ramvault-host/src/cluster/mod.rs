@@ -73,6 +73,28 @@ impl HostSet {
         query_hosts(self.create_clients(filter), REQUEST_TIMEOUT, task).into_iter().collect()
     }
 
+    /// Saves the newest layout that a deployed host reports, so that a volume outlives its operator's directory.
+    fn restore_layout(&self) -> Result<()> {
+        let results =
+            query_hosts(self.create_clients(|_| !self.deployment.local), STATUS_TIMEOUT, |client| {
+                client.send_request::<Option<Layout>>(Request::GetLayout { known_generation: 0 })
+            });
+        let newest = results.into_iter().flatten().flatten().max_by_key(|layout| layout.generation);
+        newest.map_or(Ok(()), |layout| save_layout(&self.directory, &layout))
+    }
+
+    /// Downloads a build that the cluster directory lacks from the first selected host that has it.
+    fn restore_build(&self, measurement: Measurement, filter: impl Fn(&HostConfig) -> bool) -> Result<()> {
+        if self.directory.get_executable_path(measurement).exists() {
+            return Ok(());
+        }
+        let clients = self.create_clients(filter);
+        let executable = clients.iter().find_map(|client| client.download_build(measurement).ok());
+        self.directory.store_executable(
+            &executable.with_context(|| format!("no reachable host has build {measurement}"))?,
+        )
+    }
+
     /// Uploads a build from the cluster directory to the selected hosts that lack it.
     fn distribute_build(&self, measurement: Measurement, filter: impl Fn(&HostConfig) -> bool) -> Result<()> {
         let directory = self.directory.clone();
@@ -96,9 +118,12 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Reads the cluster directory. It contacts no host.
+    /// Reads the cluster directory. It contacts the hosts only if the directory lacks the layout.
     pub fn open(directory: &Path) -> Result<Self> {
         let directory = ClusterDirectory::new(directory);
+        if !directory.get_layout_path().exists() && directory.get_deployment_path().exists() {
+            HostSet::load(&directory, None)?.restore_layout()?;
+        }
         let layout = load_layout(&directory)?.with_context(|| {
             format!(
                 "{} has no volume; `ramvault up` or `ramvault create` makes one",

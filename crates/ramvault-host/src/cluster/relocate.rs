@@ -36,6 +36,7 @@ impl Cluster {
         let measurements: HashSet<_> =
             layout.iter_members().map(|(_, member)| member.certificate.measurement).collect();
         for measurement in measurements {
+            self.hosts.restore_build(measurement, |host| is_reachable(&status, &host.name))?;
             self.hosts
                 .distribute_build(measurement, |host| targets.values().any(|name| *name == host.name))?;
         }
