@@ -3,7 +3,9 @@
 use ramvault_codec::Geometry;
 use ramvault_protocol::{Genesis, Identity, NodeKey, Release, Slot};
 
-use crate::{BootKey, CredentialKey, Evidence, LocalNode, Measurement, PlatformKey, ReleaseKey};
+use crate::{
+    BootKey, CredentialKey, Evidence, LocalNode, Measurement, PlatformKey, ReleaseKey, VersionRange,
+};
 
 /// The release of the founders that [`TestKeys::create_array`] returns.
 pub const FOUNDER_RELEASE: Release = 1;
@@ -60,5 +62,12 @@ impl TestKeys {
         let founders: Vec<_> = (0..5).map(|slot| self.create_member(Slot(slot), FOUNDER_RELEASE)).collect();
         let founder_keys: Vec<_> = founders.iter().map(LocalNode::get_key).collect();
         (self.create_genesis(geometry, 64, &founder_keys), founders)
+    }
+}
+
+impl LocalNode {
+    /// Offers the protocol versions of another release.
+    pub fn with_versions(self, versions: VersionRange) -> Self {
+        Self { versions, ..self }
     }
 }

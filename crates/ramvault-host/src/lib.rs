@@ -12,6 +12,8 @@ mod control;
 mod deployment;
 mod directory;
 mod files;
+#[cfg(test)]
+mod format_tests;
 mod host;
 mod keys;
 mod layout;

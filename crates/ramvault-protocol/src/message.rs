@@ -1,7 +1,7 @@
 //! The messages of the array protocol and their encoding. The session binds them to an array id.
 //!
 //! Adjacent releases must understand each other, so a variant's position and fields never change:
-//! a new release appends variants.
+//! a new release appends variants (`docs/compatibility.md`).
 
 use std::sync::Arc;
 

@@ -1,10 +1,11 @@
-use ramvault_codec::SecretBytes;
+use ramvault_codec::{Geometry, SecretBytes};
 use ramvault_protocol::{Genesis, Identity, Peer};
 
 use super::*;
 use crate::testing::TestKeys;
 use crate::{
-    BootKey, Evidence, LENGTH_BYTES, Measurement, OpenError, VersionRange, decode_refusal, encode_refusal,
+    BootKey, CredentialKey, Evidence, LENGTH_BYTES, Measurement, OpenError, PlatformKey, ReleaseKey,
+    VersionRange, decode_refusal, encode_refusal,
 };
 
 /// Returns the dialer's and the listener's sessions.
@@ -178,4 +179,24 @@ fn a_replayed_hello_opens_no_recorded_frame() {
         seal_payload(&mut initiator.accept_welcome(&members[0], &mut policy, &welcome).unwrap(), b"write");
     let (mut replayed, _) = accept_hello(&members[1], &mut policy, b"", initiator.get_hello()).unwrap();
     assert_eq!(open_copy(&mut replayed, &frame), Err(OpenError::Tampered));
+}
+
+/// Pins the preamble, the Noise pattern, the proofs and the statements that they sign.
+#[test]
+fn accepts_the_recorded_hellos_of_protocol_version_1() {
+    let keys = TestKeys {
+        platform_key: PlatformKey::from_bytes([1; 32]),
+        release_key: ReleaseKey::from_bytes([2; 32]),
+        credential_key: CredentialKey::from_bytes([3; 32]),
+    };
+    let founder_keys = [0, 1, 2, 3, 4].map(|index| NodeKey([index; 32]));
+    let genesis = keys.create_genesis(Geometry::new(4, 1, 32).unwrap(), 64, &founder_keys);
+    let (listener, mut policy) = (keys.create_member(Slot(0), 1), ArrayPolicy::new(&genesis));
+    let accept_line = |line| {
+        let (session, _) = accept_hello(&listener, &mut policy, b"", &hex::decode(line).unwrap()).unwrap();
+        assert_eq!((session.version, &session.application_data[..]), (1, &b"data"[..]));
+        session.slot
+    };
+    let slots: Vec<_> = include_str!("hellos-1.txt").lines().map(accept_line).collect();
+    assert_eq!(slots, [Some(Slot(3)), None]);
 }

@@ -33,3 +33,18 @@ pub(super) fn decode_value(plaintext: Plaintext, next_version: VolumeVersion) ->
     (version.counter > 0 && version < next_version)
         .then_some((header as u32, SectorValue { version, content }))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A signer reads what the signers of all earlier releases stored.
+    #[test]
+    fn the_header_format_is_stable() {
+        let version = VolumeVersion { epoch: 2, counter: 3 };
+        let value = SectorValue { version, content: SectorContent::Discarded };
+        let plaintext = encode_value(1, &value, &Body::default());
+        assert_eq!(hex::encode(plaintext.header), "01000000020000000300000000000080");
+        assert_eq!(decode_value(plaintext, VolumeVersion { epoch: 3, counter: 1 }), Some((1, value)));
+    }
+}

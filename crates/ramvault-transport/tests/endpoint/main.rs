@@ -1,6 +1,7 @@
 //! Endpoints on real sockets.
 
 mod network;
+mod next_release;
 mod relay;
 
 use std::io::{Read, Write};

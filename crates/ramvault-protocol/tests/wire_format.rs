@@ -1,0 +1,116 @@
+//! Pins the bytes of protocol version 1. Releases that run side by side depend on them, so a failure
+//! here is fixed in the code, never in the fixture (`docs/compatibility.md`).
+
+use std::sync::Arc;
+
+use ramvault_codec::SecretBytes;
+use ramvault_protocol::message::{Ack, Ballot, Body, Entry, Fetch, Progress, Write};
+use ramvault_protocol::{
+    Content, Identity, Message, MessageError, NodeKey, Occupancy, Owner, Record, SectorIndex, SectorShards,
+    Segment, ShardBatch, Slot, Version,
+};
+
+/// One line per message, in variant order: the variant's name and the hexadecimal encoding.
+const FIXTURE: &str = include_str!("fixtures/messages-1.txt");
+
+fn create_shard_batch() -> ShardBatch {
+    let contents = [
+        Content::Unknown,
+        Content::Empty,
+        Content::MISSING,
+        Content::Data { primary: Some(&[0xaa; 4]), spare: Some(&[0xbb; 4]) },
+    ];
+    let mut batch = ShardBatch::default();
+    for (index, content) in (0..).zip(contents) {
+        batch.push(SectorShards { sector: SectorIndex(300 + index), version: Version(400), content });
+    }
+    batch
+}
+
+fn create_record() -> Arc<Record> {
+    let member = Some(Identity { key: NodeKey([0x11; 32]), release: 2 });
+    Arc::new(Record {
+        segment: Segment(3),
+        start: Version(4),
+        slots: vec![
+            Occupancy { member, join_segment: Segment(5), join_start: Version(6) },
+            Occupancy { member: None, join_segment: Segment(7), join_start: Version(8) },
+        ],
+        owner: Some(Owner { key: NodeKey([0x22; 32]), epoch: 9 }),
+        min_release: 10,
+    })
+}
+
+/// Returns one message of each variant. Fields of one type differ in value, so that a swap shows.
+fn create_messages() -> Vec<Message> {
+    let progress = Progress {
+        is_voter: true,
+        last: Version(25),
+        protected: Version(24),
+        commit: Version(23),
+        applied: Version(22),
+        stable: Version(21),
+    };
+    let (ballot, request_id) = (Ballot { round: 31, proposer: Slot(12) }, 1000);
+    let (first, second) = (Version(41), Version(42));
+    let sectors = vec![SectorIndex(1), SectorIndex(u32::MAX)];
+    let entries = vec![Arc::new(Entry { version: Version(400), shards: create_shard_batch() })];
+    let bodies = [
+        Body::GetRecord,
+        Body::Record(create_record()),
+        Body::Blank,
+        Body::Attach { epoch: 2 },
+        Body::Join { slot: Slot(12), replaces: Segment(3) },
+        Body::Write(Write { stamp: 51, commit: second, stable: first, sent_through: Version(43), entries }),
+        Body::Ack(Ack { stamp: 51, progress, gap: Some((first, second)), is_spare_memory_full: true }),
+        Body::Sealed,
+        Body::Fetch(Fetch { request_id, position: first, sectors: sectors.clone().into() }),
+        Body::FetchReply { request_id, progress, shards: create_shard_batch() },
+        Body::Status { progress, is_request: false },
+        Body::Probe { probe_id: 61 },
+        Body::ProbeReply {
+            probe_id: 61,
+            progress,
+            is_writer_silent: false,
+            silent_slots: [Slot(0), Slot(12)].into_iter().collect(),
+        },
+        Body::Prepare { ballot },
+        Body::Promise { ballot, last: second, protected: first, accepted: Some((ballot, create_record())) },
+        Body::Level { ballot, start: first, is_forced: true },
+        Body::Leveled { ballot },
+        Body::Accept { ballot, record: create_record() },
+        Body::Accepted { ballot },
+        Body::Rejected { promised: ballot },
+        Body::CatchUp { request_id, after: first, until: second },
+        Body::CatchUpReply { request_id, progress, through: first, shards: create_shard_batch() },
+        Body::Refill { range: 72, first_needed_range: 71 },
+        Body::RefillReply { range: 72, progress, shards: create_shard_batch() },
+        Body::RepairHint { sectors },
+    ];
+    bodies.into_iter().map(|body| Message { segment: Segment(7), body }).collect()
+}
+
+fn format_line(message: &Message) -> String {
+    let mut bytes = SecretBytes::default();
+    message.encode(&mut bytes);
+    assert_eq!(Message::decode(&bytes).as_ref(), Ok(message));
+    let name: String = format!("{:?}", message.body).chars().take_while(char::is_ascii_alphabetic).collect();
+    format!("{name} {}\n", hex::encode(&*bytes))
+}
+
+#[test]
+fn every_message_keeps_its_encoding() {
+    let actual: String = create_messages().iter().map(format_line).collect();
+    assert!(actual == FIXTURE, "the encodings differ from the fixture; actual:\n{actual}");
+}
+
+#[test]
+fn the_fixture_lists_every_variant() {
+    // Segment 7, the first variant index beyond the fixture, and zeros for any fields.
+    let next_variant = u8::try_from(FIXTURE.lines().count()).unwrap();
+    for field_bytes in 0..256 {
+        let bytes = [&[7, next_variant], &vec![0; field_bytes][..]].concat();
+        let result = Message::decode(&bytes);
+        assert!(matches!(result, Err(MessageError::Malformed { .. })), "the fixture lacks {result:?}");
+    }
+}
