@@ -3,6 +3,7 @@
 mod arguments;
 mod commands;
 mod nbd;
+mod output;
 mod progress;
 mod status_view;
 mod volume_arguments;

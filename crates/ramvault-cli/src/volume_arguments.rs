@@ -4,9 +4,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
+use clap::builder::RangedU64ValueParser;
 use clap::value_parser;
 use ramvault::Geometry;
 use ramvault_host::{Build, Cluster, ClusterDirectory, KeyKind, VolumeOptions, find_enclave_binary};
+use ramvault_protocol::volume::MAX_HOME_COUNT;
 use ramvault_protocol::{MemberConfig, RefillMode};
 
 use crate::progress::create_step_reporter;
@@ -22,7 +24,8 @@ enum RefillModeArgument {
 #[derive(clap::Args)]
 pub struct VolumeArguments {
     /// Home arrays
-    #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().array_count)]
+    #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().array_count,
+          value_parser = RangedU64ValueParser::<usize>::from(1..=MAX_HOME_COUNT as u64))]
     arrays: usize,
 
     /// Capacity in 4 KiB sectors
@@ -38,7 +41,8 @@ pub struct VolumeArguments {
     cache_parity: u8,
 
     /// Most sectors in the cache array
-    #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().cache_line_count)]
+    #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().cache_line_count,
+          value_parser = value_parser!(u32).range(1..))]
     cache_lines: u32,
 
     /// Microseconds for which a busy cache member polls before it sleeps; 0 turns polling off [default:

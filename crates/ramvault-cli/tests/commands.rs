@@ -119,8 +119,7 @@ fn an_impossible_volume_is_refused_and_leaves_nothing_running() {
     for (arguments, cause) in [
         (&["--arrays", "64", "--sectors", "4000000000"][..], "does not fit in memory: a member needs"),
         (&["--arrays", "1", "--sectors", "100000000"], "use more arrays"),
-        (&["--arrays", "0"], "0"),
-        (&["--sectors", "0"], "0"),
+        (&["--sectors", "0"], "capacity is 0"),
         (&["--hostile", "drop=2"], "drop"),
         (&["--enclave", unsigned_path.to_str().unwrap()], "is not signed"),
     ] {
@@ -173,4 +172,16 @@ fn a_hostile_cluster_serves() {
 fn completions_list_the_commands() {
     let script = assert_success(Command::new(RAMVAULT).args(["completions", "bash"]).output().unwrap());
     assert!(String::from_utf8(script).unwrap().contains("check-restart"));
+}
+
+#[test]
+fn a_closed_output_pipe_is_not_an_error() {
+    let cluster = TestCluster::start(1, 64);
+    assert_success(cluster.write_sector(1, b"value\n"));
+    for arguments in [["read", "1"], ["status", "--json"], ["status", "--watch"]] {
+        let writer = std::io::pipe().unwrap().1;
+        let output = cluster.command(arguments[0]).arg(arguments[1]).stdout(writer).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stderr), "", "{arguments:?}");
+        assert_success(output);
+    }
 }

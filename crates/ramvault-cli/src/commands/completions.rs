@@ -1,8 +1,8 @@
 //! `ramvault completions`.
 
-use std::io::Write;
-
 use clap::CommandFactory;
+
+use crate::output::write_output;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -15,5 +15,5 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut script = Vec::new();
     let mut command = crate::CommandLine::command();
     clap_complete::generate(arguments.shell, &mut command, "ramvault", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
+    write_output(&script).map(drop)
 }

@@ -1,12 +1,13 @@
 //! `ramvault read`, `write` and `discard`: one operation on one sector.
 
-use std::io::{Read, Write};
+use std::io::Read;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use ramvault::{Operation, Options, SECTOR_BYTES, SectorState, Volume, block_on};
 
 use crate::arguments::AttachArguments;
+use crate::output::write_output;
 
 /// With the status check of at most 2.5 s, these keep a refusal under 10 s.
 const ATTACH_TIMEOUT: Duration = Duration::from_millis(4000);
@@ -29,14 +30,15 @@ pub fn run_read(arguments: Arguments) -> anyhow::Result<()> {
         SectorState::Discarded => eprintln!("sector {} is discarded", arguments.sector),
         SectorState::Written => {}
     }
-    let mut output = std::io::stdout().lock();
-    output.write_all(sector.data().unwrap_or(&[0; SECTOR_BYTES]))?;
-    Ok(output.flush()?)
+    write_output(sector.data().unwrap_or(&[0; SECTOR_BYTES])).map(drop)
 }
 
 pub fn run_write(arguments: Arguments) -> anyhow::Result<()> {
     let mut payload = Vec::new();
-    std::io::stdin().take(SECTOR_BYTES as u64 + 1).read_to_end(&mut payload)?;
+    std::io::stdin()
+        .take(SECTOR_BYTES as u64 + 1)
+        .read_to_end(&mut payload)
+        .context("cannot read standard input")?;
     ensure!(payload.len() <= SECTOR_BYTES, "standard input exceeds the sector size of {SECTOR_BYTES} bytes");
     run_operation(&arguments, |volume, sector| volume.write(sector, &payload)).map(drop)
 }

@@ -1,12 +1,13 @@
 //! `ramvault status`.
 
-use std::io::{IsTerminal, Write};
+use std::io::IsTerminal;
 use std::time::Duration;
 
 use anyhow::ensure;
 use ramvault_host::ClusterStatus;
 
 use crate::arguments::ClusterArguments;
+use crate::output::write_output;
 use crate::status_view::format_status;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,8 +35,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = arguments.cluster.open()?;
     loop {
         let status = cluster.get_status();
-        print_status(&status, &arguments)?;
-        if !arguments.watch {
+        let has_reader = write_output(format_output(&status, &arguments)?.as_bytes())?;
+        if !arguments.watch || !has_reader {
             ensure!(status.is_healthy(), "the cluster is {}", status.get_state());
             return Ok(());
         }
@@ -43,14 +44,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-fn print_status(status: &ClusterStatus, arguments: &Arguments) -> anyhow::Result<()> {
-    let mut output = std::io::stdout().lock();
-    let text = match arguments.json {
+fn format_output(status: &ClusterStatus, arguments: &Arguments) -> anyhow::Result<String> {
+    Ok(match arguments.json {
         true => serde_json::to_string(status)? + "\n",
-        false if arguments.watch && output.is_terminal() => {
+        false if arguments.watch && std::io::stdout().is_terminal() => {
             CLEAR_SCREEN.to_owned() + &format_status(status, arguments.all)
         }
         false => format_status(status, arguments.all),
-    };
-    Ok(output.write_all(text.as_bytes())?)
+    })
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
-use ramvault::{Error, Volume, block_on};
+use ramvault::{Error, Options, Volume, block_on};
 use ramvault_host::{Cluster, LocalCluster, SlotId, VolumeOptions, find_enclave_binary};
 use rustix::process::{Pid, Signal, kill_process};
 use signer::{Ledger, SignerProcess, WALLET_COUNT, decode_counter};
@@ -17,6 +17,8 @@ use signer::{Ledger, SignerProcess, WALLET_COUNT, decode_counter};
 use crate::progress::create_spinner;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+/// An attach to a lost array fails only at its timeout, and knows the cause after 2 s.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The updates that must commit between two faults.
 const UPDATES_PER_STEP: u64 = 2000;
 
@@ -94,7 +96,7 @@ impl Demo {
 
     /// Returns the number of acknowledged updates.
     fn verify_wallets(&self) -> Result<u64> {
-        let volume = self.attach_volume()?;
+        let volume = self.attach_volume(STEP_TIMEOUT)?;
         let reads: Vec<_> = (0..WALLET_COUNT).map(|wallet| volume.read(wallet)).collect();
         for (wallet, read) in (0..).zip(reads) {
             self.ledger.verify_counter(wallet, decode_counter(wallet, &read.wait()?)?)?;
@@ -111,7 +113,7 @@ impl Demo {
         let lost_count = layout.arrays[0].genesis.geometry.parity_count() as u8 + 1;
         self.kill_enclaves(&Vec::from_iter(0..lost_count))?;
         let spinner = create_spinner("reading");
-        match self.attach_volume().and_then(|volume| Ok(volume.read(0).wait()?)) {
+        match self.attach_volume(REFUSAL_TIMEOUT).and_then(|volume| Ok(volume.read(0).wait()?)) {
             Ok(_) => bail!("a read succeeded after {lost_count} simultaneous losses"),
             Err(error) => match error.downcast::<Error>()? {
                 error @ Error::Unavailable { .. } => spinner.suspend(|| {
@@ -124,9 +126,11 @@ impl Demo {
         }
     }
 
-    fn attach_volume(&self) -> Result<Volume> {
+    fn attach_volume(&self, attach_timeout: Duration) -> Result<Volume> {
         let cluster = self.local.cluster();
-        Ok(block_on(Volume::attach(&cluster.load_credential()?, &cluster.get_addresses()))?)
+        let (credential, options) =
+            (cluster.load_credential()?, Options { attach_timeout, ..Options::default() });
+        Ok(block_on(Volume::attach_with_options(&credential, &cluster.get_addresses(), options))?)
     }
 
     /// Kills `slots` of every array.
