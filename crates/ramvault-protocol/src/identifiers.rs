@@ -66,7 +66,7 @@ macro_rules! define_number {
 }
 
 define_digest! {
-    /// The public boot key of a member or a signer. It is generated at start and dies with the process.
+    /// The public boot key of a member or a signer. It is generated at start and ends with the process.
     NodeKey
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use ramvault_codec::{Geometry, SecretBytes, StripeId, wipe};
+use ramvault_codec::{Geometry, SecretBytes, wipe};
 use serde::{Deserialize, Serialize};
 
 use crate::{SectorIndex, Version};
@@ -28,12 +28,6 @@ pub struct SectorShards<'a> {
     pub sector: SectorIndex,
     pub version: Version,
     pub content: Content<'a>,
-}
-
-impl SectorShards<'_> {
-    pub fn get_stripe_id(&self) -> StripeId {
-        StripeId { sector: self.sector.0, version: self.version.0 }
-    }
 }
 
 /// [`Content`] with offsets into the batch's bytes. An offset out of bounds reads as an erasure.

@@ -111,7 +111,7 @@ async fn lost_framing_closes_only_that_connection_and_writes_nothing() {
 #[tokio::test]
 async fn invalid_options_are_refused_and_negotiation_continues() {
     let server = TestServer::start();
-    let mut client = Client::greet(&server.path, 3).await;
+    let mut client = Client::exchange_greeting(&server.path, 3).await;
     let cases: [(u32, &[u8], u32); 9] = [
         (5, &[], option_reply::ERR_UNSUP),
         (u32::MAX, &[0; 100_000], option_reply::ERR_UNSUP),
@@ -133,13 +133,13 @@ async fn invalid_options_are_refused_and_negotiation_continues() {
 #[tokio::test]
 async fn handshake_violations_close_the_connection() {
     let server = TestServer::start();
-    Client::greet(&server.path, 1 << 2).await.expect_closed().await;
+    Client::exchange_greeting(&server.path, 1 << 2).await.expect_closed().await;
 
-    let mut wrong_magic = Client::greet(&server.path, 3).await;
+    let mut wrong_magic = Client::exchange_greeting(&server.path, 3).await;
     wrong_magic.stream.write_all(&[0; 8]).await.unwrap();
     wrong_magic.expect_closed().await;
 
-    let mut wrong_name = Client::greet(&server.path, 3).await;
+    let mut wrong_name = Client::exchange_greeting(&server.path, 3).await;
     wrong_name.send_option(option::EXPORT_NAME, b"other").await;
     wrong_name.expect_closed().await;
 }
@@ -148,7 +148,7 @@ async fn handshake_violations_close_the_connection() {
 async fn export_name_is_padded_unless_the_client_declines() {
     let server = TestServer::start();
     for (client_flags, padding_bytes) in [(1, 124), (3, 0)] {
-        let mut client = Client::greet(&server.path, client_flags).await;
+        let mut client = Client::exchange_greeting(&server.path, client_flags).await;
         client.send_option(option::EXPORT_NAME, &[]).await;
         assert_eq!(client.receive_bytes(10 + padding_bytes).await[..8], SIZE.to_be_bytes());
         client.call(command::FLUSH, 0, 0, 0, &[]).await.unwrap();
@@ -192,7 +192,7 @@ async fn a_fenced_server_answers_with_an_error_and_exits() {
 async fn replies_wait_for_the_commit_and_open_requests_survive_a_disconnect_or_a_stop() {
     let server = TestServer::start();
     let (mut leaving, mut staying) = (server.connect().await, server.connect().await);
-    let stall = server.store.stall().await;
+    let stall = server.store.pause_operations().await;
     for client in [&mut leaving, &mut staying] {
         client.send_request(command::WRITE, 0, 0, 1, &[1]).await;
         // The later flush is answered first, since the write is not committed.
@@ -213,7 +213,7 @@ async fn replies_wait_for_the_commit_and_open_requests_survive_a_disconnect_or_a
 async fn a_stalled_volume_stops_the_server_from_reading() {
     let server = TestServer::start();
     let mut client = server.connect().await;
-    let stall = server.store.stall().await;
+    let stall = server.store.pause_operations().await;
     let payload = vec![1; 1 << 20];
     let request_count = CONNECTION_BUDGET_BYTES >> 20;
     for _ in 0..request_count {

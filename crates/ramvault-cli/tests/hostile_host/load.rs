@@ -20,7 +20,7 @@ fn check_frame_faults(rate: u64, duration: Duration) {
         let connection_count = after.connection_count - before.connection_count;
         println!("{connection_count} handshakes during {} frames", after.frame_count - before.frame_count);
         assert!(after.tampered_count > 0);
-        // A storm would renew each of the 182 sessions again and again.
+        // Repeated handshakes would renew each of the 182 sessions again and again.
         assert!(connection_count <= 18, "{connection_count} new connections");
     });
     assert_eq!(report.load.failed_update_count, 0);

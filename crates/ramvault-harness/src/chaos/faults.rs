@@ -31,8 +31,8 @@ pub(super) struct FaultScript<'a> {
     signer: &'a Mutex<Option<SignerProcess>>,
     random: ChaCha8Rng,
     /// The slots that may go down.
-    victims: Vec<u8>,
-    others: Vec<u8>,
+    target_slots: Vec<u8>,
+    other_slots: Vec<u8>,
     /// What the script chose, for the report.
     pub description: String,
 }
@@ -46,10 +46,10 @@ impl<'a> FaultScript<'a> {
     ) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(fault.seed);
         let array = fault.array.unwrap_or(0);
-        let mut victims = testbed.list_slots(array);
-        victims.shuffle(&mut random);
-        let others = victims.split_off(testbed.get_genesis(array).geometry.parity_count());
-        Self { testbed, recorder, signer, random, victims, others, description: String::new() }
+        let mut target_slots = testbed.list_slots(array);
+        target_slots.shuffle(&mut random);
+        let other_slots = target_slots.split_off(testbed.get_genesis(array).geometry.parity_count());
+        Self { testbed, recorder, signer, random, target_slots, other_slots, description: String::new() }
     }
 
     pub fn inject_fault(&mut self, fault: &Fault) -> Result<()> {
@@ -83,7 +83,7 @@ impl<'a> FaultScript<'a> {
     }
 
     fn list_other_pids(&self, arrays: Range<usize>) -> Result<Vec<(SlotId, u32)>> {
-        let ids = arrays.flat_map(|array| self.others.iter().map(move |&slot| SlotId { array, slot }));
+        let ids = arrays.flat_map(|array| self.other_slots.iter().map(move |&slot| SlotId { array, slot }));
         ids.map(|id| Ok((id, self.testbed.get_enclave(id.array, id.slot)?.pid()))).collect()
     }
 
@@ -92,8 +92,8 @@ impl<'a> FaultScript<'a> {
     }
 
     fn draw_parties(&mut self) -> (Parties, String) {
-        let slot_count = self.random.random_range(0..=self.others.len());
-        let all_slots = [&self.victims[..], &self.others].concat();
+        let slot_count = self.random.random_range(0..=self.other_slots.len());
+        let all_slots = [&self.target_slots[..], &self.other_slots].concat();
         let slots: Vec<u8> = all_slots.sample(&mut self.random, slot_count).copied().collect();
         let members = Parties::from_slots(slots.iter().copied());
         if slots.is_empty() || self.random.random() {
@@ -105,9 +105,9 @@ impl<'a> FaultScript<'a> {
 
     fn kill_members(&mut self, array: usize) -> Result<()> {
         let max_interval_ms = *[1, 30, 500].choose(&mut self.random).expect("the list is not empty");
-        self.description = format!("slots {:?}, up to {max_interval_ms} ms apart", self.victims);
-        // The first victim dies twice, the second time while it joins or refills.
-        for slot in self.victims.iter().chain(&self.victims[..1]).copied().collect::<Vec<_>>() {
+        self.description = format!("slots {:?}, up to {max_interval_ms} ms apart", self.target_slots);
+        // The first target is killed twice, the second time while it joins or refills.
+        for slot in self.target_slots.iter().chain(&self.target_slots[..1]).copied().collect::<Vec<_>>() {
             self.testbed.kill_members(array, &[slot])?;
             self.sleep_randomly(0..max_interval_ms);
         }
@@ -115,9 +115,9 @@ impl<'a> FaultScript<'a> {
     }
 
     fn pause_members(&mut self, arrays: Range<usize>) -> Result<()> {
-        self.description = format!("pause slots {:?}", self.victims);
+        self.description = format!("pause slots {:?}", self.target_slots);
         let paused: Result<Vec<_>> =
-            arrays.map(|array| self.testbed.pause_members(array, &self.victims)).collect();
+            arrays.map(|array| self.testbed.pause_members(array, &self.target_slots)).collect();
         self.sleep_randomly(200..2500);
         paused.map(drop)
     }
@@ -126,8 +126,8 @@ impl<'a> FaultScript<'a> {
         if self.random.random_ratio(1, 3) {
             return self.pause_members(arrays);
         }
-        self.description = format!("kill slots {:?}", self.victims);
-        arrays.try_for_each(|array| self.testbed.kill_members(array, &self.victims))
+        self.description = format!("kill slots {:?}", self.target_slots);
+        arrays.try_for_each(|array| self.testbed.kill_members(array, &self.target_slots))
     }
 
     fn partition_array(&mut self, array: usize) {
@@ -141,21 +141,21 @@ impl<'a> FaultScript<'a> {
     }
 
     fn delay_then_kill(&mut self, array: usize) -> Result<()> {
-        let delayed_slots = self.others[..self.victims.len()].to_vec();
-        self.description = format!("delay slots {delayed_slots:?}, kill {:?}", self.victims);
+        let delayed_slots = self.other_slots[..self.target_slots.len()].to_vec();
+        self.description = format!("delay slots {delayed_slots:?}, kill {:?}", self.target_slots);
         let (proxy, delayed) = (self.testbed.proxy(), Parties::from_slots(delayed_slots));
         let rules = proxy.isolate(array, delayed, Action::Hold);
         self.sleep_randomly(50..1500);
-        let result = self.testbed.kill_members(array, &self.victims);
+        let result = self.testbed.kill_members(array, &self.target_slots);
         proxy.disconnect(array, delayed);
         proxy.remove_rules(&rules);
         result
     }
 
     fn clone_member(&mut self, array: usize) -> Result<()> {
-        let slot = self.victims[0];
+        let slot = self.target_slots[0];
         let (dialers, dialer_names) = self.draw_parties();
-        let killed_slots = &self.victims[..self.random.random_range(0..=self.victims.len())];
+        let killed_slots = &self.target_slots[..self.random.random_range(0..=self.target_slots.len())];
         self.description = format!("slot {slot}, shown to {dialer_names}; kill {killed_slots:?}");
         let clone = self.testbed.supervisor().start_clone(SlotId { array, slot })?;
         self.testbed.redirect_slot(array, slot, dialers, &clone);
@@ -168,7 +168,7 @@ impl<'a> FaultScript<'a> {
     }
 
     fn replace_member(&mut self, array: usize) -> Result<()> {
-        let slot = self.victims[0];
+        let slot = self.target_slots[0];
         self.description = format!("slot {slot}");
         let (old_member, paused_process) = self.testbed.replace_member(array, slot)?;
         self.testbed.wait_until_healthy(array)?;
@@ -202,7 +202,7 @@ impl<'a> FaultScript<'a> {
             indexes.iter().map(|&index| Ok(memory.read_cell(index)?)).collect()
         };
         let mut members = Vec::new();
-        for &slot in &self.victims {
+        for &slot in &self.target_slots {
             let memory = self.testbed.open_memory(array, slot)?;
             members.push((slot, read_cells(&memory)?, memory));
         }
@@ -231,8 +231,8 @@ impl<'a> FaultScript<'a> {
                 }
             }
         }
-        // A refill now has the other victims' changed cells among its sources.
-        let killed_slots = &self.victims[..self.random.random_range(0..=1)];
+        // A refill now has the other targets' changed cells among its sources.
+        let killed_slots = &self.target_slots[..self.random.random_range(0..=1)];
         self.testbed.kill_members(array, killed_slots)?;
         changed_cells.retain(|(slot, ..)| !killed_slots.contains(slot));
         let changed_count = changed_cells.len();
@@ -244,7 +244,7 @@ impl<'a> FaultScript<'a> {
             let is_repaired =
                 |slot| self.testbed.get_status(array, slot).is_ok_and(|s| s.member.damaged_count == 0);
             let repaired_slots: Vec<u8> =
-                self.victims.iter().copied().filter(|&slot| is_repaired(slot)).collect();
+                self.target_slots.iter().copied().filter(|&slot| is_repaired(slot)).collect();
             changed_cells.retain(|(slot, memory, index, cell)| {
                 !repaired_slots.contains(slot)
                     || memory.read_cell(*index).is_ok_and(|current| current == *cell)
@@ -255,7 +255,7 @@ impl<'a> FaultScript<'a> {
         self.description = format!(
             "{changed_count} cells on slots {:?}; kill {killed_slots:?} at once, and {unrepaired_slots:?} with {} \
              cells not yet rewritten",
-            self.victims,
+            self.target_slots,
             changed_cells.len()
         );
         self.testbed.kill_members(array, &unrepaired_slots)
@@ -273,9 +273,9 @@ impl<'a> FaultScript<'a> {
         let mut signer = self.signer.lock();
         let mut rules = Vec::new();
         if self.random.random_ratio(2, 3) {
-            // One member more than the victims can confirm a read, and is too few to keep a write.
+            // One member more than the targets can confirm a read, and is too few to keep a write.
             self.description = "its last writes reach too few members; ".to_owned();
-            let receivers = Parties::from_slots(self.others[1..].iter().copied());
+            let receivers = Parties::from_slots(self.other_slots[1..].iter().copied());
             let create_rule =
                 |array| Rule { array, senders: Parties::CLIENTS, receivers, action: Action::Drop };
             let arrays = 0..self.testbed.cluster().get_layout().arrays.len();

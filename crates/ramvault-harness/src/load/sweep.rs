@@ -49,11 +49,11 @@ impl Survey {
 impl VolumeTarget {
     /// Surveys the volume, then fills it.
     pub fn prepare(&self) -> Result<(), SweepError> {
-        self.fill(&self.survey(|_| ())?, |_| ())
+        self.fill(&self.survey_sectors(|_| ())?, |_| ())
     }
 
     /// Reads every sector, and fails if one holds data that no benchmark wrote.
-    pub fn survey(&self, on_progress: impl Fn(u64) + Sync) -> Result<Survey, SweepError> {
+    pub fn survey_sectors(&self, on_progress: impl Fn(u64) + Sync) -> Result<Survey, SweepError> {
         let empty_sectors = &Mutex::new(Vec::new());
         let survey_sector = |sector| {
             let operation = self.volume().read(sector);

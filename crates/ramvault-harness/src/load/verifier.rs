@@ -108,7 +108,7 @@ impl Verifier {
         let mut record = self.records[snapshot.sector as usize].lock();
         record.close_write();
         let previous = record.newest;
-        record.observe(written)?;
+        record.record_observation(written)?;
         let version = written.version;
         if let Some(known) = snapshot.newest.map(|newest| newest.version).max(base)
             && version <= known
@@ -142,7 +142,7 @@ impl Verifier {
         if !is_possible {
             return Err(Mismatch::UnexpectedValue { version, value });
         }
-        record.observe(read)
+        record.record_observation(read)
     }
 }
 
@@ -154,7 +154,7 @@ impl SectorRecord {
         }
     }
 
-    fn observe(&mut self, observation: Observation) -> Result<(), Mismatch> {
+    fn record_observation(&mut self, observation: Observation) -> Result<(), Mismatch> {
         let Observation { version, value } = observation;
         match self.newest {
             Some(newest) if newest.version == version && newest.value != value => {

@@ -28,7 +28,7 @@ pub(super) struct FaultInjector {
 }
 
 impl FaultInjector {
-    fn draw(&mut self, probability: f64) -> bool {
+    fn draw_chance(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.random.random::<f64>() < probability
     }
 }
@@ -107,25 +107,25 @@ impl Direction {
     fn receive_frame(&mut self, frame: &mut [u8], injector: &mut FaultInjector) {
         let rates = injector.rates;
         injector.counters.frame_count += 1;
-        if self.action == Some(Action::Drop) || injector.draw(rates.drop) {
+        if self.action == Some(Action::Drop) || injector.draw_chance(rates.drop) {
             injector.counters.dropped_count += 1;
             return;
         }
-        if injector.draw(rates.replay) {
+        if injector.draw_chance(rates.replay) {
             injector.counters.replayed_count += 1;
             let delay = Duration::from_millis(1 << injector.random.random_range(0..=11));
             injector.deferred.push((delay, Deferred::Deliver(frame.to_vec())));
         }
-        if frame.len() > LENGTH_BYTES && injector.draw(rates.tamper) {
+        if frame.len() > LENGTH_BYTES && injector.draw_chance(rates.tamper) {
             injector.counters.tampered_count += 1;
             let byte_index = injector.random.random_range(LENGTH_BYTES..frame.len());
             frame[byte_index] ^= 1 << injector.random.random_range(0..8);
         }
-        if injector.draw(rates.delay) {
+        if injector.draw_chance(rates.delay) {
             injector.counters.delayed_count += 1;
             let delay = Duration::from_millis(injector.random.random_range(1..=50));
             injector.deferred.push((delay, Deferred::Deliver(frame.to_vec())));
-        } else if self.reordered.is_none() && injector.draw(rates.reorder) {
+        } else if self.reordered.is_none() && injector.draw_chance(rates.reorder) {
             injector.counters.reordered_count += 1;
             self.reordered = Some(frame.to_vec());
             injector.deferred.push((REORDER_TIMEOUT, Deferred::ReleaseReordered));

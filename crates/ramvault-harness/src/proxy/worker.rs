@@ -190,7 +190,7 @@ impl Worker {
                 connection_ids.push(connection_id);
             }
         }
-        connection_ids.into_iter().for_each(|connection_id| self.drive(connection_id));
+        connection_ids.into_iter().for_each(|connection_id| self.drive_connection(connection_id));
     }
 
     fn accept(&mut self, link_index: usize) {
@@ -233,7 +233,7 @@ impl Worker {
         }
         connection.directions[side].is_closing |= is_closing;
         connection.directions[side].is_readable |= is_closing || event.is_readable();
-        self.drive(connection_id);
+        self.drive_connection(connection_id);
     }
 
     fn fire_timers(&mut self) {
@@ -245,13 +245,13 @@ impl Worker {
             }
             if let Some(connection) = self.connections.get_mut(&(token / 2)) {
                 connection.directions[token % 2].handle_deferred(deferred);
-                self.drive(token / 2);
+                self.drive_connection(token / 2);
             }
         }
     }
 
     /// Moves all bytes that can move, and closes the connection once either side's last frame is delivered.
-    fn drive(&mut self, connection_id: usize) {
+    fn drive_connection(&mut self, connection_id: usize) {
         for side in [DIALER, TARGET] {
             let is_open = self.forward(connection_id, side).unwrap_or(false);
             self.schedule_deferred(Token(2 * connection_id + side));

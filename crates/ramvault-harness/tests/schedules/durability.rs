@@ -16,7 +16,7 @@ fn acks_of_members_that_restarted_in_turn_form_no_quorum() {
     let mut script = Script::start();
     let (writer, version) = (script.writer, script.get_next_version());
     let entries = script.hold_messages(move |envelope| carries_entry(envelope, version));
-    let acks = script.hold_messages(move |envelope| acknowledges(envelope, version));
+    let acks = script.hold_messages(move |envelope| is_acknowledgment(envelope, version));
     let token = script.begin_write(writer, SECTOR, V2);
     for (slot, member) in script.founders.clone().into_iter().enumerate() {
         let segment = script.get_record(0).segment;

@@ -65,16 +65,16 @@ fn stale_and_misplaced_shards_with_valid_tags_are_treated_as_corrupt() {
         script.write(writer, SECTOR, V2);
         script.wait_until_at_rest();
 
-        for (&victim, cell) in founders.iter().zip(cells) {
+        for (&target, cell) in founders.iter().zip(cells) {
             let corruption =
                 if attack == "other sector" { Corruption::SwapWith(1) } else { Corruption::Replace(cell) };
-            script.corrupt(victim, SECTOR, corruption);
+            script.corrupt(target, SECTOR, corruption);
         }
         assert_eq!(script.get_down_slots(0).len(), 3, "{attack}");
         assert_eq!(script.read(writer, SECTOR), Written(V2), "{attack}");
         script.wait_until_at_rest();
         assert!(
-            founders[..3].iter().all(|&victim| script.get_status(victim).counters.repairs > 0),
+            founders[..3].iter().all(|&target| script.get_status(target).counters.repairs > 0),
             "{attack}"
         );
         founders[3..6].iter().for_each(|&member| script.kill(member));
@@ -88,16 +88,16 @@ fn a_zeroed_parity_shard_does_not_spread_through_later_refills() {
     // With its header zeroed too, the cell claims that the sector was never written.
     for first_zeroed_byte in [CellLayout::HEADER_BYTES, 0] {
         let mut script = Script::start_with(shorten_scrub_period);
-        let victim = script.founders[10];
-        let mut cell = script.copy_cell(victim, SECTOR);
+        let target = script.founders[10];
+        let mut cell = script.copy_cell(target, SECTOR);
         cell[first_zeroed_byte..].fill(0);
         for slot in 0..10 {
-            script.corrupt(victim, SECTOR, Corruption::Replace(cell.clone()));
+            script.corrupt(target, SECTOR, Corruption::Replace(cell.clone()));
             let joiner = script.cycle_member(slot);
             assert_eq!(script.get_status(joiner).counters.undecodable_writes, 0);
             script.wait_until_at_rest();
         }
-        assert_eq!(script.get_status(victim).counters.repairs, 10);
+        assert_eq!(script.get_status(target).counters.repairs, 10);
         script.resume_service(Written(V1));
     }
 }

@@ -88,7 +88,7 @@ fn replies_of_an_earlier_epoch_do_not_count_for_other_data_with_the_same_version
     script.wait_until("the successor attaches", |cluster| cluster.is_attached(successor));
     let history = script.remove_rule(recording);
     assert_eq!(script.get_next_version(), version);
-    assert!(history.iter().any(|envelope| acknowledges(envelope, version)));
+    assert!(history.iter().any(|envelope| is_acknowledgment(envelope, version)));
     for kind in [MessageKind::Sealed, MessageKind::Rejected, MessageKind::Promise, MessageKind::Accepted] {
         assert!(history.iter().any(match_kind(kind)), "the history has no {kind:?}");
     }

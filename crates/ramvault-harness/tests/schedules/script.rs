@@ -204,7 +204,7 @@ pub fn carries_entry(envelope: &Envelope, version: Version) -> bool {
 }
 
 /// Returns whether `envelope` acknowledges everything through `version`.
-pub fn acknowledges(envelope: &Envelope, version: Version) -> bool {
+pub fn is_acknowledgment(envelope: &Envelope, version: Version) -> bool {
     matches!(&envelope.message.body, Body::Ack(ack) if ack.progress.last >= version)
 }
 

@@ -126,13 +126,6 @@ impl Enclave {
         self.wait_for_status(start, start + timeout)
     }
 
-    /// Tells this enclave alone where to dial each slot. It may be called before the enclave has booted.
-    pub fn set_peer_addresses(&self, addresses: &[SocketAddr]) {
-        let Some(mut array) = self.state.lock().array.as_deref().cloned() else { return };
-        array.members.iter_mut().zip(addresses).for_each(|(member, &address)| member.address = address);
-        self.set_array(Arc::new(array));
-    }
-
     /// Sends SIGKILL, and returns once the process is gone.
     pub fn kill(&self) {
         self.send_kill_signal();

@@ -75,7 +75,7 @@ impl FaultArguments {
 
 impl Fault {
     /// Returns the time from the fault to full redundancy, or `None` if `is_finished` is set first.
-    pub fn inject(
+    pub fn inject_fault(
         &self,
         cluster: &Cluster,
         start: Instant,

@@ -86,7 +86,8 @@ fn measure_load(
     let initial_signer_cpu_time = get_process_cpu_time();
     let start = Instant::now();
     thread::scope(|scope| {
-        let fault_thread = fault.map(|fault| scope.spawn(move || fault.inject(cluster, start, is_finished)));
+        let fault_thread =
+            fault.map(|fault| scope.spawn(move || fault.inject_fault(cluster, start, is_finished)));
         scope.spawn(move || show_progress(workload.get_duration(), start, is_finished));
         let load = run_load(target, workload, &options, &is_interrupted);
         let elapsed_s = start.elapsed().as_secs_f64();

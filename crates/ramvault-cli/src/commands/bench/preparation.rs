@@ -31,7 +31,7 @@ pub fn prepare_volume(
             Survey::assume_empty(capacity)
         } else {
             let bar = create_progress_bar("Checking for other data", capacity);
-            target.survey(|count| bar.inc(count)).context("cannot benchmark this volume")?
+            target.survey_sectors(|count| bar.inc(count)).context("cannot benchmark this volume")?
         };
         let bar = create_progress_bar("Filling sectors", survey.get_empty_count());
         target.fill(&survey, |count| bar.inc(count)).context("cannot fill the volume")?;

@@ -38,7 +38,7 @@ impl TestServer {
 
     /// Returns a client in the transmission phase.
     pub async fn connect(&self) -> Client {
-        let mut client = Client::greet(&self.path, 3).await;
+        let mut client = Client::exchange_greeting(&self.path, 3).await;
         assert_eq!(client.negotiate_option(option::GO, &[0; 6]).await, option_reply::ACK);
         client
     }
@@ -55,7 +55,7 @@ impl Client {
         Self { stream: UnixStream::connect(path).await.unwrap(), cookie: 0 }
     }
 
-    pub async fn greet(path: &Path, client_flags: u32) -> Self {
+    pub async fn exchange_greeting(path: &Path, client_flags: u32) -> Self {
         let mut client = Self::open(path).await;
         assert_eq!(client.receive_bytes(18).await, b"NBDMAGICIHAVEOPT\x00\x03");
         client.stream.write_u32(client_flags).await.unwrap();

@@ -26,7 +26,7 @@ impl MemoryStore {
     }
 
     /// Keeps operations from finishing until the guard is dropped.
-    pub async fn stall(&self) -> OwnedRwLockWriteGuard<()> {
+    pub async fn pause_operations(&self) -> OwnedRwLockWriteGuard<()> {
         self.stall.clone().write_owned().await
     }
 

@@ -15,8 +15,8 @@ use std::time::Duration;
 use ramvault_codec::{DataKey, Geometry, SectorCipher};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
-    ArrayEvent, ArrayWriter, Destination, Genesis, Identity, Member, MemberConfig, MemberStatus, Record,
-    Slot, SlotSet, Timestamp, Transmit, Version, WriterConfig,
+    ArrayEvent, Destination, Genesis, Identity, Member, MemberConfig, MemberStatus, Record, Slot, SlotSet,
+    Timestamp, Transmit, Version, WriterConfig,
 };
 
 pub use self::client::ReadValue;
@@ -192,14 +192,6 @@ impl Cluster {
 
     pub fn get_status(&self, node: NodeId) -> MemberStatus {
         self.get_member(node).get_status()
-    }
-
-    /// Panics if `node` is a member.
-    pub fn get_writer(&self, node: NodeId) -> &ArrayWriter {
-        match &self.nodes[node.0].process {
-            Process::Writer(writer) => writer,
-            Process::Member { .. } => panic!("{node:?} is a member, expected a writer"),
-        }
     }
 
     /// A member is not alive after it was killed or has retired.
