@@ -1,6 +1,7 @@
 //! Fills a gap in the log, or the spares that an entry arrived without, from the peers' logs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::Member;
 use crate::backoff::{compute_backoff, find_earliest, is_due};
@@ -10,6 +11,13 @@ use crate::{SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Ver
 
 /// The attempts that every peer gets to supply a shard before a write is stored without one.
 const UNDECODABLE_ATTEMPTS: u32 = 3;
+
+/// In units of `retry_timeout`, how long entries may be in a writer's queue. It exceeds TCP's shortest
+/// retransmission timeout.
+const WRITER_DELAY_FACTOR: u32 = 15;
+
+/// A longer delay is an outage, not a measure of the path.
+const MAX_LATENCY: Duration = Duration::from_millis(250);
 
 pub(super) struct Reply {
     pub from: Slot,
@@ -21,7 +29,15 @@ pub(super) struct Reply {
 
 struct Request {
     request_id: u64,
+    started: Timestamp,
+    asked: SlotSet,
     replies: Vec<Reply>,
+}
+
+impl Request {
+    fn get_answered_slots(&self) -> SlotSet {
+        self.replies.iter().map(|reply| reply.from).collect()
+    }
 }
 
 /// The log range `(after, until]` that the member needs next.
@@ -40,6 +56,8 @@ pub(super) struct CatchUp {
     after: Version,
     request: Option<Request>,
     attempt_count: u32,
+    /// How long the first reply to the last request took.
+    latency: Duration,
     /// The oldest entry without spares, and when the member stops waiting for `stable` to pass it.
     spare_timer: Option<(Version, Timestamp)>,
     spares_needed_through: Version,
@@ -78,18 +96,27 @@ impl Member {
         if required > frontier { gap } else { spares.or(gap) }
     }
 
-    /// The writer's resend gets the first `retry_timeout` to close a gap, because it is cheaper.
+    /// The writer gets the first chance to close a gap, because catch-up moves six times the bytes.
+    fn find_start_time(&self) -> Timestamp {
+        let start_time = self.now + self.config.retry_timeout;
+        // Only peers have reported the missing entries, which may still be queued on a slow link.
+        if self.writer.may_deliver_after(self.sequence.frontier()) && self.sequence.find_gap_end().is_none() {
+            start_time.max(self.writer.last_message_time + self.config.retry_timeout * WRITER_DELAY_FACTOR)
+        } else {
+            start_time
+        }
+    }
+
     pub(super) fn schedule_catch_up(&mut self) {
         let need = self.find_need();
+        let start_time = need.map(|_| self.find_start_time());
         let first_unprotected = self.sequence.find_first_unprotected();
         let catch_up = &mut self.catch_up;
         if need.is_none_or(|need| need.after != catch_up.after) {
             catch_up.after = need.map_or(Version(0), |need| need.after);
             (catch_up.deadline, catch_up.request, catch_up.attempt_count) = (None, None, 0);
         }
-        if need.is_some() {
-            catch_up.deadline.get_or_insert(self.now + self.config.retry_timeout);
-        }
+        catch_up.deadline = catch_up.deadline.or(start_time);
         let waiting = first_unprotected.filter(|&version| version > catch_up.spares_needed_through);
         if waiting != catch_up.spare_timer.map(|(version, _)| version) {
             catch_up.spare_timer = waiting.map(|version| (version, self.now + self.config.spare_timeout));
@@ -115,27 +142,49 @@ impl Member {
     }
 
     fn request_log_range(&mut self) {
-        let Some(Need { after, until, is_for_spares }) = self.find_need() else { return };
-        let attempt_count = self.catch_up.attempt_count;
-        self.catch_up.attempt_count = attempt_count.saturating_add(1);
-        self.catch_up.deadline = Some(self.now + compute_backoff(self.config.retry_timeout, attempt_count));
+        let Some(need) = self.find_need() else { return };
+        let sources = self.choose_log_sources(need);
+        let timeout = self.config.retry_timeout.max(self.catch_up.latency * 4);
+        self.catch_up.deadline = Some(self.now + compute_backoff(timeout, self.catch_up.attempt_count));
+        self.catch_up.attempt_count = self.catch_up.attempt_count.saturating_add(1);
 
-        // One peer more than decoding needs hides a slow one, at half the traffic of asking all.
-        let source_count = self.geometry.decode_quorum() + 1;
-        let holders = self.peers.select(|peer| peer.last > after).intersection(self.find_responsive_voters());
-        let mut sources = holders.intersection(self.get_other_slots()).take_last(source_count);
-        if is_for_spares {
-            // Without spares, decoding takes a read quorum, which may have to include this member.
-            sources = self.record.get_occupied_slots();
-        } else if attempt_count > 0 || sources.len() < source_count || self.is_sealed() {
-            sources = self.get_other_slots();
-        }
         // A retry keeps the earlier answers, so that a lossy network still assembles a quorum.
-        let new_request_id = self.create_request_id();
-        let request =
-            self.catch_up.request.get_or_insert(Request { request_id: new_request_id, replies: Vec::new() });
-        let request_id = request.request_id;
-        self.send_request(sources, &Body::CatchUp { request_id, after, until });
+        let request_id = self.create_request_id();
+        let new_request =
+            Request { request_id, started: self.now, asked: SlotSet::default(), replies: Vec::new() };
+        let request = self.catch_up.request.get_or_insert(new_request);
+        request.asked = request.asked.union(sources);
+        let body = Body::CatchUp { request_id: request.request_id, after: need.after, until: need.until };
+        self.send_request(sources, &body);
+    }
+
+    /// Widens step by step, because a repeated request to a congested peer only adds to its queue
+    /// (journal/bugs/catch-up-congestion-collapse.md).
+    fn choose_log_sources(&self, need: Need) -> SlotSet {
+        // Without spares, decoding takes a read quorum, which may have to include this member.
+        let all = if need.is_for_spares { self.record.get_occupied_slots() } else { self.get_other_slots() };
+        let Some(request) = &self.catch_up.request else {
+            // One peer more than decoding needs hides a slow one.
+            let count = self.geometry.decode_quorum() + 1;
+            let voters = self.find_responsive_voters().intersection(all);
+            let holders =
+                self.peers.select(|peer| peer.last > need.after).intersection(voters).take_last(count);
+            let sources = holders.union(voters.difference(holders).take_first(count - holders.len()));
+            return if need.is_for_spares || self.is_sealed() || sources.len() < count {
+                all
+            } else {
+                sources
+            };
+        };
+        let (unasked, unanswered) =
+            (all.difference(request.asked), all.difference(request.get_answered_slots()));
+        if !unasked.is_empty() {
+            unasked
+        } else if !unanswered.is_empty() && self.catch_up.attempt_count < UNDECODABLE_ATTEMPTS {
+            unanswered
+        } else {
+            all
+        }
     }
 
     pub(super) fn handle_catch_up(&mut self, from: Slot, request_id: u64, after: Version, until: Version) {
@@ -180,9 +229,17 @@ impl Member {
         if reply.shards.iter_sectors().all(|sector| self.ranges.contains(sector)) {
             let is_superseded = |sector, version| self.storage.find_newer_version(sector, version).is_some();
             reply.shards.erase_writes(self.geometry, is_superseded);
+            if request.replies.is_empty() && self.catch_up.attempt_count <= 2 {
+                self.catch_up.latency = self.now.saturating_sub(request.started).min(MAX_LATENCY);
+            }
             request.replies.retain(|earlier| earlier.from != reply.from);
             request.replies.push(reply);
-            self.store_decodable_prefix();
+            let is_first_round_complete = self.catch_up.attempt_count == 1
+                && request.asked.len() < self.record.get_occupied_slots().len() - 1
+                && request.asked == request.get_answered_slots();
+            if !self.store_decodable_prefix() && is_first_round_complete && self.catch_up.request.is_some() {
+                self.request_log_range();
+            }
         }
     }
 

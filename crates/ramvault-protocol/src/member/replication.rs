@@ -18,6 +18,11 @@ impl WriterLink {
     pub fn new(now: Timestamp) -> Self {
         Self { last_message_time: now, stamp: 0, sent_through: Version(0), is_ack_pending: false }
     }
+
+    /// Returns true if the writer is in contact, and has claimed no entry above `frontier` as sent.
+    pub fn may_deliver_after(&self, frontier: Version) -> bool {
+        self.stamp > 0 && self.sent_through <= frontier
+    }
 }
 
 impl Member {

@@ -26,7 +26,8 @@ pub struct WriterConfig {
     pub min_hedge_timeout: Duration,
     /// The shortest timeout after which an unanswered message is repeated.
     pub min_retry_timeout: Duration,
-    /// A member that is silent this long gets no entries until it answers again.
+    /// A member that is silent this long gets no entries until it answers again. It exceeds TCP's shortest
+    /// retransmission timeout, because the member must fetch what it misses from its peers at six times the bytes.
     pub stall_timeout: Duration,
     /// A member that is silent this long does not count as reachable. An array with too few reachable
     /// voters for this long is reported as unavailable.
@@ -47,7 +48,7 @@ impl Default for WriterConfig {
             notice_delay: Duration::from_millis(10),
             min_hedge_timeout: Duration::from_millis(1),
             min_retry_timeout: Duration::from_millis(10),
-            stall_timeout: Duration::from_millis(100),
+            stall_timeout: Duration::from_millis(500),
             unreachable_timeout: Duration::from_secs(2),
             read_timeout: Duration::from_secs(5),
         }
