@@ -17,7 +17,7 @@ checking a read is a lookup. At the volume, a sector's versions serve the same p
 exponential in the writes of unknown outcome, which these runs produce on purpose. The chaos run uses it, so the two checks are independent.
 
 **Inspect one node per step.** A member's memory is scanned only if the step could have changed it. Checks across members use cached views.
-A seed takes about 3,300 steps and 4 ms with the test profile.
+A seed takes about 3,700 steps and 4 ms with the test profile.
 
 **Count steps between faults, not time.** An exchange takes 0.2 ms of virtual time and a timeout 20 ms or more, so a fault at a random time almost always
 falls between two exchanges. The pause between actions is limited by a number of steps, drawn from 0 to 512 on a logarithmic scale.
@@ -52,7 +52,7 @@ Each was fixed in the checker, by narrowing an exemption to its cause.
 - A peer buffers the shard of an old cell that the host has put back.
 - An array that never committed runs no scrub, so it notices neither a corrupt empty cell nor a replaced member.
 - A read can time out after the faults stop, when its timeout of 500 ms is shorter than a member's retry backoff. The final check repeats such a read within its own limit.
-- The same bit flipped twice restores an old cell, for which the limit is tighter. The adversary no longer repeats a bit.
+- The same bit flipped twice, or two cells swapped twice, restores an old cell, for which the limit is tighter. The adversary no longer repeats either.
 
 ## Not simulated
 

@@ -23,7 +23,11 @@ impl Adversary {
         let can_swap = !is_lost
             && [sector, other_sector].into_iter().all(|sector| is_written(cluster.copy_cell(member, sector)));
         let corruption = match self.random.draw_index(4) {
-            0 if can_swap => Corruption::SwapWith(other_sector),
+            // A second swap could restore an old cell.
+            0 if can_swap && !self.swapped_members.contains(&member) => {
+                self.swapped_members.push(member);
+                Corruption::SwapWith(other_sector)
+            }
             1 => Corruption::FlipLogBit(bit),
             _ => Corruption::FlipBit(bit),
         };

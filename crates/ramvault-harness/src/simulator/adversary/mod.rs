@@ -92,6 +92,7 @@ pub(super) struct Adversary {
     old_cells: Vec<(NodeId, u32, Vec<u8>)>,
     has_restored_cell: bool,
     last_bit: usize,
+    swapped_members: Vec<NodeId>,
     /// The release of the enclaves that the host starts.
     release: Release,
 }
@@ -109,6 +110,7 @@ impl Adversary {
             expiries: Vec::new(),
             old_cells: Vec::new(),
             has_restored_cell: false,
+            swapped_members: Vec::new(),
             last_bit: seed as u16 as usize,
             release: FIRST_RELEASE + 1,
         }
