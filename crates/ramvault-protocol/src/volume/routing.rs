@@ -8,6 +8,9 @@ use crate::Timestamp;
 
 const RATE_WINDOWS_PER_SECOND: u64 = 100;
 const RATE_WINDOW: Duration = Duration::from_millis(1_000 / RATE_WINDOWS_PER_SECOND);
+/// A backlog that lasts this long keeps writes direct for `BULK_HOLD_TIME`, which lets the lines drain.
+const BACKLOG_DURATION: Duration = Duration::from_millis(100);
+const BULK_HOLD_TIME: Duration = Duration::from_millis(500);
 
 /// The rate at which callers write sectors, over the current window or the previous one.
 #[derive(Default)]
@@ -32,6 +35,27 @@ impl RateMeter {
             return 0;
         }
         self.current_count.max(self.previous_count) * RATE_WINDOWS_PER_SECOND
+    }
+}
+
+/// Tells a backlog that persists from one that a stall has left.
+#[derive(Default)]
+pub(super) struct BacklogMeter {
+    start: Timestamp,
+    /// A later backlog is a new one.
+    end: Timestamp,
+    bulk_deadline: Timestamp,
+}
+
+impl BacklogMeter {
+    pub fn record_backlog(&mut self, now: Timestamp) {
+        if now >= self.end {
+            self.start = now;
+        }
+        self.end = now + BACKLOG_DURATION / 2;
+        if now >= self.start + BACKLOG_DURATION {
+            self.bulk_deadline = now + BULK_HOLD_TIME;
+        }
     }
 }
 
@@ -75,6 +99,7 @@ impl<C> VolumeState<C> {
     pub(super) fn is_bulk_load(&self) -> bool {
         self.config.write_routing == WriteRouting::Automatic
             && (self.sent_operation_count >= self.config.direct_write_backlog
+                || self.now < self.backlog.bulk_deadline
                 || self.write_rate.get_sectors_per_second(self.now) > self.config.direct_write_rate)
     }
 

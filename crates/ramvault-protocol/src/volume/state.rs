@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::array::ArrayState;
 use super::attach::AttachProgress;
 use super::barrier::Barrier;
-use super::routing::RateMeter;
+use super::routing::{BacklogMeter, RateMeter};
 use super::scheduler::{OpenOperation, Scheduler, Step};
 use super::sectors::SectorTable;
 use super::write_back::LinePool;
@@ -69,6 +69,7 @@ pub struct VolumeState<C> {
     /// Open operations whose writes have been sent.
     pub(super) sent_operation_count: usize,
     pub(super) write_rate: RateMeter,
+    pub(super) backlog: BacklogMeter,
     /// When to look for expired operations next.
     pub(super) expiry_deadline: Option<Timestamp>,
     pub(super) zero_body: Body,
@@ -99,6 +100,7 @@ impl<C> VolumeState<C> {
             open_load_count: 0,
             sent_operation_count: 0,
             write_rate: RateMeter::default(),
+            backlog: BacklogMeter::default(),
             expiry_deadline: None,
             zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes())),
             commands: VecDeque::from([(layout.deciding_array(), ArrayCommand::Attach { epoch: None })]),

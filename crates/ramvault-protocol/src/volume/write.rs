@@ -71,6 +71,9 @@ impl<C> VolumeState<C> {
 
         self.scheduler[id].is_sent = true;
         self.sent_operation_count += 1;
+        if self.sent_operation_count >= self.config.direct_write_backlog {
+            self.backlog.record_backlog(self.now);
+        }
         self.release_locks(id);
         self.wait_for_commit(position, id);
         // A commit on the deciding array is itself a confirmation.

@@ -15,7 +15,8 @@ mod worker;
 
 use std::cell::Cell;
 use std::fmt;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 use std::time::Instant;
 
 use futures_channel::oneshot;
@@ -37,7 +38,9 @@ use crate::operation::OutcomeReceiver;
 const TIMER_WORKER: usize = 0;
 
 /// Beyond this many queued submissions, a caller waits for the lock and applies them itself.
-const MAX_QUEUED_SUBMISSIONS: usize = 256;
+const MAX_QUEUED_SUBMISSIONS: usize = 1024;
+/// Covers a lock hold for a single operation.
+const LOCK_ATTEMPT_COUNT: usize = 64;
 
 thread_local! {
     /// Keeps the allocations of `Effects` between operations.
@@ -52,6 +55,8 @@ pub(crate) struct Driver {
     state: Mutex<SharedState>,
     /// Operations that the next holder of `state` submits.
     submissions: Mutex<Vec<Submission>>,
+    /// Once set, a notification may reach no worker.
+    has_worker_exited: AtomicBool,
     /// By worker.
     signals: Vec<WorkerSignal>,
 }
@@ -83,6 +88,17 @@ impl Driver {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn try_lock_state(&self) -> Option<MutexGuard<'_, SharedState>> {
+        match self.state.try_lock() {
+            Ok(state) => Some(state),
+            Err(TryLockError::Poisoned(error)) => Some(error.into_inner()),
+            Err(TryLockError::WouldBlock) => {
+                std::hint::spin_loop();
+                None
+            }
+        }
+    }
+
     fn lock_submissions(&self) -> MutexGuard<'_, Vec<Submission>> {
         self.submissions.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -98,18 +114,25 @@ impl Driver {
         input: impl FnOnce(&mut SharedState, Timestamp) -> T,
         read_output: impl FnOnce(&mut SharedState, T) -> U,
     ) -> U {
+        self.apply_locked_input(self.lock_state(), input, read_output)
+    }
+
+    fn apply_locked_input<T, U>(
+        &self,
+        mut state: MutexGuard<'_, SharedState>,
+        input: impl FnOnce(&mut SharedState, Timestamp) -> T,
+        read_output: impl FnOnce(&mut SharedState, T) -> U,
+    ) -> U {
         // Taken, not borrowed: a task's waker may call into the volume, and so may a thread-local destructor.
         let mut effects = REUSABLE_EFFECTS.try_with(Cell::take).unwrap_or_default();
         let now = self.get_time();
-        let output = {
-            let mut state = self.lock_state();
-            // Before any other input, so that each thread's calls take effect in order.
-            std::mem::swap(&mut state.submissions, &mut self.lock_submissions());
-            state.apply_submissions(now, &mut effects);
-            let result = input(&mut state, now);
-            state.collect_effects(now, &mut effects);
-            read_output(&mut state, result)
-        };
+        // Before any other input, so that each thread's calls take effect in order.
+        std::mem::swap(&mut state.submissions, &mut self.lock_submissions());
+        state.apply_submissions(now, &mut effects);
+        let result = input(&mut state, now);
+        state.collect_effects(now, &mut effects);
+        let output = read_output(&mut state, result);
+        drop(state);
         effects.perform(&self.signals, &self.body_reserve);
         let _ = REUSABLE_EFFECTS.try_with(|cell| cell.set(effects));
         output
@@ -121,13 +144,28 @@ impl Driver {
         let request = Request { sender, submit_time: self.get_time() };
         let mut submissions = self.lock_submissions();
         submissions.push((operation, request));
-        // The first caller applies the operations that others queue while it waits for the lock.
-        let must_apply = submissions.len() == 1 || submissions.len() >= MAX_QUEUED_SUBMISSIONS;
+        let queued_count = submissions.len();
         drop(submissions);
-        if must_apply {
+        if queued_count >= MAX_QUEUED_SUBMISSIONS {
             self.apply_input(|_, _| ());
+        } else if queued_count == 1 {
+            // A caller that sleeps on the lock cannot submit, which starves the batches. Any holder of the
+            // lock applies the queue, and the notification makes sure that there is one.
+            match (0..LOCK_ATTEMPT_COUNT).find_map(|_| self.try_lock_state()) {
+                Some(state) => self.apply_locked_input(state, |_, _| (), |_, ()| ()),
+                None => self.notify_or_apply(),
+            }
         }
         receiver
+    }
+
+    /// Leaves the queued submissions to the last worker, which serves the cache array if there is one.
+    fn notify_or_apply(&self) {
+        if self.has_worker_exited.load(Ordering::SeqCst) {
+            self.apply_input(|_, _| ());
+        } else {
+            self.signals[self.signals.len() - 1].notify();
+        }
     }
 
     pub fn begin_update(&self, sector: u64) -> Result<(OperationId, UpdateInput), Error> {
@@ -201,6 +239,8 @@ impl Driver {
     }
 
     fn record_worker_exit(&self, has_failed: bool) {
+        // A submission that was queued before this is applied below.
+        self.has_worker_exited.store(true, Ordering::SeqCst);
         // Dropped outside the lock, because that wipes every cached sector and wakes tasks.
         let (volume, close_senders) = self.apply_input(|state, _| state.record_worker_exit(has_failed));
         drop(volume);

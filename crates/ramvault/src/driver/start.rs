@@ -91,6 +91,7 @@ impl Driver {
             layout,
             state,
             submissions: Mutex::default(),
+            has_worker_exited: false.into(),
             signals,
         });
 
