@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use foldhash::fast::FixedState;
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::read_cache::{ReadCache, Residency};
 use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue};
@@ -41,7 +42,7 @@ pub(super) struct SectorEntry {
     pub write_back_value: Option<SectorValue>,
     pub is_queued_for_write_back: bool,
     pub is_loading: bool,
-    pub load_waiters: Vec<OperationId>,
+    pub load_waiters: SmallVec<[OperationId; 2]>,
     pub lock_owner: Option<OperationId>,
     pub lock_waiters: VecDeque<OperationId>,
     pub residency: Residency,
@@ -85,7 +86,7 @@ impl SectorTable {
                 write_back_value: None,
                 is_queued_for_write_back: false,
                 is_loading: false,
-                load_waiters: Vec::new(),
+                load_waiters: SmallVec::new(),
                 lock_owner: None,
                 lock_waiters: VecDeque::new(),
                 residency: Residency::Absent,
