@@ -91,6 +91,23 @@ fn a_build_that_does_not_start_costs_one_slot_per_array_and_is_reverted() {
     assert!(assert_success(cluster.read_sector(1)).starts_with(b"value"));
 }
 
+/// A command of an older release drops the layout's settings that it does not know.
+#[test]
+fn a_host_accepts_its_layout_with_other_settings_but_not_with_other_members() {
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64", "--scrub-seconds", "77"]);
+    let binary = sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2");
+    let path = cluster.directory().join("layout.json");
+    let mut layout: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    layout["arrays"][0]["member_config"].as_object_mut().unwrap().remove("scrub_period").unwrap();
+
+    let mut conflicting_layout = layout.clone();
+    conflicting_layout["arrays"][0]["members"].as_array_mut().unwrap().swap(0, 1);
+    std::fs::write(&path, conflicting_layout.to_string()).unwrap();
+    assert_refusal(cluster.run(&["upgrade", &binary]), "another command changed it");
+    std::fs::write(&path, layout.to_string()).unwrap();
+    assert_success(cluster.run(&["upgrade", &binary]));
+}
+
 /// The host offers the retired build for a dead slot, with the genesis that still admits it.
 #[test]
 fn a_retired_build_is_refused_and_receives_no_shard() {

@@ -101,6 +101,18 @@ impl Layout {
         &mut self.arrays[id.array].members[usize::from(id.slot)]
     }
 
+    /// Compares only what `move` and `upgrade` change. An older release drops the settings that it
+    /// does not know, so two copies of one generation may differ in those.
+    pub(crate) fn has_same_members(&self, other: &Self) -> bool {
+        let list_members = |layout: &Self| -> Vec<_> {
+            let members = layout.iter_members();
+            members
+                .map(|(id, member)| (id, member.host.clone(), member.address, member.certificate.clone()))
+                .collect()
+        };
+        list_members(self) == list_members(other)
+    }
+
     /// Checks what indexing relies on.
     pub(crate) fn validate(&self) -> Result<()> {
         ensure!(!self.arrays.is_empty(), "the layout has no arrays");

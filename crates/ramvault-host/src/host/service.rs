@@ -152,7 +152,7 @@ impl Service {
     fn apply_layout(&self, layout: Arc<Layout>) -> Result<()> {
         layout.validate()?;
         if let Some(current) = self.get_layout() {
-            let is_repeated = layout.generation == current.generation && layout.arrays == current.arrays;
+            let is_repeated = layout.generation == current.generation && layout.has_same_members(&current);
             ensure!(
                 layout.volume_id == current.volume_id
                     && (layout.generation > current.generation || is_repeated),
