@@ -20,6 +20,16 @@ fn list_versions(cluster: &Cluster, member: NodeId, location: ShardLocation) -> 
     versions
 }
 
+/// Returns a stable (4, 1) array whose writer omits spares, with that writer and the members.
+fn start_without_spares() -> (Cluster, NodeId, Vec<NodeId>) {
+    let mut config = ClusterConfig::new(4, 1);
+    config.writer.omit_spares = true;
+    let mut cluster = Cluster::new(config);
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.wait_until_stable(writer);
+    (cluster, writer, members)
+}
+
 #[test]
 fn the_scrub_alone_finds_an_old_cell_on_another_member() {
     let mut config = ClusterConfig::new(10, 3);
@@ -88,11 +98,7 @@ fn a_delayed_repair_does_not_put_an_old_version_back() {
 
 #[test]
 fn a_request_for_spares_keeps_no_overwritten_shard() {
-    let mut config = ClusterConfig::new(4, 1);
-    config.writer.omit_spares = true;
-    let mut cluster = Cluster::new(config);
-    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
-    cluster.wait_until_stable(writer);
+    let (mut cluster, writer, members) = start_without_spares();
     let (member, laggard) = (members[0], members[4]);
     let lag = cluster.hold_messages(move |sent| sent.to == laggard && sent.get_kind() == Write);
     cluster.hold_messages(move |sent| sent.to == member && sent.get_kind() == CatchUpReply);
@@ -143,11 +149,7 @@ fn a_replaced_member_exits_although_its_successor_died_and_no_signer_runs() {
 
 #[test]
 fn a_member_does_not_report_a_spare_that_it_could_not_decode() {
-    let mut config = ClusterConfig::new(4, 1);
-    config.writer.omit_spares = true;
-    let mut cluster = Cluster::new(config);
-    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
-    cluster.wait_until_stable(writer);
+    let (mut cluster, writer, members) = start_without_spares();
     let (member, laggard) = (members[0], members[4]);
     let lag = cluster.hold_messages(move |sent| sent.to == laggard && sent.get_kind() == Write);
     let replies = cluster.hold_messages(move |sent| sent.to == member && sent.get_kind() == CatchUpReply);

@@ -2,6 +2,7 @@
 
 mod create;
 mod erase;
+mod host_set;
 mod relocate;
 mod replace;
 mod upgrade;
@@ -12,19 +13,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 pub use create::VolumeOptions;
+use host_set::HostSet;
 use parking_lot::Mutex;
 use ramvault::{Addresses, Credential, Geometry};
-use ramvault_channel::Measurement;
-use ramvault_protocol::{ArrayId, CellLayout};
+use ramvault_protocol::CellLayout;
 pub use relocate::MoveOptions;
 pub use upgrade::UpgradeOptions;
-use zeroize::Zeroizing;
 
-use crate::control::{HostClient, HostReport, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::control::{HostClient, HostReport, Request, query_hosts};
 use crate::files::{load_json, save_json};
 use crate::placement::Candidate;
 use crate::{
-    ClusterDirectory, ClusterStatus, Deployment, HostConfig, HostStatus, KeyKind, Layout, SlotId, SlotStatus,
+    ClusterDirectory, ClusterStatus, Deployment, HostConfig, HostStatus, Layout, SlotId, SlotStatus,
 };
 
 /// Above the host's own timeout for a silent enclave, and below the 2 s that `status` promises.
@@ -35,81 +35,6 @@ const MEMBER_OVERHEAD_BYTES: u64 = 4 << 20;
 
 /// Receives the name of the current step, and its completed and total counts.
 pub type Progress<'a> = &'a dyn Fn(&str, u64, u64);
-
-/// The hosts of a cluster directory, with or without a volume.
-struct HostSet {
-    directory: ClusterDirectory,
-    deployment: Deployment,
-    control_key: Zeroizing<[u8; 32]>,
-    volume_id: Option<ArrayId>,
-}
-
-impl HostSet {
-    fn load(directory: &ClusterDirectory, volume_id: Option<ArrayId>) -> Result<Self> {
-        let deployment = Deployment::load(&directory.get_deployment_path())?;
-        let control_key = directory.load_secret_key(KeyKind::Control)?;
-        Ok(Self { directory: directory.clone(), deployment, control_key, volume_id })
-    }
-
-    fn create_client(&self, host: &HostConfig) -> HostClient {
-        HostClient { host: host.clone(), control_key: self.control_key.clone(), volume_id: self.volume_id }
-    }
-
-    fn create_clients(&self, filter: impl Fn(&HostConfig) -> bool) -> Vec<HostClient> {
-        self.deployment
-            .hosts
-            .iter()
-            .filter(|host| filter(host))
-            .map(|host| self.create_client(host))
-            .collect()
-    }
-
-    /// Runs `task` on the selected hosts at once, and fails if any of them does.
-    fn run_on_hosts<T: Send + 'static>(
-        &self,
-        filter: impl Fn(&HostConfig) -> bool,
-        task: impl Fn(&HostClient) -> Result<T> + Send + Sync + 'static,
-    ) -> Result<Vec<T>> {
-        query_hosts(self.create_clients(filter), REQUEST_TIMEOUT, task).into_iter().collect()
-    }
-
-    /// Saves the newest layout that a deployed host reports, so that a volume outlives its operator's directory.
-    fn restore_layout(&self) -> Result<()> {
-        let results =
-            query_hosts(self.create_clients(|_| !self.deployment.local), STATUS_TIMEOUT, |client| {
-                client.send_request::<Option<Layout>>(Request::GetLayout { known_generation: 0 })
-            });
-        let newest = results.into_iter().flatten().flatten().max_by_key(|layout| layout.generation);
-        newest.map_or(Ok(()), |layout| save_layout(&self.directory, &layout))
-    }
-
-    /// Downloads a build that the cluster directory lacks from the first selected host that has it.
-    fn restore_build(&self, measurement: Measurement, filter: impl Fn(&HostConfig) -> bool) -> Result<()> {
-        if self.directory.get_executable_path(measurement).exists() {
-            return Ok(());
-        }
-        let clients = self.create_clients(filter);
-        let executable = clients.iter().find_map(|client| client.download_build(measurement).ok());
-        self.directory.store_executable(
-            &executable.with_context(|| format!("no reachable host has build {measurement}"))?,
-        )
-    }
-
-    /// Uploads a build from the cluster directory to the selected hosts that lack it.
-    fn distribute_build(&self, measurement: Measurement, filter: impl Fn(&HostConfig) -> bool) -> Result<()> {
-        let directory = self.directory.clone();
-        let upload_build =
-            move |client: &HostClient| match client.send_request(Request::HasBuild { measurement })? {
-                true => Ok(()),
-                false => client.upload_build(&directory.load_executable(measurement)?),
-            };
-        self.run_on_hosts(filter, upload_build).map(drop)
-    }
-
-    fn get_domain_limit(&self, geometry: Geometry) -> usize {
-        if self.deployment.local { geometry.slot_count() } else { geometry.parity_count() }
-    }
-}
 
 /// A cluster with a volume.
 pub struct Cluster {

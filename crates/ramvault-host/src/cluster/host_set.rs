@@ -1,0 +1,94 @@
+//! Requests to several hosts at once.
+
+use anyhow::{Context, Result};
+use ramvault::Geometry;
+use ramvault_channel::Measurement;
+use ramvault_protocol::ArrayId;
+use zeroize::Zeroizing;
+
+use super::{STATUS_TIMEOUT, save_layout};
+use crate::control::{HostClient, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::{ClusterDirectory, Deployment, HostConfig, KeyKind, Layout};
+
+/// The hosts of a cluster directory, with or without a volume.
+pub(super) struct HostSet {
+    pub directory: ClusterDirectory,
+    pub deployment: Deployment,
+    control_key: Zeroizing<[u8; 32]>,
+    pub volume_id: Option<ArrayId>,
+}
+
+impl HostSet {
+    pub fn load(directory: &ClusterDirectory, volume_id: Option<ArrayId>) -> Result<Self> {
+        let deployment = Deployment::load(&directory.get_deployment_path())?;
+        let control_key = directory.load_secret_key(KeyKind::Control)?;
+        Ok(Self { directory: directory.clone(), deployment, control_key, volume_id })
+    }
+
+    pub fn create_client(&self, host: &HostConfig) -> HostClient {
+        HostClient { host: host.clone(), control_key: self.control_key.clone(), volume_id: self.volume_id }
+    }
+
+    pub fn create_clients(&self, filter: impl Fn(&HostConfig) -> bool) -> Vec<HostClient> {
+        self.deployment
+            .hosts
+            .iter()
+            .filter(|host| filter(host))
+            .map(|host| self.create_client(host))
+            .collect()
+    }
+
+    /// Runs `task` on the selected hosts at once, and fails if any of them does.
+    pub fn run_on_hosts<T: Send + 'static>(
+        &self,
+        filter: impl Fn(&HostConfig) -> bool,
+        task: impl Fn(&HostClient) -> Result<T> + Send + Sync + 'static,
+    ) -> Result<Vec<T>> {
+        query_hosts(self.create_clients(filter), REQUEST_TIMEOUT, task).into_iter().collect()
+    }
+
+    /// Saves the newest layout that a deployed host reports, so that a volume outlives its operator's directory.
+    pub fn restore_layout(&self) -> Result<()> {
+        let results =
+            query_hosts(self.create_clients(|_| !self.deployment.local), STATUS_TIMEOUT, |client| {
+                client.send_request::<Option<Layout>>(Request::GetLayout { known_generation: 0 })
+            });
+        let newest = results.into_iter().flatten().flatten().max_by_key(|layout| layout.generation);
+        newest.map_or(Ok(()), |layout| save_layout(&self.directory, &layout))
+    }
+
+    /// Downloads a build that the cluster directory lacks from the first selected host that has it.
+    pub fn restore_build(
+        &self,
+        measurement: Measurement,
+        filter: impl Fn(&HostConfig) -> bool,
+    ) -> Result<()> {
+        if self.directory.get_executable_path(measurement).exists() {
+            return Ok(());
+        }
+        let clients = self.create_clients(filter);
+        let executable = clients.iter().find_map(|client| client.download_build(measurement).ok());
+        self.directory.store_executable(
+            &executable.with_context(|| format!("no reachable host has build {measurement}"))?,
+        )
+    }
+
+    /// Uploads a build from the cluster directory to the selected hosts that lack it.
+    pub fn distribute_build(
+        &self,
+        measurement: Measurement,
+        filter: impl Fn(&HostConfig) -> bool,
+    ) -> Result<()> {
+        let directory = self.directory.clone();
+        let upload_build =
+            move |client: &HostClient| match client.send_request(Request::HasBuild { measurement })? {
+                true => Ok(()),
+                false => client.upload_build(&directory.load_executable(measurement)?),
+            };
+        self.run_on_hosts(filter, upload_build).map(drop)
+    }
+
+    pub fn get_domain_limit(&self, geometry: Geometry) -> usize {
+        if self.deployment.local { geometry.slot_count() } else { geometry.parity_count() }
+    }
+}
