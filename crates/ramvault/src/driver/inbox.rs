@@ -112,3 +112,40 @@ impl Inbox {
         self.deadline
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ramvault_protocol::SectorIndex;
+
+    use super::*;
+
+    const NOW: Timestamp = Duration::from_secs(1);
+
+    fn push_read(inbox: &mut Inbox, array: usize, policy: BatchPolicy) -> bool {
+        inbox.push_command(NOW, array, ArrayCommand::Read { token: 0, sector: SectorIndex(0) }, policy)
+    }
+
+    #[test]
+    fn nothing_waits_under_a_shallow_queue() {
+        let (mut inbox, mut commands) = (Inbox::new(1), Vec::new());
+        let policy = BatchPolicy::for_home(MIN_OPEN_OPERATIONS - 1, 1);
+        assert!(push_read(&mut inbox, 0, policy));
+        assert_eq!(inbox.take_commands(NOW, policy, &mut commands), Timestamp::MAX);
+        assert_eq!(commands.len(), 1);
+    }
+
+    #[test]
+    fn a_batch_waits_until_it_is_full_or_due() {
+        let (mut inbox, mut commands) = (Inbox::new(2), Vec::new());
+        let policy = BatchPolicy::for_home(3 * MIN_OPEN_OPERATIONS, MIN_OPEN_OPERATIONS);
+        assert!(push_read(&mut inbox, 0, policy), "the worker must learn the deadline");
+        let deadline = inbox.take_commands(NOW, policy, &mut commands);
+        assert_eq!((deadline, commands.len()), (NOW + policy.delay, 0));
+
+        let notifications = [1, 1, 1].map(|array| push_read(&mut inbox, array, policy));
+        assert_eq!(notifications, [false, false, true]);
+        assert_eq!(inbox.take_commands(NOW, policy, &mut commands), deadline);
+        assert_eq!(inbox.take_commands(deadline, policy, &mut commands), Timestamp::MAX);
+        assert_eq!(commands.iter().map(|(array, _)| *array).collect::<Vec<_>>(), [1, 1, 1, 0]);
+    }
+}
