@@ -15,7 +15,9 @@ pub struct WriterConfig {
     pub eager_count: usize,
     pub lazy_delay: Duration,
     /// Sends an entry without spares while every member keeps up. It then commits only once all of them
-    /// have it, and members decode their own spares if one falls silent.
+    /// have it, and members decode their own spares if one falls silent. It gains about 17% of peak
+    /// throughput. It is off because that decoding cuts throughput to a fifth or less when a member is
+    /// slow or paused. Turn it on for a bulk load on a healthy, dedicated cluster (`journal/omitting-spares.md`).
     pub omit_spares: bool,
     /// New writes wait, and so share an entry, while this many entries are uncommitted. A full entry never waits.
     /// Reads share a request in the same way.

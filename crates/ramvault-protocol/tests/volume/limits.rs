@@ -201,6 +201,24 @@ fn a_backlog_or_a_high_rate_switches_to_direct_writes_until_it_ends() {
 }
 
 #[test]
+fn a_persistent_backlog_keeps_writes_direct_for_a_while() {
+    let config = VolumeConfig { direct_write_backlog: 10, ..VolumeConfig::default() };
+    let mut world = World::new(64, 2, Some(1_024), config);
+    let signer = world.attach_signer();
+    for sector in 0..30 {
+        world.write(signer, sector);
+        world.advance_time(signer, Duration::from_millis(10));
+    }
+    world.run_all_arrays(signer);
+    for (sector, expected_counts) in [(30, (10, 21)), (31, (11, 21))] {
+        world.write(signer, sector);
+        let counters = world.signers[signer].state.get_counters();
+        assert_eq!((counters.cache_write_count, counters.direct_write_count), expected_counts);
+        world.advance_time(signer, Duration::from_secs(1));
+    }
+}
+
+#[test]
 fn a_scan_does_not_evict_the_hot_set() {
     let mut world =
         World::new(5_000, 2, None, VolumeConfig { read_cache_sectors: 100, ..VolumeConfig::default() });
