@@ -42,8 +42,9 @@ It is one mio loop per thread with edge-triggered readiness, and forwards whole 
 
 - The `chaos` process grew by 11 MB/s at 845 enclaves. The first guess was the 32 KiB that each of 12,000 directions kept, and idle
   directions now keep none, but the growth stayed. `smaps` showed about 250 malloc arenas of up to 8 MB each, and growth only while statuses
-  were polled. Each status request runs on new threads, which glibc gives its arenas in turn, and each arena keeps its peak. It ends
-  at 8 arenas per core.
+  were polled. Each status request runs on new threads, which glibc gives its arenas in turn, and each arena keeps its peak. The growth
+  slowed to 4 MB/s and had not ended after 214 s. The binary has since moved to mimalloc for other reasons. With it the process stays between 1.46 and 1.51 GB
+  from the 10th to the 143rd second (64 arrays, 65,536 sectors, 1,000 updates/s, 307 faults).
 - With shared threads, the cache array's frames queued behind 64 refills, which no real network with separate links would do. It has its own threads now.
 
 ## Tests that were wrong
