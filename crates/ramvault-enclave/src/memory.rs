@@ -46,7 +46,9 @@ pub(crate) fn map_table(table_bytes: u64, budget_bytes: Option<u64>) -> Result<M
         operation: format!("map a table of {table_bytes} bytes"),
         cause: error.to_string(),
     })?;
-    if let Err(error) = table.advise(Advice::HugePage) {
+    // The host disables huge pages for itself, and this process inherits that.
+    let result = rustix::thread::disable_transparent_huge_pages(false).map_err(std::io::Error::from);
+    if let Err(error) = result.and_then(|()| table.advise(Advice::HugePage)) {
         tracing::info!(%error, "the table uses small pages");
     }
     Ok(table)

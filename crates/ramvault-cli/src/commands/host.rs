@@ -26,6 +26,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    // With huge pages, the allocator's heaps for two threads per enclave take four times the memory
+    // (journal/command-times.md). An enclave turns them on again for its table.
+    rustix::thread::disable_transparent_huge_pages(true).ok();
     let directory = arguments.cluster.get_directory();
     let name = Deployment::load(&directory.get_deployment_path())?.get_host(&arguments.name)?.name.clone();
     let log_path = directory.get_log_path(&name);
