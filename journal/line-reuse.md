@@ -1,0 +1,11 @@
+# Reusing cache lines instead of discarding them
+
+**Problem.** When a home committed a write-back of 64 sectors, the writer sent the cache array 64 discards in one entry. At 20,000 writes/s that is up to
+15,000 discards per second. Each costs a member about as much as a write, and the members that share a CPU handle the entry one after another, while commits wait.
+
+**Options.** Smaller release batches keep the total work. Never releasing would keep every written sector on the cache path and make each attach load every line.
+The chosen one keeps a clean line for up to 125 ms and releases it directly before the next write that needs a line. That write takes the same line, and the array writer
+keeps only the last write of a line in an entry, so no discard is sent. The release code and its safety rules are unchanged. The simulator draws both settings.
+
+It applies from `line_reuse_rate` (2,000 writes/s) and only while lines are plentiful, so an idle or a bulk-loading volume releases at once.
+
