@@ -11,3 +11,14 @@ A replacement machine sees starts but no exits, so there only the joiner's own w
 
 **Rejected.** A lower scheduling priority for refill: a member has one thread, and an unprivileged process cannot raise its priority again.
 
+## Result
+
+3,000,000 sectors, 20,000 updates/s, 3 members of every array, one run each. The joiner's delay-based window was added in the same hour, so these show both changes.
+Pacing alone, on 640,000 sectors, already ended the collapse: no errors, and the p99 was back to 4 ms after 3 s.
+
+| fault | update p99 (target 3 ms) | p99 by second | longest gap (target 20 ms) | errors | full redundancy |
+|---|---|---|---|---|---|
+| killed; 26 s run | **miss**: 14 ms | 94, 90 and 34 ms in the first 3 s, then 2.2 to 8.5 ms | 11 ms | 0 | 19.9 s |
+| paused for 2 s; 8 s run | **miss**: 11 ms | 2.7 ms while paused, 19 and 11 ms around the resumption | 12 ms | 0 | 2.7 s |
+
+The paced refill adds under 1 ms in most seconds. The misses are in the seconds in which 195 processes start, or all catch up at once. They were not profiled.

@@ -51,7 +51,7 @@ pub struct Options {
     /// Threads that encrypt and write the cache array's frames at high write rates. The default is one
     /// per 8 cores, at most 4.
     pub sender_thread_count: usize,
-    /// The writes per second from which the sender threads are used. The default is 60,000.
+    /// The writes per second from which the sender threads are used. The default is 30,000.
     ///
     /// 0 uses them always, which shortens each commit but costs a core per thread. Choose it if cores
     /// are free (`journal/sender-threads.md`).
@@ -80,7 +80,7 @@ impl Default for Options {
                 .min(MAX_DEFAULT_SENDER_THREAD_COUNT),
             cache_thread_cpus: Vec::new(),
             home_thread_cpus: Vec::new(),
-            sender_thread_rate: 60_000,
+            sender_thread_rate: 30_000,
             write_routing: config.write_routing,
             write_back_delay: config.write_back_delay,
             cache_writer: WriterConfig {
