@@ -9,6 +9,7 @@ use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
 use ramvault_channel::{BootKey, LocalNode, generate_random_bytes};
 use ramvault_protocol::{Member, MemberConfig, MemberSetup, Slot, Timestamp};
 use ramvault_transport::{Endpoint, EndpointEvent, EndpointSetup, Listener};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::driver::reserve_descriptors;
 use crate::{
@@ -30,11 +31,14 @@ pub struct TestVolume {
 }
 
 impl TestVolume {
-    /// Creates a blank volume of `capacity` sectors.
+    /// Creates a blank volume of `capacity` sectors. It raises the soft descriptor limit to the hard limit.
     ///
     /// # Panics
     /// If `capacity` is not valid, or the operating system refuses a socket or a thread.
     pub fn start(capacity: u64) -> Self {
+        // Parallel tests start many volumes before any has opened its sockets, so no estimate suffices.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
         let slot_count = Geometry::STANDARD.slot_count();
         reserve_descriptors(2 * slot_count * (slot_count + 1)).expect("descriptors for two full meshes");
         let keys = TestKeys::generate();
