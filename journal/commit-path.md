@@ -20,7 +20,7 @@ A fallback to direct writes at 256 uncommitted writes was metastable. A stall of
 
 ## Commit at 8 against 10
 
-Waiting for 10 had a higher p99 in each of three pairs of runs, by a third or more, and cost 0.5 cores. It also needs every remaining member once 3 have failed. The default is 8.
+Waiting for 10 had a higher p99 than each default run beside it, by a fifth or more, and cost 0.5 cores. It also needs every remaining member once 3 have failed. The default is 8.
 
 ## Eager and lazy members
 

@@ -14,7 +14,7 @@ A replacement machine sees starts but no exits, so there only the joiner's own w
 ## Result
 
 3,000,000 sectors, 20,000 updates/s, 3 members of every array, one run each. The joiner's delay-based window was added in the same hour, so these show both changes.
-Pacing alone, on 640,000 sectors, already ended the collapse: no errors, and the p99 was back to 4 ms after 3 s.
+Before the window, one run on 640,000 sectors with pacing and the separate CPUs had no errors; its p99 reached 720 ms and was back to 4 ms after 3 s.
 
 | fault | update p99 (target 3 ms) | p99 by second | longest gap (target 20 ms) | errors | full redundancy |
 |---|---|---|---|---|---|
