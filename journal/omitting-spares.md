@@ -4,7 +4,7 @@ A spare doubles a write's bytes, tags and parity rows. With `WriterConfig.omit_s
 when all 13 members have it. After 50 ms without that, each member decodes its spare from its peers.
 
 Measured with `ramvault bench` on a 32-vCPU AMD EPYC VM without GFNI or VAES: 64 homes, 1 million sectors, one run of 3 s per cell, with only
-this switch changed. In the rows marked *, the VM's host was oversubscribed (the vCPUs waited 4 to 8 s per second in total), so compare only within a row.
+this switch changed. In the rows marked *, the VM's host was oversubscribed (the vCPUs waited 3 to 8 s per second in total), so compare only within a row.
 
 | load | array | always send | omit |
 |---|---|---|---|
@@ -12,6 +12,7 @@ this switch changed. In the rows marked *, the VM's host was oversubscribed (the
 | write-back at 20,000 writes/s * | homes | 4.5 cores, p50 360 us | 4.6 cores, p50 325 us |
 | 20,000 writes/s * | cache | 4.5 cores, p50 360 us | 4.1 cores, p50 1,121 us |
 | 200,000 writes/s offered, all direct * | homes | 167,000/s | 22,000/s |
+| 200,000 writes/s offered, default routing, 3 million sectors * | homes | 192,000/s | 39,000/s |
 | closed loop, 3 members of each array paused after 1.5 s * | homes | 125,000/s | 26,000/s |
 | 20,000 updates/s, the same pause: longest gap between commits * | homes | 42 ms | 46 ms |
 | the same * | cache | 42 ms | 79 ms |
