@@ -206,7 +206,7 @@ impl Cluster {
             self.arrays[array].oracle.observe_corruption(view_index, SectorIndex(other));
         }
         if let Corruption::Replace(_) = corruption {
-            self.arrays[array].oracle.observe_stale_cell();
+            self.arrays[array].oracle.observe_stale_cell(SectorIndex(sector));
         }
         let member = self.get_member_mut(id).0;
         let offset = sector as usize * cell_bytes;

@@ -1,5 +1,7 @@
 //! The invariants on what members hold: integrity, bounds, erasure and durability.
 
+use std::collections::BTreeSet;
+
 use ramvault_protocol::{
     HeldShard, MAX_WINDOW, Member, MemberStatus, NodeKey, Role, SectorIndex, ShardLocation, Slot, SlotSet,
     Version,
@@ -28,7 +30,8 @@ pub(super) struct MemberView {
     corrupted: Vec<(SectorIndex, Version)>,
     /// Sectors with a cell that fails its tag check.
     invalid_sectors: Vec<SectorIndex>,
-    was_corrupted: bool,
+    /// Sectors that were ever in `corrupted` or `invalid_sectors`.
+    altered_sectors: BTreeSet<SectorIndex>,
     is_damaged: bool,
 }
 
@@ -42,7 +45,8 @@ impl MemberView {
     /// The host can put an old cell back. It can also change the version by which an overwrite finds the
     /// old spare, which then lasts until the member learns that `stable` has passed it.
     fn is_kept_by_host(&self, held: &Holding) -> bool {
-        let is_detached_spare = held.location == ShardLocation::Spare && self.was_corrupted;
+        let is_detached_spare =
+            held.location == ShardLocation::Spare && self.altered_sectors.contains(&held.sector);
         self.is_corrupted(held.sector) || (is_detached_spare && held.version > self.status.stable)
     }
 
@@ -71,7 +75,7 @@ impl ArrayOracle {
             holdings,
             corrupted,
             invalid_sectors,
-            was_corrupted: false,
+            altered_sectors: BTreeSet::new(),
             is_damaged: false,
         });
         self.needs_check = true;
@@ -83,8 +87,8 @@ impl ArrayOracle {
         self.needs_check = true;
     }
 
-    pub fn observe_stale_cell(&mut self) {
-        self.has_stale_cell = true;
+    pub fn observe_stale_cell(&mut self, sector: SectorIndex) {
+        self.stale_sectors.push(sector);
     }
 
     /// Call this before the corruption, and `observe_member` after it.
@@ -94,7 +98,7 @@ impl ArrayOracle {
         // The cell may be invalid already.
         let applied = view.status.last.min(view.status.commit);
         view.corrupted.push((sector, version.max(self.log.find_newest_version(sector, applied))));
-        view.was_corrupted = true;
+        view.altered_sectors.insert(sector);
         self.has_corruption = true;
     }
 
@@ -176,7 +180,7 @@ impl ArrayOracle {
         let corrupted = view.corrupted.iter().map(|&(sector, _)| sector);
         let mut damaged = unrefilled.map(|held| held.sector).chain(corrupted).chain(invalid_sectors.clone());
         view.is_damaged = damaged.any(|sector| !self.lost_sectors.contains(&sector));
-        view.was_corrupted |= !invalid_sectors.is_empty();
+        view.altered_sectors.extend(&invalid_sectors);
         view.invalid_sectors = invalid_sectors;
     }
 
@@ -212,7 +216,10 @@ impl ArrayOracle {
         for spare in view.holdings.iter().filter(|held| held.location == ShardLocation::Spare) {
             let is_current =
                 view.find_table_cell(spare.sector).is_some_and(|cell| cell.version == spare.version);
-            assert!(is_current || view.was_corrupted, "bounds: {key:?} keeps the superseded {spare:?}");
+            assert!(
+                is_current || view.altered_sectors.contains(&spare.sector),
+                "bounds: {key:?} keeps the superseded {spare:?}"
+            );
         }
         if status.role == Role::Voter {
             self.check_table_versions(view, status.last.min(status.commit));
@@ -267,7 +274,8 @@ impl ArrayOracle {
     pub(super) fn check_erasure(&self, view: &MemberView) {
         for held in view.holdings.iter().filter(|held| held.has_shard && held.version < self.stable) {
             let newest = self.log.find_newest_version(held.sector, self.stable);
-            let is_from_stale_cell = held.location == ShardLocation::Buffer && self.has_stale_cell;
+            let is_from_stale_cell =
+                held.location == ShardLocation::Buffer && self.stale_sectors.contains(&held.sector);
             // A member that missed an install may hold a rolled-back entry with any number.
             let is_rolled_back =
                 held.location == ShardLocation::Provisional && view.status.record != *self.get_record();

@@ -42,8 +42,8 @@ pub(super) struct ArrayOracle {
     /// Sectors that were corrupted on purpose on more members than parity covers.
     lost_sectors: Vec<SectorIndex>,
     has_corruption: bool,
-    /// Whether the host has put an old cell back, which peers may then buffer.
-    has_stale_cell: bool,
+    /// Sectors of which the host has put an old cell back, which peers may then buffer.
+    stale_sectors: Vec<SectorIndex>,
     /// Acknowledgments and shards that a member sent after a record had replaced it.
     replaced_answer_count: u64,
     needs_check: bool,
@@ -65,7 +65,7 @@ impl ArrayOracle {
             has_exceeded_limit: false,
             lost_sectors: Vec::new(),
             has_corruption: false,
-            has_stale_cell: false,
+            stale_sectors: Vec::new(),
             replaced_answer_count: 0,
             needs_check: false,
         }
