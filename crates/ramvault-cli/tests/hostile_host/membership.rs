@@ -2,7 +2,7 @@
 
 use ramvault::{Addresses, Error};
 use ramvault_harness::proxy::{Action, Parties};
-use ramvault_protocol::{MAX_WINDOW, MemberConfig};
+use ramvault_protocol::MemberConfig;
 
 use crate::fixture::*;
 
@@ -94,15 +94,16 @@ fn thirteen_replaced_members_serve_nothing() {
 fn writes_continue_past_the_spare_limit_while_three_members_are_paused() {
     const SPARE_LIMIT: u64 = 4096;
     const SECTOR_COUNT: u64 = 4 * SPARE_LIMIT;
+    const OPEN_WRITE_COUNT: u64 = 256;
     let config = MemberConfig { spare_limit: Some(SPARE_LIMIT), ..MemberConfig::default() };
     let fixture = Fixture::start(&create_home_options(SECTOR_COUNT, config));
     let volume = fixture.attach();
     let paused_processes = fixture.pause_members(HOME, &[0, 6, 12]).unwrap();
-    for first_sector in (0..SECTOR_COUNT).step_by(256) {
-        write_sectors(&volume, first_sector..first_sector + 256, 1);
+    for first_sector in (0..SECTOR_COUNT).step_by(OPEN_WRITE_COUNT as usize) {
+        write_sectors(&volume, first_sector..first_sector + OPEN_WRITE_COUNT, 1);
         let spare_count = fixture.get_status(HOME, 1).unwrap().member.spare_count;
-        // The writer pauses at the limit, with up to a window of writes already sent.
-        assert!(spare_count <= SPARE_LIMIT + MAX_WINDOW as u64, "spare_count is {spare_count}");
+        // An acknowledgment below the limit omits its own provisional writes, and admits the next ones.
+        assert!(spare_count < SPARE_LIMIT + 2 * OPEN_WRITE_COUNT, "spare_count is {spare_count}");
     }
     fixture.wait_for_members(HOME, &[1], |member| {
         member.record.iter_members().count() == 10 && member.spare_count == 0

@@ -1,5 +1,6 @@
 //! Provisional writes whose signer was killed.
 
+use std::thread;
 use std::time::{Duration, Instant};
 
 use ramvault_harness::chaos::{Recorder, SignerProcess};
@@ -95,17 +96,32 @@ fn check_resolution_without_successor(array: usize) -> Duration {
     max_duration
 }
 
+/// A member's peak depends on how much of the window arrived before the kill, so growth is measured
+/// at rest, after the members have trimmed their heaps.
 fn check_memory_over_crashes(crash_count: usize) {
+    const TRIM_TIME: Duration = Duration::from_secs(6);
+    const MAX_GROWTH_BYTES: u64 = 1 << 20;
+    const MAX_BURST_BYTES: u64 = 16 << 20;
     let scenario = Scenario::start(HOME);
-    let mut resident_sizes = Vec::new();
-    for crash_index in 0..crash_count {
+    let measure_after_crash = |crash_index: usize| {
         scenario.orphan_writes([4, 7, 13][crash_index % 3]);
-        resident_sizes.push(scenario.fixture.measure_resident_bytes(HOME));
-    }
-    let peaks: Vec<u64> =
-        resident_sizes.chunks(crash_count / 4).map(|sizes| *sizes.iter().max().unwrap()).collect();
-    println!("largest member in each quarter of {crash_count} crashes: {peaks:?} bytes");
-    assert!(peaks[3] <= peaks[0] + (2 << 20), "{peaks:?}");
+        scenario.fixture.measure_resident_bytes(HOME)
+    };
+    // Slots 0 to 3 get the same writes, so a leak shows in all four, and heap fragmentation in few.
+    let measure_at_rest = || {
+        thread::sleep(TRIM_TIME);
+        let status = scenario.fixture.cluster().get_status();
+        status.arrays[HOME].members[..4].iter().map(|member| member.resident_bytes).min().unwrap()
+    };
+    // The first crashes map the code of each kind of seal.
+    let first_peak_bytes = (0..6).map(measure_after_crash).max().unwrap();
+    let initial_bytes = measure_at_rest();
+    let peak_bytes = (6..crash_count).map(measure_after_crash).fold(first_peak_bytes, u64::max);
+    let final_bytes = measure_at_rest();
+    let sizes = format!("{initial_bytes} bytes at rest, {peak_bytes} at the peak, {final_bytes} at the end");
+    println!("a member over {crash_count} crashes: {sizes}");
+    assert!(peak_bytes <= initial_bytes + MAX_BURST_BYTES, "{sizes}");
+    assert!(final_bytes <= initial_bytes + MAX_GROWTH_BYTES, "{sizes}");
     scenario.verify_history();
 }
 
