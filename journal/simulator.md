@@ -58,3 +58,8 @@ Each was fixed in the checker, by narrowing an exemption to its cause.
 
 Sessions, framing and message encoding, the client library's threads, more than 33 sectors per array, and windows near `MAX_WINDOW`.
 The chaos run and the fuzz targets cover the first two.
+
+## One failure in the last million seeds
+
+Seed 315179 reported a retired member that held a shard. The trace shows that the member wiped itself at step 1959, and that the adversary wrote a saved cell into its table
+at step 1960, before it exited. The adversary now leaves retired members alone. The check is unchanged.

@@ -1,5 +1,7 @@
 //! Faults in a member's memory.
 
+use ramvault_protocol::Role;
+
 use ramvault_protocol::{CellLayout, Role};
 
 use super::{Adversary, count_down_slots_with};
@@ -53,7 +55,9 @@ impl Adversary {
             (cluster.get_array(member), cluster.get_slot(member).expect("it is a member").index());
         let is_within_limit =
             self.fault_limit == FaultLimit::Parity && cluster.get_oracle(array).get_lost_sectors().is_empty();
-        if is_within_limit && cluster.is_alive(member) && self.may_corrupt(cluster, array, slot, true) {
+        // A retired member has wiped itself and exits, so the cell would only be the host's own copy.
+        let is_running = cluster.is_alive(member) && cluster.get_status(member).role != Role::Retired;
+        if is_within_limit && is_running && self.may_corrupt(cluster, array, slot, true) {
             self.has_restored_cell = true;
             cluster.corrupt(member, sector, Corruption::Replace(cell));
         }
