@@ -1,7 +1,5 @@
 //! Faults in a member's memory.
 
-use ramvault_protocol::Role;
-
 use ramvault_protocol::{CellLayout, Role};
 
 use super::{Adversary, count_down_slots_with};
