@@ -36,7 +36,8 @@ impl Volume {
     /// Becomes the volume's writer, with default [`Options`], and fences the previous one for good.
     ///
     /// It never creates a volume: it fails unless the arrays named in `credential` prove their state.
-    /// A home array that is unavailable fails only the operations on its own sectors.
+    /// A home array that is unavailable fails only the operations on its own sectors. Without a cache
+    /// array, every home must be available to attach.
     pub async fn attach(credential: &Credential, addresses: &Addresses) -> Result<Self, Error> {
         Self::attach_with_options(credential, addresses, Options::default()).await
     }
