@@ -320,7 +320,7 @@ impl Member {
                 entry.iter(self.geometry).for_each(|write| self.storage.add_spare(write));
             } else {
                 self.counters.catch_up_writes += entry.len() as u64;
-                entry.iter(self.geometry).for_each(|write| self.store_logged_write(write));
+                self.store_logged_entry(version, &entry);
             }
         }
         through

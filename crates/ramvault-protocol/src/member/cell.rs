@@ -58,35 +58,34 @@ pub(super) struct CellAddress {
 
 pub(super) type Tag = [u8; CellLayout::TAG.end];
 
-/// The cell of a write that may be rolled back. Its tag is kept with the member's bookkeeping until the
-/// commit, so a copy of `bytes` is never valid in the table, where its version would hide a committed one.
-pub(super) struct ProvisionalCell {
-    /// Empty for a missing spare.
-    pub bytes: SecretBytes,
+/// A spare or provisional cell. Its tag is kept with the member's bookkeeping, so a copy of `bytes` is never
+/// valid in the table, where the version of a rolled-back write would hide a committed one.
+#[derive(Clone, Copy)]
+pub(super) struct LogCell<'a> {
+    pub sector: SectorIndex,
+    pub is_missing: bool,
     pub tag: Tag,
+    /// `None` for a missing spare.
+    pub bytes: Option<&'a [u8]>,
 }
 
-impl ProvisionalCell {
-    pub fn new(mut bytes: SecretBytes) -> Self {
-        Self { tag: bytes.first_chunk_mut().map(std::mem::take).unwrap_or_default(), bytes }
-    }
-
-    pub fn into_committed(mut self) -> SecretBytes {
-        if let Some(tag) = self.bytes.first_chunk_mut() {
-            *tag = self.tag;
-        }
-        self.bytes
+impl LogCell<'_> {
+    /// Overwrites the table's `cell` with this primary, which has committed.
+    pub fn copy_to_table(&self, cell: &mut [u8]) {
+        cell.copy_from_slice(self.bytes.expect("only a spare has no cell"));
+        cell[CellLayout::TAG].copy_from_slice(&self.tag);
     }
 }
 
 pub(super) struct CellCodec {
     tagger: ShardTagger,
     tag_count: u64,
+    shard_bytes: usize,
 }
 
 impl CellCodec {
-    pub fn new(key: [u8; 32]) -> Self {
-        Self { tagger: ShardTagger::new(key), tag_count: 0 }
+    pub fn new(geometry: Geometry, key: [u8; 32]) -> Self {
+        Self { tagger: ShardTagger::new(key), tag_count: 0, shard_bytes: geometry.shard_bytes() }
     }
 
     fn compute_nonce(address: CellAddress, cell: &[u8]) -> [u8; 12] {
@@ -97,22 +96,50 @@ impl CellCodec {
         nonce
     }
 
-    /// Overwrites all of `cell`, and so erases the shard that it held.
-    pub fn write(&mut self, cell: &mut [u8], address: CellAddress, version: Version, value: CellValue<'_>) {
-        match value {
-            CellValue::Shard(shard) => cell[CellLayout::HEADER_BYTES..].copy_from_slice(shard),
-            CellValue::Empty | CellValue::Missing => wipe(&mut cell[CellLayout::HEADER_BYTES..]),
-        }
-        cell[CellLayout::KIND] = match value {
+    /// Returns a header with a new counter and without a tag.
+    fn create_header(&mut self, version: Version, value: CellValue<'_>) -> [u8; CellLayout::HEADER_BYTES] {
+        self.tag_count += 1;
+        let mut header = [0; CellLayout::HEADER_BYTES];
+        header[CellLayout::VERSION].copy_from_slice(&version.0.to_le_bytes());
+        header[CellLayout::COUNTER]
+            .copy_from_slice(&self.tag_count.to_le_bytes()[..CellLayout::COUNTER.len()]);
+        header[CellLayout::KIND] = match value {
             CellValue::Empty => KIND_EMPTY,
             CellValue::Shard(_) => KIND_SHARD,
             CellValue::Missing => KIND_MISSING,
         };
-        self.tag_count += 1;
-        cell[CellLayout::VERSION].copy_from_slice(&version.0.to_le_bytes());
-        cell[CellLayout::COUNTER].copy_from_slice(&self.tag_count.to_le_bytes()[..CellLayout::COUNTER.len()]);
-        let tag = self.tagger.compute_tag(Self::compute_nonce(address, cell), &cell[CellLayout::TAG.end..]);
+        header
+    }
+
+    /// Overwrites all of `cell`, and so erases the shard that it held.
+    pub fn write(&mut self, cell: &mut [u8], address: CellAddress, version: Version, value: CellValue<'_>) {
+        let header = self.create_header(version, value);
+        cell[..CellLayout::HEADER_BYTES].copy_from_slice(&header);
+        match value {
+            CellValue::Shard(shard) => cell[CellLayout::HEADER_BYTES..].copy_from_slice(shard),
+            CellValue::Empty | CellValue::Missing => wipe(&mut cell[CellLayout::HEADER_BYTES..]),
+        }
+        let tag =
+            self.tagger.compute_tag(Self::compute_nonce(address, &header), &cell[CellLayout::TAG.end..]);
         cell[CellLayout::TAG].copy_from_slice(&tag);
+    }
+
+    /// Appends the bytes of a [`LogCell`] to `output`, and returns its tag.
+    pub fn append(
+        &mut self,
+        output: &mut SecretBytes,
+        address: CellAddress,
+        version: Version,
+        value: CellValue<'_>,
+    ) -> Tag {
+        let (header, offset) = (self.create_header(version, value), output.len());
+        output.extend_from_slice(&header);
+        match value {
+            CellValue::Shard(shard) => output.extend_from_slice(shard),
+            CellValue::Empty | CellValue::Missing => _ = output.append_zeroed(self.shard_bytes),
+        }
+        self.tagger
+            .compute_tag(Self::compute_nonce(address, &header), &output[offset + CellLayout::TAG.end..])
     }
 
     /// Returns `None` if the tag is bad. The version is then as untrustworthy as the shard.
@@ -121,6 +148,19 @@ impl CellCodec {
             return Some((Version(0), CellValue::Empty));
         }
         self.read_with_tag(cell, cell.first_chunk()?, address)
+    }
+
+    /// Returns `None` if the tag is bad, or if the cell has another version.
+    pub fn read_log_cell<'a>(
+        &self,
+        cell: LogCell<'a>,
+        is_spare: bool,
+        version: Version,
+    ) -> Option<CellValue<'a>> {
+        let Some(bytes) = cell.bytes else { return Some(CellValue::Missing) };
+        let (stored, value) =
+            self.read_with_tag(bytes, &cell.tag, CellAddress { sector: cell.sector, is_spare })?;
+        (stored == version).then_some(value)
     }
 
     /// Checks `cell` against `tag` instead of its own tag field.

@@ -2,6 +2,7 @@
 
 use super::Member;
 use super::cell::{self, CellAddress, CellLayout};
+use super::cell_block::CellBlock;
 use crate::message::Progress;
 use crate::{Content, SectorIndex, ShardBatch, Slot, Version};
 
@@ -58,12 +59,15 @@ impl Member {
         for (index, cell) in (0..).zip(cells).filter(|(_, cell)| !cell::is_unwritten(cell)) {
             visit_cell(ShardLocation::Table, SectorIndex(index), false, cell, None);
         }
-        for (&(_, sector), cell) in &storage.spares {
-            visit_cell(ShardLocation::Spare, sector, true, cell, None);
-        }
-        for write in storage.provisional.values().flatten() {
-            for (is_spare, cell) in [(false, &write.primary), (true, &write.spare)] {
-                visit_cell(ShardLocation::Provisional, write.sector, is_spare, &cell.bytes, Some(&cell.tag));
+        let spares =
+            storage.spares.iter_after(Version(0)).map(|(_, cell)| (ShardLocation::Spare, true, cell));
+        let provisional = storage.provisional.values().flat_map(|entry| {
+            let primaries = entry.primaries.iter().map(|cell| (ShardLocation::Provisional, false, cell));
+            primaries.chain(entry.spares.iter().map(|cell| (ShardLocation::Provisional, true, cell)))
+        });
+        for (location, is_spare, cell) in spares.chain(provisional) {
+            if let Some(bytes) = cell.bytes {
+                visit_cell(location, cell.sector, is_spare, bytes, Some(&cell.tag));
             }
         }
 
@@ -100,12 +104,8 @@ impl Member {
 
     /// Returns the spare and provisional cells.
     pub fn iter_log_cells_mut(&mut self) -> impl Iterator<Item = (SectorIndex, &mut [u8])> {
-        let spares = self.storage.spares.iter_mut().map(|(&(_, sector), cell)| (sector, &mut **cell));
-        let provisional = self.storage.provisional.values_mut().flatten();
-        spares
-            .chain(provisional.flat_map(|write| {
-                [(write.sector, &mut *write.primary.bytes), (write.sector, &mut *write.spare.bytes)]
-            }))
-            .filter(|(_, cell)| !cell.is_empty())
+        let provisional =
+            self.storage.provisional.values_mut().flat_map(|entry| [&mut entry.primaries, &mut entry.spares]);
+        self.storage.spares.iter_blocks_mut().chain(provisional).flat_map(CellBlock::iter_bytes_mut)
     }
 }

@@ -3,6 +3,7 @@
 mod acceptor;
 mod catch_up;
 mod cell;
+mod cell_block;
 mod config;
 mod fetch;
 #[cfg(feature = "inspection")]
@@ -19,6 +20,7 @@ mod repair;
 mod replication;
 mod scrub;
 mod sequence;
+mod spares;
 mod status;
 mod storage;
 
@@ -183,7 +185,7 @@ impl Member {
         self.now = now;
         self.handle_announcement_timeout();
         if self.is_listed() {
-            self.storage.remove_spares(self.sequence.stable());
+            self.storage.spares.remove_through(self.sequence.stable());
             self.handle_status_timeout();
             self.handle_catch_up_timeout();
             self.handle_gather_timeouts();
@@ -201,7 +203,7 @@ impl Member {
         }
         find_earliest([
             self.announcer.deadline,
-            self.storage.has_removable_spares(self.sequence.stable()).then_some(self.now),
+            self.storage.spares.has_any_through(self.sequence.stable()).then_some(self.now),
             self.peers.status_deadline,
             self.catch_up.find_deadline(),
             self.gathers.iter().map(|task| task.deadline).min(),

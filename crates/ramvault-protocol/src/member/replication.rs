@@ -3,7 +3,9 @@
 use super::Member;
 use super::storage::{Origin, Outcome};
 use crate::message::{Ack, Body, Entry, Write};
-use crate::{Destination, MAX_WINDOW, Message, SectorIndex, SectorShards, Timestamp, Transmit, Version};
+use crate::{
+    Destination, MAX_WINDOW, Message, SectorIndex, SectorShards, ShardBatch, Timestamp, Transmit, Version,
+};
 
 /// What the owner has sent in this segment.
 pub(super) struct WriterLink {
@@ -32,6 +34,8 @@ impl Member {
         self.writer.stamp = self.writer.stamp.max(write.stamp);
         self.writer.sent_through = self.writer.sent_through.max(write.sent_through);
         self.raise_commit(write.commit);
+        // The entries reuse the memory of the removed spares while it is in the CPU's cache.
+        self.raise_stable(write.stable);
         if !self.is_sealed() {
             for entry in &write.entries {
                 self.store_entry(entry);
@@ -58,18 +62,13 @@ impl Member {
         if shards.lacks_spares() {
             self.sequence.mark_unprotected(*version);
         }
-        for write in shards.iter(self.geometry) {
-            self.store_logged_write(write);
-        }
+        self.store_logged_entry(*version, shards);
     }
 
-    /// Stores a write from the writer or from catch-up.
-    pub(super) fn store_logged_write(&mut self, write: SectorShards<'_>) {
-        if write.version > self.sequence.commit() {
-            self.storage.store_provisional(write);
-        } else {
-            self.store_committed(write, Origin::Log);
-        }
+    /// Stores an entry from the writer or from catch-up, and applies it if it has committed.
+    pub(super) fn store_logged_entry(&mut self, version: Version, shards: &ShardBatch) {
+        self.storage.store_provisional(version, shards);
+        self.raise_commit(self.sequence.commit());
     }
 
     pub(super) fn store_committed(&mut self, write: SectorShards<'_>, origin: Origin) -> Outcome {
@@ -87,20 +86,19 @@ impl Member {
     /// Applies the provisional entries through `commit`, and returns their number.
     pub(super) fn raise_commit(&mut self, commit: Version) -> u64 {
         self.sequence.raise_commit(commit);
-        let (mut entry_count, mut outcomes) = (0, Vec::new());
-        while let Some((version, writes)) = self.storage.take_committed_entry(commit) {
-            self.storage.apply_entry(version, writes, self.sequence.stable(), &mut outcomes);
+        let mut entry_count = 0;
+        while let Some((version, entry)) = self.storage.take_committed_entry(commit) {
+            for (sector, outcome) in self.storage.apply_entry(version, entry, self.sequence.stable()) {
+                self.finish_store(sector, version, outcome, Origin::Log);
+            }
             entry_count += 1;
-        }
-        for (sector, version, outcome) in outcomes {
-            self.finish_store(sector, version, outcome, Origin::Log);
         }
         entry_count
     }
 
     pub(super) fn raise_stable(&mut self, stable: Version) {
         self.sequence.raise_stable(stable);
-        self.storage.remove_spares(self.sequence.stable());
+        self.storage.spares.remove_through(self.sequence.stable());
     }
 
     /// Builds the acknowledgment at the last moment, so that it never claims "unsealed" after a promise.

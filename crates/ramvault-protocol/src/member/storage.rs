@@ -2,15 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use ramvault_codec::{Geometry, SecretBytes, wipe};
+use ramvault_codec::{Geometry, wipe};
 
-use super::cell::{self, CellAddress, CellCodec, CellLayout, CellValue, ProvisionalCell, Tag};
-use crate::{Content, SectorIndex, SectorShards, Version};
+use super::cell::{self, CellAddress, CellCodec, CellLayout, CellValue};
+use super::cell_block::CellBlock;
+use super::spares::Spares;
+use crate::{Content, SectorIndex, SectorShards, ShardBatch, Version};
 
-/// Spares removed in one step, so that a large backlog causes no long pause.
-const SPARE_REMOVAL_STEP: usize = 2048;
-/// Both cells of two full batches of writes.
-const MAX_FREE_CELLS: usize = 512;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// Zeroed memory for the table. The enclave supplies a locked mapping, the simulator a vector.
@@ -18,12 +16,10 @@ pub trait TableMemory: AsRef<[u8]> + AsMut<[u8]> + Send {}
 
 impl<T: AsRef<[u8]> + AsMut<[u8]> + Send> TableMemory for T {}
 
-/// Both cells of a write that has not committed yet.
-pub(super) struct ProvisionalWrite {
-    pub sector: SectorIndex,
-    is_missing: bool,
-    pub primary: ProvisionalCell,
-    pub spare: ProvisionalCell,
+/// The writes of an entry that has not been applied. Both blocks have the same sectors.
+pub(super) struct ProvisionalEntry {
+    pub primaries: CellBlock,
+    pub spares: CellBlock,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,6 +41,10 @@ pub(super) enum Outcome {
 }
 
 impl Outcome {
+    fn is_stored(self) -> bool {
+        matches!(self, Self::Stored | Self::StoredWithoutShards)
+    }
+
     /// A peer's catch-up takes a write that the log omits as superseded, so every other write is logged.
     fn is_logged(self) -> bool {
         self != Self::Superseded
@@ -52,17 +52,15 @@ impl Outcome {
 }
 
 pub(super) struct Storage {
+    geometry: Geometry,
     cell_bytes: usize,
     pub codec: CellCodec,
     pub table: Box<dyn TableMemory>,
     /// No cell of the table has a higher version.
     newest_version: Version,
-    /// The newest committed write of each sector, while it is above `stable`.
-    pub spares: BTreeMap<(Version, SectorIndex), SecretBytes>,
-    pub provisional: BTreeMap<Version, Vec<ProvisionalWrite>>,
+    pub spares: Spares,
+    pub provisional: BTreeMap<Version, ProvisionalEntry>,
     provisional_count: usize,
-    /// Wiped cells for reuse. Allocating each one took a fifth of a member's time at peak.
-    free_cells: Vec<SecretBytes>,
 }
 
 fn get_primary_address(sector: SectorIndex) -> CellAddress {
@@ -91,14 +89,14 @@ pub(super) struct CheckedShards<'a> {
 impl Storage {
     pub fn new(geometry: Geometry, table: Box<dyn TableMemory>, tag_key: [u8; 32]) -> Self {
         Self {
+            geometry,
             cell_bytes: CellLayout::get_cell_bytes(geometry),
-            codec: CellCodec::new(tag_key),
+            codec: CellCodec::new(geometry, tag_key),
             table,
             newest_version: Version(0),
-            spares: BTreeMap::new(),
+            spares: Spares::default(),
             provisional: BTreeMap::new(),
             provisional_count: 0,
-            free_cells: Vec::new(),
         }
     }
 
@@ -126,59 +124,53 @@ impl Storage {
 
     /// Loads the cells of `sectors` together, so that their cache misses overlap.
     pub fn prefetch_cells(&self, sectors: impl Iterator<Item = SectorIndex>) {
-        let mut sum = 0;
-        for sector in sectors {
-            sum = self.get_cell(sector).chunks(CACHE_LINE_BYTES).fold(sum, |sum, line| sum ^ line[0]);
-        }
-        std::hint::black_box(sum);
+        prefetch(sectors.map(|sector| self.get_cell(sector)));
     }
 
-    /// A missing spare is an empty cell, which keeps the write in the log at no cost.
-    fn create_cell(&mut self, address: CellAddress, version: Version, value: CellValue<'_>) -> SecretBytes {
-        if address.is_spare && value == CellValue::Missing {
-            return SecretBytes::default();
+    /// Stores the writes of a new entry, which name distinct sectors.
+    pub fn store_provisional(&mut self, version: Version, shards: &ShardBatch) {
+        if shards.is_empty() {
+            return;
         }
-        let mut cell = self.free_cells.pop().unwrap_or_else(|| SecretBytes::zeroed(self.cell_bytes));
-        self.codec.write(&mut cell, address, version, value);
-        cell
-    }
-
-    fn release_cell(&mut self, mut cell: SecretBytes) {
-        if cell.len() == self.cell_bytes && self.free_cells.len() < MAX_FREE_CELLS {
-            wipe(&mut cell);
-            self.free_cells.push(cell);
+        let iter_values =
+            || shards.iter(self.geometry).map(|write| (write.sector, split_content(write.content)));
+        let spare_count = iter_values().filter(|(_, (_, spare))| *spare != CellValue::Missing).count();
+        let mut primaries = CellBlock::with_capacity(self.cell_bytes, shards.len(), shards.len());
+        let mut spares = CellBlock::with_capacity(self.cell_bytes, shards.len(), spare_count);
+        for (sector, (primary, spare)) in iter_values() {
+            primaries.push(&mut self.codec, get_primary_address(sector), version, primary);
+            spares.push(&mut self.codec, get_spare_address(sector), version, spare);
         }
-    }
-
-    pub fn store_provisional(&mut self, SectorShards { sector, version, content }: SectorShards<'_>) {
-        let (primary, spare) = split_content(content);
-        let write = ProvisionalWrite {
-            sector,
-            is_missing: primary == CellValue::Missing,
-            primary: ProvisionalCell::new(self.create_cell(get_primary_address(sector), version, primary)),
-            spare: ProvisionalCell::new(self.create_cell(get_spare_address(sector), version, spare)),
-        };
-        self.provisional.entry(version).or_default().push(write);
-        self.provisional_count += 1;
+        self.provisional_count += shards.len();
+        if let Some(replaced) = self.provisional.insert(version, ProvisionalEntry { primaries, spares }) {
+            self.provisional_count -= replaced.primaries.len();
+        }
     }
 
     /// Adds the spare of a write that arrived without it, unless the write has been superseded since.
     pub fn add_spare(&mut self, SectorShards { sector, version, content }: SectorShards<'_>) {
-        let cell = self.create_cell(get_spare_address(sector), version, split_content(content).1);
-        let mut provisional = self.provisional.get_mut(&version).into_iter().flatten();
-        if let Some(write) = provisional.find(|write| write.sector == sector) {
-            write.spare = ProvisionalCell::new(cell);
-        } else if let Some(spare) = self.spares.get_mut(&(version, sector)) {
-            *spare = cell;
+        let (_, spare) = split_content(content);
+        if let Some(entry) = self.provisional.get_mut(&version)
+            && entry.spares.remove(sector)
+        {
+            entry.spares.push(&mut self.codec, get_spare_address(sector), version, spare);
+        } else if self.spares.find(version, sector).is_some() {
+            self.store_spare(sector, version, spare);
         }
     }
 
+    fn store_spare(&mut self, sector: SectorIndex, version: Version, spare: CellValue<'_>) {
+        let mut block = CellBlock::with_capacity(self.cell_bytes, 1, 0);
+        block.push(&mut self.codec, get_spare_address(sector), version, spare);
+        self.spares.insert(version, block);
+    }
+
     /// Removes the lowest provisional entry if it is at or below `commit`.
-    pub fn take_committed_entry(&mut self, commit: Version) -> Option<(Version, Vec<ProvisionalWrite>)> {
-        let (version, writes) =
+    pub fn take_committed_entry(&mut self, commit: Version) -> Option<(Version, ProvisionalEntry)> {
+        let (version, entry) =
             self.provisional.first_entry().filter(|entry| *entry.key() <= commit)?.remove_entry();
-        self.provisional_count -= writes.len();
-        Some((version, writes))
+        self.provisional_count -= entry.primaries.len();
+        Some((version, entry))
     }
 
     /// Erases every provisional entry, and returns how many there were.
@@ -202,35 +194,34 @@ impl Storage {
                 Some(_) => return Outcome::Superseded,
             }
         }
-        let replaced = (cell::peek_version(self.get_cell(sector)), sector);
-        if self.spares.first_key_value().is_some_and(|(&oldest, _)| oldest <= replaced) {
-            self.spares.remove(&replaced);
-        }
+        self.spares.remove(cell::peek_version(self.get_cell(sector)), sector);
         if is_missing { Outcome::StoredWithoutShards } else { Outcome::Stored }
     }
 
-    /// Applies the writes of one entry, which name distinct sectors.
+    /// Returns the outcome of each write.
     pub fn apply_entry(
         &mut self,
         version: Version,
-        writes: Vec<ProvisionalWrite>,
+        ProvisionalEntry { primaries, mut spares }: ProvisionalEntry,
         stable: Version,
-        outcomes: &mut Vec<(SectorIndex, Version, Outcome)>,
-    ) {
-        self.prefetch_cells(writes.iter().map(|write| write.sector));
-        for ProvisionalWrite { sector, is_missing, primary, spare } in writes {
-            let outcome = self.admit(sector, version, is_missing, Origin::Log);
-            if matches!(outcome, Outcome::Stored | Outcome::StoredWithoutShards) {
-                let primary = primary.into_committed();
-                self.get_cell_mut(sector).copy_from_slice(&primary);
-                self.release_cell(primary);
+    ) -> Vec<(SectorIndex, Outcome)> {
+        let cells = primaries.iter().map(|primary| self.get_cell(primary.sector));
+        prefetch([primaries.as_bytes()].into_iter().chain(cells));
+        let mut outcomes = Vec::with_capacity(primaries.len());
+        for primary in primaries.iter() {
+            let outcome = self.admit(primary.sector, version, primary.is_missing, Origin::Log);
+            if outcome.is_stored() {
+                primary.copy_to_table(self.get_cell_mut(primary.sector));
+            } else if !outcome.is_logged() {
+                spares.remove(primary.sector);
             }
-            if outcome.is_logged() && version > stable {
-                self.spares.insert((version, sector), spare.into_committed());
-            }
-            outcomes.push((sector, version, outcome));
+            outcomes.push((primary.sector, outcome));
+        }
+        if version > stable {
+            self.spares.insert(version, spares);
         }
         self.newest_version = self.newest_version.max(version);
+        outcomes
     }
 
     /// Stores a write that is already known to be committed.
@@ -238,7 +229,7 @@ impl Storage {
         let SectorShards { sector, version, content } = write;
         let (primary, spare) = split_content(content);
         let outcome = self.admit(sector, version, primary == CellValue::Missing, origin);
-        if matches!(outcome, Outcome::Stored | Outcome::StoredWithoutShards) {
+        if outcome.is_stored() {
             let range = self.get_cell_range(sector);
             self.codec.write(
                 &mut (*self.table).as_mut()[range],
@@ -249,8 +240,7 @@ impl Storage {
             self.newest_version = self.newest_version.max(version);
         }
         if outcome.is_logged() && version > stable {
-            let spare = self.create_cell(get_spare_address(sector), version, spare);
-            self.spares.insert((version, sector), spare);
+            self.store_spare(sector, version, spare);
         }
         outcome
     }
@@ -263,21 +253,6 @@ impl Storage {
             cell::invalidate(cell);
         }
         is_unwritten
-    }
-
-    pub fn has_removable_spares(&self, stable: Version) -> bool {
-        self.spares.first_key_value().is_some_and(|(&(version, _), _)| version <= stable)
-    }
-
-    pub fn remove_spares(&mut self, stable: Version) {
-        for _ in 0..SPARE_REMOVAL_STEP {
-            if !self.has_removable_spares(stable) {
-                break;
-            }
-            if let Some((_, spare)) = self.spares.pop_first() {
-                self.release_cell(spare);
-            }
-        }
     }
 
     /// Returns the table's version of `sector` if it is above `version` and its tag is good.
@@ -298,56 +273,48 @@ impl Storage {
             let shards = SectorShards { sector, version: Version(0), content: Content::Unknown };
             return CheckedShards { shards, has_bad_tag: true };
         };
-        let spare = self.spares.get(&(version, sector));
-        let spare = spare.map_or(Some(CellValue::Missing), |cell| {
-            self.read_version((cell, None), get_spare_address(sector), version)
-        });
+        let spare = self.spares.find(version, sector);
+        let spare =
+            spare.map_or(Some(CellValue::Missing), |cell| self.codec.read_log_cell(cell, true, version));
         combine_cells(sector, version, Some(primary), spare)
-    }
-
-    /// `tag` is set for a provisional cell.
-    fn read_version<'a>(
-        &self,
-        (cell, tag): (&'a [u8], Option<&Tag>),
-        address: CellAddress,
-        version: Version,
-    ) -> Option<CellValue<'a>> {
-        if cell.is_empty() {
-            return Some(CellValue::Missing);
-        }
-        let checked = self.codec.read_with_tag(cell, tag.or(cell.first_chunk())?, address);
-        checked.filter(|&(stored, _)| stored == version).map(|(_, value)| value)
     }
 
     /// Returns the logged writes above `after`, in order of version. Superseded writes are not logged.
     pub fn iter_log(&self, after: Version) -> impl Iterator<Item = CheckedShards<'_>> {
-        let committed =
-            self.spares.range((after.next(), SectorIndex(0))..).map(|(&(version, sector), spare)| {
-                (version, sector, (self.get_cell(sector), None), (&**spare, None))
-            });
-        let provisional = self.provisional.range(after.next()..).flat_map(|(&version, writes)| {
-            writes.iter().map(move |ProvisionalWrite { sector, primary, spare, .. }| {
-                (version, *sector, (&*primary.bytes, Some(&primary.tag)), (&*spare.bytes, Some(&spare.tag)))
+        let committed = self.spares.iter_after(after).map(|(version, spare)| {
+            let cell = self.codec.read(self.get_cell(spare.sector), get_primary_address(spare.sector));
+            let primary = cell.filter(|&(stored, _)| stored == version).map(|(_, value)| value);
+            combine_cells(spare.sector, version, primary, self.codec.read_log_cell(spare, true, version))
+        });
+        let provisional = self.provisional.range(after.next()..).flat_map(move |(&version, entry)| {
+            entry.primaries.iter().map(move |primary| {
+                let spare = entry.spares.find(primary.sector);
+                let spare = spare.and_then(|spare| self.codec.read_log_cell(spare, true, version));
+                combine_cells(
+                    primary.sector,
+                    version,
+                    self.codec.read_log_cell(primary, false, version),
+                    spare,
+                )
             })
         });
-        committed.chain(provisional).map(|(version, sector, primary, spare)| {
-            let primary = self.read_version(primary, get_primary_address(sector), version);
-            combine_cells(
-                sector,
-                version,
-                primary,
-                self.read_version(spare, get_spare_address(sector), version),
-            )
-        })
+        committed.chain(provisional)
     }
 
     pub fn wipe(&mut self) {
         self.roll_back();
-        self.spares.clear();
+        self.spares = Spares::default();
         // Writing to an untouched page would make the kernel allocate it.
         let cells = (*self.table).as_mut().chunks_exact_mut(self.cell_bytes);
         cells.filter(|cell| !cell::is_unwritten(cell)).for_each(wipe);
     }
+}
+
+/// Loads every cache line of `regions`, so that their misses overlap.
+fn prefetch<'a>(regions: impl Iterator<Item = &'a [u8]>) {
+    let sum_region =
+        |sum, region: &[u8]| region.iter().step_by(CACHE_LINE_BYTES).fold(sum, |sum, byte| sum ^ byte);
+    std::hint::black_box(regions.fold(0, sum_region));
 }
 
 /// `None` is a cell that failed its check.
