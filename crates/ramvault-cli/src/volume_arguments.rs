@@ -59,6 +59,11 @@ pub struct VolumeArguments {
     #[arg(long, value_name = "MODE", default_value = "declustered", ignore_case = true)]
     refill_mode: RefillModeArgument,
 
+    /// Seconds over which a refill is spread; 0 refills as fast as possible
+    #[arg(long, value_name = "N", default_value_t = MemberConfig::default().refill_duration.as_secs(),
+          value_parser = value_parser!(u64).range(..=31_536_000))]
+    refill_seconds: u64,
+
     /// Spare shards per member at which writes pause [default: the larger of 262144 and 1/32 of its sectors]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     spare_limit: Option<u64>,
@@ -92,6 +97,7 @@ impl VolumeArguments {
                     RefillModeArgument::Declustered => RefillMode::Declustered,
                     RefillModeArgument::Joiner => RefillMode::Joiner,
                 },
+                refill_duration: Duration::from_secs(self.refill_seconds),
                 spare_limit: self.spare_limit,
                 scrub_period: Duration::from_secs(self.scrub_seconds),
                 ..MemberConfig::default()
