@@ -10,13 +10,18 @@ use crate::Timestamp;
 const INITIAL_SIZE: usize = 2;
 /// Keeps the replies in flight within the transport's queues, whatever the host configures.
 const MAX_SIZE: u32 = 256;
+/// The queue delay allowed, in units of the lowest latency. On a fast path a longer queue adds no
+/// throughput: it evicts the ranges from the CPUs' caches and delays reads (journal/refill.md).
+const QUEUE_DELAY_FACTOR: u32 = 4;
+const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
 
-/// The number of ranges that a joiner may have requested at once. It grows with each fast reply, and
-/// halves when no reply is fast for a while. Random loss slows only some replies, and so does not shrink it.
+/// The number of ranges that a joiner may have requested at once. It grows with each fast reply, shrinks
+/// with each that was queued, and halves when no reply is fast for a while. Random loss slows only some
+/// replies, by more than `max_queue_delay`, and so does not shrink it.
 pub(super) struct RefillWindow {
     size: usize,
     max_size: usize,
-    /// A reply is fast if it took at most this much longer than the fastest so far.
+    /// A reply that took this much longer than the fastest so far is slow, however long the path.
     max_queue_delay: Duration,
     min_latency: Option<Duration>,
     /// The time of the last fast reply, of the last halving, or at which no range was open.
@@ -40,16 +45,30 @@ impl RefillWindow {
     }
 
     fn get_target_latency(&self) -> Duration {
-        self.min_latency.unwrap_or_default().saturating_add(self.max_queue_delay)
+        let Some(min_latency) = self.min_latency else { return self.max_queue_delay };
+        let queue_delay = min_latency.saturating_mul(QUEUE_DELAY_FACTOR).max(MIN_QUEUE_DELAY);
+        min_latency.saturating_add(queue_delay.min(self.max_queue_delay))
+    }
+
+    fn clamp_size(&self, size: usize) -> usize {
+        size.max(INITIAL_SIZE).min(self.max_size)
+    }
+
+    pub fn halve(&mut self) {
+        self.size = self.clamp_size(self.size.div_ceil(2));
     }
 
     /// Takes the reply to a range that was requested once, with `open_count` ranges open including it.
     pub fn record_reply(&mut self, now: Timestamp, latency: Duration, open_count: usize) {
-        self.min_latency = Some(self.min_latency.map_or(latency, |min_latency| min_latency.min(latency)));
+        let min_latency = self.min_latency.map_or(latency, |min_latency| min_latency.min(latency));
+        self.min_latency = Some(min_latency);
         if latency <= self.get_target_latency() {
             self.interval_start = now;
             // A window that pacing does not fill has not been tested.
-            self.size = (self.size + usize::from(open_count >= self.size)).min(self.max_size);
+            self.size = self.clamp_size(self.size + usize::from(open_count >= self.size));
+        } else if latency <= min_latency.saturating_add(self.max_queue_delay) {
+            // A lost message would have taken longer, so this is a queue.
+            self.size = self.clamp_size(self.size - 1);
         }
     }
 
@@ -57,7 +76,7 @@ impl RefillWindow {
         let is_congested =
             now.saturating_sub(self.interval_start) > self.get_target_latency().saturating_mul(2);
         if is_congested && open_count > 0 {
-            self.size = self.size.div_ceil(2).max(INITIAL_SIZE.min(self.max_size));
+            self.halve();
         }
         if is_congested || open_count == 0 {
             self.interval_start = now;
@@ -97,6 +116,12 @@ mod tests {
     #[test]
     fn keeps_a_shared_queue_near_the_target_delay() {
         assert_eq!(simulate_path(1, 20, usize::MAX).into_iter().max(), Some(5));
+    }
+
+    #[test]
+    fn keeps_a_short_queue_on_a_fast_path() {
+        // Two open ranges take 2 ms, so the target is 10 ms.
+        assert!(simulate_path(0, 1, usize::MAX)[100..].iter().all(|size| (10..=11).contains(size)));
     }
 
     #[test]
