@@ -28,6 +28,7 @@ struct Enclave {
 
 /// Runs an enclave until `control_socket` closes or a record replaces its member.
 pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
+    crate::memory::configure_heap();
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(MAX_EVENTS));
     let registry = Arc::new(poll.registry().try_clone()?);
     let mut control = ControlServer::new(control_socket, &registry)?;

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use memmap2::{Advice, MmapMut, MmapOptions};
+use ramvault_protocol::TableMemory;
 use rustix::mm::{MlockAllFlags, madvise, mlockall};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 
@@ -13,6 +14,12 @@ use crate::control::{MemoryLock, RequestError};
 pub const MAX_TABLE_BYTES: u64 = 32 << 30;
 /// What the lock limit must allow beyond the table and the spares, for send queues and other buffers.
 const HEAP_ALLOWANCE_BYTES: u64 = 256 << 20;
+
+#[cfg(target_env = "gnu")]
+const MAX_FREE_HEAP_BYTES: i32 = 16 << 20;
+/// A larger allocation gets its own mapping.
+#[cfg(target_env = "gnu")]
+const MAX_HEAP_ALLOCATION_BYTES: i32 = 1 << 20;
 
 const MAX_POPULATE_THREADS: usize = 3;
 const MIN_BYTES_PER_POPULATE_THREAD: usize = 256 << 20;
@@ -29,8 +36,50 @@ pub fn disable_core_dumps() -> io::Result<()> {
     Ok(set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
 }
 
+/// Sets up the C library's allocator. Call it before any other thread starts.
+pub(crate) fn configure_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `mallopt` has no preconditions.
+    unsafe {
+        // `trim_heap` computes the heap's range from the size of all arenas, so threads must not add any.
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+        // By default each batch returns its pages to the kernel, and the next one faults them in again
+        // (journal/member-storage.md). `trim_heap` returns them once the traffic has ended.
+        libc::mallopt(libc::M_TRIM_THRESHOLD, MAX_FREE_HEAP_BYTES);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, MAX_HEAP_ALLOCATION_BYTES);
+    }
+}
+
+/// The mapping that holds a member's table.
+pub(crate) struct Table(MmapMut);
+
+impl AsRef<[u8]> for Table {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl AsMut<[u8]> for Table {
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.0
+    }
+}
+
+impl TableMemory for Table {
+    #[cfg(target_arch = "x86_64")]
+    fn prefetch(&self, range: std::ops::Range<usize>) {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+
+        const CACHE_LINE_BYTES: usize = 64;
+        for line in self.0[range].chunks(CACHE_LINE_BYTES) {
+            // SAFETY: every x86-64 CPU has SSE, and a prefetch changes no memory and cannot fault.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
+        }
+    }
+}
+
 /// Maps zeroed memory in constant time. The kernel backs each page when it is first written.
-pub(crate) fn map_table(table_bytes: u64, budget_bytes: Option<u64>) -> Result<MmapMut, RequestError> {
+pub(crate) fn map_table(table_bytes: u64, budget_bytes: Option<u64>) -> Result<Table, RequestError> {
     let budget_bytes = budget_bytes.unwrap_or(MAX_TABLE_BYTES).min(MAX_TABLE_BYTES);
     if table_bytes > budget_bytes {
         return Err(RequestError::TableExceedsBudget { table_bytes, budget_bytes });
@@ -51,7 +100,7 @@ pub(crate) fn map_table(table_bytes: u64, budget_bytes: Option<u64>) -> Result<M
     if let Err(error) = result.and_then(|()| table.advise(Advice::HugePage)) {
         tracing::info!(%error, "the table uses small pages");
     }
-    Ok(table)
+    Ok(Table(table))
 }
 
 /// The address range of a table, for [`TableRange::populate_in_background`].
@@ -62,7 +111,7 @@ pub(crate) struct TableRange {
 }
 
 impl TableRange {
-    pub(crate) fn new(table: &MmapMut) -> Self {
+    pub(crate) fn new(Table(table): &Table) -> Self {
         Self { address: table.as_ptr().expose_provenance(), byte_count: table.len() }
     }
 
@@ -79,12 +128,6 @@ impl TableRange {
     /// half of the joiner's only thread (journal/refill.md).
     pub(crate) fn populate_in_background(self) {
         let thread_count = (self.byte_count / MIN_BYTES_PER_POPULATE_THREAD).min(MAX_POPULATE_THREADS);
-        // `trim_heap` computes the heap's range from the size of all arenas, so threads must not add any.
-        #[cfg(target_env = "gnu")]
-        // SAFETY: `mallopt` has no preconditions, and no other thread runs yet.
-        unsafe {
-            libc::mallopt(libc::M_ARENA_MAX, 1);
-        }
         for thread_index in 0..thread_count {
             let offsets =
                 (0..self.byte_count).step_by(POPULATE_STEP_BYTES).skip(thread_index).step_by(thread_count);
@@ -181,6 +224,6 @@ mod tests {
         let expected =
             RequestError::TableExceedsBudget { table_bytes: 33 << 30, budget_bytes: MAX_TABLE_BYTES };
         assert_eq!(map_table(33 << 30, Some(u64::MAX)).err(), Some(expected));
-        assert_eq!(map_table(4096, Some(4096)).unwrap()[..], [0; 4096]);
+        assert_eq!(map_table(4096, Some(4096)).unwrap().as_ref(), [0; 4096]);
     }
 }

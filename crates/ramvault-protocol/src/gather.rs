@@ -131,7 +131,12 @@ impl Gather {
     }
 
     pub fn resolve(&self, code: &mut ErasureCode, index: usize) -> Resolution {
-        let Some(version) = self.find_newest_version(index) else { return Resolution::Unknown };
+        self.find_newest_version(index)
+            .map_or(Resolution::Unknown, |version| self.decode(code, index, version))
+    }
+
+    /// `version` must be the result of [`Self::find_newest_version`].
+    pub fn decode(&self, code: &mut ErasureCode, index: usize, version: Version) -> Resolution {
         decode_version(self.geometry, code, self.request.sectors[index], version, self.iter_answers(index))
     }
 

@@ -34,11 +34,6 @@ impl CellBlock {
         self.items.len()
     }
 
-    /// Returns all cells, including the erased ones between them.
-    pub fn as_bytes(&self) -> &[u8] {
-        &self.bytes
-    }
-
     fn get_cell(&self, item: &Item) -> LogCell<'_> {
         let get_bytes = |index| &self.bytes[index as usize * self.cell_bytes..][..self.cell_bytes];
         let Item { sector, is_missing, tag, .. } = *item;

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ramvault_codec::ErasureCode;
+
 use super::Member;
 use crate::backoff::compute_backoff;
 use crate::gather::{Gather, Resolution};
@@ -31,6 +33,26 @@ pub(super) struct GatherTask {
     pub deadline: Timestamp,
     start_time: Timestamp,
     attempt_count: u32,
+}
+
+impl GatherTask {
+    /// Returns `None` if the sector needs more answers, unless `is_final` tells that none are expected.
+    pub fn resolve_sector(&self, code: &mut ErasureCode, index: usize, is_final: bool) -> Option<Resolution> {
+        let position = self.gather.request.position;
+        let resolution = match self.gather.find_newest_version(index) {
+            None => Resolution::Unknown,
+            // Above this version a sector is being written, and the log delivers it.
+            Some(version) if version > position && self.purpose != Purpose::Repair => {
+                Resolution::Undecodable(version)
+            }
+            Some(version) => self.gather.decode(code, index, version),
+        };
+        let needs_more_shards = match resolution {
+            Resolution::Undecodable(version) => version <= position,
+            _ => !resolution.is_complete(),
+        };
+        (is_final || !needs_more_shards).then_some(resolution)
+    }
 }
 
 impl Member {
@@ -66,8 +88,9 @@ impl Member {
         let mut shards =
             ShardBatch::with_capacity(fetch.sectors.len(), fetch.sectors.len() * self.geometry.shard_bytes());
         let mut damaged = Vec::new();
-        self.storage.prefetch_cells(fetch.sectors.iter().copied());
-        for &sector in fetch.sectors.iter() {
+        let mut upcoming = fetch.sectors.iter().copied();
+        for (index, &sector) in fetch.sectors.iter().enumerate() {
+            self.storage.prefetch_cells(index, &mut upcoming);
             let checked = self.storage.read_table(sector);
             shards.push(checked.shards);
             damaged.extend(checked.has_bad_tag.then_some(sector));
@@ -168,28 +191,24 @@ impl Member {
         if !task.gather.has_quorum() || (task.purpose == Purpose::Scrub && !is_final) {
             return self.gathers.push(task);
         }
-        // Above this version a sector is being written, and the log delivers it.
-        let position = task.gather.request.position;
-        let resolutions: Vec<_> = (0..task.gather.request.sectors.len())
-            .map(|index| match task.gather.find_newest_version(index) {
-                Some(version) if version > position && task.purpose != Purpose::Repair => {
-                    Resolution::Undecodable(version)
-                }
-                _ => task.gather.resolve(&mut self.code, index),
-            })
-            .collect();
-        let needs_more_shards = |resolution: &Resolution| match *resolution {
-            Resolution::Undecodable(version) => version <= position,
-            _ => !resolution.is_complete(),
-        };
-        if !is_final && resolutions.iter().any(needs_more_shards) {
+        if self.finish_gather(&task, is_final, is_exhausted).is_none() {
             self.ask_remaining_sources(&mut task.gather);
-            return self.gathers.push(task);
+            self.gathers.push(task);
         }
+    }
+
+    /// Returns `None`, and has no effect, if more answers are needed.
+    fn finish_gather(&mut self, task: &GatherTask, is_final: bool, is_exhausted: bool) -> Option<()> {
+        let mut resolve_all = || -> Option<Vec<_>> {
+            let indexes = 0..task.gather.request.sectors.len();
+            indexes.map(|index| task.resolve_sector(&mut self.code, index, is_final)).collect()
+        };
         match task.purpose {
-            Purpose::Refill { range } => self.send_refill_replies(range, &task.gather, &resolutions),
-            Purpose::Repair => self.finish_repair(&task.gather, &resolutions, is_exhausted),
-            Purpose::Scrub => self.finish_scrub(&task.gather, &resolutions),
+            Purpose::Refill { range } => self.send_refill_replies(range, task, is_final),
+            Purpose::Repair => {
+                resolve_all().map(|resolutions| self.finish_repair(&task.gather, &resolutions, is_exhausted))
+            }
+            Purpose::Scrub => resolve_all().map(|resolutions| self.finish_scrub(&task.gather, &resolutions)),
         }
     }
 }

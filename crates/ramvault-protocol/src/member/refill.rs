@@ -127,7 +127,9 @@ impl Member {
         let is_needed = |refill: &mut Refill| is_valid && refill.is_done.get(range as usize) == Some(&false);
         let Some(mut refill) = self.refill.take_if(is_needed) else { return };
         let join_start = self.record.slots[self.slot.index()].join_start;
-        for write in shards.iter(self.geometry) {
+        let mut upcoming = shards.iter_sectors();
+        for (index, write) in shards.iter(self.geometry).enumerate() {
+            self.storage.prefetch_cells(index, &mut upcoming);
             if write.content == Content::Unknown {
                 if self.storage.invalidate_unwritten(write.sector) {
                     self.catch_up.incomplete_through = join_start;
@@ -140,6 +142,10 @@ impl Member {
                 self.counters.refill_writes += 1;
                 self.store_committed(write, Origin::Log);
             }
+        }
+        // A more advanced joiner requested this range. It gets the decoders, and so votes sooner.
+        if range >= refill.next_range {
+            refill.window.halve();
         }
         refill.is_done[range as usize] = true;
         refill.done_count += 1;

@@ -1,8 +1,8 @@
 //! A decoder's side of refill: gathers one range and sends every joiner its finished shards.
 
 use super::Member;
-use super::fetch::Purpose;
-use crate::gather::{Gather, Resolution, encode_resolution};
+use super::fetch::{GatherTask, Purpose};
+use crate::gather::{Resolution, encode_resolution};
 use crate::message::Body;
 use crate::{ShardBatch, Slot, SlotSet, Version};
 
@@ -34,25 +34,38 @@ impl Member {
         self.start_gather(purpose, self.record.start, self.ranges.list_sectors(range), sources);
     }
 
-    pub(super) fn send_refill_replies(&mut self, range: u32, gather: &Gather, resolutions: &[Resolution]) {
+    /// Returns `None`, and sends nothing, if `task` needs more answers.
+    pub(super) fn send_refill_replies(
+        &mut self,
+        range: u32,
+        task: &GatherTask,
+        is_final: bool,
+    ) -> Option<()> {
         let joiners = self.peers.select(|peer| peer.first_needed_range.is_some_and(|first| first <= range));
-        self.counters.shared_refill_ranges += u64::from(joiners.len() > 1);
-        let progress = self.get_progress();
-        for joiner in joiners.iter() {
-            let mut shards =
-                ShardBatch::with_capacity(resolutions.len(), resolutions.len() * self.geometry.shard_bytes());
-            for (&sector, resolution) in gather.request.sectors.iter().zip(resolutions) {
-                if !matches!(resolution, Resolution::Empty(Version(0))) {
-                    encode_resolution(
-                        self.geometry,
-                        &self.code,
-                        (joiner, progress.stable),
-                        (sector, resolution),
-                        &mut shards,
-                    );
-                }
+        let (sectors, progress) = (&task.gather.request.sectors, self.get_progress());
+        let create_batch =
+            || ShardBatch::with_capacity(sectors.len(), sectors.len() * self.geometry.shard_bytes());
+        let mut replies: Vec<_> = joiners.iter().map(|joiner| (joiner, create_batch())).collect();
+        // Each stripe is used and erased before the next, so that it stays in the CPU's first cache.
+        for (index, &sector) in sectors.iter().enumerate() {
+            let resolution = task.resolve_sector(&mut self.code, index, is_final)?;
+            if matches!(resolution, Resolution::Empty(Version(0))) {
+                continue;
             }
+            for (joiner, shards) in &mut replies {
+                encode_resolution(
+                    self.geometry,
+                    &self.code,
+                    (*joiner, progress.stable),
+                    (sector, &resolution),
+                    shards,
+                );
+            }
+        }
+        self.counters.shared_refill_ranges += u64::from(joiners.len() > 1);
+        for (joiner, shards) in replies {
             self.send_to_slot(joiner, Body::RefillReply { range, progress, shards });
         }
+        Some(())
     }
 }

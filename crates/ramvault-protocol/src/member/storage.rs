@@ -1,6 +1,7 @@
 //! A member's shards: the table of committed writes, their spares, and the provisional entries.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use ramvault_codec::{Geometry, wipe};
 
@@ -9,12 +10,16 @@ use super::cell_block::CellBlock;
 use super::spares::Spares;
 use crate::{Content, SectorIndex, SectorShards, ShardBatch, Version};
 
-const CACHE_LINE_BYTES: usize = 64;
+/// How many cells ahead of its use a cell is prefetched. Their tags take longer than a cache miss.
+const PREFETCH_DISTANCE: usize = 8;
 
 /// Zeroed memory for the table. The enclave supplies a locked mapping, the simulator a vector.
-pub trait TableMemory: AsRef<[u8]> + AsMut<[u8]> + Send {}
+pub trait TableMemory: AsRef<[u8]> + AsMut<[u8]> + Send {
+    /// Starts to load `range` into the CPU's cache, and does not wait for it.
+    fn prefetch(&self, _range: Range<usize>) {}
+}
 
-impl<T: AsRef<[u8]> + AsMut<[u8]> + Send> TableMemory for T {}
+impl TableMemory for Vec<u8> {}
 
 /// The writes of an entry that has not been applied. Both blocks have the same sectors.
 pub(super) struct ProvisionalEntry {
@@ -108,7 +113,7 @@ impl Storage {
         self.spares.len() as u64
     }
 
-    fn get_cell_range(&self, sector: SectorIndex) -> std::ops::Range<usize> {
+    fn get_cell_range(&self, sector: SectorIndex) -> Range<usize> {
         let offset = sector.0 as usize * self.cell_bytes;
         offset..offset + self.cell_bytes
     }
@@ -122,9 +127,11 @@ impl Storage {
         &mut (*self.table).as_mut()[range]
     }
 
-    /// Loads the cells of `sectors` together, so that their cache misses overlap.
-    pub fn prefetch_cells(&self, sectors: impl Iterator<Item = SectorIndex>) {
-        prefetch(sectors.map(|sector| self.get_cell(sector)));
+    /// Call this before each step of a pass over the cells of `upcoming`, which starts as all of its sectors.
+    pub fn prefetch_cells(&self, step_index: usize, upcoming: &mut impl Iterator<Item = SectorIndex>) {
+        for sector in upcoming.take(if step_index == 0 { PREFETCH_DISTANCE } else { 1 }) {
+            self.table.prefetch(self.get_cell_range(sector));
+        }
     }
 
     /// Stores the writes of a new entry, which name distinct sectors.
@@ -205,10 +212,10 @@ impl Storage {
         ProvisionalEntry { primaries, mut spares }: ProvisionalEntry,
         stable: Version,
     ) -> Vec<(SectorIndex, Outcome)> {
-        let cells = primaries.iter().map(|primary| self.get_cell(primary.sector));
-        prefetch([primaries.as_bytes()].into_iter().chain(cells));
+        let mut upcoming = primaries.iter().map(|primary| primary.sector);
         let mut outcomes = Vec::with_capacity(primaries.len());
-        for primary in primaries.iter() {
+        for (index, primary) in primaries.iter().enumerate() {
+            self.prefetch_cells(index, &mut upcoming);
             let outcome = self.admit(primary.sector, version, primary.is_missing, Origin::Log);
             if outcome.is_stored() {
                 primary.copy_to_table(self.get_cell_mut(primary.sector));
@@ -308,13 +315,6 @@ impl Storage {
         let cells = (*self.table).as_mut().chunks_exact_mut(self.cell_bytes);
         cells.filter(|cell| !cell::is_unwritten(cell)).for_each(wipe);
     }
-}
-
-/// Loads every cache line of `regions`, so that their misses overlap.
-fn prefetch<'a>(regions: impl Iterator<Item = &'a [u8]>) {
-    let sum_region =
-        |sum, region: &[u8]| region.iter().step_by(CACHE_LINE_BYTES).fold(sum, |sum, byte| sum ^ byte);
-    std::hint::black_box(regions.fold(0, sum_region));
 }
 
 /// `None` is a cell that failed its check.
