@@ -6,6 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 use serde_json::{Value, json};
 use support::{
     ENCLAVE, RAMVAULT, Signal, TestCluster, assert_refusal, assert_success, create_command, send_signal,
@@ -153,6 +154,24 @@ fn more_enclaves_than_the_soft_descriptor_limit_start() {
     for member in cluster.wait_until_healthy().iter_members() {
         assert!(member.resident_bytes > 0);
     }
+}
+
+#[test]
+fn only_the_control_listener_has_a_raised_priority() {
+    let get_nice = |pid: u32| getpriority_process(Pid::from_raw(pid as i32));
+    let cluster = TestCluster::start(1, 64);
+    cluster.kill_member(0, 0);
+    let status = cluster.wait_until_healthy();
+    let host_pid = status.hosts[0].pid.unwrap();
+    let base = get_nice(host_pid).unwrap();
+    assert!(status.iter_members().all(|member| get_nice(member.pid.unwrap()) == Ok(base)));
+
+    let raised = (base - 15).max(-20);
+    let raise_priority = move || setpriority_process(Some(rustix::thread::gettid()), raised);
+    let is_permitted = std::thread::spawn(raise_priority).join().unwrap().is_ok();
+    let threads = std::fs::read_dir(format!("/proc/{host_pid}/task")).unwrap().flatten();
+    let thread_ids = threads.map(|entry| entry.file_name().to_str().unwrap().parse().unwrap());
+    assert_eq!(thread_ids.flat_map(get_nice).min(), Some(if is_permitted { raised } else { base }));
 }
 
 #[test]

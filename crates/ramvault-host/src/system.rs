@@ -1,11 +1,13 @@
-//! What the host needs from the operating system: ports, limits and resource usage.
+//! What the host needs from the operating system: ports, limits, priorities and resource usage.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{
+    Resource, Rlimit, getpid, getpriority_process, getrlimit, setpriority_process, setrlimit,
+};
 use socket2::{Domain, Socket, Type};
 
 /// The port reservation, the control socket and the standard error pipe.
@@ -70,6 +72,18 @@ pub(crate) fn check_descriptor_limit(enclave_count: usize) -> Result<()> {
         "{enclave_count} enclaves need {required} file descriptors, but the hard limit (ulimit -Hn) is {limit}"
     );
     Ok(())
+}
+
+pub(crate) fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Sets the calling thread's nice value to the main thread's plus `offset`. Threads and processes that it
+/// starts inherit the value. A negative `offset` has no effect without `CAP_SYS_NICE` or `RLIMIT_NICE`.
+pub(crate) fn set_nice_offset(offset: i32) {
+    if let Ok(base) = getpriority_process(Some(getpid())) {
+        setpriority_process(Some(rustix::thread::gettid()), base + offset).ok();
+    }
 }
 
 /// Returns the memory that new processes can use without swapping, within the control group's limit.

@@ -14,11 +14,14 @@ use anyhow::{Context, Result, anyhow};
 use service::Service;
 
 use crate::files::{create_private_directory, try_lock_file};
-use crate::system::shut_down_listener;
+use crate::system::{set_nice_offset, shut_down_listener};
 use crate::{AddressTranslator, ClusterDirectory, Deployment, Supervisor, raise_descriptor_limit};
 
 /// Further connections are closed at once. One that does not authenticate holds its thread for 5 s at most.
 const MAX_CONTROL_CONNECTIONS: usize = 64;
+/// The status of 845 enclaves takes about 30 ms of CPU. At their priority, it outlasts the command's
+/// timeout while hundreds of them are runnable.
+const STATUS_NICE_OFFSET: i32 = -15;
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A running host. Dropping it kills its enclaves and keeps its state file.
@@ -106,6 +109,7 @@ impl Drop for Host {
 }
 
 fn accept_connections(listener: &TcpListener, service: &Arc<Service>, is_stopping: &AtomicBool) {
+    set_nice_offset(STATUS_NICE_OFFSET);
     // Each connection's thread holds a clone, so the reference count is the number of connections.
     let permits = Arc::new(());
     let serve_connection = |stream: TcpStream| {

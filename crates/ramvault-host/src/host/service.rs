@@ -16,7 +16,7 @@ use crate::control::{
     ChannelError, ControlChannel, Envelope, HANDSHAKE_TIMEOUT, HostReport, REQUEST_TIMEOUT, Request,
 };
 use crate::files::{remove_path, save_json};
-use crate::system::get_available_memory;
+use crate::system::{get_available_memory, set_nice_offset};
 use crate::{ClusterDirectory, Deployment, HostConfig, KeyKind, Layout, Supervisor};
 
 pub(super) struct Service {
@@ -82,6 +82,10 @@ impl Service {
         // A replayed first handshake message gets this far, so the short timeout still applies.
         let envelope: Envelope = channel.receive_json()?;
         channel.reset_timeout(REQUEST_TIMEOUT);
+        if !matches!(envelope.request, Request::GetStatus { .. }) {
+            // The enclaves that this thread starts must not inherit the listener's priority.
+            set_nice_offset(0);
+        }
         let mut executable = Vec::new();
         if let Request::InstallBuild = envelope.request {
             executable = channel.receive_bytes()?;

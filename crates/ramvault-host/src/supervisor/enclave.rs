@@ -21,6 +21,7 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 
 use super::launcher::Launcher;
 use super::refill_pacing::RefillPacing;
+use crate::system::count_cores;
 use crate::{ArrayLayout, ArrayRole, SlotId};
 
 const MAX_LOG_LINE_BYTES: usize = 4096;
@@ -208,11 +209,10 @@ impl Enclave {
         let mut member_config = array.member_config.clone();
         // The cache array guards the whole volume, so it keeps its pace.
         if array.role == ArrayRole::Home {
-            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
             let sector_count = array.genesis.sector_count;
             self.refill_pacing.lock().limit_refill_rate(
                 Instant::now(),
-                core_count,
+                count_cores(),
                 sector_count,
                 &mut member_config,
             );

@@ -7,12 +7,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use ramvault_channel::{Measurement, PlatformKey};
 
 use super::refill_pacing::RefillPacing;
 use crate::ClusterDirectory;
-use crate::system::get_cpu_seconds;
+use crate::system::{count_cores, get_cpu_seconds};
+
+const CORES_PER_CONCURRENT_RESTART: usize = 4;
 
 pub(super) struct Launcher {
     pub platform_key: PlatformKey,
@@ -20,6 +22,7 @@ pub(super) struct Launcher {
     directory: ClusterDirectory,
     measurements: Mutex<HashMap<PathBuf, (FileVersion, Measurement)>>,
     processes: Mutex<Processes>,
+    restart_locks: Vec<Mutex<()>>,
 }
 
 /// The inode and its change time, in seconds and nanoseconds.
@@ -33,13 +36,21 @@ struct Processes {
 
 impl Launcher {
     pub fn new(directory: ClusterDirectory, platform_key: PlatformKey) -> Self {
+        let restart_lock_count = count_cores().div_ceil(CORES_PER_CONCURRENT_RESTART);
         Self {
             platform_key,
             refill_pacing: Arc::default(),
             directory,
             measurements: Mutex::default(),
             processes: Mutex::default(),
+            restart_locks: (0..restart_lock_count).map(|_| Mutex::default()).collect(),
         }
+    }
+
+    /// Limits the concurrent restarts. Starting a process or a thread takes this process's `mmap_lock`.
+    /// On saturated CPUs, a queue of 200 restarts keeps it from a control connection's thread for seconds.
+    pub fn lock_restart(&self, array: usize) -> MutexGuard<'_, ()> {
+        self.restart_locks[array % self.restart_locks.len()].lock()
     }
 
     /// Returns the path of a stored build and the hash of that file, which is what the platform attests.

@@ -13,7 +13,7 @@ use ramvault_channel::ReleaseCertificate;
 use super::enclave::{Enclave, spawn_thread};
 use super::launcher::Launcher;
 use crate::system::get_resident_bytes;
-use crate::{ArrayLayout, MemberReport, PortReservation, SlotId, SlotStatus};
+use crate::{ArrayLayout, ArrayRole, MemberReport, PortReservation, SlotId, SlotStatus};
 
 /// An enclave that fails sooner than this after its start has crashed.
 const MIN_HEALTHY_UPTIME: Duration = Duration::from_secs(2);
@@ -221,6 +221,9 @@ impl SlotRunner {
 
     fn restart_after(self: &Arc<Self>, backoff: Duration) {
         std::thread::sleep(backoff);
+        // The cache array guards the whole volume, so it does not queue behind the homes.
+        let is_home = self.get_array().is_ok_and(|array| array.role == ArrayRole::Home);
+        let _guard = is_home.then(|| self.launcher.lock_restart(self.id.array));
         self.start_enclave(&mut self.state.lock());
     }
 }
