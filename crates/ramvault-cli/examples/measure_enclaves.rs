@@ -1,87 +1,26 @@
 //! Measures the transport on 65 arrays of 13 empty enclaves: idle cost, reconnection and round trips.
-//! The argument is the path of `ramvault-enclave`. It needs `ulimit -n 4096`.
+//! The argument is the path of `ramvault-enclave`.
 
-use std::process::{Child, Command, Stdio};
+#[path = "../tests/support/enclave.rs"]
+mod enclave;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{env, fs, thread};
+use std::{env, thread};
 
 use anyhow::{Context, Result};
+use enclave::{Array, Enclave, read_process_number};
 use mio::{Events, Poll};
 use ramvault_channel::LocalNode;
-use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
+use ramvault_channel::testing::TestKeys;
 use ramvault_codec::Geometry;
-use ramvault_enclave::control::{Assignment, ControlClient};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{Destination, Genesis, Message, NodeKey, Segment, Slot, Transmit};
-use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup};
+use ramvault_protocol::{Destination, Message, Segment, Slot, Transmit};
+use ramvault_transport::{Endpoint, EndpointEvent, EndpointSetup};
 
 const ARRAY_COUNT: usize = 65;
 const SLOT_COUNT: usize = 13;
 const TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The process exits when `control` is dropped.
-struct Enclave {
-    process: Child,
-    control: ControlClient,
-    key: NodeKey,
-    address: Address,
-}
-
-impl Enclave {
-    fn start(address: Address) -> Result<Self> {
-        let executable = env::args().nth(1).context("expected the path of ramvault-enclave")?;
-        let (mut control, stdin) = ControlClient::create_pair()?;
-        let process = Command::new(executable).stdin(stdin).stderr(Stdio::null()).spawn()?;
-        Ok(Self {
-            process,
-            key: control.get_boot_key(TIMEOUT)?,
-            address: control.listen(address, TIMEOUT)?,
-            control,
-        })
-    }
-
-    /// Returns the number that follows `prefix` in a file of `/proc/PID`, or 0 after the process exited.
-    fn read_number(&self, file: &str, prefix: &str) -> u64 {
-        let text = fs::read_to_string(format!("/proc/{}/{file}", self.process.id())).unwrap_or_default();
-        text.lines()
-            .find_map(|line| line.strip_prefix(prefix)?.split_whitespace().next()?.parse().ok())
-            .unwrap_or(0)
-    }
-
-    fn stop(&mut self) -> Result<()> {
-        self.process.kill()?;
-        Ok(self.process.wait().map(drop)?)
-    }
-}
-
-struct Array {
-    genesis: Genesis,
-    enclaves: Vec<Enclave>,
-}
-
-impl Array {
-    fn start(keys: &TestKeys, polling_time: Duration) -> Result<Self> {
-        let enclaves: Vec<_> =
-            (0..SLOT_COUNT).map(|_| Enclave::start("127.0.0.1:0".parse()?)).collect::<Result<_>>()?;
-        let founder_keys: Vec<_> = enclaves.iter().map(|enclave| enclave.key).collect();
-        let mut array =
-            Self { genesis: keys.create_genesis(Geometry::STANDARD, 47_000, &founder_keys), enclaves };
-        (0..SLOT_COUNT).try_for_each(|index| array.assign_slot(keys, index, polling_time))?;
-        Ok(array)
-    }
-
-    fn get_addresses(&self) -> Vec<Option<Address>> {
-        self.enclaves.iter().map(|enclave| Some(enclave.address.clone())).collect()
-    }
-
-    fn assign_slot(&mut self, keys: &TestKeys, index: usize, polling_time: Duration) -> Result<()> {
-        let evidence = keys.create_evidence(self.enclaves[index].key, FOUNDER_RELEASE);
-        let assignment =
-            Assignment::new(self.genesis.clone(), Slot(index as u8), evidence, self.get_addresses());
-        Ok(self.enclaves[index].control.assign(Assignment { polling_time, ..assignment }, TIMEOUT)?)
-    }
-}
 
 struct Client {
     poll: Poll,
@@ -150,7 +89,7 @@ fn measure_idle_cores(client: &mut Client, arrays: &[Array]) -> Result<f64> {
         arrays
             .iter()
             .flat_map(|array| &array.enclaves)
-            .map(|enclave| enclave.read_number("schedstat", ""))
+            .filter_map(|enclave| read_process_number(enclave.process.id(), "schedstat", ""))
             .sum::<u64>()
     };
     client.run_idle(10)?;
@@ -160,8 +99,8 @@ fn measure_idle_cores(client: &mut Client, arrays: &[Array]) -> Result<f64> {
     Ok((read_nanoseconds() - start) as f64 / 20e9)
 }
 
-fn measure_round_trips(keys: &TestKeys, polling_time: Duration) -> Result<()> {
-    let arrays = [Array::start(keys, polling_time)?];
+fn measure_round_trips(keys: &TestKeys, array: Array) -> Result<()> {
+    let (polling_time, arrays) = (array.polling_time, [array]);
     let mut client = Client::connect(keys, &arrays)?;
     client.run_idle(1)?;
     // A member answers a message of a newer segment with a request for the record.
@@ -188,12 +127,19 @@ fn measure_round_trips(keys: &TestKeys, polling_time: Duration) -> Result<()> {
 }
 
 fn main() -> Result<()> {
+    let executable = env::args().nth(1).context("expected the path of ramvault-enclave")?;
+    ramvault_host::raise_descriptor_limit()?;
     let keys = TestKeys::generate();
+    let start_array = |polling_time| {
+        let mut array = Array::start_unassigned(&executable, &keys, Geometry::STANDARD, 47_000);
+        array.polling_time = polling_time;
+        array.assign_all_slots();
+        array
+    };
     for polling_time in [Duration::ZERO, Duration::from_millis(1)].repeat(3) {
-        measure_round_trips(&keys, polling_time)?;
+        measure_round_trips(&keys, start_array(polling_time))?;
     }
-    let mut arrays: Vec<_> =
-        (0..ARRAY_COUNT).map(|_| Array::start(&keys, Duration::ZERO)).collect::<Result<_>>()?;
+    let mut arrays: Vec<_> = (0..ARRAY_COUNT).map(|_| start_array(Duration::ZERO)).collect();
     for _ in 0..3 {
         thread::sleep(Duration::from_secs(1));
         println!(
@@ -203,18 +149,18 @@ fn main() -> Result<()> {
     }
     let mut client = Client::connect(&keys, &arrays)?;
     println!("idle: {:.3} cores", measure_idle_cores(&mut client, &arrays)?);
-    let read_kilobytes = |prefix| arrays[0].enclaves[0].read_number("status", prefix);
+    let read_kilobytes =
+        |prefix| read_process_number(arrays[0].enclaves[0].process.id(), "status", prefix).unwrap_or(0);
     println!(
         "resident: {} kB anonymous, {} kB of shared files",
         read_kilobytes("RssAnon:"),
         read_kilobytes("RssFile:")
     );
-    arrays.iter_mut().flat_map(|array| &mut array.enclaves[..3]).try_for_each(Enclave::stop)?;
+    arrays.iter_mut().flat_map(|array| &mut array.enclaves[..3]).for_each(Enclave::kill);
     println!("idle with 3 dead slots per array: {:.3} cores", measure_idle_cores(&mut client, &arrays)?);
     for array in &mut arrays[..5] {
         let start = Instant::now();
-        array.enclaves[0] = Enclave::start(array.enclaves[0].address.clone())?;
-        array.assign_slot(&keys, 0, Duration::ZERO)?;
+        array.restart_slot(0);
         client.wait_for_events(1, TIMEOUT, |event| matches!(event, EndpointEvent::Connected(_)))?;
         println!("from a restart to the client's session: {:?}", start.elapsed());
     }

@@ -5,6 +5,8 @@ use std::fmt::Write;
 use indicatif::{HumanBytes, HumanCount};
 use ramvault_host::{ArrayRole, ArrayState, ArrayStatus, ClusterStatus, MemberState, SlotStatus};
 
+use crate::output::format_count;
+
 /// Above this many arrays, the healthy home arrays share one row.
 const MAX_LISTED_ARRAYS: usize = 16;
 
@@ -26,12 +28,8 @@ pub fn format_memory_warning(status: &ClusterStatus) -> Option<String> {
     let answered = status.iter_members().filter(|member| member.report.state != MemberState::Unreachable);
     let count = answered.filter(|member| !member.report.is_memory_locked).count();
     let advice =
-        "could not lock their memory, so it may be swapped to disk; raise `ulimit -l` or turn swap off";
-    (count > 0).then(|| format!("warning: {count} enclaves {advice}"))
-}
-
-pub fn format_count(count: usize, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+        "could not lock memory, so shards may be swapped to disk; raise `ulimit -l` or turn swap off";
+    (count > 0).then(|| format!("warning: {} {advice}", format_count(count, "enclave")))
 }
 
 pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {

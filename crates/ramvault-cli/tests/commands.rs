@@ -9,8 +9,8 @@ use std::process::Command;
 use rustix::process::{Pid, getpriority_process, setpriority_process};
 use serde_json::{Value, json};
 use support::{
-    ENCLAVE, RAMVAULT, Signal, TestCluster, assert_refusal, assert_success, create_command, send_signal,
-    wait_until,
+    ENCLAVE, HOSTILE_RATES, RAMVAULT, Signal, TestCluster, assert_refusal, assert_success, create_command,
+    send_signal, wait_until,
 };
 
 fn is_running(pid: u32) -> bool {
@@ -176,8 +176,7 @@ fn only_the_control_listener_has_a_raised_priority() {
 
 #[test]
 fn a_hostile_cluster_serves() {
-    let rates = "drop=0.05,delay=0.05,replay=0.05,reorder=0.05,tamper=0.01";
-    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64", "--hostile", rates]);
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64", "--hostile", HOSTILE_RATES]);
     support::updates::UpdateLoad::start(cluster.attach()).verify_with(|| cluster.attach());
     assert!(
         cluster

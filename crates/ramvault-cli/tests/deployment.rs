@@ -7,6 +7,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use ramvault::{Volume, block_on};
 use ramvault_host::{Cluster, ClusterStatus};
 use support::deployment::{TestDeployment, TestHost};
+use support::enclave::read_process_number;
 use support::updates::UpdateLoad;
 use support::{Signal, TestCluster, assert_refusal, assert_success, create_command, send_signal, wait_until};
 
@@ -30,12 +31,9 @@ fn get_host_pids(cluster: &TestCluster, name: &str) -> Vec<u32> {
 }
 
 fn count_children(host: &TestHost) -> usize {
-    let is_child = |text: &String| text.contains(&format!("\nPPid:\t{}\n", host.pid()));
     let processes = std::fs::read_dir("/proc").unwrap().flatten();
-    processes
-        .filter_map(|entry| std::fs::read_to_string(entry.path().join("status")).ok())
-        .filter(is_child)
-        .count()
+    let pids = processes.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    pids.filter(|&pid| read_process_number(pid, "status", "PPid:") == Some(host.pid().into())).count()
 }
 
 #[test]

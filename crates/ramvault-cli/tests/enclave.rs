@@ -1,124 +1,60 @@
 //! The `ramvault-enclave` binary, driven through its control socket without a supervisor.
 
+mod support;
+
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+use std::time::Duration;
 
 use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
 use ramvault_channel::{Measurement, Refusal};
 use ramvault_codec::Geometry;
 use ramvault_enclave::control::{
-    Assignment, ControlClient, ControlError, EnclaveStatus, MAX_LINE_BYTES, MemoryLock, Request,
-    RequestError, Response,
+    Assignment, ControlError, EnclaveStatus, MAX_LINE_BYTES, MemoryLock, Request, RequestError, Response,
 };
-use ramvault_protocol::{Genesis, NodeKey, Role, Slot};
-use ramvault_transport::Address;
+use ramvault_protocol::{Role, Slot};
+use support::enclave::{Array, CONTROL_TIMEOUT, Enclave, read_process_number};
+use support::{ENCLAVE, wait_until};
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_ramvault-enclave");
-const TIMEOUT: Duration = Duration::from_secs(60);
 const SLOT_COUNT: usize = 5;
-
-struct Enclave {
-    process: Child,
-    control: ControlClient,
-    key: NodeKey,
-    address: Address,
-}
+static KEYS: LazyLock<TestKeys> = LazyLock::new(TestKeys::generate);
 
 impl Enclave {
-    fn start(address: Address) -> Self {
-        let (mut control, stdin) = ControlClient::create_pair().unwrap();
-        let process = Command::new(EXECUTABLE).stdin(stdin).stderr(Stdio::null()).spawn().unwrap();
-        let key = control.get_boot_key(TIMEOUT).unwrap();
-        let address = control.listen(address, TIMEOUT).unwrap();
-        Self { process, control, key, address }
-    }
-
     fn get_status(&mut self) -> EnclaveStatus {
-        self.control.get_status(TIMEOUT).unwrap()
+        self.control.get_status(CONTROL_TIMEOUT).unwrap()
     }
 
     fn expect_refusal(&mut self, request: Request) -> RequestError {
-        match self.control.call(&request, TIMEOUT) {
+        match self.control.call(&request, CONTROL_TIMEOUT) {
             Err(ControlError::Refused(error)) => error,
             result => panic!("expected a refusal, got {result:?}"),
         }
     }
 
-    fn read_process_file(&self, name: &str) -> String {
-        fs::read_to_string(format!("/proc/{}/{name}", self.process.id())).unwrap()
-    }
-
     fn read_kilobytes(&self, field: &str) -> u64 {
-        let status = self.read_process_file("status");
-        status
-            .lines()
-            .find_map(|line| line.strip_prefix(field)?.strip_suffix("kB")?.trim().parse().ok())
-            .unwrap()
+        read_process_number(self.process.id(), "status", field).unwrap()
     }
 }
 
-impl Drop for Enclave {
-    fn drop(&mut self) {
-        let _ = self.process.kill();
-        let _ = self.process.wait();
-    }
+fn start_unassigned_array(sector_count: u32) -> Array<'static> {
+    Array::start_unassigned(ENCLAVE, &KEYS, Geometry::new(4, 1, 416).unwrap(), sector_count)
 }
 
-struct Array {
-    keys: TestKeys,
-    genesis: Genesis,
-    enclaves: Vec<Enclave>,
-}
-
-impl Array {
-    fn start_unassigned(sector_count: u32) -> Self {
-        let enclaves: Vec<_> =
-            (0..SLOT_COUNT).map(|_| Enclave::start("127.0.0.1:0".parse().unwrap())).collect();
-        let (keys, founder_keys) =
-            (TestKeys::generate(), enclaves.iter().map(|enclave| enclave.key).collect::<Vec<_>>());
-        let genesis = keys.create_genesis(Geometry::new(4, 1, 416).unwrap(), sector_count, &founder_keys);
-        Self { keys, genesis, enclaves }
-    }
-
-    fn start(sector_count: u32) -> Self {
-        let mut array = Self::start_unassigned(sector_count);
-        (0..SLOT_COUNT).for_each(|index| array.assign_slot(index));
-        array
-    }
-
-    fn create_assignment(&self, index: usize) -> Assignment {
-        let evidence = self.keys.create_evidence(self.enclaves[index].key, FOUNDER_RELEASE);
-        let addresses = self.enclaves.iter().map(|enclave| Some(enclave.address.clone())).collect();
-        Assignment::new(self.genesis.clone(), Slot(index as u8), evidence, addresses)
-    }
-
-    fn assign_slot(&mut self, index: usize) {
-        let assignment = self.create_assignment(index);
-        self.enclaves[index].control.assign(assignment, TIMEOUT).unwrap();
-    }
-}
-
-fn wait_until(mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + TIMEOUT;
-    while !condition() {
-        assert!(Instant::now() < deadline, "the condition did not hold within {TIMEOUT:?}");
-        thread::sleep(Duration::from_millis(10));
-    }
+fn start_array(sector_count: u32) -> Array<'static> {
+    let mut array = start_unassigned_array(sector_count);
+    array.assign_all_slots();
+    array
 }
 
 #[test]
 fn a_restarted_enclave_joins_at_the_same_address() {
-    let mut array = Array::start(1000);
+    let mut array = start_array(1000);
     for index in 0..SLOT_COUNT {
-        array.enclaves[index].process.kill().unwrap();
-        array.enclaves[index].process.wait().unwrap();
-        array.enclaves[index] = Enclave::start(array.enclaves[index].address.clone());
-        array.assign_slot(index);
-        wait_until(|| array.enclaves[index].get_status().member.role == Role::Voter);
+        array.restart_slot(index);
+        wait_until("the joiner votes", || array.enclaves[index].get_status().member.role == Role::Voter);
     }
     let record = array.enclaves[SLOT_COUNT - 1].get_status().member.record;
     assert!(array.enclaves.iter().all(|enclave| record.find_slot(enclave.key).is_some()));
@@ -126,10 +62,10 @@ fn a_restarted_enclave_joins_at_the_same_address() {
 
 #[test]
 fn a_refused_assignment_changes_nothing() {
-    let mut array = Array::start_unassigned(1000);
+    let mut array = start_unassigned_array(1000);
     let valid = array.create_assignment(0);
     let measurement = Measurement::compute(b"modified");
-    let quote = array.keys.platform_key.sign_quote(measurement, array.enclaves[0].key);
+    let quote = KEYS.platform_key.sign_quote(measurement, array.enclaves[0].key);
     let mut assign_modified = |modify: &dyn Fn(&mut Assignment)| {
         let mut assignment = valid.clone();
         modify(&mut assignment);
@@ -169,7 +105,7 @@ fn a_refused_assignment_changes_nothing() {
 
 #[test]
 fn refuses_orders_from_another_release_key_and_unknown_slots() {
-    let mut array = Array::start(1000);
+    let mut array = start_array(1000);
     let enclave = &mut array.enclaves[0];
     let order = TestKeys::generate().release_key.sign_min_release(2);
     assert_eq!(
@@ -187,12 +123,14 @@ fn refuses_orders_from_another_release_key_and_unknown_slots() {
 #[test]
 fn an_idle_enclave_is_small_and_reports_its_protections() {
     // The table has 448 MB, none of which is touched.
-    let mut array = Array::start(1_000_000);
+    let mut array = start_array(1_000_000);
     let enclave = &mut array.enclaves[0];
-    wait_until(|| enclave.get_status().transport.slots[1..].iter().all(|slot| slot.is_connected));
+    wait_until("the peers connect", || {
+        enclave.get_status().transport.slots[1..].iter().all(|slot| slot.is_connected)
+    });
     assert!(enclave.read_kilobytes("RssAnon:") < 4096);
     assert_eq!(enclave.get_status().memory_lock == MemoryLock::Locked, enclave.read_kilobytes("VmLck:") > 0);
-    let limits = enclave.read_process_file("limits");
+    let limits = std::fs::read_to_string(format!("/proc/{}/limits", enclave.process.id())).unwrap();
     let core_limits = limits.lines().find_map(|line| line.strip_prefix("Max core file size")).unwrap();
     assert_eq!(core_limits.split_whitespace().collect::<Vec<_>>(), ["0", "0", "bytes"]);
 }
@@ -200,8 +138,8 @@ fn an_idle_enclave_is_small_and_reports_its_protections() {
 #[test]
 fn answers_malformed_and_pipelined_requests_in_order_and_exits_at_end_of_file() {
     let (host_end, enclave_end) = UnixStream::pair().unwrap();
-    let mut process = Command::new(EXECUTABLE).stdin(OwnedFd::from(enclave_end)).spawn().unwrap();
-    host_end.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut process = Command::new(ENCLAVE).stdin(OwnedFd::from(enclave_end)).spawn().unwrap();
+    host_end.set_read_timeout(Some(CONTROL_TIMEOUT)).unwrap();
     // The responses exceed the socket's buffer, so the enclave has to wait until they are read.
     let request_count = 5000;
     let input =
@@ -224,17 +162,17 @@ fn answers_malformed_and_pipelined_requests_in_order_and_exits_at_end_of_file() 
 
 #[test]
 fn explains_a_start_without_a_control_socket() {
-    let output = Command::new(EXECUTABLE).stdin(Stdio::null()).output().unwrap();
+    let output = Command::new(ENCLAVE).stdin(Stdio::null()).output().unwrap();
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("standard input is not a Unix socket"));
 }
 
 #[test]
 fn the_largest_table_is_mapped_untouched_or_refused_with_both_sizes() {
-    let mut array = Array::start_unassigned(76_000_000);
+    let mut array = start_unassigned_array(76_000_000);
     let assignment = array.create_assignment(0);
     let enclave = &mut array.enclaves[0];
-    match enclave.control.assign(assignment, TIMEOUT) {
+    match enclave.control.assign(assignment, CONTROL_TIMEOUT) {
         Ok(()) => assert_eq!(enclave.get_status().table_bytes, 76_000_000 * 448),
         Err(ControlError::Refused(RequestError::TableExceedsMemory { table_bytes, available_bytes })) => {
             assert!(table_bytes == 76_000_000 * 448 && available_bytes < table_bytes);

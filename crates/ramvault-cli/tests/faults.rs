@@ -9,15 +9,11 @@ use std::path::Path;
 use ramvault::{Error, Options, Refusal, Volume, block_on};
 use ramvault_channel::ReleaseKey;
 use ramvault_host::{ArrayState, Build, LocalCluster, MemberState, SlotId, VolumeOptions};
+use support::enclave::read_process_number;
 use support::updates::UpdateLoad;
 use support::{
     ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until,
 };
-
-/// Returns `slots` of every array.
-fn select_members(cluster: &TestCluster, slots: &[usize]) -> Vec<(usize, usize)> {
-    (0..cluster.get_array_count()).flat_map(|array| slots.iter().map(move |&slot| (array, slot))).collect()
-}
 
 fn start_with_value() -> TestCluster {
     let cluster = TestCluster::start(1, 64);
@@ -35,7 +31,7 @@ fn data_survives_the_replacement_of_all_enclaves_three_at_a_time_under_load() {
     let before = cluster.get_status();
     let load = UpdateLoad::start(cluster.attach());
     for slots in Vec::from_iter(0..13).chunks(3) {
-        cluster.kill_members(&select_members(&cluster, slots));
+        cluster.kill_slots(slots);
         load.wait_for_progress();
         cluster.wait_until_healthy();
     }
@@ -49,7 +45,7 @@ fn data_survives_the_replacement_of_all_enclaves_three_at_a_time_under_load() {
 #[test]
 fn reads_refuse_with_the_cause_after_four_simultaneous_losses() {
     let cluster = start_with_value();
-    cluster.kill_members(&select_members(&cluster, &[0, 4, 8, 12]));
+    cluster.kill_slots(&[0, 4, 8, 12]);
     assert_refusal(cluster.read_sector(3), "9 of");
     assert_refusal(cluster.write_sector(3, b"other"), "unavailable");
     let status = cluster.get_status();
@@ -61,7 +57,7 @@ fn reads_refuse_with_the_cause_after_all_enclaves_restart_blank() {
     let cluster = start_with_value();
     let volume = cluster.attach_with_options(Options::default()).unwrap();
     assert!(volume.read(3).wait().unwrap().data().is_some());
-    cluster.kill_members(&select_members(&cluster, &Vec::from_iter(0..13)));
+    cluster.kill_slots(&Vec::from_iter(0..13));
     // The signer has this sector in its read cache, and cannot prove that it is still current.
     assert!(matches!(volume.read(3).wait(), Err(Error::Unavailable { .. })));
     drop(volume);
@@ -171,11 +167,7 @@ fn the_threads_that_back_a_large_table_leave_no_arena() {
     assert_success(cluster.write_sector(0, b"value"));
     cluster.kill_member(0, 0);
     cluster.wait_until_healthy();
-    let read_status = |slot: usize, field: &str| -> u64 {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.get_pid(0, slot))).unwrap();
-        let value = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
-        value.trim_end_matches("kB").trim().parse().unwrap()
-    };
+    let read_status = |slot, field| read_process_number(cluster.get_pid(0, slot), "status", field).unwrap();
     wait_until("the joiner's threads have exited", || read_status(0, "Threads:") == 1);
     let extra_kilobytes = read_status(0, "VmSize:").saturating_sub(read_status(1, "VmSize:"));
     assert!(extra_kilobytes < 48 << 10, "the joiner maps {extra_kilobytes} kB more than a founder");

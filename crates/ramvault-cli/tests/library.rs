@@ -110,9 +110,7 @@ fn concurrent_updates_lose_no_increment_while_members_restart() {
                 }
             });
         }
-        let members: Vec<_> =
-            (0..cluster.get_array_count()).flat_map(|array| [0, 5, 12].map(|slot| (array, slot))).collect();
-        cluster.kill_members(&members);
+        cluster.kill_slots(&[0, 5, 12]);
     });
     assert_eq!(block_on(volume.update(0, |_| None::<[u8; 0]>)), Ok(None));
     let successor = cluster.attach();

@@ -29,8 +29,10 @@ fn sum_samples(metrics: &str, name: &str) -> f64 {
 #[test]
 fn promtool_accepts_the_alert_rules_and_their_tests() {
     for (verb, file) in [("check", "alerts.yml"), ("test", "alerts.test.yml")] {
-        let output = Command::new("promtool").args([verb, "rules"]).arg(get_deploy_path(file)).output();
-        assert_success(output.expect("promtool is installed (Debian package prometheus)"));
+        assert_success(run_with_input(
+            Command::new("promtool").args([verb, "rules"]).arg(get_deploy_path(file)),
+            b"",
+        ));
     }
 }
 

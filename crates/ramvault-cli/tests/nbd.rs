@@ -11,7 +11,7 @@ use std::process::{Child, Command, Output, Stdio};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use support::{Signal, TestCluster, send_signal};
+use support::{Signal, TestCluster, run_with_input, send_signal};
 
 const HOME_COUNT: usize = 2;
 const SECTOR_COUNT: u64 = 4096;
@@ -43,11 +43,9 @@ impl Export {
     /// Runs a client in the directory. `URI` in `arguments` stands for the export.
     fn run_client(&self, program: &str, arguments: &[&str]) -> Output {
         let uri = format!("nbd+unix:///?socket={}", self.get_path("socket").display());
-        Command::new(program)
-            .args(arguments.iter().map(|argument| argument.replace("URI", &uri)))
-            .current_dir(&self.directory)
-            .output()
-            .unwrap_or_else(|error| panic!("cannot run {program}; is it installed? {error}"))
+        let mut command = Command::new(program);
+        command.args(arguments.iter().map(|argument| argument.replace("URI", &uri)));
+        run_with_input(command.current_dir(&self.directory), b"")
     }
 
     /// Runs a command line that must succeed.
@@ -140,10 +138,7 @@ fn standard_clients_verify_their_data_while_every_enclave_is_replaced() {
     std::thread::scope(|scope| {
         let killer = scope.spawn(|| {
             for slots in Vec::from_iter(0..13).chunks(3) {
-                let arrays = 0..cluster.get_array_count();
-                cluster.kill_members(&Vec::from_iter(
-                    arrays.flat_map(|array| slots.iter().map(move |&slot| (array, slot))),
-                ));
+                cluster.kill_slots(slots);
                 cluster.wait_until_healthy();
             }
         });
@@ -162,8 +157,7 @@ fn a_lost_array_gives_io_errors_and_no_data() {
     Export::start(&cluster).check_client("fio --name=fill --ioengine=nbd --uri=URI --rw=write --bs=1m");
     // A new server has nothing in its read cache.
     let export = Export::start(&cluster);
-    let arrays = 0..cluster.get_array_count();
-    cluster.kill_members(&Vec::from_iter(arrays.flat_map(|array| (0..4).map(move |slot| (array, slot)))));
+    cluster.kill_slots(&[0, 1, 2, 3]);
     for command in ["read 0 4k", "write 0 4k", "write 1 1"] {
         let (succeeded, output) = export.run_qemu_io(&[command]);
         assert!(!succeeded && output.contains("failed: Input/output error"), "{command}: {output}");

@@ -34,7 +34,6 @@ pub use keys::KeyKind;
 pub use layout::{ArrayLayout, ArrayRole, Layout, MemberLayout, SlotId};
 pub use local::{LOCAL_HOST_NAME, LocalCluster, prepare_local_directory};
 pub use logging::initialize_logging;
-pub use placement::PlacementError;
 pub use status::{ArrayState, ArrayStatus, ClusterStatus, HostStatus, MemberReport, MemberState, SlotStatus};
 pub use supervisor::{AddressTranslator, Enclave, Supervisor};
 pub use system::{PortReservation, raise_descriptor_limit};

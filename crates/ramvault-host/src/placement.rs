@@ -21,7 +21,7 @@ pub(crate) struct Location {
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PlacementError {
+pub(crate) enum PlacementError {
     #[error(
         "{slot_count} members with at most {domain_limit} per failure domain need {} domains, \
          but the eligible hosts span {domain_count}",

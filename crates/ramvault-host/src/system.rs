@@ -58,10 +58,12 @@ pub(crate) fn shut_down_listener(listener: &TcpListener) {
     socket2::SockRef::from(listener).shutdown(std::net::Shutdown::Both).ok();
 }
 
-/// Raises the soft limit on open files to the hard limit. The usual 1024 covers only about 250 enclaves.
-pub fn raise_descriptor_limit() -> io::Result<()> {
+/// Raises the soft limit on open files to the hard limit, and returns it. The usual 1024 covers only about
+/// 250 enclaves.
+pub fn raise_descriptor_limit() -> io::Result<u64> {
     let maximum = getrlimit(Resource::Nofile).maximum;
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    Ok(maximum.unwrap_or(u64::MAX))
 }
 
 pub(crate) fn check_descriptor_limit(enclave_count: usize) -> Result<()> {

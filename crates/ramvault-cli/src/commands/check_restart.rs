@@ -3,7 +3,7 @@
 use anyhow::{Context, ensure};
 
 use crate::arguments::ClusterArguments;
-use crate::status_view::format_count;
+use crate::output::format_count;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -14,22 +14,6 @@ use crate::progress::create_progress_bar;
 /// A shorter or restricted sweep can miss a rare path by chance.
 const MIN_SEEDS_FOR_COVERAGE: u64 = 5000;
 
-#[derive(Clone, Copy, ValueEnum)]
-enum LevelArgument {
-    /// Signers call one array's writer
-    Array,
-    /// Signers call a volume over several arrays
-    Volume,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum LimitArgument {
-    /// At most parity_count slots are down; check every invariant, and progress
-    Parity,
-    /// Any number of slots is down; check freshness, agreement and erasure
-    Unlimited,
-}
-
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Number of seeds to run
@@ -46,10 +30,10 @@ pub struct Arguments {
     trace: bool,
     /// Run only this level [default: each seed draws one]
     #[arg(long, ignore_case = true)]
-    level: Option<LevelArgument>,
+    level: Option<Level>,
     /// Run only this fault limit [default: each seed draws one]
     #[arg(long, ignore_case = true)]
-    limit: Option<LimitArgument>,
+    limit: Option<FaultLimit>,
     /// Number of threads [default: one per core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -77,14 +61,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         thread_count: thread_count.min(seed_count.try_into().unwrap_or(usize::MAX)),
         max_failure_count: arguments.max_failures.get(),
         run: RunOptions {
-            level: arguments.level.map(|level| match level {
-                LevelArgument::Array => Level::Array,
-                LevelArgument::Volume => Level::Volume,
-            }),
-            fault_limit: arguments.limit.map(|limit| match limit {
-                LimitArgument::Parity => FaultLimit::Parity,
-                LimitArgument::Unlimited => FaultLimit::Unlimited,
-            }),
+            level: arguments.level,
+            fault_limit: arguments.limit,
             trace: arguments.trace.then_some(print_trace_line),
         },
     };

@@ -6,8 +6,8 @@ use std::time::Duration;
 use ramvault_host::{Build, UpgradeOptions};
 
 use crate::arguments::ClusterArguments;
+use crate::output::format_count;
 use crate::progress::create_step_reporter;
-use crate::status_view::format_count;
 
 #[derive(clap::Args)]
 pub struct Arguments {

@@ -12,7 +12,7 @@ use process::SignerProcess;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
-use support::{Signal, TestCluster};
+use support::{HOSTILE_RATES, Signal, TestCluster};
 
 const WALLET_COUNT: u64 = 3;
 const OPENING_BALANCE: u64 = 1_000_000;
@@ -132,17 +132,14 @@ fn decode_hex(value: &Value) -> Vec<u8> {
 
 #[test]
 fn forked_and_killed_signers_use_no_counter_twice_under_a_hostile_host() {
-    let faults = "drop=0.05,delay=0.05,replay=0.05,reorder=0.05,tamper=0.01";
-    let cluster = TestCluster::start_with(&["--arrays", "2", "--sectors", "64", "--hostile", faults]);
+    let cluster = TestCluster::start_with(&["--arrays", "2", "--sectors", "64", "--hostile", HOSTILE_RATES]);
     let mut gateway = Gateway::start(&cluster);
     let mut interrupted_count = 0;
     for round in 0..18 {
         let first_payment = gateway.payments.len();
         let mut old = gateway.take_active_signer();
         if round % 4 == 0 {
-            cluster.kill_members(&Vec::from_iter(
-                (0..cluster.get_array_count()).map(|array| (array, round % 13)),
-            ));
+            cluster.kill_slots(&[round % 13]);
         }
         gateway.send_burst(&mut old);
         let answer_count = gateway.random.random_range(1..4);

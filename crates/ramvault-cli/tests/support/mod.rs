@@ -4,6 +4,7 @@
 #![allow(dead_code)]
 
 pub mod deployment;
+pub mod enclave;
 pub mod updates;
 
 use std::io::Write;
@@ -19,6 +20,7 @@ use tempfile::TempDir;
 
 pub const RAMVAULT: &str = env!("CARGO_BIN_EXE_ramvault");
 pub const ENCLAVE: &str = env!("CARGO_BIN_EXE_ramvault-enclave");
+pub const HOSTILE_RATES: &str = "drop=0.05,delay=0.05,replay=0.05,reorder=0.05,tamper=0.01";
 /// Generous enough for two loaded cores.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -44,8 +46,10 @@ pub fn create_command(subcommand: &str, directory: &Path) -> Command {
 }
 
 pub fn run_with_input(command: &mut Command, input: &[u8]) -> Output {
-    let mut child =
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let result = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    let mut child = result.unwrap_or_else(|error| {
+        panic!("cannot run {:?}: {error}; scripts/test installs the test programs", command.get_program())
+    });
     // A command that refuses early does not read its input.
     child.stdin.take().unwrap().write_all(input).ok();
     child.wait_with_output().unwrap()
@@ -153,6 +157,14 @@ impl TestCluster {
         wait_until("the killed members have restarted", || {
             get_pids().is_some_and(|pids| pids.iter().zip(&old_pids).all(|(new, old)| new != old))
         });
+    }
+
+    /// Kills `slots` of every array, as [`Self::kill_members`] does.
+    pub fn kill_slots(&self, slots: &[usize]) {
+        let arrays = 0..self.get_array_count();
+        self.kill_members(&Vec::from_iter(
+            arrays.flat_map(|array| slots.iter().map(move |&slot| (array, slot))),
+        ));
     }
 
     #[track_caller]

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 
-use super::signer::{Request, Response};
+use super::pipe::{Request, Response};
 use super::statistics::Statistics;
 use crate::history::{Checker, Event, Operation, Outcome, ViolationKind};
 

@@ -2,6 +2,7 @@
 
 mod faults;
 mod ledger;
+mod pipe;
 mod recorder;
 mod report;
 mod run;
@@ -9,12 +10,12 @@ mod schedule;
 mod signer;
 mod statistics;
 mod testbed;
+mod timeline;
 mod workload;
 
 pub use recorder::{LoadPlan, Recorder, SignerProcess};
-pub use run::{
-    ChaosOptions, ChaosReport, FaultRecord, ProgressCallback, RedundancySample, Target, run_chaos,
-};
+pub use report::{ChaosReport, FaultRecord, RedundancySample};
+pub use run::{ChaosOptions, ProgressCallback, Target, run_chaos};
 pub use schedule::FaultKind;
 pub use signer::run_signer;
 pub use statistics::{LatencySample, LoadSummary};

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::ledger::Ledger;
-use super::signer::{Request, read_message, write_messages};
+use super::pipe::{Request, read_message, write_messages};
 use super::statistics::LoadSummary;
 use super::workload::{UPDATES_PER_OTHER_OPERATION, Workload};
 use crate::history::{ACCOUNT_GROUP_SIZE, Operation, Violation};

@@ -8,17 +8,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use ramvault_host::Cluster;
-use serde::Serialize;
+use ramvault_host::{ArrayStatus, Cluster};
 
 use super::faults::FaultScript;
 use super::recorder::{LoadPlan, Recorder, SignerProcess};
+use super::report::{ChaosReport, FaultRecord, RedundancySample};
 use super::schedule::{Fault, FaultKind, Schedule};
-use super::statistics::LoadSummary;
 use super::testbed::Testbed;
 use super::workload::BLOCK_SECTORS;
-use crate::history::{ACCOUNT_GROUP_SIZE, Violation, ViolationKind};
-use crate::proxy::ProxyCounters;
+use crate::history::{ACCOUNT_GROUP_SIZE, ViolationKind};
 
 /// Fault-free time before each round, so that the report shows the baseline.
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
@@ -46,42 +44,6 @@ pub enum Target<'a> {
 
 /// Gets a phase's name, its finished steps and its total. Returns false to cancel the run.
 pub type ProgressCallback<'a> = &'a (dyn Fn(&str, u64, u64) -> bool + Sync);
-
-#[derive(Clone, Debug, Serialize)]
-pub struct FaultRecord {
-    pub kind: FaultKind,
-    pub array: Option<usize>,
-    pub start_s: f64,
-    /// When the fault was lifted and its arrays were healthy.
-    pub end_s: f64,
-    pub description: String,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct RedundancySample {
-    pub time: Duration,
-    /// The fewest reachable voters of any array.
-    pub min_voter_count: usize,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct ChaosReport {
-    pub seed: u64,
-    pub rate: u64,
-    pub seconds: f64,
-    pub enclave_count: usize,
-    pub sector_count: u64,
-    /// The sectors that the final signer read back.
-    pub verified_sector_count: u64,
-    #[serde(flatten)]
-    pub load: LoadSummary,
-    pub proxy: Option<ProxyCounters>,
-    pub violation_count: u64,
-    pub violations: Vec<Violation>,
-    pub faults: Vec<FaultRecord>,
-    #[serde(skip)]
-    pub redundancy: Vec<RedundancySample>,
-}
 
 struct Run<'a> {
     recorder: Recorder,
@@ -228,8 +190,7 @@ impl Run<'_> {
         while !self.is_finished.load(Ordering::Relaxed) {
             let time = self.start_time.elapsed();
             let arrays = self.cluster.get_status().arrays;
-            let voter_counts =
-                arrays.iter().map(|array| array.members.iter().filter(|slot| slot.is_voter()).count());
+            let voter_counts = arrays.iter().map(ArrayStatus::count_voters);
             samples.push(RedundancySample { time, min_voter_count: voter_counts.min().unwrap_or(0) });
             thread::sleep(interval);
         }

@@ -20,7 +20,7 @@ pub enum FaultKind {
     Disconnect,
     /// Hold the traffic of 3 members, kill 3 others, then lose the held frames
     DelayThenKill,
-    /// Start a second enclave for a slot and show it to half of the array
+    /// Start a second enclave for a slot and lead some dialers to it
     Clone,
     /// Replace a member, keep it alive, and lead the signer back to it
     Replace,

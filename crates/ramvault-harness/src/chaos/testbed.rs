@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ramvault_enclave::control::EnclaveStatus;
-use ramvault_host::{Cluster, Enclave, LocalCluster, SlotId, Supervisor, VolumeOptions};
+use ramvault_host::{
+    Cluster, Enclave, LocalCluster, SlotId, Supervisor, VolumeOptions, raise_descriptor_limit,
+};
 use ramvault_protocol::{Genesis, Role};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::memory::EnclaveMemory;
-use crate::proxy::{LinkId, Parties, Proxy, ProxyConfig, raise_descriptor_limit};
+use crate::proxy::{Parties, Proxy, ProxyConfig};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -124,7 +126,7 @@ impl Testbed {
 
     /// Makes the slot's address lead `dialers` to `enclave`.
     pub fn redirect_slot(&self, array: usize, slot: u8, dialers: Parties, enclave: &Enclave) {
-        self.proxy.redirect(LinkId { array, slot }, dialers, enclave.listen_address());
+        self.proxy.redirect(SlotId { array, slot }, dialers, enclave.listen_address());
     }
 
     /// Has a blank enclave take the slot, and returns the old member, paused and unaware of that.

@@ -7,7 +7,6 @@ mod connection;
 mod policy;
 #[cfg(test)]
 mod tests;
-mod translator;
 mod worker;
 
 use std::io;
@@ -17,17 +16,11 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
+use ramvault_host::{AddressTranslator, SlotId, raise_descriptor_limit};
 use serde::Serialize;
 
 pub use policy::{Action, FaultRates, FaultRatesError, Parties, Rule, RuleId};
 use worker::{Command, Worker};
-
-/// The address of one slot, with all connections that are dialed to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct LinkId {
-    pub array: usize,
-    pub slot: u8,
-}
 
 #[derive(Clone, Copy, Debug)]
 pub struct ProxyConfig {
@@ -94,7 +87,7 @@ pub struct Proxy {
     workers: Vec<WorkerHandle>,
     shared_count: usize,
     dedicated_array: Option<usize>,
-    addresses: Mutex<foldhash::HashMap<LinkId, SocketAddr>>,
+    addresses: Mutex<foldhash::HashMap<SlotId, SocketAddr>>,
     next_rule_id: AtomicU64,
 }
 
@@ -122,24 +115,9 @@ impl Proxy {
         })
     }
 
-    /// Returns the loopback address that forwards to `target`. A link that exists keeps its address
-    /// and is redirected for all dialers.
-    pub fn add_link(&self, link: LinkId, target: SocketAddr) -> io::Result<SocketAddr> {
-        let mut addresses = self.addresses.lock();
-        if let Some(&address) = addresses.get(&link) {
-            self.redirect(link, Parties::ALL, target);
-            return Ok(address);
-        }
-        let listener = mio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0).into())?;
-        let address = listener.local_addr()?;
-        self.execute([(self.get_owner(link), Command::AddLink { link, listener, target })]);
-        addresses.insert(link, address);
-        Ok(address)
-    }
-
     /// Sends the future connections of `dialers` to `target`, and closes their present ones that lead elsewhere.
-    pub fn redirect(&self, link: LinkId, dialers: Parties, target: SocketAddr) {
-        self.execute([(self.get_owner(link), Command::Redirect { link, dialers, target })]);
+    pub fn redirect(&self, link: SlotId, dialers: Parties, target: SocketAddr) {
+        self.execute_commands([(self.get_owner(link), Command::Redirect { link, dialers, target })]);
     }
 
     /// Closes every connection of `array` that has one of `parties` at either end. Held frames are lost.
@@ -178,17 +156,17 @@ impl Proxy {
     }
 
     /// Spreads the slots of each array over the workers, because one array may carry most of the traffic.
-    fn get_owner(&self, link: LinkId) -> &WorkerHandle {
+    fn get_owner(&self, link: SlotId) -> &WorkerHandle {
         let (shared, dedicated) = self.workers.split_at(self.shared_count);
         let workers = if self.dedicated_array == Some(link.array) { dedicated } else { shared };
         &workers[(link.array + usize::from(link.slot)) % workers.len()]
     }
 
     fn broadcast(&self, create_command: impl Fn() -> Command) {
-        self.execute(self.workers.iter().map(|worker| (worker, create_command())));
+        self.execute_commands(self.workers.iter().map(|worker| (worker, create_command())));
     }
 
-    fn execute<'a>(&self, commands: impl IntoIterator<Item = (&'a WorkerHandle, Command)>) {
+    fn execute_commands<'a>(&self, commands: impl IntoIterator<Item = (&'a WorkerHandle, Command)>) {
         let (completion, completions) = mpsc::channel();
         for (worker, command) in commands {
             if worker.commands.send((command, completion.clone())).is_ok() {
@@ -201,6 +179,23 @@ impl Proxy {
     }
 }
 
+impl AddressTranslator for Proxy {
+    /// Returns the loopback address that forwards to `target`. A slot that exists keeps its address
+    /// and is redirected for all dialers.
+    fn advertise_address(&self, link: SlotId, target: SocketAddr) -> io::Result<SocketAddr> {
+        let mut addresses = self.addresses.lock();
+        if let Some(&address) = addresses.get(&link) {
+            self.redirect(link, Parties::ALL, target);
+            return Ok(address);
+        }
+        let listener = mio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let address = listener.local_addr()?;
+        self.execute_commands([(self.get_owner(link), Command::AddLink { link, listener, target })]);
+        addresses.insert(link, address);
+        Ok(address)
+    }
+}
+
 impl Drop for Proxy {
     fn drop(&mut self) {
         self.broadcast(|| Command::Stop);
@@ -208,12 +203,4 @@ impl Drop for Proxy {
             let _ = thread.join();
         }
     }
-}
-
-/// Raises the soft limit on file descriptors to the hard limit, and returns it.
-pub fn raise_descriptor_limit() -> io::Result<u64> {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
-    Ok(maximum.unwrap_or(u64::MAX))
 }

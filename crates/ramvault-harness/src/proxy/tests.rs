@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::*;
 
-const LINK: LinkId = LinkId { array: 0, slot: 2 };
+const LINK: SlotId = SlotId { array: 0, slot: 2 };
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
 
 struct Fixture {
@@ -17,7 +17,7 @@ impl Fixture {
     fn start() -> Self {
         let proxy = Proxy::start(ProxyConfig { thread_count: 2, ..Default::default() }).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = proxy.add_link(LINK, listener.local_addr().unwrap()).unwrap();
+        let address = proxy.advertise_address(LINK, listener.local_addr().unwrap()).unwrap();
         Self { proxy, address, listener }
     }
 

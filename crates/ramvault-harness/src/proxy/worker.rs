@@ -10,11 +10,12 @@ use foldhash::HashMap;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
 use parking_lot::Mutex;
+use ramvault_host::SlotId;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::connection::{Deferred, Direction, FaultInjector, get_frame, parse_dialer};
-use super::{Action, FaultRates, LinkId, Parties, ProxyCounters, Rule, RuleId};
+use super::{Action, FaultRates, Parties, ProxyCounters, Rule, RuleId};
 
 const WAKER_TOKEN: Token = Token(usize::MAX);
 /// Marks the token of a listener. The token of a stream is `2 * connection_id + side`.
@@ -26,8 +27,8 @@ const STREAM_INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
 
 pub(super) enum Command {
-    AddLink { link: LinkId, listener: TcpListener, target: SocketAddr },
-    Redirect { link: LinkId, dialers: Parties, target: SocketAddr },
+    AddLink { link: SlotId, listener: TcpListener, target: SocketAddr },
+    Redirect { link: SlotId, dialers: Parties, target: SocketAddr },
     Disconnect { array: usize, parties: Parties },
     BlackholeClients,
     SetRates(FaultRates),
@@ -37,14 +38,14 @@ pub(super) enum Command {
 }
 
 struct Link {
-    id: LinkId,
+    id: SlotId,
     listener: TcpListener,
     /// Disjoint sets of dialers that cover all parties, each with its target.
     routes: Vec<(Parties, SocketAddr)>,
 }
 
 struct Connection {
-    link: LinkId,
+    link: SlotId,
     /// The dialer and its target, known once the preamble has arrived.
     route: Option<(Parties, SocketAddr)>,
     is_established: bool,
@@ -122,7 +123,9 @@ impl Worker {
             for event in &events {
                 match event.token() {
                     WAKER_TOKEN => {}
-                    Token(token) if token & LISTENER_BIT != 0 => self.accept(token & !LISTENER_BIT),
+                    Token(token) if token & LISTENER_BIT != 0 => {
+                        self.accept_connections(token & !LISTENER_BIT)
+                    }
                     Token(token) => self.handle_stream_event(token / 2, token % 2, event),
                 }
             }
@@ -132,12 +135,12 @@ impl Worker {
                 if matches!(command, Command::Stop) {
                     return;
                 }
-                self.execute(command);
+                self.execute_command(command);
             }
         }
     }
 
-    fn execute(&mut self, command: Command) {
+    fn execute_command(&mut self, command: Command) {
         match command {
             Command::AddLink { link, mut listener, target } => {
                 let token = Token(LISTENER_BIT | self.links.len());
@@ -193,7 +196,7 @@ impl Worker {
         connection_ids.into_iter().for_each(|connection_id| self.drive_connection(connection_id));
     }
 
-    fn accept(&mut self, link_index: usize) {
+    fn accept_connections(&mut self, link_index: usize) {
         loop {
             let link = &self.links[link_index];
             let result = link.listener.accept().and_then(|(mut stream, _)| {
@@ -253,7 +256,7 @@ impl Worker {
     /// Moves all bytes that can move, and closes the connection once either side's last frame is delivered.
     fn drive_connection(&mut self, connection_id: usize) {
         for side in [DIALER, TARGET] {
-            let is_open = self.forward(connection_id, side).unwrap_or(false);
+            let is_open = self.forward_input(connection_id, side).unwrap_or(false);
             self.schedule_deferred(Token(2 * connection_id + side));
             if !is_open {
                 self.connections.remove(&connection_id);
@@ -263,7 +266,7 @@ impl Worker {
     }
 
     /// Forwards what `side` has sent. Returns whether the connection stays open.
-    fn forward(&mut self, connection_id: usize, side: usize) -> io::Result<bool> {
+    fn forward_input(&mut self, connection_id: usize, side: usize) -> io::Result<bool> {
         let Some(connection) = self.connections.get_mut(&connection_id) else { return Ok(false) };
         loop {
             let direction = &mut connection.directions[side];
@@ -301,7 +304,7 @@ impl Worker {
             let route = link.and_then(|link| link.routes.iter().find(|route| route.0.intersects(dialer)));
             let Some(&(_, target)) = route else { return Ok(false) };
             let token = Token(2 * connection_id + TARGET);
-            let stream = dial(&self.poll, target, token).inspect_err(|error| {
+            let stream = dial_target(&self.poll, target, token).inspect_err(|error| {
                 let is_own_failure = error.kind() != io::ErrorKind::ConnectionRefused;
                 self.injector.counters.socket_error_count += u64::from(is_own_failure);
             })?;
@@ -326,7 +329,7 @@ impl Worker {
     }
 }
 
-fn dial(poll: &Poll, target: SocketAddr, token: Token) -> io::Result<TcpStream> {
+fn dial_target(poll: &Poll, target: SocketAddr, token: Token) -> io::Result<TcpStream> {
     let mut stream = TcpStream::connect(target)?;
     stream.set_nodelay(true)?;
     poll.registry().register(&mut stream, token, STREAM_INTEREST)?;

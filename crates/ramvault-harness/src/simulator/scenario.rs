@@ -15,18 +15,20 @@ use super::random::Random;
 use super::{ClusterConfig, MessageKind};
 
 /// How many slots of an array the adversary may have down at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FaultLimit {
-    /// At most `parity_count`. Every invariant is checked, and progress after the faults stop.
+    /// At most parity_count slots are down; check every invariant, and progress after the faults stop
     Parity,
-    /// No limit. Durability and progress are checked only if the run happens to stay within parity.
+    /// Any number of slots is down; check durability and progress only while the run stays within parity
     Unlimited,
 }
 
 /// What the simulated signers call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Level {
+    /// Signers call one array's writer
     Array,
+    /// Signers call a volume over several arrays
     Volume,
 }
 

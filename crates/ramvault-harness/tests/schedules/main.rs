@@ -12,5 +12,5 @@ mod membership;
 mod refill;
 mod replay;
 mod script;
-mod signer;
+mod scripted_signer;
 mod signers;

@@ -7,7 +7,7 @@ use ramvault_harness::simulator::{Cluster, MessageKind};
 use ramvault_protocol::volume::{Operation, Outcome, VolumeError};
 
 use crate::script::{SECTOR, SETTLING_TIME, SLOT_COUNT, match_kind};
-use crate::signer::{CACHE_ARRAY, Signer, start_volume_cluster};
+use crate::scripted_signer::{CACHE_ARRAY, Signer, start_volume_cluster};
 
 /// Ends the faults, and requires a new signer to find `expected` and advance it.
 fn resume_service(mut cluster: Cluster, expected: u8) {

@@ -113,11 +113,8 @@ impl Cluster {
             }
         })?;
         hosts.volume_id = Some(layout.volume_id);
-        let cluster = Self { hosts, layout: Mutex::new(layout.clone()) };
-        let apply_layout = move |client: &HostClient| {
-            client.send_request::<()>(Request::ApplyLayout { layout: layout.clone() })
-        };
-        cluster.hosts.run_on_hosts(|_| true, apply_layout)?;
+        hosts.send_layout(layout.clone(), |_| true)?;
+        let cluster = Self { hosts, layout: Mutex::new(layout) };
         cluster.wait_for_voters(HEALTH_TIMEOUT, progress, |_| true)?;
         Ok(cluster)
     }

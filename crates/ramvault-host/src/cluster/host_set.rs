@@ -1,5 +1,7 @@
 //! Requests to several hosts at once.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use ramvault::Geometry;
 use ramvault_channel::Measurement;
@@ -45,6 +47,13 @@ impl HostSet {
         task: impl Fn(&HostClient) -> Result<T> + Send + Sync + 'static,
     ) -> Result<Vec<T>> {
         query_hosts(self.create_clients(filter), REQUEST_TIMEOUT, task).into_iter().collect()
+    }
+
+    pub fn send_layout(&self, layout: Arc<Layout>, filter: impl Fn(&HostConfig) -> bool) -> Result<()> {
+        let apply_layout = move |client: &HostClient| {
+            client.send_request::<()>(Request::ApplyLayout { layout: layout.clone() })
+        };
+        self.run_on_hosts(filter, apply_layout).map(drop)
     }
 
     /// Saves the newest layout that a deployed host reports, so that a volume outlives its operator's directory.

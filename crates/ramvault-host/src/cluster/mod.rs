@@ -20,7 +20,7 @@ use ramvault_protocol::CellLayout;
 pub use relocate::MoveOptions;
 pub use upgrade::UpgradeOptions;
 
-use crate::control::{HostClient, HostReport, Request, query_hosts};
+use crate::control::{HostReport, Request, query_hosts};
 use crate::files::{load_json, save_json};
 use crate::placement::Candidate;
 use crate::{
@@ -67,11 +67,6 @@ impl Cluster {
 
     pub fn deployment(&self) -> &Deployment {
         &self.hosts.deployment
-    }
-
-    /// Returns whether `ramvault up` started the cluster, so that its pids are this machine's.
-    pub fn is_local(&self) -> bool {
-        self.hosts.deployment.local
     }
 
     /// Returns the newest layout seen so far. [`Self::get_status`] refreshes it.
@@ -155,11 +150,7 @@ impl Cluster {
 
     /// Sends the current layout to every host that `status` reached. The others fetch it when they return.
     fn publish_layout(&self, status: &ClusterStatus) -> Result<()> {
-        let layout = self.get_layout();
-        let apply_layout = move |client: &HostClient| {
-            client.send_request::<()>(Request::ApplyLayout { layout: layout.clone() })
-        };
-        self.hosts.run_on_hosts(|host| is_reachable(status, &host.name), apply_layout).map(drop)
+        self.hosts.send_layout(self.get_layout(), |host| is_reachable(status, &host.name))
     }
 
     /// Makes `layout` the next generation. It is saved first, so that running a command again completes it.

@@ -15,7 +15,7 @@ const PROLOGUE: &[u8] = b"ramvault host control 1";
 const MAX_FRAME_BYTES: usize = u16::MAX as usize;
 const MAX_CHUNK_BYTES: usize = MAX_FRAME_BYTES - 16;
 /// The largest message is an enclave binary.
-pub(crate) const MAX_MESSAGE_BYTES: usize = 512 << 20;
+const MAX_MESSAGE_BYTES: usize = 512 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ChannelError {

@@ -35,7 +35,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
 pub trait AddressTranslator: Send + Sync {
     /// Returns the address that reaches `listen_address`. When it is called again for a slot, the
     /// slot's first advertised address must from then on reach the new `listen_address`.
-    fn advertise(&self, slot: SlotId, listen_address: SocketAddr) -> io::Result<SocketAddr>;
+    fn advertise_address(&self, slot: SlotId, listen_address: SocketAddr) -> io::Result<SocketAddr>;
 }
 
 /// Runs the enclaves of one host. Dropping it kills them.
@@ -211,7 +211,7 @@ impl Supervisor {
     fn advertise_address(&self, id: SlotId, listen_address: SocketAddr) -> io::Result<SocketAddr> {
         self.translator
             .as_ref()
-            .map_or(Ok(listen_address), |translator| translator.advertise(id, listen_address))
+            .map_or(Ok(listen_address), |translator| translator.advertise_address(id, listen_address))
     }
 
     fn start_extra_enclave(&self, id: SlotId, certificate: &ReleaseCertificate) -> Result<Arc<Enclave>> {

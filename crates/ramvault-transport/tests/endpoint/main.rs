@@ -80,8 +80,7 @@ fn a_batch_costs_one_write_and_one_read() {
 
 #[test]
 fn damaged_frames_cost_no_handshake() {
-    let relay = Relay::new(0.05);
-    let mut network = Network::start_with(|_| bind_loopback(), |address| relay.add_target(address));
+    let mut network = Network::start_behind(&Relay::new(0.05));
     let client = network.connect_client();
     for id in 0..500 {
         let slot = id as usize % SLOT_COUNT;
@@ -97,8 +96,7 @@ fn damaged_frames_cost_no_handshake() {
 
 #[test]
 fn delivers_each_message_at_most_once() {
-    let relay = Relay::new(0.05);
-    let mut network = Network::start_with(|_| bind_loopback(), |address| relay.add_target(address));
+    let mut network = Network::start_behind(&Relay::new(0.05));
     let client = network.connect_client();
     for id in 0..2000 {
         network.send_message(client, Destination::Address(Slot(0)), id, 50);
@@ -113,7 +111,7 @@ fn delivers_each_message_at_most_once() {
 #[test]
 fn replaces_idle_black_holed_connections() {
     let relay = Relay::new(0.0);
-    let mut network = Network::start_with(|_| bind_loopback(), |address| relay.add_target(address));
+    let mut network = Network::start_behind(&relay);
     let client = network.connect_client();
     relay.black_hole_open_connections();
     network.advance_time(Duration::from_secs(30));
@@ -126,7 +124,7 @@ fn replaces_idle_black_holed_connections() {
 #[test]
 fn replaces_a_black_holed_connection_with_traffic_before_its_keepalive() {
     let relay = Relay::new(0.0);
-    let mut network = Network::start_with(|_| bind_loopback(), |address| relay.add_target(address));
+    let mut network = Network::start_behind(&relay);
     let client = network.connect_client();
     network.deliver_message(client, Destination::Address(Slot(0)), 0, 1);
     let client_key = network.get_node(client).key;

@@ -12,6 +12,8 @@ use ramvault_protocol::{
 };
 use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
+use crate::relay::Relay;
+
 pub const SLOT_COUNT: usize = 5;
 
 pub struct Node {
@@ -40,6 +42,10 @@ pub fn bind_loopback() -> Listener {
 impl Network {
     pub fn start() -> Self {
         Self::start_with(|_| bind_loopback(), Address::clone)
+    }
+
+    pub fn start_behind(relay: &Arc<Relay>) -> Self {
+        Self::start_with(|_| bind_loopback(), |address| relay.add_target(address))
     }
 
     /// Returns once all founders are connected. `advertise` maps a listen address to the advertised one.

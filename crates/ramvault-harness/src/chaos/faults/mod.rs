@@ -1,29 +1,26 @@
 //! The script of each fault. A script lifts its fault and returns when its arrays are healthy again.
 
+mod memory;
+mod signer;
+
 use std::ops::Range;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use ramvault_host::SlotId;
-use ramvault_protocol::{CellLayout, SectorIndex};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::recorder::{Recorder, SignerProcess};
 use super::schedule::{Fault, FaultKind};
-use super::testbed::{PausedProcess, Testbed};
-use crate::history::Operation;
-use crate::memory::EnclaveMemory;
+use super::testbed::Testbed;
 use crate::proxy::{Action, FaultRates, Parties, Rule};
 
 /// A killed clone's `Join` may still be in a proposal, and its slot counts as down until that ends.
 const JOIN_SETTLE_TIME: Duration = Duration::from_secs(1);
-/// A member that still has a changed cell after this long is killed, to end the fault.
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
-const CORRUPTED_CELL_COUNT: usize = 200;
 
 pub(super) struct FaultScript<'a> {
     testbed: &'a Testbed,
@@ -189,148 +186,11 @@ impl<'a> FaultScript<'a> {
         Ok(())
     }
 
-    fn corrupt_shards(&mut self, array: usize) -> Result<()> {
-        // The workload's hot sectors have the lowest indexes, so half of the cells are drawn from there.
-        let sector_count = self.testbed.get_genesis(array).sector_count;
-        let limits =
-            [sector_count.div_ceil(100), sector_count].into_iter().cycle().take(CORRUPTED_CELL_COUNT);
-        let mut indexes: Vec<_> =
-            limits.map(|limit| SectorIndex(self.random.random_range(0..limit))).collect();
-        indexes.sort();
-        indexes.dedup();
-        let read_cells = |memory: &EnclaveMemory| -> Result<Vec<_>> {
-            indexes.iter().map(|&index| Ok(memory.read_cell(index)?)).collect()
-        };
-        let mut members = Vec::new();
-        for &slot in &self.target_slots {
-            let memory = self.testbed.open_memory(array, slot)?;
-            members.push((slot, read_cells(&memory)?, memory));
-        }
-        self.sleep_randomly(100..1200);
-
-        let mut changed_cells = Vec::new();
-        for (slot, old_cells, memory) in &members {
-            for (&index, old_cell) in indexes.iter().zip(old_cells) {
-                let current_cell = memory.read_cell(index)?;
-                let mut cell = current_cell.clone();
-                match self.random.random_range(0..4) {
-                    0 => {
-                        cell[self.random.random_range(0..current_cell.len())] ^=
-                            1 << self.random.random_range(0..8)
-                    }
-                    1 => {
-                        cell[self.random.random_range(CellLayout::VERSION)] ^=
-                            1 << self.random.random_range(0..8)
-                    }
-                    2 => cell.clone_from(old_cells.choose(&mut self.random).expect("`indexes` is not empty")),
-                    _ => cell.clone_from(old_cell),
-                }
-                if cell != current_cell {
-                    memory.write_cell(index, &cell)?;
-                    changed_cells.push((*slot, memory, index, cell));
-                }
-            }
-        }
-        // A refill now has the other targets' changed cells among its sources.
-        let killed_slots = &self.target_slots[..self.random.random_range(0..=1)];
-        self.testbed.kill_members(array, killed_slots)?;
-        changed_cells.retain(|(slot, ..)| !killed_slots.contains(slot));
-        let changed_count = changed_cells.len();
-
-        let deadline = Instant::now() + REPAIR_TIMEOUT;
-        while !changed_cells.is_empty() && Instant::now() < deadline {
-            thread::sleep(Duration::from_millis(100));
-            // A member that finds a bad tag may change the cell before it has a shard to put there.
-            let is_repaired =
-                |slot| self.testbed.get_status(array, slot).is_ok_and(|s| s.member.damaged_count == 0);
-            let repaired_slots: Vec<u8> =
-                self.target_slots.iter().copied().filter(|&slot| is_repaired(slot)).collect();
-            changed_cells.retain(|(slot, memory, index, cell)| {
-                !repaired_slots.contains(slot)
-                    || memory.read_cell(*index).is_ok_and(|current| current == *cell)
-            });
-        }
-        let mut unrepaired_slots: Vec<u8> = changed_cells.iter().map(|(slot, ..)| *slot).collect();
-        unrepaired_slots.dedup();
-        self.description = format!(
-            "{changed_count} cells on slots {:?}; kill {killed_slots:?} at once, and {unrepaired_slots:?} with {} \
-             cells not yet rewritten",
-            self.target_slots,
-            changed_cells.len()
-        );
-        self.testbed.kill_members(array, &unrepaired_slots)
-    }
-
     fn inject_frame_faults(&mut self) -> Result<()> {
         self.description = FaultRates::HEAVY.to_string();
         self.testbed.proxy().set_rates(FaultRates::HEAVY);
         self.sleep_randomly(1000..4000);
         self.testbed.proxy().set_rates(FaultRates::NONE);
-        Ok(())
-    }
-
-    fn crash_signer(&mut self) -> Result<()> {
-        let mut signer = self.signer.lock();
-        let mut rules = Vec::new();
-        if self.random.random_ratio(2, 3) {
-            // One member more than the targets can confirm a read, and is too few to keep a write.
-            self.description = "its last writes reach too few members; ".to_owned();
-            let receivers = Parties::from_slots(self.other_slots[1..].iter().copied());
-            let create_rule =
-                |array| Rule { array, senders: Parties::CLIENTS, receivers, action: Action::Drop };
-            let arrays = 0..self.testbed.cluster().get_layout().arrays.len();
-            // The cache array is last, and is partitioned while the homes still answer reads.
-            for (index, array) in arrays.rev().enumerate() {
-                rules.push(self.testbed.proxy().add_rule(create_rule(array)));
-                if index == 0 {
-                    self.sleep_randomly(50..300);
-                }
-            }
-        }
-        *signer = None;
-        self.testbed.proxy().blackhole_clients();
-        self.testbed.proxy().remove_rules(&rules);
-        match self.random.random_range(0..3) {
-            0 => {
-                self.description += "the successor is killed during its attach";
-                let _successor = self.recorder.start_signer()?;
-                self.sleep_randomly(5..200);
-            }
-            1 => {
-                self.description += "no successor until the members may resolve the orphans";
-                self.sleep_randomly(900..1300);
-            }
-            _ => self.description += "the successor starts at once",
-        }
-        signer.insert(self.recorder.start_signer()?).wait_until_attached()
-    }
-
-    fn fork_signer(&mut self) -> Result<()> {
-        let mut signer = self.signer.lock();
-        let old_signer = signer.take();
-        // Reading these before and after the attach tests answers from the old signer's memory. Its hot
-        // sectors soon wait for writes that cannot commit.
-        let sector_count = self.recorder.sector_count();
-        let probes = [(); 16].map(|()| Operation::Read { sector: self.random.random_range(0..sector_count) });
-        let send_probes =
-            || old_signer.iter().for_each(|old| self.recorder.send_operations(old, probes.into_iter()));
-        send_probes();
-        thread::sleep(Duration::from_millis(50));
-        let paused_signer = old_signer.as_ref().filter(|_| self.random.random());
-        let paused_process = paused_signer.map(|signer| PausedProcess::pause(signer.pid())).transpose()?;
-        let old_state = if paused_process.is_some() { "paused" } else { "running" };
-        self.description = format!("the old signer is {old_state} during the attach");
-        if self.random.random_ratio(2, 3) {
-            // Otherwise the members tell it at once that it is fenced.
-            self.description += ", and partitioned from the members";
-            self.testbed.proxy().blackhole_clients();
-        }
-        signer.insert(self.recorder.start_signer()?).wait_until_attached()?;
-        send_probes();
-        self.sleep_randomly(0..100);
-        drop(paused_process);
-        // Both signers get operations until `old_signer` is dropped.
-        self.sleep_randomly(50..400);
         Ok(())
     }
 }
