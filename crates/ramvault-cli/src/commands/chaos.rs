@@ -1,5 +1,6 @@
 //! `ramvault chaos`: seeded faults on real processes under load, with a check of every answer.
 
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -76,17 +77,19 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let report_path = &arguments.report;
-    let write_report = |text: &str| {
-        std::fs::write(report_path, text).with_context(|| format!("cannot write {}", report_path.display()))
-    };
-    // A path that cannot be written should fail now, not after the run.
-    write_report("")?;
-    let result =
-        if arguments.existing { check_existing_cluster(&arguments) } else { run_on_testbed(&arguments) };
-    let report = result.inspect_err(|_| drop(std::fs::remove_file(report_path)))?;
+    let describe_failure = || format!("cannot write {}", report_path.display());
+    // A path that cannot be written should fail now, not after the run. A failed run keeps an earlier report.
+    let is_new_file = !report_path.exists();
+    File::options().create(true).append(true).open(report_path).with_context(describe_failure)?;
+    if is_new_file {
+        std::fs::remove_file(report_path)?;
+    }
+    let report =
+        if arguments.existing { check_existing_cluster(&arguments)? } else { run_on_testbed(&arguments)? };
 
     let is_image = report_path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("svg"));
-    write_report(&if is_image { report.render_svg() } else { report.render_html() })?;
+    let markup = if is_image { report.render_svg() } else { report.render_html() };
+    std::fs::write(report_path, markup).with_context(describe_failure)?;
     if arguments.json {
         println!("{}", serde_json::to_string(&report)?);
     } else {

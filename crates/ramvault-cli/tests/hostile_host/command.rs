@@ -63,3 +63,22 @@ fn existing_cluster_is_checked_only_with_consent() {
     assert!(history.lines().count() > 2 * 256);
     assert!(read_file("timeline.svg").starts_with("<svg"));
 }
+
+#[test]
+fn a_failed_run_keeps_an_earlier_report_and_creates_none() {
+    let directory = tempfile::tempdir().unwrap();
+    let earlier_path = directory.path().join("earlier.html");
+    std::fs::write(&earlier_path, "report").unwrap();
+    for (name, expected) in [
+        ("earlier.html", "has no volume"),
+        ("new.html", "has no volume"),
+        ("missing/new.html", "cannot write"),
+    ] {
+        let output =
+            run_command(directory.path(), &format!("--existing --overwrite --dir . --report {name}"));
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && stderr.contains(expected), "{stderr}");
+    }
+    assert_eq!(std::fs::read_to_string(earlier_path).unwrap(), "report");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+}
