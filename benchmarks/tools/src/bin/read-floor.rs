@@ -81,6 +81,8 @@ fn serve_requests(mut socket: TcpStream) -> io::Result<()> {
 fn main() -> anyhow::Result<()> {
     let Arguments { arrays, members, quorum, seconds } = Arguments::parse();
     anyhow::ensure!(quorum <= members, "--quorum {quorum} exceeds --members {members}");
+    // The default size has 1,664 sockets.
+    ramvault_host::raise_descriptor_limit()?;
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     let mut arrays = (0..arrays).map(|_| Array::start(&listener, members)).collect::<io::Result<Vec<_>>>()?;
     let mut events = Events::with_capacity(members.max(1));
