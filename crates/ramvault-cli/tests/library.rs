@@ -158,14 +158,20 @@ fn write_without_a_quorum_has_an_unknown_outcome() {
         pids.iter().all(|pid| std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(") T "))
     });
     let write_result = volume.write(0, &[2]).wait();
-    let read_result = volume.read(1).wait();
+    // The 6 running members still confirm the signer, so a read of sector 1 succeeds until the writer reports
+    // the array unavailable. That takes two `unreachable_timeout`s, as long as the write's timeout. A read of
+    // sector 0 cannot succeed, and ends only after that report or a second timeout.
+    let read_results = [0, 1].map(|sector| volume.read(sector).wait());
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
 
     assert!(
         matches!(write_result, Err(Error::OutcomeUnknown { cause: UnknownCause::Timeout(_) })),
         "{write_result:?}"
     );
-    assert!(matches!(read_result, Err(Error::Unavailable { .. })), "{read_result:?}");
+    assert!(
+        read_results.iter().all(|result| matches!(result, Err(Error::Unavailable { .. }))),
+        "{read_results:?}"
+    );
     wait_until("the write commits after all", || {
         volume.read(0).wait().is_ok_and(|sector| get_counter(&sector) == 2)
     });
