@@ -143,10 +143,7 @@ impl Member {
                 self.store_committed(write, Origin::Log);
             }
         }
-        // A more advanced joiner requested this range. It gets the decoders, and so votes sooner.
-        if range >= refill.next_range {
-            refill.window.halve();
-        }
+        refill.window.record_lead(range.saturating_sub(refill.next_range));
         refill.is_done[range as usize] = true;
         refill.done_count += 1;
         let open_count = refill.open_ranges.len();

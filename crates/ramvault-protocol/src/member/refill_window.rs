@@ -10,9 +10,11 @@ use crate::Timestamp;
 const INITIAL_SIZE: usize = 2;
 /// Keeps the replies in flight within the transport's queues, whatever the host configures.
 const MAX_SIZE: u32 = 256;
-/// The queue delay allowed, in units of the lowest latency. On a fast path a longer queue adds no
+/// The queue delay allowed, in units of `base_latency`. On a fast path a longer queue adds no
 /// throughput: it evicts the ranges from the CPUs' caches and delays reads (journal/refill.md).
 const QUEUE_DELAY_FACTOR: u32 = 4;
+/// A window of up to this size causes no queue by itself.
+const MAX_PROBE_SIZE: usize = 8;
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
 
 /// The number of ranges that a joiner may have requested at once. It grows with each fast reply, shrinks
@@ -24,6 +26,9 @@ pub(super) struct RefillWindow {
     /// A reply that took this much longer than the fastest so far is slow, however long the path.
     max_queue_delay: Duration,
     min_latency: Option<Duration>,
+    /// The lowest latency since the window last had its initial size, while it was small. Unlike `min_latency`,
+    /// it recovers from a reply that came early because another joiner had requested the range.
+    base_latency: Duration,
     /// The time of the last fast reply, of the last halving, or at which no range was open.
     interval_start: Timestamp,
 }
@@ -36,6 +41,7 @@ impl RefillWindow {
             max_size,
             max_queue_delay,
             min_latency: None,
+            base_latency: max_queue_delay,
             interval_start: now,
         }
     }
@@ -45,16 +51,24 @@ impl RefillWindow {
     }
 
     fn get_target_latency(&self) -> Duration {
-        let Some(min_latency) = self.min_latency else { return self.max_queue_delay };
-        let queue_delay = min_latency.saturating_mul(QUEUE_DELAY_FACTOR).max(MIN_QUEUE_DELAY);
-        min_latency.saturating_add(queue_delay.min(self.max_queue_delay))
+        let queue_delay = self.base_latency.saturating_mul(QUEUE_DELAY_FACTOR).max(MIN_QUEUE_DELAY);
+        let max_latency = self.min_latency.unwrap_or_default().saturating_add(self.max_queue_delay);
+        self.base_latency.saturating_add(queue_delay).min(max_latency)
     }
 
     fn clamp_size(&self, size: usize) -> usize {
         size.max(INITIAL_SIZE).min(self.max_size)
     }
 
-    pub fn halve(&mut self) {
+    /// Takes the distance by which a received range is ahead of this joiner's requests. A joiner that is
+    /// more than a window ahead gets the decoders, and so restores one slot of redundancy sooner.
+    pub fn record_lead(&mut self, range_count: u32) {
+        if range_count > MAX_SIZE {
+            self.halve();
+        }
+    }
+
+    fn halve(&mut self) {
         self.size = self.clamp_size(self.size.div_ceil(2));
     }
 
@@ -62,6 +76,9 @@ impl RefillWindow {
     pub fn record_reply(&mut self, now: Timestamp, latency: Duration, open_count: usize) {
         let min_latency = self.min_latency.map_or(latency, |min_latency| min_latency.min(latency));
         self.min_latency = Some(min_latency);
+        if self.size <= INITIAL_SIZE || (self.size <= MAX_PROBE_SIZE && latency < self.base_latency) {
+            self.base_latency = latency;
+        }
         if latency <= self.get_target_latency() {
             self.interval_start = now;
             // A window that pacing does not fill has not been tested.
@@ -122,6 +139,28 @@ mod tests {
     fn keeps_a_short_queue_on_a_fast_path() {
         // Two open ranges take 2 ms, so the target is 10 ms.
         assert!(simulate_path(0, 1, usize::MAX)[100..].iter().all(|size| (10..=11).contains(size)));
+    }
+
+    #[test]
+    fn recovers_from_a_reply_that_another_joiner_requested() {
+        for early_index in 0..40 {
+            let mut window = RefillWindow::new(32, Duration::from_millis(50), Duration::ZERO);
+            for index in 0..100 {
+                let latency = Duration::from_micros(if index == early_index { 10 } else { 8000 });
+                window.record_reply(Duration::ZERO, latency, window.size());
+            }
+            assert_eq!(window.size(), 32, "early_index {early_index}");
+        }
+    }
+
+    #[test]
+    fn yields_only_to_a_joiner_that_is_far_ahead() {
+        let mut window = RefillWindow::new(32, Duration::from_millis(50), Duration::ZERO);
+        (0..40).for_each(|_| window.record_reply(Duration::ZERO, Duration::ZERO, 32));
+        window.record_lead(MAX_SIZE);
+        assert_eq!(window.size(), 32);
+        window.record_lead(MAX_SIZE + 1);
+        assert_eq!(window.size(), 16);
     }
 
     #[test]
