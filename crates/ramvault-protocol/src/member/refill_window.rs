@@ -12,7 +12,7 @@ const INITIAL_SIZE: usize = 2;
 const MAX_SIZE: u32 = 256;
 /// The queue delay allowed, in units of `base_latency`. On a fast path a longer queue adds no
 /// throughput: it evicts the ranges from the CPUs' caches and delays reads (journal/refill.md).
-const QUEUE_DELAY_FACTOR: u32 = 4;
+const QUEUE_DELAY_FACTOR: u32 = 8;
 /// A window of up to this size causes no queue by itself.
 const MAX_PROBE_SIZE: usize = 8;
 const MIN_QUEUE_DELAY: Duration = Duration::from_millis(1);
@@ -137,8 +137,8 @@ mod tests {
 
     #[test]
     fn keeps_a_short_queue_on_a_fast_path() {
-        // Two open ranges take 2 ms, so the target is 10 ms.
-        assert!(simulate_path(0, 1, usize::MAX)[100..].iter().all(|size| (10..=11).contains(size)));
+        // Two open ranges take 2 ms, so the target is 18 ms.
+        assert!(simulate_path(0, 1, usize::MAX)[100..].iter().all(|size| (18..=19).contains(size)));
     }
 
     #[test]
