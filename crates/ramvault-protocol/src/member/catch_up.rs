@@ -16,6 +16,11 @@ const UNDECODABLE_ATTEMPTS: u32 = 3;
 /// retransmission timeout.
 const WRITER_DELAY_FACTOR: u32 = 15;
 
+/// A gap of this many entries follows an outage. Its catch-up starts within `START_JITTER_FACTOR` times
+/// `retry_timeout`, so that the members of a host that resumes do not all ask at once.
+const LONG_GAP_ENTRIES: u64 = 8;
+const START_JITTER_FACTOR: u32 = 50;
+
 /// A longer delay is an outage, not a measure of the path.
 const MAX_LATENCY: Duration = Duration::from_millis(250);
 
@@ -81,6 +86,10 @@ impl CatchUp {
 }
 
 impl Member {
+    pub(super) fn draw_long_gap_delay(&mut self) {
+        self.long_gap_delay = self.draw_jitter(self.config.retry_timeout * START_JITTER_FACTOR);
+    }
+
     fn find_need(&self) -> Option<Need> {
         let frontier = self.sequence.frontier();
         let level_start = self.acceptor.level_request.map(|request| request.start).unwrap_or_default();
@@ -97,8 +106,10 @@ impl Member {
     }
 
     /// The writer gets the first chance to close a gap, because catch-up moves six times the bytes.
-    fn find_start_time(&self) -> Timestamp {
-        let start_time = self.now + self.config.retry_timeout;
+    fn find_start_time(&self, need: Need) -> Timestamp {
+        let is_long = need.until.0.saturating_sub(need.after.0) >= LONG_GAP_ENTRIES;
+        let start_time =
+            self.now + self.config.retry_timeout + if is_long { self.long_gap_delay } else { Duration::ZERO };
         // Only peers have reported the missing entries, which may still be queued on a slow link.
         if self.writer.may_deliver_after(self.sequence.frontier()) && self.sequence.find_gap_end().is_none() {
             start_time.max(self.writer.last_message_time + self.config.retry_timeout * WRITER_DELAY_FACTOR)
@@ -109,7 +120,7 @@ impl Member {
 
     pub(super) fn schedule_catch_up(&mut self) {
         let need = self.find_need();
-        let start_time = need.map(|_| self.find_start_time());
+        let start_time = need.map(|need| self.find_start_time(need));
         let first_unprotected = self.sequence.find_first_unprotected();
         let catch_up = &mut self.catch_up;
         if need.is_none_or(|need| need.after != catch_up.after) {

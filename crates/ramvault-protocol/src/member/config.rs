@@ -62,7 +62,7 @@ impl Default for MemberConfig {
             probe_timeout: Duration::from_millis(40),
             proposal_stagger: Duration::from_millis(3),
             orphan_timeout: Duration::from_secs(1),
-            status_timeout: Duration::from_millis(100),
+            status_timeout: Duration::from_millis(500),
             spare_timeout: Duration::from_millis(50),
             vacancy_timeout: Duration::from_millis(500),
             spare_limit: None,

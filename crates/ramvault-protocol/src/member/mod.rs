@@ -93,6 +93,8 @@ pub struct Member {
     reasons: proposal_reasons::Reasons,
     announcer: install::Announcer,
     catch_up: catch_up::CatchUp,
+    /// How much later this member starts to catch up after an outage.
+    long_gap_delay: Duration,
     gathers: Vec<fetch::GatherTask>,
     /// The moving average of the time from the start of a gather to a reply.
     fetch_latency: std::time::Duration,
@@ -152,6 +154,7 @@ impl Member {
             reasons: proposal_reasons::Reasons::default(),
             announcer: install::Announcer::default(),
             catch_up: catch_up::CatchUp::default(),
+            long_gap_delay: Duration::ZERO,
             gathers: Vec::new(),
             fetch_latency: Default::default(),
             refill: None,
@@ -164,6 +167,7 @@ impl Member {
         };
         member.schedule_announcement();
         member.start_scrub();
+        member.draw_long_gap_delay();
         Ok(member)
     }
 

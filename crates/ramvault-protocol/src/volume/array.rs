@@ -43,6 +43,8 @@ pub(super) struct ArrayState {
     pub line_count: usize,
     /// For a home: its sectors with a committed line, and when each is due. Oldest first.
     pub write_back_queue: VecDeque<(Timestamp, EntryKey)>,
+    /// For a home: the token of its last write-back batch.
+    pub write_back_token: u64,
     open_writes: VecDeque<OpenWrite>,
 }
 
@@ -91,6 +93,9 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn handle_commit(&mut self, array: usize, token: u64) {
+        for write in self.arrays[array].open_writes.iter().take_while(|write| write.token <= token) {
+            self.sectors.prefetch_entry(write.entry);
+        }
         self.arrays[array].commits.advance_to(token, &mut self.scheduler);
         let mut releases = ArrayWrites::new();
         let mut has_committed_release = false;

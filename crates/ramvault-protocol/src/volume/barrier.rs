@@ -50,6 +50,9 @@ impl Barrier {
     pub fn advance_to<C>(&mut self, token: u64, scheduler: &mut Scheduler<C>) {
         assert!(token <= self.issued, "the array reported token {token}, but the last is {}", self.issued);
         self.reached = self.reached.max(token);
+        for &(_, id) in self.waiters.iter().take_while(|(waited, _)| *waited <= token) {
+            scheduler.prefetch(id);
+        }
         while let Some((_, id)) = self.waiters.pop_front_if(|(waited, _)| *waited <= token) {
             scheduler.wake(id);
         }

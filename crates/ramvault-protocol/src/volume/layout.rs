@@ -146,5 +146,5 @@ pub fn compute_home_sector_count(capacity: u64, home_count: usize) -> Result<u32
 /// The `sector_count` of the cache array. Attach reads every line and a refill copies every line,
 /// which sets the upper limit (journal/volume-write-routing.md).
 pub fn compute_default_line_count(capacity: u64) -> u32 {
-    (capacity / 8).clamp(1_024, 32_768) as u32
+    (capacity / 8).clamp(1_024, 65_536) as u32
 }

@@ -4,6 +4,7 @@
 //! Every release still goes through `release_line_if_clean`, so the delay affects no safety rule.
 
 use super::array::ArrayWrites;
+use super::prefetch::PREFETCH_DISTANCE;
 use super::sectors::EntryKey;
 use super::{OperationId, VolumeState, VolumeVersion};
 use crate::Timestamp;
@@ -59,6 +60,9 @@ impl<C> VolumeState<C> {
         while self.lines.clean_lines.front().is_some_and(|line| should_release(self, line))
             && let Some(CleanLine { key, version, .. }) = self.lines.clean_lines.pop_front()
         {
+            if let Some(later) = self.lines.clean_lines.get(PREFETCH_DISTANCE) {
+                self.sectors.prefetch_entry(later.key);
+            }
             self.release_line_if_clean(key, version, &mut releases);
             self.sectors.unpin(key);
         }

@@ -22,6 +22,8 @@ mod layout;
 mod line_reuse;
 mod lock;
 mod operation;
+mod pool;
+mod prefetch;
 mod read;
 mod read_cache;
 mod routing;

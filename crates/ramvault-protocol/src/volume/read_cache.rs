@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 
-use slab::Slab;
-
+use super::pool::Pool;
+use super::prefetch::PREFETCH_DISTANCE;
 use super::sectors::{EntryKey, SectorEntry};
 
 /// Bounds the time of one insertion when every entry is referenced.
@@ -32,8 +32,8 @@ impl ReadCache {
     }
 
     /// Returns the evicted entry, if the cache was full.
-    pub fn insert(&mut self, key: EntryKey, entries: &mut Slab<SectorEntry>) -> Option<EntryKey> {
-        entries[key as usize].residency = Residency::Unreferenced;
+    pub fn insert(&mut self, key: EntryKey, entries: &mut Pool<SectorEntry>) -> Option<EntryKey> {
+        entries[key].residency = Residency::Unreferenced;
         self.probation.push_back(key);
         if self.probation.len() + self.protected.len() <= self.capacity {
             return None;
@@ -43,7 +43,10 @@ impl ReadCache {
             let is_probation_full = self.probation.len() > self.capacity / 4;
             let queue = if is_probation_full { &mut self.probation } else { &mut self.protected };
             let candidate = queue.pop_front()?;
-            let residency = &mut entries[candidate as usize].residency;
+            if let Some(&later_candidate) = queue.get(PREFETCH_DISTANCE) {
+                entries.prefetch(later_candidate);
+            }
+            let residency = &mut entries[candidate].residency;
             if *residency == Residency::Unreferenced || second_chance_count == MAX_SECOND_CHANCES {
                 *residency = Residency::Absent;
                 return Some(candidate);

@@ -8,9 +8,11 @@ use crate::Timestamp;
 
 const RATE_WINDOWS_PER_SECOND: u64 = 100;
 const RATE_WINDOW: Duration = Duration::from_millis(1_000 / RATE_WINDOWS_PER_SECOND);
-/// A backlog that lasts this long keeps writes direct for `BULK_HOLD_TIME`, which lets the lines drain.
+/// A backlog that lasts this long keeps writes direct for a hold time, which lets the lines drain.
 const BACKLOG_DURATION: Duration = Duration::from_millis(100);
-const BULK_HOLD_TIME: Duration = Duration::from_millis(500);
+/// The hold time doubles while the backlog returns within `MIN_HOLD_TIME` of its end.
+const MIN_HOLD_TIME: Duration = Duration::from_millis(500);
+const MAX_HOLD_TIME: Duration = Duration::from_secs(8);
 
 /// The rate at which callers write sectors, over the current window or the previous one.
 #[derive(Default)]
@@ -45,6 +47,7 @@ pub(super) struct BacklogMeter {
     /// A later backlog is a new one.
     end: Timestamp,
     bulk_deadline: Timestamp,
+    hold_time: Duration,
 }
 
 impl BacklogMeter {
@@ -53,8 +56,11 @@ impl BacklogMeter {
             self.start = now;
         }
         self.end = now + BACKLOG_DURATION / 2;
-        if now >= self.start + BACKLOG_DURATION {
-            self.bulk_deadline = now + BULK_HOLD_TIME;
+        if now >= self.start.max(self.bulk_deadline) + BACKLOG_DURATION {
+            let is_repeated = now < self.bulk_deadline + MIN_HOLD_TIME;
+            self.hold_time =
+                (self.hold_time * 2 * u32::from(is_repeated)).clamp(MIN_HOLD_TIME, MAX_HOLD_TIME);
+            self.bulk_deadline = now + self.hold_time;
         }
     }
 }
@@ -94,13 +100,20 @@ impl<C> VolumeState<C> {
         Ok(Some(cache))
     }
 
-    /// The backlog includes direct writes. Otherwise a closed loop would refill the cache array's queue
-    /// as fast as it drains, and stay at that array's rate.
-    pub(super) fn is_bulk_load(&self) -> bool {
-        self.config.write_routing == WriteRouting::Automatic
-            && (self.sent_operation_count >= self.config.direct_write_backlog
-                || self.now < self.backlog.bulk_deadline
-                || self.write_rate.get_sectors_per_second(self.now) > self.config.direct_write_rate)
+    /// Open direct writes do not count. They wait for their batches, so a load that the cache array can
+    /// carry would never return to it.
+    pub(super) fn exceeds_cache_capacity(&self) -> bool {
+        self.arrays[self.layout.deciding_array()].get_open_write_count() >= self.config.direct_write_backlog
+            || self.write_rate.get_sectors_per_second(self.now) > self.config.direct_write_rate
+    }
+
+    pub(super) fn is_lasting_bulk_load(&self) -> bool {
+        self.config.write_routing == WriteRouting::Automatic && self.now < self.backlog.bulk_deadline
+    }
+
+    fn is_bulk_load(&self) -> bool {
+        self.is_lasting_bulk_load()
+            || self.config.write_routing == WriteRouting::Automatic && self.exceeds_cache_capacity()
     }
 
     fn get_open_direct_write(&self, key: EntryKey, cache: usize) -> Option<WritePosition> {

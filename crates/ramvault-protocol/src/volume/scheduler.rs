@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
-use slab::Slab;
 use smallvec::SmallVec;
 
+use super::pool::Pool;
 use super::sectors::EntryKey;
 use super::{Body, OperationId, Outcome, VolumeError, VolumeVersion};
 use crate::Timestamp;
@@ -52,14 +52,14 @@ pub(super) struct OpenOperation<C> {
 }
 
 pub(super) struct Scheduler<C> {
-    operations: Slab<OpenOperation<C>>,
+    operations: Pool<OpenOperation<C>>,
     runnable: VecDeque<OperationId>,
     generation: u32,
 }
 
 impl<C> Scheduler<C> {
     pub fn new() -> Self {
-        Self { operations: Slab::new(), runnable: VecDeque::new(), generation: 0 }
+        Self { operations: Pool::with_capacity(0), runnable: VecDeque::new(), generation: 0 }
     }
 
     pub fn insert(&mut self, deadline: Timestamp, targets: SmallVec<[Target; 1]>, step: Step) -> OperationId {
@@ -76,11 +76,11 @@ impl<C> Scheduler<C> {
             generation: self.generation,
             blocker_count: 0,
         });
-        OperationId { key: key as u32, generation: self.generation }
+        OperationId { key, generation: self.generation }
     }
 
     pub fn remove(&mut self, id: OperationId) -> OpenOperation<C> {
-        self.operations.remove(id.key as usize)
+        self.operations.remove(id.key)
     }
 
     pub fn get_open_count(&self) -> usize {
@@ -88,7 +88,17 @@ impl<C> Scheduler<C> {
     }
 
     pub fn is_open(&self, id: OperationId) -> bool {
-        self.operations.get(id.key as usize).is_some_and(|operation| operation.generation == id.generation)
+        self.operations.get(id.key).is_some_and(|operation| operation.generation == id.generation)
+    }
+
+    pub fn prefetch(&self, id: OperationId) {
+        self.operations.prefetch(id.key);
+    }
+
+    /// Returns the sectors of the operation that runs after `distance` others.
+    pub fn peek_runnable_targets(&self, distance: usize) -> &[Target] {
+        let operation = self.runnable.get(distance).and_then(|id| self.operations.get(id.key));
+        operation.map_or(&[], |operation| &operation.targets)
     }
 
     pub fn is_blocked(&self, id: OperationId) -> bool {
@@ -115,9 +125,9 @@ impl<C> Scheduler<C> {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (OperationId, &OpenOperation<C>)> {
-        self.operations.iter().map(|(key, operation)| {
-            (OperationId { key: key as u32, generation: operation.generation }, operation)
-        })
+        self.operations
+            .iter()
+            .map(|(key, operation)| (OperationId { key, generation: operation.generation }, operation))
     }
 }
 
@@ -126,13 +136,13 @@ impl<C> Index<OperationId> for Scheduler<C> {
 
     fn index(&self, id: OperationId) -> &Self::Output {
         debug_assert!(self.is_open(id));
-        &self.operations[id.key as usize]
+        &self.operations[id.key]
     }
 }
 
 impl<C> IndexMut<OperationId> for Scheduler<C> {
     fn index_mut(&mut self, id: OperationId) -> &mut Self::Output {
         debug_assert!(self.is_open(id));
-        &mut self.operations[id.key as usize]
+        &mut self.operations[id.key]
     }
 }

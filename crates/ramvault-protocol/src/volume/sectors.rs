@@ -3,12 +3,11 @@
 use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 
 use foldhash::fast::FixedState;
-use slab::Slab;
 use smallvec::SmallVec;
 
+use super::pool::Pool;
 use super::read_cache::{ReadCache, Residency};
 use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue};
 use crate::SectorIndex;
@@ -16,7 +15,7 @@ use crate::SectorIndex;
 /// The index is split so that one rehash moves 1/256 of the entries.
 const INDEX_SHARD_COUNT: usize = 256;
 /// Beyond this many, released bodies are wiped at once instead of by the caller.
-const MAX_RELEASED_BODIES: usize = 1_024;
+const MAX_RELEASED_BODIES: usize = 8_192;
 
 pub(super) type EntryKey = u32;
 
@@ -52,7 +51,7 @@ pub(super) struct SectorEntry {
 }
 
 pub(super) struct SectorTable {
-    entries: Slab<SectorEntry>,
+    entries: Pool<SectorEntry>,
     index: Vec<HashMap<u32, EntryKey, FixedState>>,
     read_cache: ReadCache,
     released_bodies: Vec<Body>,
@@ -62,7 +61,7 @@ impl SectorTable {
     /// Reserves room for `expected_count` entries, so that growth does not copy the table.
     pub fn new(expected_count: usize, read_cache_sectors: usize) -> Self {
         Self {
-            entries: Slab::with_capacity(expected_count),
+            entries: Pool::with_capacity(expected_count),
             index: vec![HashMap::default(); INDEX_SHARD_COUNT],
             read_cache: ReadCache::new(read_cache_sectors),
             released_bodies: Vec::new(),
@@ -71,6 +70,20 @@ impl SectorTable {
 
     pub fn get_entry_count(&self) -> usize {
         self.entries.len()
+    }
+
+    pub fn get_entry(&self, key: EntryKey) -> Option<&SectorEntry> {
+        self.entries.get(key)
+    }
+
+    pub fn prefetch_entry(&self, key: EntryKey) {
+        self.entries.prefetch(key);
+    }
+
+    pub fn prefetch_sector(&self, sector: u32) {
+        if let Some(&key) = self.index[select_shard(sector)].get(&sector) {
+            self.entries.prefetch(key);
+        }
     }
 
     /// Finds or creates the entry of `sector`, and pins it.
@@ -91,7 +104,7 @@ impl SectorTable {
                 lock_waiters: VecDeque::new(),
                 residency: Residency::Absent,
                 pin_count: 0,
-            }) as EntryKey
+            })
         });
         self.pin(key);
         key
@@ -105,7 +118,7 @@ impl SectorTable {
     pub fn unpin(&mut self, key: EntryKey) {
         self[key].pin_count -= 1;
         if self[key].pin_count == 0 {
-            let entry = self.entries.remove(key as usize);
+            let entry = self.entries.remove(key);
             self.index[select_shard(entry.sector)].remove(&entry.sector);
             self.release_value(entry.value);
         }
@@ -123,10 +136,9 @@ impl SectorTable {
         }
     }
 
-    /// Drops `value`, but leaves a wipe of its body to `take_released_bodies`.
+    /// Drops `value`, but leaves the release of its body, a cache miss and perhaps a wipe, to `take_released_bodies`.
     pub fn release_value(&mut self, value: Option<SectorValue>) {
         if let Some(SectorValue { content: SectorContent::Written(body), .. }) = value
-            && Arc::strong_count(&body) == 1
             && self.released_bodies.len() < MAX_RELEASED_BODIES
         {
             self.released_bodies.push(body);
@@ -151,12 +163,12 @@ impl Index<EntryKey> for SectorTable {
     type Output = SectorEntry;
 
     fn index(&self, key: EntryKey) -> &SectorEntry {
-        &self.entries[key as usize]
+        &self.entries[key]
     }
 }
 
 impl IndexMut<EntryKey> for SectorTable {
     fn index_mut(&mut self, key: EntryKey) -> &mut SectorEntry {
-        &mut self.entries[key as usize]
+        &mut self.entries[key]
     }
 }

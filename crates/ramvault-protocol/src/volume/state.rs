@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::array::ArrayState;
 use super::attach::AttachProgress;
 use super::barrier::Barrier;
+use super::prefetch::PREFETCH_DISTANCE;
 use super::routing::{BacklogMeter, RateMeter};
 use super::scheduler::{OpenOperation, Scheduler, Step};
 use super::sectors::SectorTable;
@@ -66,8 +67,6 @@ pub struct VolumeState<C> {
     /// Whether an operation waits for a confirmation that has not been sent.
     pub(super) is_confirmation_requested: bool,
     pub(super) open_load_count: usize,
-    /// Open operations whose writes have been sent.
-    pub(super) sent_operation_count: usize,
     pub(super) write_rate: RateMeter,
     pub(super) backlog: BacklogMeter,
     /// When to look for expired operations next.
@@ -98,7 +97,6 @@ impl<C> VolumeState<C> {
             confirmations: Barrier::default(),
             is_confirmation_requested: false,
             open_load_count: 0,
-            sent_operation_count: 0,
             write_rate: RateMeter::default(),
             backlog: BacklogMeter::default(),
             expiry_deadline: None,
@@ -182,7 +180,7 @@ impl<C> VolumeState<C> {
 
     /// Moves bodies that the volume no longer needs to `output`, so that the caller can drop, and
     /// so wipe, them outside its lock. Without this call the volume wipes them itself, but keeps
-    /// up to 1,024 until the next `WaitErased`.
+    /// up to 8,192 until the next `WaitErased`.
     pub fn take_released_bodies(&mut self, output: &mut Vec<Body>) {
         self.sectors.take_released_bodies(output);
     }
@@ -194,6 +192,9 @@ impl<C> VolumeState<C> {
 
     pub(super) fn run_woken_operations(&mut self) {
         while let Some(id) = self.scheduler.pop_runnable() {
+            if let Some(target) = self.scheduler.peek_runnable_targets(PREFETCH_DISTANCE).first() {
+                self.sectors.prefetch_entry(target.entry);
+            }
             self.run_operation(id);
         }
     }
@@ -239,7 +240,6 @@ impl<C> VolumeState<C> {
     pub(super) fn remove_operation(&mut self, id: OperationId) -> OpenOperation<C> {
         self.release_locks(id);
         let operation = self.scheduler.remove(id);
-        self.sent_operation_count -= usize::from(operation.is_sent);
         for target in &operation.targets {
             self.sectors.unpin(target.entry);
         }

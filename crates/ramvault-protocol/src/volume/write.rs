@@ -70,8 +70,7 @@ impl<C> VolumeState<C> {
         self.write_rate.add_sectors(self.now, sector_count as u64);
 
         self.scheduler[id].is_sent = true;
-        self.sent_operation_count += 1;
-        if self.sent_operation_count >= self.config.direct_write_backlog {
+        if self.exceeds_cache_capacity() {
             self.backlog.record_backlog(self.now);
         }
         self.release_locks(id);

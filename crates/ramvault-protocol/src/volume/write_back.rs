@@ -125,11 +125,13 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// A bulk load counts, because a sector cannot be written directly while it has a line.
+    /// A lasting bulk load counts, because a sector cannot be written directly while it has a line. It
+    /// writes back one batch at a time, since all lines at once would add to the overload.
     fn is_under_pressure(&self, home: usize) -> bool {
+        let array = &self.arrays[home];
         !self.lines.waiters.is_empty()
-            || self.is_bulk_load()
-            || self.arrays[home].write_back_queue.len() >= self.lines.pressure_threshold
+            || self.is_lasting_bulk_load() && array.commits.has_reached(array.write_back_token)
+            || array.write_back_queue.len() >= self.lines.pressure_threshold
     }
 
     /// Runs after a whole commit event, so that its lines share batches.
@@ -184,6 +186,9 @@ impl<C> VolumeState<C> {
     fn write_back_batch(&mut self, home: usize) {
         let limit = self.config.write_back_batch_sectors.clamp(1, MAX_BATCH_SECTORS);
         let mut writes = ArrayWrites::with_capacity(limit.min(self.arrays[home].write_back_queue.len()));
+        for &(_, key) in self.arrays[home].write_back_queue.iter().take(limit) {
+            self.sectors.prefetch_entry(key);
+        }
         while writes.len() < limit
             && let Some((_, key)) = self.arrays[home].write_back_queue.pop_front()
         {
@@ -192,6 +197,7 @@ impl<C> VolumeState<C> {
             self.sectors.unpin(key);
         }
         self.send_writes(home, writes);
+        self.arrays[home].write_back_token = self.arrays[home].commits.get_last_token();
     }
 
     /// Returns the home, which has now been sent the sector's newest committed value.

@@ -82,11 +82,11 @@ impl ArrayWriter {
         while self.log.commit < commit {
             self.log.commit = self.log.commit.next();
             let index = self.log.find_index(self.log.commit).expect("the tail holds every uncommitted entry");
-            let entry = &mut self.log.tail[index];
+            let entry = &self.log.tail[index];
             self.log.uncommitted_weight -= entry.weight;
             self.log.committed_weight += entry.weight;
             last_token = entry.last_write_token.or(last_token);
-            self.reads.record_commit(std::mem::take(&mut entry.writes));
+            self.reads.record_commit(&entry.source.writes);
         }
         self.events.extend(last_token.map(|token| ArrayEvent::Committed { token }));
         self.log.trim_tail(self.find_version_held_by_all(), self.config.tail_limit);

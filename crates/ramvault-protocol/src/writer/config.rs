@@ -24,6 +24,8 @@ pub struct WriterConfig {
     pub max_open_entries: usize,
     /// How long a commit waits for another message to carry it to the members.
     pub notice_delay: Duration,
+    /// The same for `stable`, which only frees spares. It is below the members' `status_timeout`.
+    pub stable_notice_delay: Duration,
     /// The shortest timeout after which a read asks the remaining members too.
     pub min_hedge_timeout: Duration,
     /// The shortest timeout after which an unanswered message is repeated.
@@ -48,6 +50,7 @@ impl Default for WriterConfig {
             omit_spares: false,
             max_open_entries: usize::MAX,
             notice_delay: Duration::from_millis(10),
+            stable_notice_delay: Duration::from_millis(350),
             min_hedge_timeout: Duration::from_millis(1),
             min_retry_timeout: Duration::from_millis(10),
             stall_timeout: Duration::from_millis(500),

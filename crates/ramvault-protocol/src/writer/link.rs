@@ -101,11 +101,13 @@ impl ArrayWriter {
         self.record.iter_members().map(|(slot, _)| (slot, &self.links[slot.index()]))
     }
 
-    /// Returns `count` voters that answer promptly, or every occupied slot if there are fewer.
+    /// Returns `count` voters that answer promptly and have no gap, or every occupied slot if there are fewer.
     /// The lowest slots come first, because their shards need no decoding.
     pub(super) fn choose_voters(&self, count: usize) -> SlotSet {
         let timeout = self.get_hedge_timeout();
-        let responsive = self.select_slots(|link| link.is_voter && !link.is_silent(self.now, timeout));
+        let responsive = self.select_slots(|link| {
+            link.is_voter && link.tally.gap.is_none() && !link.is_silent(self.now, timeout)
+        });
         if responsive.len() >= count {
             responsive.take_first(count)
         } else {

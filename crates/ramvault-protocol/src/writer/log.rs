@@ -1,18 +1,16 @@
-//! Packs queued writes into entries, encrypts and encodes them once, and keeps them for resending.
+//! Packs queued writes into entries, and keeps the entries for resending.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ramvault_codec::StripeId;
 use rand::RngExt;
 use smallvec::SmallVec;
 
 use super::ArrayWriter;
+use super::encoder::{EncodeJob, EncodedEntry};
 use super::link::Link;
 use crate::message::Entry;
-use crate::{
-    Content, MAX_ENTRY_WRITES, Plaintext, SectorIndex, SectorShards, ShardBatch, Timestamp, Version,
-};
+use crate::{MAX_ENTRY_WRITES, Plaintext, SectorIndex, Slot, Timestamp, Version};
 
 pub(super) type SectorWrite = (SectorIndex, Option<Plaintext>);
 
@@ -28,31 +26,41 @@ pub(super) struct QueuedWrite {
 }
 
 pub(super) struct LogEntry {
-    /// Indexed by slot.
-    pub parts: SmallVec<[Arc<Entry>; 16]>,
-    /// Kept until the commit, for the reads that it overtakes.
-    pub writes: Vec<SectorWrite>,
+    pub source: EncodeJob,
+    /// Indexed by slot. Empty before the entry is encoded, and once every member has been sent its part:
+    /// memory that is reused at once stays in the CPU's cache.
+    parts: Vec<Arc<Entry>>,
     /// The share of the window. An empty entry takes one.
     pub weight: usize,
     pub last_write_token: Option<u64>,
     pub created: Timestamp,
 }
 
+impl LogEntry {
+    pub fn get_part(&self, slot: Slot) -> Arc<Entry> {
+        self.parts.get(slot.index()).cloned().unwrap_or_else(|| Arc::new(self.source.encode_part(slot)))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Log {
     pub queue: VecDeque<QueuedWrite>,
+    /// The entries after `assigned`. Each enters `tail` once it and all earlier ones are encoded.
+    encoding: VecDeque<LogEntry>,
     /// The newest entries, ending at `assigned`. It includes every uncommitted one.
     pub tail: VecDeque<LogEntry>,
     pub assigned: Version,
     pub commit: Version,
     pub stable: Version,
+    /// The parts through this version have been dropped.
+    released: Version,
     pub uncommitted_weight: usize,
     pub committed_weight: usize,
 }
 
 impl Log {
     pub fn start_at(&mut self, start: Version) {
-        (self.assigned, self.commit) = (start, start);
+        (self.assigned, self.commit, self.released) = (start, start, start);
     }
 
     pub fn get_tail_start(&self) -> Version {
@@ -65,6 +73,30 @@ impl Log {
             .checked_sub(self.get_tail_start().0)
             .map(|index| index as usize)
             .filter(|&index| index < self.tail.len())
+    }
+
+    pub fn add_encoded_entry(&mut self, EncodedEntry { version, parts }: EncodedEntry) {
+        let index = version.0.checked_sub(self.assigned.next().0);
+        // A fenced writer has dropped its log.
+        let Some(entry) = index.and_then(|index| self.encoding.get_mut(index as usize)) else { return };
+        entry.parts = parts;
+        while let Some(entry) = self.encoding.pop_front_if(|entry| !entry.parts.is_empty()) {
+            self.tail.push_back(entry);
+            self.assigned = self.assigned.next();
+        }
+    }
+
+    pub fn release_parts(&mut self, sent_to_all: Version) {
+        while self.released < sent_to_all.min(self.assigned) {
+            self.released = self.released.next();
+            if let Some(index) = self.find_index(self.released) {
+                self.tail[index].parts = Vec::new();
+            }
+        }
+    }
+
+    fn get_last_created(&self) -> Version {
+        Version(self.assigned.0 + self.encoding.len() as u64)
     }
 
     fn has_full_entry_queued(&self) -> bool {
@@ -84,7 +116,7 @@ impl Log {
 }
 
 impl ArrayWriter {
-    pub(super) fn create_entries(&mut self) {
+    pub(super) fn create_entries(&mut self, mut encode: impl FnMut(EncodeJob) -> Option<EncodedEntry>) {
         if self.log.queue.is_empty() || !self.has_read_quorum() || self.is_spare_memory_full() {
             return;
         }
@@ -92,12 +124,15 @@ impl ArrayWriter {
             // A write larger than the window goes alone, so that a small window refuses nothing.
             let room = self.config.window.saturating_sub(self.log.uncommitted_weight);
             let has_room = room >= first.writes.len().max(1) || self.log.uncommitted_weight == 0;
-            let open_count = (self.log.assigned.0 - self.log.commit.0) as usize;
+            let open_count = (self.log.get_last_created().0 - self.log.commit.0) as usize;
             if !has_room || (open_count >= self.config.max_open_entries && !self.log.has_full_entry_queued())
             {
                 break;
             }
-            self.create_entry(room.max(first.writes.len()).min(MAX_ENTRY_WRITES));
+            if let Some(entry) = encode(self.create_entry(room.max(first.writes.len()).min(MAX_ENTRY_WRITES)))
+            {
+                self.log.add_encoded_entry(entry);
+            }
         }
     }
 
@@ -108,8 +143,8 @@ impl ArrayWriter {
         !self.select_slots(is_blocking).is_empty()
     }
 
-    fn create_entry(&mut self, write_limit: usize) {
-        let version = self.log.assigned.next();
+    fn create_entry(&mut self, write_limit: usize) -> EncodeJob {
+        let version = self.log.get_last_created().next();
         let (mut writes, mut last_write_token) = (Vec::<SectorWrite>::new(), None);
         while let Some(queued) =
             self.log.queue.pop_front_if(|queued| writes.len() + queued.writes.len() <= write_limit)
@@ -126,10 +161,24 @@ impl ArrayWriter {
                 }
             }
         }
-        let (parts, weight) = (self.encode_entry(version, &writes), writes.len().max(1));
-        self.log.tail.push_back(LogEntry { parts, writes, weight, last_write_token, created: self.now });
-        self.log.assigned = version;
+        let weight = writes.len().max(1);
+        let (encoder, has_spares) = (Arc::clone(&self.encoder), !self.can_omit_spares());
+        let job = EncodeJob {
+            encoder,
+            version,
+            writes: writes.into(),
+            has_spares,
+            nonce_seed: self.nonces.random(),
+        };
+        self.log.encoding.push_back(LogEntry {
+            source: job.clone(),
+            parts: Vec::new(),
+            weight,
+            last_write_token,
+            created: self.now,
+        });
         self.log.uncommitted_weight += weight;
+        job
     }
 
     fn can_omit_spares(&self) -> bool {
@@ -137,32 +186,5 @@ impl ArrayWriter {
         let is_keeping_up =
             |link: &Link| !link.is_silent(self.now, timeout) && link.tally.last.next() >= tail_start;
         self.config.omit_spares && self.iter_links().all(|(_, link)| is_keeping_up(link))
-    }
-
-    fn encode_entry(&mut self, version: Version, writes: &[SectorWrite]) -> SmallVec<[Arc<Entry>; 16]> {
-        let geometry = self.geometry;
-        let has_spares = !self.can_omit_spares();
-        let byte_count = writes.iter().filter(|(_, value)| value.is_some()).count()
-            * (1 + usize::from(has_spares))
-            * geometry.shard_bytes();
-        let mut batches: SmallVec<[_; 16]> =
-            (0..geometry.slot_count()).map(|_| ShardBatch::with_capacity(writes.len(), byte_count)).collect();
-        for &(sector, ref value) in writes {
-            let Some(Plaintext { header, body }) = value else {
-                batches
-                    .iter_mut()
-                    .for_each(|batch| batch.push(SectorShards { sector, version, content: Content::Empty }));
-                continue;
-            };
-            // Versions repeat after a rollback and across arrays, so the nonce is random.
-            let id = StripeId { sector: sector.0, version: version.0 };
-            let stripe = self.cipher.encrypt(id, self.nonces.random(), header, body);
-            let mut outputs: SmallVec<[_; 16]> = batches
-                .iter_mut()
-                .map(|batch| batch.reserve_shards(geometry, sector, version, has_spares))
-                .collect();
-            self.code.encode(&stripe, &mut outputs);
-        }
-        batches.into_iter().map(|shards| Arc::new(Entry { version, shards })).collect()
     }
 }

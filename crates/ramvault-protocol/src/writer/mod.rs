@@ -4,6 +4,7 @@ mod attach;
 mod availability;
 mod commit;
 mod config;
+mod encoder;
 mod link;
 mod log;
 mod read;
@@ -17,6 +18,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 pub use self::config::WriterConfig;
+pub use self::encoder::{EncodeJob, EncodedEntry};
 use crate::backoff::find_earliest;
 use crate::message::Body;
 use crate::{
@@ -45,7 +47,8 @@ pub struct ArrayWriter {
     sector_count: u32,
     key: NodeKey,
     config: WriterConfig,
-    cipher: SectorCipher,
+    encoder: Arc<encoder::Encoder>,
+    /// Separate from the encoder's, because decoding caches its plans.
     code: ErasureCode,
     nonces: ChaCha20Rng,
     /// The time of the input being handled.
@@ -81,7 +84,11 @@ impl ArrayWriter {
             sector_count: genesis.sector_count,
             key,
             config,
-            cipher: SectorCipher::new(&data_key, genesis.compute_id().0),
+            encoder: Arc::new(encoder::Encoder {
+                geometry,
+                cipher: SectorCipher::new(&data_key, genesis.compute_id().0),
+                code: ErasureCode::new(geometry),
+            }),
             code: ErasureCode::new(geometry),
             nonces: ChaCha20Rng::from_seed(seed),
             now,
@@ -110,6 +117,11 @@ impl ArrayWriter {
 
     pub fn stable(&self) -> Version {
         self.log.stable
+    }
+
+    /// Whether a read waits for answers that are not yet overdue.
+    pub fn is_awaiting_read_replies(&self) -> bool {
+        self.reads.count_open_batches() > 0
     }
 
     /// Commands other than `Attach` wait until the array is attached.
@@ -188,18 +200,33 @@ impl ArrayWriter {
         }
     }
 
+    /// Takes the result of one of this writer's jobs. The next flush sends it.
+    pub fn handle_encoded_entry(&mut self, entry: EncodedEntry) {
+        self.log.add_encoded_entry(entry);
+    }
+
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.flush(now);
     }
 
     /// Packs the queued commands into entries and read batches, and sends whatever is due.
     pub fn flush(&mut self, now: Timestamp) {
+        self.flush_with_encoder(now, |job| Some(job.run()));
+    }
+
+    /// Like [`flush`](Self::flush). If `encode` returns `None`, the caller must pass that job's result to
+    /// [`handle_encoded_entry`](Self::handle_encoded_entry) later, in any order.
+    pub fn flush_with_encoder(
+        &mut self,
+        now: Timestamp,
+        encode: impl FnMut(EncodeJob) -> Option<EncodedEntry>,
+    ) {
         self.now = now;
         match self.state {
             attach::State::Idle | attach::State::Fenced => return,
             attach::State::Attaching { .. } => self.send_attach_requests(),
             attach::State::Attached => {
-                self.create_entries();
+                self.create_entries(encode);
                 self.send_reads();
                 self.send_writes();
             }

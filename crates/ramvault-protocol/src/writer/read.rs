@@ -49,18 +49,21 @@ impl Reads {
         find_earliest([retry_time, self.queue.front().map(|read| read.deadline)])
     }
 
-    /// A partial batch waits behind `open_limit` others, so batches grow with the round trip. A batch that
-    /// has timed out does not count, because it may never finish.
-    fn can_start_batch(&self, open_limit: usize) -> bool {
-        let count_open = || self.batches.iter().filter(|batch| batch.retry_count == 0).count();
-        !self.queue.is_empty()
-            && self.batches.len() < MAX_OPEN_BATCHES
-            && (self.queue.len() >= MAX_FETCH_SECTORS || count_open() < open_limit)
+    /// A batch that has timed out does not count, because it may never finish.
+    pub fn count_open_batches(&self) -> usize {
+        self.batches.iter().filter(|batch| batch.retry_count == 0).count()
     }
 
-    pub fn record_commit(&mut self, writes: Vec<SectorWrite>) {
+    /// A partial batch waits behind `open_limit` others, so batches grow with the round trip.
+    fn can_start_batch(&self, open_limit: usize) -> bool {
+        !self.queue.is_empty()
+            && self.batches.len() < MAX_OPEN_BATCHES
+            && (self.queue.len() >= MAX_FETCH_SECTORS || self.count_open_batches() < open_limit)
+    }
+
+    pub fn record_commit(&mut self, writes: &[SectorWrite]) {
         for batch in &mut self.batches {
-            for (sector, value) in &writes {
+            for (sector, value) in writes {
                 let first = batch.reads.partition_point(|read| read.sector < *sector);
                 for read in batch.reads[first..].iter_mut().take_while(|read| read.sector == *sector) {
                     read.overtaking_value =
@@ -204,8 +207,11 @@ impl ArrayWriter {
             Resolution::Empty(Version(0)) => Some(StoredValue::Unwritten),
             Resolution::Empty(_) => Some(StoredValue::Discarded),
             Resolution::Decoded(version, stripe) => {
-                let (header, body) =
-                    self.cipher.decrypt(StripeId { sector: sector.0, version: version.0 }, stripe).ok()?;
+                let (header, body) = self
+                    .encoder
+                    .cipher
+                    .decrypt(StripeId { sector: sector.0, version: version.0 }, stripe)
+                    .ok()?;
                 Some(StoredValue::Written(Plaintext { header, body: Arc::new(body) }))
             }
         }

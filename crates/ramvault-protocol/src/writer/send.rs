@@ -29,6 +29,9 @@ impl ArrayWriter {
             }
             self.send_deadline = find_earliest([self.send_deadline, deadline]);
         }
+        let recipients = self.iter_links().filter(|(_, link)| !self.is_stalled(link));
+        let sent_to_all = recipients.map(|(_, link)| link.tally.sent_through).min().unwrap_or_default();
+        self.log.release_parts(sent_to_all);
     }
 
     fn is_stalled(&self, link: &Link) -> bool {
@@ -54,11 +57,13 @@ impl ArrayWriter {
         let confirmation_time =
             unsent_confirmation.map(|waiter| delay(eager.confirmations.contains(slot), waiter.requested));
         let resend_time = self.find_resend_range(link).map(|_| self.now);
-        let notice_time = if tally.sent_commit < self.log.commit && !self.waiters.stable.is_empty() {
-            Some(self.now)
+        let notice_time = if tally.sent_commit == self.log.commit {
+            (tally.sent_stable < self.log.stable)
+                .then(|| link.last_send_time + self.config.stable_notice_delay)
+        } else if self.waiters.stable.is_empty() {
+            Some(link.last_send_time + self.config.notice_delay)
         } else {
-            let has_news = tally.sent_commit < self.log.commit || tally.sent_stable < self.log.stable;
-            has_news.then(|| link.last_send_time + self.config.notice_delay)
+            Some(self.now)
         };
         find_earliest([retry_time, entry_time, confirmation_time, resend_time, notice_time])
     }
@@ -128,13 +133,14 @@ impl ArrayWriter {
         let stamp = self.create_stamp();
         let tally = &mut self.links[slot.index()].tally;
         let start_index = self.log.find_index(first).unwrap_or(self.log.tail.len());
-        for part in self.log.tail.range(start_index..).map(|entry| &entry.parts[slot.index()]) {
-            if part.version > last || byte_count >= TARGET_MESSAGE_BYTES {
+        for entry in self.log.tail.range(start_index..) {
+            if entry.source.version > last || byte_count >= TARGET_MESSAGE_BYTES {
                 break;
             }
+            let part = entry.get_part(slot);
             byte_count += part.shards.estimate_encoded_bytes();
             tally.sent_through = tally.sent_through.max(part.version);
-            entries.push(part.clone());
+            entries.push(part);
         }
         let (commit, stable, sent_through) = (self.log.commit, self.log.stable, tally.sent_through);
         (tally.sent_stamp, tally.sent_commit, tally.sent_stable) = (stamp, commit, stable);

@@ -327,13 +327,25 @@ impl Cluster {
     fn drain_outputs(&mut self, id: NodeId) {
         let node = &mut self.nodes[id.0];
         if let Process::Writer(writer) = &mut node.process {
-            writer.flush(node.clock.get_time(self.now));
+            for job in node.encode_jobs.extract_if(.., |_| self.random.draw_bool(0.5)) {
+                writer.handle_encoded_entry(job.run());
+            }
+            writer.flush_with_encoder(node.clock.get_time(self.now), |job| {
+                if !self.random.draw_bool(self.batch_probability) {
+                    return Some(job.run());
+                }
+                node.encode_jobs.push(job);
+                None
+            });
         }
         while let Some(transmit) = self.nodes[id.0].poll_transmit() {
             self.send_transmit(id, transmit);
         }
         self.inspect_node(id);
         self.schedule_timer(id);
+        if !self.nodes[id.0].encode_jobs.is_empty() {
+            self.defer_outputs(id, Duration::from_micros(50));
+        }
         if self.nodes[id.0].is_retired() {
             self.kill(id);
         }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use ramvault_protocol::{ArrayWriter, Member, NodeKey, Peer, Role, Slot, Timestamp, Transmit};
+use ramvault_protocol::{ArrayWriter, EncodeJob, Member, NodeKey, Peer, Role, Slot, Timestamp, Transmit};
 
 /// Names one process for its whole life. A restart creates a new one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,6 +81,8 @@ pub(super) struct Node {
     pub last_timeout: (Timestamp, u32),
     /// Set by an input that can change the stored shards and leave the status as it is.
     pub may_store_shards: bool,
+    /// A writer's entries that another thread is encoding.
+    pub encode_jobs: Vec<EncodeJob>,
 }
 
 impl Node {
@@ -93,6 +95,7 @@ impl Node {
             clock: Clock::default(),
             last_timeout: Default::default(),
             may_store_shards: false,
+            encode_jobs: Vec::new(),
         }
     }
 

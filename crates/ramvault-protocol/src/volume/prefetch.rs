@@ -1,0 +1,52 @@
+//! Overlaps the cache misses of a batch of inputs (`journal/throughput.md`).
+//!
+//! Many threads take turns on the volume, so an operation misses the cache about ten times while every
+//! other thread waits. Nothing in this file changes any state.
+
+use std::sync::Arc;
+
+use super::sectors::EntryKey;
+use super::{Body, Operation, SectorWrite, VolumeState};
+use crate::ArrayEvent;
+
+/// How many items ahead a loop prefetches.
+pub(super) const PREFETCH_DISTANCE: usize = 4;
+const CACHE_LINE_BYTES: usize = 64;
+const L1_LOCALITY: i32 = 0;
+
+pub(super) fn prefetch_range(start: *const u8, byte_count: usize) {
+    for offset in (0..byte_count).step_by(CACHE_LINE_BYTES).chain([byte_count - 1]) {
+        branches::prefetch_write_data::<_, L1_LOCALITY>(start.wrapping_add(offset));
+    }
+}
+
+/// Covers the reference counts and the length, not the bytes.
+fn prefetch_body(body: &Body) {
+    prefetch_range(Arc::as_ptr(body).cast::<u8>().wrapping_sub(16), 40);
+}
+
+impl<C> VolumeState<C> {
+    /// A hint that `operations` are submitted next. It works best for a few dozen.
+    pub fn prefetch_operations<'a>(&self, operations: impl Iterator<Item = &'a Operation>) {
+        for operation in operations {
+            if let Operation::Write(SectorWrite { body: Some(body), .. }) = operation {
+                prefetch_body(body);
+            }
+            if let Operation::Read { sector } | Operation::Write(SectorWrite { sector, .. }) = operation {
+                self.sectors.prefetch_sector(*sector as u32);
+            }
+        }
+    }
+
+    /// A hint that `events` are handled next.
+    pub fn prefetch_events(&self, events: &[(usize, ArrayEvent)]) {
+        let loaded_keys = events.iter().filter_map(|(array, event)| match event {
+            ArrayEvent::Read { token, .. } if *array < self.layout.home_count() => Some(*token as EntryKey),
+            _ => None,
+        });
+        loaded_keys.clone().for_each(|key| self.sectors.prefetch_entry(key));
+        for entry in loaded_keys.filter_map(|key| self.sectors.get_entry(key)) {
+            entry.load_waiters.iter().for_each(|&id| self.scheduler.prefetch(id));
+        }
+    }
+}

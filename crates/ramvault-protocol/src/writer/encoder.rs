@@ -1,0 +1,117 @@
+//! Encrypts and encodes one entry. The work needs none of the writer's state, so any thread can do it.
+
+use std::sync::Arc;
+
+use ramvault_codec::{ErasureCode, Geometry, SectorCipher, StripeId, VerifiedStripe};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use smallvec::SmallVec;
+
+use super::log::SectorWrite;
+use crate::gather::{Resolution, encode_resolution};
+use crate::message::Entry;
+use crate::{Content, Plaintext, SectorIndex, SectorShards, ShardBatch, Slot, Version};
+
+pub(super) struct Encoder {
+    pub geometry: Geometry,
+    pub cipher: SectorCipher,
+    pub code: ErasureCode,
+}
+
+/// An entry before encoding. It determines every byte of the shards, so a resend can encode it again.
+#[derive(Clone)]
+pub struct EncodeJob {
+    pub(super) encoder: Arc<Encoder>,
+    pub(super) version: Version,
+    pub(super) writes: Arc<[SectorWrite]>,
+    pub(super) has_spares: bool,
+    /// Secret, and used for this entry only. Versions repeat after a rollback and across arrays, so nonces are random.
+    pub(super) nonce_seed: [u8; 32],
+}
+
+/// The input of [`ArrayWriter::handle_encoded_entry`](super::ArrayWriter::handle_encoded_entry).
+pub struct EncodedEntry {
+    pub(super) version: Version,
+    /// Indexed by slot.
+    pub(super) parts: Vec<Arc<Entry>>,
+}
+
+impl EncodeJob {
+    pub fn run(&self) -> EncodedEntry {
+        let Encoder { geometry, ref code, .. } = *self.encoder;
+        let version = self.version;
+        let mut batches: SmallVec<[_; 16]> =
+            (0..geometry.slot_count()).map(|_| self.create_batch()).collect();
+        for (sector, stripe) in self.encrypt_writes() {
+            let Some(stripe) = stripe else {
+                for batch in &mut batches {
+                    batch.push(SectorShards { sector, version, content: Content::Empty });
+                }
+                continue;
+            };
+            let mut outputs: SmallVec<[_; 16]> = batches
+                .iter_mut()
+                .map(|batch| batch.reserve_shards(geometry, sector, version, self.has_spares))
+                .collect();
+            code.encode(&stripe, &mut outputs);
+        }
+        let parts = batches.into_iter().map(|shards| Arc::new(Entry { version, shards })).collect();
+        EncodedEntry { version, parts }
+    }
+
+    /// Returns the part that [`run`](Self::run) returns for `slot`.
+    pub(super) fn encode_part(&self, slot: Slot) -> Entry {
+        let Encoder { geometry, ref code, .. } = *self.encoder;
+        let (version, mut shards) = (self.version, self.create_batch());
+        let stable = if self.has_spares { Version(0) } else { version };
+        for (sector, stripe) in self.encrypt_writes() {
+            let resolution =
+                stripe.map_or(Resolution::Empty(version), |stripe| Resolution::Decoded(version, stripe));
+            encode_resolution(geometry, code, (slot, stable), (sector, &resolution), &mut shards);
+        }
+        Entry { version, shards }
+    }
+
+    fn create_batch(&self) -> ShardBatch {
+        let shard_count = self.writes.iter().filter(|(_, value)| value.is_some()).count()
+            * (1 + usize::from(self.has_spares));
+        ShardBatch::with_capacity(self.writes.len(), shard_count * self.encoder.geometry.shard_bytes())
+    }
+
+    /// A discard has no stripe.
+    fn encrypt_writes(&self) -> impl Iterator<Item = (SectorIndex, Option<VerifiedStripe>)> {
+        let mut nonces = ChaCha20Rng::from_seed(self.nonce_seed);
+        self.writes.iter().map(move |(sector, value)| {
+            let id = StripeId { sector: sector.0, version: self.version.0 };
+            let encrypt = |Plaintext { header, body }: &Plaintext| {
+                self.encoder.cipher.encrypt(id, nonces.random(), header, body)
+            };
+            (*sector, value.as_ref().map(encrypt))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ramvault_codec::{DataKey, SecretBytes};
+
+    use super::*;
+
+    #[test]
+    fn a_resent_part_equals_the_first_one_byte_for_byte() {
+        let geometry = Geometry::STANDARD;
+        let cipher = SectorCipher::new(&DataKey::from_bytes([1; 32]), [2; 32]);
+        let encoder = Arc::new(Encoder { geometry, cipher, code: ErasureCode::new(geometry) });
+        let value = Plaintext { header: [3; 16], body: Arc::new(SecretBytes::zeroed(geometry.body_bytes())) };
+        let writes: Arc<[_]> =
+            [(SectorIndex(9), Some(value.clone())), (SectorIndex(4), None), (SectorIndex(7), Some(value))]
+                .into();
+        for has_spares in [false, true] {
+            let (encoder, writes) = (Arc::clone(&encoder), Arc::clone(&writes));
+            let job = EncodeJob { encoder, version: Version(5), writes, has_spares, nonce_seed: [6; 32] };
+            let parts: Vec<_> = (0..13).map(|slot| Arc::new(job.encode_part(Slot(slot)))).collect();
+            assert_eq!(parts, job.run().parts);
+            assert_ne!(parts, EncodeJob { nonce_seed: [7; 32], ..job }.run().parts);
+        }
+    }
+}
