@@ -145,8 +145,8 @@ impl Connection {
         self.handshake_deadline = self.handshake_deadline.min(self.created_at + timeout);
     }
 
-    /// Returns false if the message was dropped.
-    pub(crate) fn queue_message(&mut self, now: Timestamp, message: &Message) -> bool {
+    /// Returns what [`SendHalf::queue_sealed`] does.
+    pub(crate) fn queue_message(&mut self, now: Timestamp, message: &Message) -> Option<usize> {
         self.record_send(now);
         self.sender.queue_sealed(|output| encode_message(message, output))
     }

@@ -200,14 +200,14 @@ impl Endpoint {
         if link.is_lent || !link.deferred_messages.is_empty() {
             return self.defer_message(now, index, transmit.message.clone());
         }
-        let is_queued = link.connection.queue_message(now, &transmit.message);
-        let counters = &mut self.context.counters;
-        *if is_queued { &mut counters.sent_message_count } else { &mut counters.dropped_count } += 1;
+        let result = link.connection.queue_message(now, &transmit.message);
+        self.context.counters.record_send(result);
         self.schedule_write(index);
-        is_queued
+        result.is_some()
     }
 
-    /// Writes queued frames, with one system call for each link that has any.
+    /// Writes queued frames, with one system call for each link that has any. A long queue takes several
+    /// iterations.
     pub fn flush(&mut self, now: Timestamp) {
         let mut indexes = std::mem::take(&mut self.pending_writes);
         for index in indexes.drain(..) {

@@ -1,5 +1,6 @@
 //! The sending half of a connection. It is `Send` and shares only the socket with the receiving half.
 
+use std::cell::RefCell;
 use std::io::{self, IoSlice};
 use std::sync::Arc;
 
@@ -11,8 +12,17 @@ use socket2::Socket;
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// An idle connection keeps at most this much buffer capacity.
 const RETAINED_BYTES: usize = 4096;
+/// The most that one call writes, which bounds how long a link with a backlog delays the others.
+pub(crate) const MAX_WRITE_BYTES: usize = 128 << 10;
+/// A frame this large goes to the socket at once. Smaller ones wait to share a system call.
+const MIN_DIRECT_FRAME_BYTES: usize = 16 << 10;
 
-/// Frames are encrypted as they are appended, so both buffers hold only ciphertext.
+thread_local! {
+    /// Where frames are sealed. Unlike a buffer for each link, it stays in the CPU's cache.
+    static FRAME_BUFFER: RefCell<SecretBytes> = RefCell::default();
+}
+
+/// Frames are encrypted before they are queued, so both buffers hold only ciphertext.
 pub(crate) struct SendHalf {
     socket: Arc<Socket>,
     sealer: Option<Sealer>,
@@ -61,18 +71,24 @@ impl SendHalf {
         }
     }
 
-    /// Returns false if the frame was dropped.
-    pub(crate) fn queue_sealed(&mut self, write_payload: impl FnOnce(&mut SecretBytes)) -> bool {
-        let is_full = self.is_full();
-        let Some(sealer) = self.sealer.as_mut().filter(|_| !is_full) else { return false };
-        let start = self.filling.len();
-        sealer.seal_frame(&mut self.filling, write_payload);
-        // The receiver would close the connection on an oversized frame.
-        let is_valid = self.filling.len() - start <= LENGTH_BYTES + MAX_FRAME_BYTES;
-        if !is_valid {
-            self.filling.truncate(start);
-        }
-        is_valid
+    /// Returns the number of bytes that the socket has taken already, or `None` if the frame was dropped.
+    pub(crate) fn queue_sealed(&mut self, write_payload: impl FnOnce(&mut SecretBytes)) -> Option<usize> {
+        let (is_full, is_empty) = (self.is_full(), self.get_queued_bytes() == 0);
+        let sealer = self.sealer.as_mut().filter(|_| !is_full)?;
+        FRAME_BUFFER.with_borrow_mut(|frame| {
+            sealer.seal_frame(frame, write_payload);
+            // The receiver would close the connection on an oversized frame.
+            let result = (frame.len() <= LENGTH_BYTES + MAX_FRAME_BYTES).then(|| {
+                let is_direct = is_empty && frame.len() >= MIN_DIRECT_FRAME_BYTES && !sealer.is_exhausted();
+                // After an error the frame is queued, so `write_queued` fails too.
+                let result = is_direct.then(|| self.socket.send_with_flags(frame, libc::MSG_NOSIGNAL));
+                let sent_bytes = result.and_then(Result::ok).unwrap_or(0);
+                self.filling.extend_from_slice(&frame[sent_bytes..]);
+                sent_bytes
+            });
+            frame.clear();
+            result
+        })
     }
 
     /// Makes at most one system call, and returns the number of bytes that the socket took.
@@ -83,11 +99,16 @@ impl SendHalf {
         if self.get_queued_bytes() == 0 {
             return Ok(0);
         }
-        let result = if self.draining.is_empty() {
-            self.socket.send_with_flags(&self.filling, libc::MSG_NOSIGNAL)
+        let draining = &self.draining[self.written_bytes..];
+        let draining = &draining[..draining.len().min(MAX_WRITE_BYTES)];
+        let filling = &self.filling[..self.filling.len().min(MAX_WRITE_BYTES - draining.len())];
+        let result = if draining.is_empty() {
+            self.socket.send_with_flags(filling, libc::MSG_NOSIGNAL)
         } else {
-            let slices = [IoSlice::new(&self.draining[self.written_bytes..]), IoSlice::new(&self.filling)];
-            self.socket.send_vectored_with_flags(&slices, libc::MSG_NOSIGNAL)
+            self.socket.send_vectored_with_flags(
+                &[IoSlice::new(draining), IoSlice::new(filling)],
+                libc::MSG_NOSIGNAL,
+            )
         };
         let sent_bytes = match result {
             Ok(sent_bytes) => sent_bytes,

@@ -55,3 +55,13 @@ pub struct TransportStatus {
     /// The last refusal on an accepted connection.
     pub last_inbound_refusal: Option<Refusal>,
 }
+
+impl TransportCounters {
+    /// `sent_bytes` is what the socket took at once, or `None` for a dropped message.
+    pub(crate) fn record_send(&mut self, sent_bytes: Option<usize>) {
+        let Some(sent_bytes) = sent_bytes else { return self.dropped_count += 1 };
+        self.sent_message_count += 1;
+        self.sent_bytes += sent_bytes as u64;
+        self.write_call_count += u64::from(sent_bytes > 0);
+    }
+}

@@ -10,7 +10,7 @@ use ramvault_protocol::{GenesisError, NodeKey};
 use crate::{ArrayName, Credential, Evidence, Genesis, Geometry, Release, SECTOR_BYTES};
 
 /// The default of [`VolumeSpec::cache_line_count`].
-pub const DEFAULT_CACHE_LINE_COUNT: u32 = 32_768;
+pub const DEFAULT_CACHE_LINE_COUNT: u32 = 65_536;
 
 /// What a volume is created from. None of it is secret.
 #[derive(Clone, Debug)]

@@ -9,11 +9,13 @@ use crate::{Error, WriteRouting, WriterConfig};
 
 /// With fewer cores, a polling thread takes its core from the signer's other threads.
 const MIN_POLLING_CORE_COUNT: usize = 8;
-const CORES_PER_HOME_THREAD: usize = 4;
-const CORES_PER_SENDER_THREAD: usize = 8;
-const MAX_DEFAULT_SENDER_THREAD_COUNT: usize = 4;
+const CORES_PER_HOME_THREAD: usize = 3;
+const CORES_PER_SENDER_THREAD: usize = 5;
+const MAX_DEFAULT_SENDER_THREAD_COUNT: usize = 6;
 /// Entries grow with the round trip, so a slow network gets fewer and larger messages.
 const CACHE_OPEN_ENTRY_COUNT: usize = 3;
+/// Under a heavy load the next batch arrives within this time, and carries the commit at no extra wakeup.
+const HOME_NOTICE_DELAY: Duration = Duration::from_millis(20);
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// Limits and tuning for [`Volume::attach_with_options`](crate::Volume::attach_with_options).
@@ -34,10 +36,10 @@ pub struct Options {
     pub max_open_operations: usize,
     /// The most sectors that the signer caches, at 4 KiB each. 0 disables the cache. The default is 49,152.
     pub read_cache_sectors: usize,
-    /// The threads that serve the home arrays. `None` is one per 4 cores. The cache array has its own.
+    /// The threads that serve the home arrays. `None` is one per 3 cores. The cache array has its own.
     pub home_thread_count: Option<usize>,
-    /// Lets the cache array's thread poll instead of sleep while it has traffic, which lowers
-    /// latency and costs up to one core. The default is on with 8 cores or more.
+    /// Lets the cache array's thread poll instead of sleep while it has traffic, and a home thread while it
+    /// waits for a read. That lowers latency and costs about one core. The default is on with 8 cores or more.
     pub polling: bool,
     /// The CPUs of the cache array's thread. Empty, the default, leaves the choice to the kernel, because
     /// the library cannot know which CPUs are free.
@@ -46,10 +48,12 @@ pub struct Options {
     /// are idle, so write-back delays commits by a millisecond. If latency matters, give this thread, the
     /// home threads and the callers disjoint CPUs (`journal/polling-and-affinity.md`).
     pub cache_thread_cpus: Vec<usize>,
-    /// The CPUs of the home arrays' threads and the sender threads. Empty by default.
+    /// The CPUs of the home arrays' threads. Empty by default.
     pub home_thread_cpus: Vec<usize>,
-    /// Threads that encrypt and write the cache array's frames at high write rates. The default is one
-    /// per 8 cores, at most 4.
+    /// The CPUs of the sender threads. Empty by default.
+    pub sender_thread_cpus: Vec<usize>,
+    /// Threads that encode and send the cache array's entries at high write rates. The default is one
+    /// per 5 cores, at most 6.
     pub sender_thread_count: usize,
     /// The writes per second from which the sender threads are used. The default is 30,000.
     ///
@@ -80,6 +84,7 @@ impl Default for Options {
                 .min(MAX_DEFAULT_SENDER_THREAD_COUNT),
             cache_thread_cpus: Vec::new(),
             home_thread_cpus: Vec::new(),
+            sender_thread_cpus: Vec::new(),
             sender_thread_rate: 30_000,
             write_routing: config.write_routing,
             write_back_delay: config.write_back_delay,
@@ -88,7 +93,11 @@ impl Default for Options {
                 max_open_entries: CACHE_OPEN_ENTRY_COUNT,
                 ..WriterConfig::default()
             },
-            home_writer: WriterConfig { max_open_entries: 2, ..WriterConfig::default() },
+            home_writer: WriterConfig {
+                max_open_entries: 2,
+                notice_delay: HOME_NOTICE_DELAY,
+                ..WriterConfig::default()
+            },
         }
     }
 }

@@ -1,9 +1,11 @@
 //! A sector as callers read and write it.
 
-use ramvault_protocol::volume::{SectorContent, SectorValue, SectorWrite};
+use std::sync::Arc;
 
-use crate::body_reserve::BodyReserve;
-use crate::{Error, Version};
+use ramvault_codec::SecretBytes;
+use ramvault_protocol::volume::{Body, SectorContent, SectorValue, SectorWrite};
+
+use crate::{Error, InvalidArgument, SECTOR_BYTES, Version};
 
 /// One version of a sector. Clones share the bytes, and the last one wipes them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,8 +58,19 @@ pub struct BatchWrite<'a> {
 }
 
 impl BatchWrite<'_> {
-    pub(crate) fn copy_to_write(&self, reserve: &BodyReserve) -> Result<SectorWrite, Error> {
-        let body = self.data.map(|data| reserve.copy_to_body(data)).transpose()?;
+    pub(crate) fn copy_to_write(&self) -> Result<SectorWrite, Error> {
+        let body = self.data.map(copy_to_body).transpose()?;
         Ok(SectorWrite { sector: self.sector, body, expected_version: self.expected })
     }
+}
+
+/// Returns `data`, padded with zeros to a sector.
+pub(crate) fn copy_to_body(data: &[u8]) -> Result<Body, Error> {
+    if data.len() > SECTOR_BYTES {
+        return Err(InvalidArgument::BodyLength { expected: SECTOR_BYTES, actual: data.len() }.into());
+    }
+    let mut body = SecretBytes::with_capacity(SECTOR_BYTES);
+    body.extend_from_slice(data);
+    body.append_zeroed(SECTOR_BYTES - data.len());
+    Ok(Arc::new(body))
 }

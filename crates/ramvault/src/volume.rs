@@ -8,6 +8,7 @@ use ramvault_protocol::volume::{Operation as Request, OperationId, Outcome, Upda
 
 use crate::driver::{Driver, UpdateInput};
 use crate::metrics::{TextFormat, VolumeCollector};
+use crate::sector::copy_to_body;
 use crate::{
     Addresses, BatchWrite, Credential, Error, InvalidArgument, MAX_BATCH_SECTORS, MetricsSnapshot, Operation,
     Options, Sector, Version,
@@ -104,11 +105,7 @@ impl Volume {
     }
 
     fn submit_write(&self, write: BatchWrite<'_>) -> Operation<Version> {
-        Operation::new(
-            self.get_driver()
-                .submit(write.copy_to_write(&self.get_driver().body_reserve).map(Request::Write)),
-            extract_version,
-        )
+        Operation::new(self.get_driver().submit(write.copy_to_write().map(Request::Write)), extract_version)
     }
 
     /// Writes 1 to [`MAX_BATCH_SECTORS`] distinct sectors, all or none. Each gets the returned version.
@@ -131,9 +128,7 @@ impl Volume {
     /// ```
     pub fn write_batch(&self, writes: &[BatchWrite<'_>]) -> Operation<Version> {
         let request = match writes.len() {
-            1..=MAX_BATCH_SECTORS => {
-                writes.iter().map(|write| write.copy_to_write(&self.get_driver().body_reserve)).collect()
-            }
+            1..=MAX_BATCH_SECTORS => writes.iter().map(BatchWrite::copy_to_write).collect(),
             actual => Err(InvalidArgument::BatchLength { actual, limit: MAX_BATCH_SECTORS }.into()),
         };
         Operation::new(self.get_driver().submit(request.map(Request::WriteBatch)), extract_version)
@@ -195,7 +190,7 @@ impl Volume {
                 UpdateInput::Pending(receiver) => Operation::new(receiver, extract_sector).await?,
             };
             let decision = match change(&current) {
-                Some(data) => UpdateDecision::Write(driver.body_reserve.copy_to_body(data.as_ref())?),
+                Some(data) => UpdateDecision::Write(copy_to_body(data.as_ref())?),
                 None => UpdateDecision::Keep,
             };
             drop(current);

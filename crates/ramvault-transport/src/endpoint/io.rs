@@ -14,7 +14,7 @@ use socket2::Socket;
 
 use super::Endpoint;
 use crate::connection::{Connection, Effects};
-use crate::sender::SendHalf;
+use crate::sender::{MAX_WRITE_BYTES, SendHalf};
 use crate::{Address, FrameReader, ReadError, ReadOutcome};
 
 /// Beyond this many accepted connections without a session, the oldest is closed.
@@ -268,7 +268,7 @@ impl Endpoint {
         self.context.counters.write_call_count += 1;
         let result = result.and_then(|sent_bytes| {
             self.context.counters.sent_bytes += sent_bytes as u64;
-            let is_blocked = link.connection.sender.get_queued_bytes() > 0;
+            let is_blocked = link.connection.sender.get_queued_bytes() > 0 && sent_bytes < MAX_WRITE_BYTES;
             if is_blocked == std::mem::replace(&mut link.is_blocked, is_blocked) {
                 return Ok(());
             }
@@ -277,7 +277,7 @@ impl Endpoint {
             self.registry.reregister(&mut SourceFd(&link.socket.as_raw_fd()), token, interest)
         });
         match result {
-            Ok(()) => self.deadline = self.deadline.min(link.connection.get_deadline()),
+            Ok(()) => self.schedule_write(index),
             Err(_) => self.close_link(now, index),
         }
     }

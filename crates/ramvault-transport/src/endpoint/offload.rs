@@ -17,22 +17,16 @@ pub struct SendJob {
     link_index: usize,
     sender: SendHalf,
     messages: Vec<Message>,
-    sent_count: u64,
-    dropped_count: u64,
+    /// For each message, what `queue_sealed` returned.
+    send_results: Vec<Option<usize>>,
     result: io::Result<usize>,
 }
 
 impl SendJob {
-    /// Is constant for a link, and distinct among the links of an endpoint.
-    pub fn link_index(&self) -> usize {
-        self.link_index
-    }
-
-    /// Encrypts the messages and makes one system call.
+    /// Encrypts the messages and writes them.
     pub fn run(&mut self) {
         for message in self.messages.drain(..) {
-            let is_queued = self.sender.queue_sealed(|output| encode_message(&message, output));
-            *if is_queued { &mut self.sent_count } else { &mut self.dropped_count } += 1;
+            self.send_results.push(self.sender.queue_sealed(|output| encode_message(&message, output)));
         }
         self.result = self.sender.write_queued();
     }
@@ -67,8 +61,7 @@ impl Endpoint {
                 link_index,
                 sender: link.connection.sender.replace_with_placeholder(),
                 messages: std::mem::take(&mut link.deferred_messages),
-                sent_count: 0,
-                dropped_count: 0,
+                send_results: Vec::new(),
                 result: Ok(0),
             })
         })
@@ -76,8 +69,7 @@ impl Endpoint {
 
     /// Takes back a job of this endpoint. Its link may have closed since.
     pub fn finish_send_job(&mut self, now: Timestamp, job: SendJob) {
-        self.context.counters.sent_message_count += job.sent_count;
-        self.context.counters.dropped_count += job.dropped_count;
+        job.send_results.into_iter().for_each(|result| self.context.counters.record_send(result));
         let link = self.links[job.link_index].as_mut();
         if let Some(link) = link.filter(|link| link.connection.sender.has_same_socket(&job.sender)) {
             (link.connection.sender, link.is_lent) = (job.sender, false);

@@ -3,7 +3,8 @@
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayWriter, Slot, Timestamp};
 use ramvault_transport::{Endpoint, EndpointEvent};
 
-use super::senders::SenderPool;
+use super::results::Results;
+use super::senders::{FinishedJob, Job, SenderPool};
 use super::shared_state::ArrayLinks;
 use crate::ConnectionFailures;
 
@@ -35,6 +36,10 @@ impl ArrayConnection {
         }
     }
 
+    pub fn is_awaiting_read_replies(&self) -> bool {
+        self.writer.is_awaiting_read_replies()
+    }
+
     pub fn handle_readiness(&mut self, event: &mio::event::Event) {
         self.endpoint.handle_event(event);
         self.deadline = Timestamp::ZERO;
@@ -51,14 +56,27 @@ impl ArrayConnection {
         self.deadline = Timestamp::ZERO;
     }
 
-    pub fn finish_send_jobs(&mut self, now: Timestamp) {
+    pub fn finish_jobs(&mut self, now: Timestamp) {
         while let Some(job) = self.senders.as_ref().and_then(SenderPool::poll_finished_job) {
-            self.endpoint.finish_send_job(now, job);
+            match job {
+                FinishedJob::Encode(entry) => self.writer.handle_encoded_entry(entry),
+                FinishedJob::Send(job) => self.endpoint.finish_send_job(now, job),
+            }
             self.deadline = Timestamp::ZERO;
         }
     }
 
-    /// Reads from the sockets, runs the timers, and appends the writer's events to `events`.
+    /// Takes the completions of `results` if the sender threads are in use.
+    pub fn offload_completions(&mut self, now: Timestamp, results: &mut Results) {
+        if let Some(senders) = self.senders.as_mut().filter(|_| !results.completions.is_empty())
+            && senders.is_needed(now)
+        {
+            let completions = std::mem::take(&mut results.completions);
+            senders.submit_job(Job::Deliver(Results { completions, ..Results::default() }));
+        }
+    }
+
+    /// Reads from the sockets, and appends the writer's events to `events`.
     pub fn receive(&mut self, now: Timestamp, events: &mut Vec<(usize, ArrayEvent)>) {
         while let Some(event) = self.endpoint.poll_event(now) {
             self.have_links_changed |= !matches!(event, EndpointEvent::Message { .. });
@@ -71,16 +89,19 @@ impl ArrayConnection {
         }
         self.endpoint.raise_min_release(now, self.writer.record().min_release);
         self.endpoint.handle_timeout(now);
-        if self.writer.poll_timeout().is_some_and(|deadline| deadline <= now) {
-            self.writer.handle_timeout(now);
-        }
         self.collect_events(events);
     }
 
-    /// Group-commits the queued commands, writes to the sockets, and sets the next deadline.
+    /// Runs the timers, group-commits the queued commands, writes to the sockets, and sets the next deadline.
     pub fn send(&mut self, now: Timestamp, events: &mut Vec<(usize, ArrayEvent)>) {
-        self.writer.flush(now);
         let is_parallel = self.senders.as_mut().is_some_and(|senders| senders.is_needed(now));
+        self.writer.flush_with_encoder(now, |job| match &self.senders {
+            Some(senders) if is_parallel => {
+                senders.submit_job(Job::Encode(job));
+                None
+            }
+            _ => Some(job.run()),
+        });
         while let Some(transmit) = self.writer.poll_transmit() {
             if is_parallel {
                 self.endpoint.defer_send(now, transmit);
@@ -89,7 +110,7 @@ impl ArrayConnection {
             }
         }
         if let Some(senders) = &self.senders {
-            self.endpoint.take_send_jobs().for_each(|job| senders.submit_job(job));
+            self.endpoint.take_send_jobs().for_each(|job| senders.submit_job(Job::Send(job)));
         }
         self.endpoint.flush(now);
         self.collect_events(events);

@@ -1,16 +1,18 @@
-//! The commands that wait for one worker. Under a deep queue they also wait for each other, because a
+//! What waits for one worker. Under a deep queue its commands also wait for each other, because a
 //! batch costs a wakeup of every member whatever its size (journal/throughput.md).
 
 use std::time::Duration;
 
 use ramvault_protocol::{ArrayCommand, Timestamp};
 
+use super::results::Results;
+
 /// With fewer open operations, latency matters more than CPU time and nothing waits.
 const MIN_OPEN_OPERATIONS: usize = 256;
 /// One read request, or two entries.
 const MAX_BATCH_SECTORS: usize = 128;
 /// A batch that does not fill waits this long for each sector of its size.
-const DELAY_PER_SECTOR: Duration = Duration::from_micros(100);
+const DELAY_PER_SECTOR: Duration = Duration::from_micros(250);
 
 /// When an array's queued commands go to its worker.
 #[derive(Clone, Copy)]
@@ -34,7 +36,7 @@ impl BatchPolicy {
 
     /// A confirmation may wait for a fraction of the time that its operations spend in a home's batch.
     pub fn for_confirmation(self) -> Self {
-        Self { sector_count: 1, delay: self.delay / 10 }
+        Self { sector_count: 1, delay: self.delay / 25 }
     }
 }
 
@@ -52,20 +54,29 @@ impl Batch {
 }
 
 pub(super) struct Inbox {
+    /// Left to this worker, so that the holder of the volume's lock can continue.
+    pub results: Results,
+    /// When this worker must run the volume's timers.
+    pub timer_deadline: Timestamp,
+    pub is_stopping: bool,
     /// By array.
     batches: Vec<Batch>,
     /// The arrays whose batch has commands.
     pending_arrays: Vec<usize>,
     /// When the worker calls `take_commands` without a notification.
     deadline: Timestamp,
-    /// Whether the worker has been notified since it last took its commands.
-    pub is_notified: bool,
 }
 
 impl Inbox {
     pub fn new(array_count: usize) -> Self {
-        let batches = (0..array_count).map(|_| Batch::default()).collect();
-        Self { batches, pending_arrays: Vec::new(), deadline: Timestamp::MAX, is_notified: false }
+        Self {
+            results: Results::default(),
+            timer_deadline: Timestamp::MAX,
+            is_stopping: false,
+            batches: (0..array_count).map(|_| Batch::default()).collect(),
+            pending_arrays: Vec::new(),
+            deadline: Timestamp::MAX,
+        }
     }
 
     /// Returns whether the worker must be notified.
@@ -97,7 +108,7 @@ impl Inbox {
         policy: BatchPolicy,
         commands: &mut Vec<(usize, ArrayCommand)>,
     ) -> Timestamp {
-        (self.is_notified, self.deadline) = (false, Timestamp::MAX);
+        self.deadline = Timestamp::MAX;
         self.pending_arrays.retain(|&array| {
             let batch = &mut self.batches[array];
             let due_time = batch.get_due_time(policy);

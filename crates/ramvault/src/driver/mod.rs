@@ -1,12 +1,19 @@
 //! Connects callers, the volume's state machine and the I/O threads.
 //!
-//! One briefly held lock guards the `VolumeState`. Each array's `ArrayWriter` and sockets belong to
-//! one worker thread, so encryption, coding and system calls happen outside that lock, as do waking
-//! a task and wiping a sector.
+//! One lock guards the `VolumeState`. Each array's `ArrayWriter` and sockets belong to one worker
+//! thread, so encryption, coding and system calls happen outside that lock, as do waking a task and
+//! wiping a sector.
+//!
+//! Inputs join one queue, which the next holder of the lock applies. Under a light load the thread that
+//! has an input takes the lock, which saves a wakeup. Under a heavy load all leave it to the last worker,
+//! the combiner, so that the state stays in one CPU's cache (`journal/throughput.md`).
 
 mod array;
 mod descriptors;
 mod inbox;
+mod inputs;
+mod outputs;
+mod results;
 mod senders;
 mod shared_state;
 mod signal;
@@ -15,7 +22,7 @@ mod worker;
 
 use std::cell::Cell;
 use std::fmt;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 use std::time::Instant;
 
@@ -23,13 +30,15 @@ use futures_channel::oneshot;
 use ramvault_protocol::volume::{
     Operation, OperationId, SectorValue, UpdateDecision, VolumeLayout, VolumeStatus,
 };
-use ramvault_protocol::{ArrayCommand, ArrayEvent, Timestamp};
+use ramvault_protocol::{ArrayEvent, Timestamp};
 
 pub(crate) use self::descriptors::reserve_descriptors;
-use self::shared_state::{Effects, Request, SharedState, Submission};
+use self::inbox::Inbox;
+use self::inputs::{Inputs, Request, Submission};
+use self::results::Results;
+use self::shared_state::SharedState;
 use self::signal::WorkerSignal;
 use crate::Error;
-use crate::body_reserve::BodyReserve;
 use crate::metrics::Metrics;
 use crate::operation::OutcomeReceiver;
 
@@ -38,26 +47,29 @@ use crate::operation::OutcomeReceiver;
 const TIMER_WORKER: usize = 0;
 
 /// Beyond this many queued submissions, a caller waits for the lock and applies them itself.
-const MAX_QUEUED_SUBMISSIONS: usize = 1024;
+const MAX_QUEUED_SUBMISSIONS: usize = 8192;
 /// Covers a lock hold for a single operation.
 const LOCK_ATTEMPT_COUNT: usize = 64;
+/// From this many open operations, only the combiner takes the lock for queued inputs.
+const MIN_COMBINING_OPERATIONS: usize = 128;
 
 thread_local! {
-    /// Keeps the allocations of `Effects` between operations.
-    static REUSABLE_EFFECTS: Cell<Effects> = Cell::default();
+    /// Keeps the allocations between operations.
+    static REUSABLE_RESULTS: Cell<Results> = Cell::default();
 }
 
 pub(crate) struct Driver {
-    pub body_reserve: BodyReserve,
     clock_origin: Instant,
     layout: VolumeLayout,
     /// Not `parking_lot`'s, whose fair unlock hands the lock to a thread that may wait for a CPU.
     state: Mutex<SharedState>,
-    /// Operations that the next holder of `state` submits.
-    submissions: Mutex<Vec<Submission>>,
+    inputs: Mutex<Inputs>,
+    /// As of the last lock hold.
+    open_operation_count: AtomicUsize,
     /// Once set, a notification may reach no worker.
     has_worker_exited: AtomicBool,
-    /// By worker.
+    /// By worker, like `signals`.
+    inboxes: Vec<Mutex<Inbox>>,
     signals: Vec<WorkerSignal>,
 }
 
@@ -67,11 +79,9 @@ pub(crate) enum UpdateInput {
     Pending(OutcomeReceiver),
 }
 
-/// What a worker must do next, besides its commands.
-struct Instructions {
-    is_stopping: bool,
-    /// When the worker must call `exchange` again.
-    deadline: Timestamp,
+/// `ExitGuard` needs the state after a panic, so poisoning is ignored.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Driver {
@@ -83,9 +93,12 @@ impl Driver {
         self.clock_origin.elapsed()
     }
 
-    /// `ExitGuard` needs the state after a panic, so poisoning is ignored.
-    fn lock_state(&self) -> MutexGuard<'_, SharedState> {
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    fn get_combiner(&self) -> usize {
+        self.signals.len() - 1
+    }
+
+    fn is_combining(&self) -> bool {
+        self.open_operation_count.load(Ordering::Relaxed) >= MIN_COMBINING_OPERATIONS
     }
 
     fn try_lock_state(&self) -> Option<MutexGuard<'_, SharedState>> {
@@ -99,72 +112,61 @@ impl Driver {
         }
     }
 
-    fn lock_submissions(&self) -> MutexGuard<'_, Vec<Submission>> {
-        self.submissions.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    /// Runs `input` under the lock, then performs the state machine's outputs outside it.
+    /// Runs the queued inputs and then `input` under the lock, and delivers the results outside it.
     fn apply_input<T>(&self, input: impl FnOnce(&mut SharedState, Timestamp) -> T) -> T {
-        self.apply_input_then(input, |_, result| result)
+        self.apply_locked_input(lock(&self.state), input)
     }
 
-    /// Like `apply_input`, and runs `read_output` in the same lock hold, once the outputs are queued.
-    fn apply_input_then<T, U>(
-        &self,
-        input: impl FnOnce(&mut SharedState, Timestamp) -> T,
-        read_output: impl FnOnce(&mut SharedState, T) -> U,
-    ) -> U {
-        self.apply_locked_input(self.lock_state(), input, read_output)
-    }
-
-    fn apply_locked_input<T, U>(
+    fn apply_locked_input<T>(
         &self,
         mut state: MutexGuard<'_, SharedState>,
         input: impl FnOnce(&mut SharedState, Timestamp) -> T,
-        read_output: impl FnOnce(&mut SharedState, T) -> U,
-    ) -> U {
+    ) -> T {
         // Taken, not borrowed: a task's waker may call into the volume, and so may a thread-local destructor.
-        let mut effects = REUSABLE_EFFECTS.try_with(Cell::take).unwrap_or_default();
+        let mut results = REUSABLE_RESULTS.try_with(Cell::take).unwrap_or_default();
         let now = self.get_time();
         // Before any other input, so that each thread's calls take effect in order.
-        std::mem::swap(&mut state.submissions, &mut self.lock_submissions());
-        state.apply_submissions(now, &mut effects);
-        let result = input(&mut state, now);
-        state.collect_effects(now, &mut effects);
-        let output = read_output(&mut state, result);
+        std::mem::swap(&mut state.inputs, &mut lock(&self.inputs));
+        state.apply_inputs(now, &mut results);
+        let output = input(&mut state, now);
+        let workers = self.publish_outputs(&mut state, now, &mut results);
         drop(state);
-        effects.perform(&self.signals, &self.body_reserve);
-        let _ = REUSABLE_EFFECTS.try_with(|cell| cell.set(effects));
+        workers.into_iter().for_each(|worker| self.signals[worker].notify());
+        results.deliver();
+        let _ = REUSABLE_RESULTS.try_with(|cell| cell.set(results));
         output
     }
 
     /// Submits `operation`, or completes it with the error that its validation returned.
     pub fn submit(&self, operation: Result<Operation, Error>) -> OutcomeReceiver {
+        self.queue_submission(Submission::Start(operation))
+    }
+
+    fn queue_submission(&self, submission: Submission) -> OutcomeReceiver {
         let (sender, receiver) = oneshot::channel();
         let request = Request { sender, submit_time: self.get_time() };
-        let mut submissions = self.lock_submissions();
-        submissions.push((operation, request));
-        let queued_count = submissions.len();
-        drop(submissions);
+        let mut inputs = lock(&self.inputs);
+        inputs.submissions.push((submission, request));
+        let queued_count = inputs.submissions.len();
+        drop(inputs);
         if queued_count >= MAX_QUEUED_SUBMISSIONS {
             self.apply_input(|_, _| ());
         } else if queued_count == 1 {
-            // A caller that sleeps on the lock cannot submit, which starves the batches. Any holder of the
-            // lock applies the queue, and the notification makes sure that there is one.
-            match (0..LOCK_ATTEMPT_COUNT).find_map(|_| self.try_lock_state()) {
-                Some(state) => self.apply_locked_input(state, |_, _| (), |_, ()| ()),
-                None => self.notify_or_apply(),
-            }
+            self.request_lock_hold();
         }
         receiver
     }
 
-    /// Leaves the queued submissions to the last worker, which serves the cache array if there is one.
-    fn notify_or_apply(&self) {
-        if self.has_worker_exited.load(Ordering::SeqCst) {
+    /// Makes sure that some thread applies the queued inputs. It does not sleep on the lock, because a
+    /// caller that sleeps cannot submit, which starves the batches.
+    fn request_lock_hold(&self) {
+        let attempt_count = if self.is_combining() { 0 } else { LOCK_ATTEMPT_COUNT };
+        if let Some(state) = (0..attempt_count).find_map(|_| self.try_lock_state()) {
+            self.apply_locked_input(state, |_, _| ());
+        } else if self.has_worker_exited.load(Ordering::SeqCst) {
             self.apply_input(|_, _| ());
         } else {
-            self.signals[self.signals.len() - 1].notify();
+            self.signals[self.get_combiner()].notify();
         }
     }
 
@@ -183,14 +185,8 @@ impl Driver {
         })
     }
 
-    /// Also works while closing, because the update is an open operation.
     pub fn finish_update(&self, id: OperationId, decision: UpdateDecision) -> OutcomeReceiver {
-        let (sender, receiver) = oneshot::channel();
-        self.apply_input(|state, now| match &mut state.volume {
-            Some(volume) => volume.finish_update(now, id, decision, Request { sender, submit_time: now }),
-            None => drop(sender.send(Err(state.create_closed_error()))),
-        });
-        receiver
+        self.queue_submission(Submission::FinishUpdate(id, decision))
     }
 
     pub fn cancel_update(&self, id: OperationId) {
@@ -203,7 +199,7 @@ impl Driver {
     }
 
     pub fn get_metrics(&self) -> Metrics {
-        let state = self.lock_state();
+        let state = lock(&self.state);
         let mut metrics = state.metrics.clone();
         metrics.0.connected_member_count = state.links.iter().map(|links| links.connected_count as u64).sum();
         if let Some(volume) = &state.volume {
@@ -215,27 +211,27 @@ impl Driver {
         metrics
     }
 
-    /// Hands over `worker`'s events, and fills the empty `commands` with what is queued for its arrays.
-    fn exchange(
-        &self,
-        worker: usize,
-        events: &mut Vec<(usize, ArrayEvent)>,
-        commands: &mut Vec<(usize, ArrayCommand)>,
-    ) -> Instructions {
-        let deliver_events = |state: &mut SharedState, now| {
-            let Some(volume) = &mut state.volume else {
-                events.clear();
-                return now;
-            };
-            for (array, event) in events.drain(..) {
-                volume.handle_event(now, array, event);
+    /// Queues `worker`'s events. The combiner also applies what the other threads have left to it.
+    fn submit_events(&self, worker: usize, events: &mut Vec<(usize, ArrayEvent)>) {
+        if worker == self.get_combiner() {
+            let mut inputs = lock(&self.inputs);
+            inputs.events.append(events);
+            let is_empty = inputs.is_empty();
+            drop(inputs);
+            if !is_empty {
+                self.apply_input(|_, _| ());
             }
-            if worker == TIMER_WORKER && volume.poll_timeout().is_some_and(|deadline| deadline <= now) {
-                volume.handle_timeout(now);
-            }
-            now
-        };
-        self.apply_input_then(deliver_events, |state, now| state.take_commands(now, worker, commands))
+        } else if !events.is_empty() {
+            lock(&self.inputs).events.append(events);
+            self.request_lock_hold();
+        }
+    }
+
+    fn run_timers(&self) {
+        self.apply_input(|state, now| {
+            lock(&self.inboxes[TIMER_WORKER]).timer_deadline = Timestamp::MAX;
+            state.run_timers(now);
+        });
     }
 
     fn record_worker_exit(&self, has_failed: bool) {

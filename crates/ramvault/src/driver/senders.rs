@@ -1,23 +1,51 @@
-//! Threads that encrypt and write the cache array's frames when one thread cannot keep up
+//! Threads that encode the cache array's entries, write its frames and wake its callers when one thread cannot keep up
 //! (`journal/sender-threads.md`).
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::time::{Duration, Instant};
 
-use ramvault_protocol::Timestamp;
+use crossbeam_channel::{Receiver, Sender, TryRecvError, unbounded};
+use ramvault_protocol::{EncodeJob, EncodedEntry, Timestamp};
 use ramvault_transport::SendJob;
 
 use super::Driver;
+use super::results::Results;
 
 const RATE_WINDOW: Duration = Duration::from_millis(10);
 
+pub(super) enum Job {
+    Encode(EncodeJob),
+    Send(SendJob),
+    Deliver(Results),
+}
+
+pub(super) enum FinishedJob {
+    Encode(EncodedEntry),
+    Send(SendJob),
+}
+
+impl Job {
+    fn run(self) -> Option<FinishedJob> {
+        match self {
+            Self::Encode(job) => Some(FinishedJob::Encode(job.run())),
+            Self::Send(mut job) => {
+                job.run();
+                Some(FinishedJob::Send(job))
+            }
+            Self::Deliver(mut results) => {
+                results.deliver();
+                None
+            }
+        }
+    }
+}
+
 /// Dropping it ends the threads.
 pub(super) struct SenderPool {
-    /// By thread. A link has at most one job, which bounds the queues.
-    job_queues: Vec<Sender<SendJob>>,
-    finished_jobs: Receiver<SendJob>,
+    /// Bounded by the writer's window, the open operations, and one job for each link.
+    job_queue: Sender<Job>,
+    finished_jobs: Receiver<FinishedJob>,
     /// The writes per `RATE_WINDOW` from which the threads are used.
     min_write_count: u64,
     window_end: Timestamp,
@@ -38,24 +66,22 @@ pub(super) struct SenderSetup {
 impl SenderPool {
     pub fn start(driver: &Arc<Driver>, setup: SenderSetup) -> io::Result<Self> {
         let SenderSetup { thread_count, min_writes_per_s, polling_duration, cpus, worker } = setup;
-        let (finished_queue, finished_jobs) = channel();
-        let start_thread = |index| {
-            let (job_queue, jobs) = channel();
-            let (driver, finished_queue) = (Arc::clone(driver), finished_queue.clone());
+        let ((job_queue, jobs), (finished_queue, finished_jobs)) = (unbounded(), unbounded());
+        for index in 0..thread_count {
+            let (driver, jobs, finished_queue) = (Arc::clone(driver), jobs.clone(), finished_queue.clone());
             let cpus = cpus.clone();
             std::thread::Builder::new().name(format!("ramvault-send{index}")).spawn(move || {
                 crate::set_thread_cpus(&cpus);
-                while let Some(mut job) = receive_job(&jobs, polling_duration) {
-                    job.run();
-                    // This fails only once the worker has exited.
-                    let _ = finished_queue.send(job);
-                    driver.signals[worker].notify();
+                while let Some(job) = receive_job(&jobs, polling_duration) {
+                    // The send fails only once the worker has exited.
+                    if job.run().is_some_and(|job| finished_queue.send(job).is_ok()) {
+                        driver.signals[worker].notify();
+                    }
                 }
             })?;
-            Ok(job_queue)
-        };
+        }
         Ok(Self {
-            job_queues: (0..thread_count).map(start_thread).collect::<io::Result<_>>()?,
+            job_queue,
             finished_jobs,
             min_write_count: (min_writes_per_s as f64 * RATE_WINDOW.as_secs_f64()) as u64,
             window_end: Timestamp::ZERO,
@@ -78,17 +104,16 @@ impl SenderPool {
         self.write_count.max(self.previous_write_count) >= self.min_write_count
     }
 
-    pub fn submit_job(&self, job: SendJob) {
-        let queue = &self.job_queues[job.link_index() % self.job_queues.len()];
-        queue.send(job).expect("a sender thread runs until its queue is dropped");
+    pub fn submit_job(&self, job: Job) {
+        self.job_queue.send(job).expect("a sender thread runs until its queue is dropped");
     }
 
-    pub fn poll_finished_job(&self) -> Option<SendJob> {
+    pub fn poll_finished_job(&self) -> Option<FinishedJob> {
         self.finished_jobs.try_recv().ok()
     }
 }
 
-fn receive_job(jobs: &Receiver<SendJob>, polling_duration: Duration) -> Option<SendJob> {
+fn receive_job(jobs: &Receiver<Job>, polling_duration: Duration) -> Option<Job> {
     let start = Instant::now();
     loop {
         match jobs.try_recv() {

@@ -4,30 +4,18 @@ use std::mem;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use ramvault_protocol::volume::{Body, Operation, Outcome, VolumeError, VolumeState, VolumeStatus};
+use ramvault_protocol::volume::{Outcome, VolumeError, VolumeState, VolumeStatus};
 use ramvault_protocol::{ArrayCommand, Epoch, Timestamp};
 
-use super::inbox::{BatchPolicy, Inbox};
-use super::signal::WorkerSignal;
-use super::{Instructions, TIMER_WORKER};
-use crate::body_reserve::BodyReserve;
+use super::inputs::{Inputs, Request, Submission};
+use super::results::{AttachSender, Results};
 use crate::metrics::Metrics;
-use crate::operation::OutcomeSender;
 use crate::{ArrayName, ConnectionFailures, Error, UnavailableCause};
 
 /// How long close waits for write-back. The next signer writes back whatever remains.
 const CLOSE_WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(super) type AttachSender = oneshot::Sender<Result<Epoch, Error>>;
-
-/// The context of one operation in the `VolumeState`.
-pub(super) struct Request {
-    pub sender: OutcomeSender,
-    pub submit_time: Timestamp,
-}
-
-/// An operation, or the error that its validation returned.
-pub(super) type Submission = (Result<Operation, Error>, Request);
+/// What one prefetch loads must stay in the first-level cache.
+const PREFETCH_CHUNK_LENGTH: usize = 32;
 
 /// One array's sessions, as its worker last reported them.
 #[derive(Clone, Default)]
@@ -53,45 +41,22 @@ pub(super) struct SharedState {
     pub volume: Option<VolumeState<Request>>,
     pub metrics: Metrics,
     /// Empty between lock holds.
-    pub submissions: Vec<Submission>,
+    pub inputs: Inputs,
     /// By array.
     pub links: Vec<ArrayLinks>,
+    /// By worker, and empty between lock holds.
+    pub commands: Vec<Vec<(usize, ArrayCommand)>>,
+    /// The deadline that the timer worker knows.
+    pub timer_deadline: Timestamp,
+    /// The worker that was last left some results.
+    pub last_handoff_worker: usize,
     /// The worker of each array.
     array_workers: Vec<usize>,
-    /// By worker.
-    inboxes: Vec<Inbox>,
-    /// Workers whose inbox has become notified in this lock hold.
-    workers_to_notify: Vec<usize>,
-    /// The deadline that the timer worker knows.
-    timer_deadline: Timestamp,
     phase: Phase,
     running_worker_count: usize,
     has_worker_failed: bool,
     attach_sender: Option<AttachSender>,
     close_senders: Vec<oneshot::Sender<()>>,
-}
-
-/// The outputs of one lock hold that are too slow to perform under the lock.
-#[derive(Default)]
-pub(super) struct Effects {
-    workers_to_notify: Vec<usize>,
-    completions: Vec<(OutcomeSender, Result<Outcome, Error>)>,
-    attach_completion: Option<(AttachSender, Result<Epoch, Error>)>,
-    released_bodies: Vec<Body>,
-}
-
-impl Effects {
-    pub fn perform(&mut self, signals: &[WorkerSignal], body_reserve: &BodyReserve) {
-        self.workers_to_notify.drain(..).for_each(|worker| signals[worker].notify());
-        body_reserve.recycle_bodies(&mut self.released_bodies);
-        // A send fails only if the caller has dropped its future.
-        for (sender, result) in self.completions.drain(..) {
-            let _ = sender.send(result);
-        }
-        if let Some((sender, result)) = self.attach_completion.take() {
-            let _ = sender.send(result);
-        }
-    }
 }
 
 impl SharedState {
@@ -100,11 +65,11 @@ impl SharedState {
         Self {
             volume: Some(volume),
             metrics: Metrics::default(),
-            submissions: Vec::new(),
+            inputs: Inputs::default(),
             links: vec![ArrayLinks::default(); array_workers.len()],
-            inboxes: (0..worker_count).map(|_| Inbox::new(array_workers.len())).collect(),
+            commands: vec![Vec::new(); worker_count],
             array_workers,
-            workers_to_notify: Vec::new(),
+            last_handoff_worker: 0,
             timer_deadline: Timestamp::MAX,
             phase: Phase::Open,
             running_worker_count: worker_count,
@@ -142,46 +107,83 @@ impl SharedState {
         error
     }
 
-    pub fn apply_submissions(&mut self, now: Timestamp, effects: &mut Effects) {
-        let mut submissions = mem::take(&mut self.submissions);
-        for (operation, request) in submissions.drain(..) {
-            match (self.get_open_volume(), operation) {
-                (Ok(volume), Ok(operation)) => volume.submit(now, operation, request),
-                (Err(error), _) | (_, Err(error)) => {
-                    self.metrics.record_error(&error);
-                    effects.completions.push((request.sender, Err(error)));
+    pub fn apply_inputs(&mut self, now: Timestamp, results: &mut Results) {
+        let mut inputs = mem::take(&mut self.inputs);
+        if let Some(volume) = &mut self.volume {
+            let mut events = inputs.events.drain(..);
+            while events.len() > 0 {
+                volume.prefetch_events(&events.as_slice()[..events.len().min(PREFETCH_CHUNK_LENGTH)]);
+                for (array, event) in events.by_ref().take(PREFETCH_CHUNK_LENGTH) {
+                    volume.handle_event(now, array, event);
                 }
             }
         }
-        self.submissions = submissions;
+        inputs.events.clear();
+        let mut submissions = inputs.submissions.drain(..);
+        while submissions.len() > 0 {
+            if let Some(volume) = &self.volume {
+                let chunk = submissions.as_slice().iter().take(PREFETCH_CHUNK_LENGTH);
+                volume.prefetch_operations(chunk.filter_map(|(submission, _)| submission.get_operation()));
+            }
+            for (submission, request) in submissions.by_ref().take(PREFETCH_CHUNK_LENGTH) {
+                self.apply_submission(now, submission, request, results);
+            }
+        }
+        drop(submissions);
+        self.inputs = inputs;
     }
 
-    pub fn collect_effects(&mut self, now: Timestamp, effects: &mut Effects) {
+    fn apply_submission(
+        &mut self,
+        now: Timestamp,
+        submission: Submission,
+        request: Request,
+        results: &mut Results,
+    ) {
+        let error = match submission {
+            Submission::Start(operation) => match (self.get_open_volume(), operation) {
+                (Ok(volume), Ok(operation)) => return volume.submit(now, operation, request),
+                (Err(error), _) | (_, Err(error)) => error,
+            },
+            // Also while closing, because the update is an open operation.
+            Submission::FinishUpdate(id, decision) => match &mut self.volume {
+                Some(volume) => return volume.finish_update(now, id, decision, request),
+                None => self.create_closed_error(),
+            },
+        };
+        self.metrics.record_error(&error);
+        results.completions.push((request.sender, Err(error)));
+    }
+
+    pub fn run_timers(&mut self, now: Timestamp) {
+        self.timer_deadline = Timestamp::MAX;
+        if let Some(volume) = &mut self.volume {
+            volume.handle_timeout(now);
+        }
+    }
+
+    /// Fills `results` and `commands`. Returns whether an erasure has completed.
+    pub fn collect_outputs(&mut self, now: Timestamp, results: &mut Results) -> bool {
         self.advance_close(now);
+        let mut has_erasure = false;
         while let Some(completion) = self.volume.as_mut().and_then(VolumeState::poll_completion) {
             let Request { sender, submit_time } = completion.context;
             if let Ok(outcome) = &completion.result {
                 self.metrics.record_success(outcome, now.saturating_sub(submit_time));
+                has_erasure |= matches!(outcome, Outcome::Erased);
             }
-            effects.completions.push((sender, completion.result.map_err(|error| self.report_error(error))));
-        }
-        while let Some((array, command)) = self.volume.as_mut().and_then(VolumeState::poll_command) {
-            let worker = self.array_workers[array];
-            let policy = self.get_batch_policy(worker);
-            if self.inboxes[worker].push_command(now, array, command, policy) {
-                self.notify_worker(worker);
-            }
+            results.completions.push((sender, completion.result.map_err(|error| self.report_error(error))));
         }
         if let Some(volume) = &mut self.volume {
-            volume.take_released_bodies(&mut effects.released_bodies);
-        }
-        if self.get_deadline().is_some_and(|deadline| deadline < self.timer_deadline) {
-            self.notify_worker(TIMER_WORKER);
+            while let Some((array, command)) = volume.poll_command() {
+                self.commands[self.array_workers[array]].push((array, command));
+            }
+            volume.take_released_bodies(&mut results.released_bodies);
         }
         if self.attach_sender.is_some() {
-            effects.attach_completion = self.take_attach_completion();
+            results.attach_completion = self.take_attach_completion();
         }
-        effects.workers_to_notify.append(&mut self.workers_to_notify);
+        has_erasure
     }
 
     fn take_attach_completion(&mut self) -> Option<(AttachSender, Result<Epoch, Error>)> {
@@ -194,21 +196,11 @@ impl SharedState {
         Some((self.attach_sender.take()?, result))
     }
 
-    fn get_batch_policy(&self, worker: usize) -> BatchPolicy {
-        let Some(volume) = &self.volume else { return BatchPolicy::IMMEDIATE };
-        let layout = volume.get_layout();
-        let policy = BatchPolicy::for_home(volume.get_open_operation_count(), layout.home_count());
-        let is_cache_worker = layout.cache_array().is_some_and(|cache| self.array_workers[cache] == worker);
-        if is_cache_worker { policy.for_confirmation() } else { policy }
+    pub fn is_stopping(&self) -> bool {
+        self.phase == Phase::Stopping
     }
 
-    fn notify_worker(&mut self, worker: usize) {
-        if !mem::replace(&mut self.inboxes[worker].is_notified, true) {
-            self.workers_to_notify.push(worker);
-        }
-    }
-
-    fn get_deadline(&self) -> Option<Timestamp> {
+    pub fn get_deadline(&self) -> Option<Timestamp> {
         let volume_deadline = self.volume.as_ref()?.poll_timeout();
         match self.phase {
             Phase::WritingBack { deadline } => {
@@ -216,21 +208,6 @@ impl SharedState {
             }
             _ => volume_deadline,
         }
-    }
-
-    pub fn take_commands(
-        &mut self,
-        now: Timestamp,
-        worker: usize,
-        commands: &mut Vec<(usize, ArrayCommand)>,
-    ) -> Instructions {
-        let policy = self.get_batch_policy(worker);
-        let mut deadline = self.inboxes[worker].take_commands(now, policy, commands);
-        if worker == TIMER_WORKER {
-            self.timer_deadline = self.get_deadline().unwrap_or(Timestamp::MAX);
-            deadline = deadline.min(self.timer_deadline);
-        }
-        Instructions { is_stopping: self.phase == Phase::Stopping, deadline }
     }
 
     pub fn start_close(&mut self) -> oneshot::Receiver<()> {
@@ -258,13 +235,8 @@ impl SharedState {
         let is_serving = matches!(volume.get_status(), VolumeStatus::Serving { .. });
         if matches!(self.phase, Phase::WritingBack { deadline } if !is_serving || volume.is_idle() || deadline <= now)
         {
-            self.stop_workers();
+            self.phase = Phase::Stopping;
         }
-    }
-
-    fn stop_workers(&mut self) {
-        self.phase = Phase::Stopping;
-        (0..self.inboxes.len()).for_each(|worker| self.notify_worker(worker));
     }
 
     /// Returns the state machine, whose drop cancels any open operation, and the calls to `close`
@@ -275,7 +247,7 @@ impl SharedState {
     ) -> (Option<VolumeState<Request>>, Vec<oneshot::Sender<()>>) {
         self.running_worker_count -= 1;
         self.has_worker_failed |= has_failed;
-        self.stop_workers();
+        self.phase = Phase::Stopping;
         if let Some(volume) = &self.volume {
             self.metrics.0.set_volume_counters(volume.get_counters());
         }

@@ -12,18 +12,18 @@ use ramvault_protocol::{ArrayWriter, Epoch, Timestamp, WriterSetup};
 use ramvault_transport::{Endpoint, EndpointSetup};
 
 use super::array::ArrayConnection;
+use super::inbox::Inbox;
 use super::senders::{SenderPool, SenderSetup};
 use super::shared_state::SharedState;
 use super::signal::WorkerSignal;
 use super::worker::{ExitGuard, WAKER_TOKEN, Worker};
 use super::{Driver, reserve_descriptors};
-use crate::body_reserve::BodyReserve;
 use crate::{Addresses, Credential, Error, Options, set_thread_cpus};
 
 /// An epoll instance, its clone for the endpoints, and an eventfd.
 const DESCRIPTORS_PER_WORKER: usize = 3;
 
-/// How long the cache array's worker polls after its last traffic.
+/// How long a thread polls after its last command or job.
 const POLLING_DURATION: Duration = Duration::from_micros(500);
 
 type AttachReceiver = oneshot::Receiver<Result<Epoch, Error>>;
@@ -84,26 +84,28 @@ impl Driver {
 
         let (attach_sender, attach_receiver) = oneshot::channel();
         let volume = VolumeState::new(layout.clone(), options.create_volume_config(), Timestamp::ZERO);
+        let inboxes = (0..worker_count).map(|_| Mutex::new(Inbox::new(layout.array_count()))).collect();
         let state = Mutex::new(SharedState::new(volume, array_workers, attach_sender));
         let driver = Arc::new(Self {
-            body_reserve: BodyReserve::start(),
             clock_origin: Instant::now(),
             layout,
             state,
-            submissions: Mutex::default(),
+            inputs: Mutex::default(),
+            open_operation_count: 0.into(),
+            inboxes,
             has_worker_exited: false.into(),
             signals,
         });
 
-        let cache_polling_duration = if options.polling { POLLING_DURATION } else { Duration::ZERO };
+        let polling_duration = if options.polling { POLLING_DURATION } else { Duration::ZERO };
         if let Some(cache_arrays) = worker_arrays.get_mut(home_worker_count)
             && options.sender_thread_count > 0
         {
             let setup = SenderSetup {
                 thread_count: options.sender_thread_count,
                 min_writes_per_s: options.sender_thread_rate,
-                polling_duration: cache_polling_duration,
-                cpus: options.home_thread_cpus.clone(),
+                polling_duration,
+                cpus: options.sender_thread_cpus.clone(),
                 worker: home_worker_count,
             };
             cache_arrays[0].senders = Some(SenderPool::start(&driver, setup).map_err(convert_error)?);
@@ -112,8 +114,6 @@ impl Driver {
         // All workers exist before the first spawn, so that a failed spawn drops the others' guards too.
         let workers: Vec<_> = (polls.into_iter().zip(worker_arrays).enumerate())
             .map(|(index, (poll, arrays))| {
-                let polling_duration =
-                    if index == home_worker_count { cache_polling_duration } else { Duration::ZERO };
                 (Worker::new(index, poll, arrays, polling_duration), ExitGuard::new(Arc::clone(&driver)))
             })
             .collect();

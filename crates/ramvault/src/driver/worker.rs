@@ -8,8 +8,10 @@ use mio::{Events, Poll, Token};
 use ramvault_protocol::{ArrayCommand, ArrayEvent, Timestamp};
 use ramvault_transport::Endpoint;
 
-use super::Driver;
 use super::array::ArrayConnection;
+use super::outputs::Instructions;
+use super::results::Results;
+use super::{Driver, lock};
 
 pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
 const MAX_READINESS_EVENTS: usize = 256;
@@ -22,11 +24,11 @@ pub(super) struct Worker {
     /// How long to poll instead of sleep after traffic.
     polling_duration: Duration,
     polling_deadline: Timestamp,
-    /// When a batch of commands is due, or the volume's timers if this is the timer worker.
-    volume_deadline: Timestamp,
+    instructions: Instructions,
     readiness: Events,
     events: Vec<(usize, ArrayEvent)>,
     commands: Vec<(usize, ArrayCommand)>,
+    results: Results,
 }
 
 impl Worker {
@@ -37,39 +39,55 @@ impl Worker {
             arrays,
             polling_duration,
             polling_deadline: Timestamp::ZERO,
-            volume_deadline: Timestamp::ZERO,
+            instructions: Instructions {
+                is_stopping: false,
+                batch_deadline: Timestamp::ZERO,
+                timer_deadline: Timestamp::MAX,
+            },
             readiness: Events::with_capacity(MAX_READINESS_EVENTS),
             events: Vec::new(),
             commands: Vec::new(),
+            results: Results::default(),
         }
     }
 
     fn run(mut self, driver: &Driver) {
+        // Publishes the volume's first command and deadline.
+        driver.apply_input(|_, _| ());
         loop {
             self.wait_for_input(driver);
             let now = driver.get_time();
             for array in self.arrays.iter_mut().filter(|array| array.deadline <= now) {
                 array.receive(now, &mut self.events);
                 if let Some(links) = array.take_changed_links() {
-                    driver.lock_state().links[array.index] = links;
+                    lock(&driver.state).links[array.index] = links;
                 }
             }
             let is_notified = driver.signals[self.index].take_notification();
             if is_notified {
-                self.arrays.iter_mut().for_each(|array| array.finish_send_jobs(now));
+                self.arrays.iter_mut().for_each(|array| array.finish_jobs(now));
             }
-            if is_notified || !self.events.is_empty() || self.volume_deadline <= now {
-                let instructions = driver.exchange(self.index, &mut self.events, &mut self.commands);
-                if instructions.is_stopping {
+            if is_notified || !self.events.is_empty() || self.get_volume_deadline() <= now {
+                driver.submit_events(self.index, &mut self.events);
+                if self.instructions.timer_deadline <= now {
+                    driver.run_timers();
+                }
+                self.instructions = driver.read_inbox(self.index, &mut self.commands, &mut self.results);
+                self.arrays[0].offload_completions(now, &mut self.results);
+                self.results.deliver();
+                if self.instructions.is_stopping {
                     return self.arrays.iter_mut().for_each(|array| array.send_final_commit(now));
                 }
-                self.volume_deadline = instructions.deadline;
                 self.dispatch_commands(now);
             }
             for array in self.arrays.iter_mut().filter(|array| array.deadline <= now) {
                 array.send(now, &mut self.events);
             }
         }
+    }
+
+    fn get_volume_deadline(&self) -> Timestamp {
+        self.instructions.batch_deadline.min(self.instructions.timer_deadline)
     }
 
     fn dispatch_commands(&mut self, now: Timestamp) {
@@ -85,9 +103,15 @@ impl Worker {
     fn wait_for_input(&mut self, driver: &Driver) {
         let now = driver.get_time();
         let deadline =
-            self.arrays.iter().map(|array| array.deadline).fold(self.volume_deadline, Timestamp::min);
+            self.arrays.iter().map(|array| array.deadline).fold(self.get_volume_deadline(), Timestamp::min);
         let signal = &driver.signals[self.index];
-        let can_sleep = self.events.is_empty() && now >= self.polling_deadline && now < deadline;
+        let is_combiner = self.index == driver.get_combiner();
+        // Each of a read's ten replies would wake a sleeping thread. Under a heavy load they share wakeups.
+        let is_polling = now < self.polling_deadline
+            && (is_combiner
+                || !driver.is_combining()
+                    && self.arrays.iter().any(ArrayConnection::is_awaiting_read_replies));
+        let can_sleep = self.events.is_empty() && !is_polling && now < deadline;
         let timeout = match can_sleep && signal.prepare_sleep() {
             true => (deadline != Timestamp::MAX).then(|| deadline - now),
             false => Some(Duration::ZERO),
@@ -95,6 +119,10 @@ impl Worker {
         match self.poll.poll(&mut self.readiness, timeout) {
             Err(error) if error.kind() != ErrorKind::Interrupted => panic!("epoll_wait failed: {error}"),
             _ => signal.finish_sleep(),
+        }
+        if is_polling && !is_combiner && self.readiness.is_empty() {
+            // A member that this thread waits for may share its CPU.
+            std::thread::yield_now();
         }
         for event in self.readiness.iter().filter(|event| event.token() != WAKER_TOKEN) {
             self.arrays[Endpoint::get_endpoint_index(event.token())].handle_readiness(event);
