@@ -2,6 +2,7 @@
 
 mod arguments;
 mod commands;
+mod heap;
 mod nbd;
 mod output;
 mod progress;
@@ -11,11 +12,6 @@ mod volume_arguments;
 use std::process::ExitCode;
 
 use clap::Parser;
-
-/// Sector bodies are freed on other threads than allocate them, which makes glibc's allocator lock,
-/// trim and fault (journal/throughput.md).
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Durable, rollback-proof 4 KiB sectors, stored only in the RAM of enclaves.
 #[derive(Parser)]

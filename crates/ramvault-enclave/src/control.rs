@@ -68,7 +68,7 @@ pub struct Assignment {
 /// The CPUs on which an enclave runs. One that it cannot use only disables affinity and polling.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CpuAffinity {
-    /// While its traffic is light. Other members of its array share this CPU.
+    /// While its traffic is light. Other members share this CPU.
     pub shared_cpu: usize,
     /// Otherwise.
     pub bulk_cpus: Vec<usize>,

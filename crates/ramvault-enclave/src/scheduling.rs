@@ -85,11 +85,13 @@ impl Scheduling {
     fn select_cpus(&mut self, now: Timestamp, traffic_bytes: u64) -> Option<&[usize]> {
         let affinity = self.affinity.as_ref()?;
         let elapsed = now.saturating_sub(self.window_start.0);
+        // Judged before the window ends, so that a backlog is not processed on the shared CPU.
+        let bytes_per_s =
+            (traffic_bytes - self.window_start.1) as f64 / elapsed.max(RATE_WINDOW).as_secs_f64();
+        if bytes_per_s > affinity.max_shared_bytes_per_s as f64 {
+            self.bulk_until = now + BULK_HOLD_TIME;
+        }
         if elapsed >= RATE_WINDOW {
-            let bytes_per_s = (traffic_bytes - self.window_start.1) as f64 / elapsed.as_secs_f64();
-            if bytes_per_s > affinity.max_shared_bytes_per_s as f64 {
-                self.bulk_until = now + BULK_HOLD_TIME;
-            }
             self.window_start = (now, traffic_bytes);
         }
         let is_bulk = now < self.bulk_until;

@@ -12,20 +12,24 @@ const MIN_CPU_COUNT: usize = 16;
 /// The traffic at which a shared CPU is about half busy.
 const SHARED_CPU_BYTES_PER_S: u64 = 200_000_000;
 
-/// Disjoint CPUs for the threads of a signer on a local cluster's machine. Empty lists mean no affinity.
+/// CPUs for the threads of a signer on a local cluster's machine. Empty lists mean no affinity.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct SignerCpus {
     pub cache_thread: Vec<usize>,
     /// The threads that submit operations.
     pub callers: Vec<usize>,
+    pub sender_threads: Vec<usize>,
     /// Includes the home members' CPUs, which bulk traffic needs.
     pub home_threads: Vec<usize>,
 }
 
-/// The cache array's members share a few CPUs, each home's members share one, and a quarter of the
-/// CPUs is left to the signer. The last cache CPU takes the slots that a commit does not wait for.
+/// The cache array's members share a few CPUs, and about a third of the CPUs is left to the signer. The last
+/// cache CPU takes the slots that a commit does not wait for.
 pub(crate) struct CpuPlan {
     cache_cpus: Vec<usize>,
+    /// The cache array's members add these under bulk traffic.
+    overflow_cpus: Vec<usize>,
     home_cpus: Vec<usize>,
     signer_cpus: Vec<usize>,
     home_count: usize,
@@ -48,25 +52,32 @@ impl CpuPlan {
             return None;
         }
         cpus.rotate_left(rotation % cpu_count);
-        let signer_cpus = cpus.split_off(cpu_count - cpu_count / 4);
-        let home_cpus = cpus.split_off(cache_cpu_count.min(cpu_count / 2));
-        Some(Self { cache_cpus: cpus, home_cpus, signer_cpus, home_count })
+        let signer_cpus = cpus.split_off(cpu_count - cpu_count * 5 / 16);
+        let mut overflow_cpus = cpus.split_off(cache_cpu_count.min(cpu_count / 2));
+        let home_cpus = overflow_cpus.split_off(cpu_count / 8);
+        Some(Self { cache_cpus: cpus, overflow_cpus, home_cpus, signer_cpus, home_count })
     }
 
     pub fn get_signer_cpus(&self) -> SignerCpus {
-        let (callers, home_threads) = self.signer_cpus[1..].split_at(self.signer_cpus.len() / 4);
+        let (callers, sender_threads) = self.signer_cpus[1..].split_at(self.signer_cpus.len() / 3);
         SignerCpus {
             cache_thread: vec![self.signer_cpus[0]],
             callers: callers.to_vec(),
-            home_threads: [home_threads, &self.home_cpus].concat(),
+            sender_threads: sender_threads.to_vec(),
+            home_threads: [sender_threads, &self.overflow_cpus, &self.home_cpus].concat(),
         }
     }
 
     pub fn get_affinity(&self, id: SlotId, geometry: Geometry) -> CpuAffinity {
         let (slot, slot_count, eager_count) =
             (usize::from(id.slot), geometry.slot_count(), geometry.write_quorum());
+        // A read wakes each of these CPUs, and can do without any one of them.
+        let home_spread = slot_count.div_ceil(geometry.parity_count());
         let (shared_cpu, sharing_count) = match self.cache_cpus.split_last() {
-            _ if id.array < self.home_count => (self.home_cpus[id.array % self.home_cpus.len()], slot_count),
+            _ if id.array < self.home_count => (
+                self.home_cpus[(id.array * home_spread + slot % home_spread) % self.home_cpus.len()],
+                slot_count,
+            ),
             Some((_, eager_cpus @ [_, ..])) if slot < eager_count => {
                 (eager_cpus[slot % eager_cpus.len()], eager_count.div_ceil(eager_cpus.len()))
             }
@@ -74,10 +85,11 @@ impl CpuPlan {
             _ => (self.cache_cpus[0], slot_count),
         };
         // A mass refill of the homes must not delay the cache array's own.
-        let bulk_cpus = match id.array < self.home_count {
+        let mut bulk_cpus = match id.array < self.home_count {
             true => self.home_cpus.clone(),
-            false => [&self.cache_cpus[..], &self.signer_cpus].concat(),
+            false => [&self.cache_cpus[..], &self.overflow_cpus].concat(),
         };
+        bulk_cpus.retain(|&cpu| cpu != shared_cpu);
         CpuAffinity {
             shared_cpu,
             bulk_cpus,
@@ -98,13 +110,13 @@ mod tests {
                 .map(|slot| plan.get_affinity(SlotId { array, slot }, Geometry::STANDARD).shared_cpu)
         };
         assert_eq!(get_cpus(64), [15, 0, 0, 1, 1]);
-        assert_eq!(get_cpus(12), [5; 5]);
+        assert_eq!(get_cpus(12), [4, 5, 6, 7, 6]);
         let signer = plan.get_signer_cpus();
         assert_eq!(
-            [&signer.cache_thread[..], &signer.callers, &signer.home_threads[..2]].concat(),
-            [11, 12, 13, 14]
+            [&signer.cache_thread[..], &signer.callers, &signer.sender_threads].concat(),
+            [10, 11, 12, 13, 14]
         );
-        assert_eq!(plan.home_cpus, (2..=10).collect::<Vec<_>>());
+        assert_eq!(plan.home_cpus, (4..=9).collect::<Vec<_>>());
     }
 
     #[test]

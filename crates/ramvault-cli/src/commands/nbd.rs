@@ -43,6 +43,7 @@ async fn export_volume(arguments: Arguments) -> anyhow::Result<()> {
     };
     // The socket comes first, so that a bad path fences nobody. Early clients wait in its backlog.
     let (listener, _socket_file) = nbd::bind_private_socket(&arguments.socket)?;
+    crate::heap::prefault_heap(arguments.attach.cluster.open()?.load_credential()?.capacity());
     let volume = arguments.attach.attach().await?;
     let size = indicatif::HumanBytes(volume.capacity() * ramvault::SECTOR_BYTES as u64);
     eprintln!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display());

@@ -238,7 +238,15 @@ impl Enclave {
                         Some((key, Evidence { quote, certificate: self.certificate.clone() }));
                     self.send_assignment(&mut state);
                 }
-                Ok(Response::Done) => state.is_assigned = true,
+                Ok(Response::Done) => {
+                    state.is_assigned = true;
+                    // This thread starts the next enclave, which must stay off the CPUs of the commit path.
+                    if let Some(array) = state.array.as_ref().filter(|array| array.role == ArrayRole::Home)
+                        && let Some(affinity) = &array.members[usize::from(self.id.slot)].cpu_affinity
+                    {
+                        ramvault::set_thread_cpus(&affinity.bulk_cpus);
+                    }
+                }
                 Ok(Response::Status(status)) => {
                     state.status = Some((Instant::now(), status));
                     state.is_status_pending = false;

@@ -28,6 +28,9 @@ use crate::{
 const BOOT_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long all enclaves together have to answer a status request.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// Between the requests to two enclaves. Waking 845 at once delays cold reads by tens of milliseconds.
+const STATUS_INTERVAL: Duration = Duration::from_micros(200);
+const MAX_STATUS_SPREAD: Duration = Duration::from_millis(200);
 /// How long a status request waits for all slots that are in the middle of a restart.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -151,13 +154,17 @@ impl Supervisor {
         }
     }
 
-    /// Asks all enclaves at once, so that any number of paused ones costs one timeout.
+    /// Asks all enclaves before it waits, so that any number of paused ones costs one timeout.
     pub(crate) fn get_statuses(&self) -> Vec<SlotStatus> {
         let start = Instant::now();
         let runners: Vec<_> = self.runners.lock().values().cloned().collect();
         let enclaves: Vec<_> =
             runners.iter().map(|runner| runner.get_enclave_before(start + LOCK_TIMEOUT)).collect();
-        enclaves.iter().flatten().for_each(|enclave| enclave.request_status());
+        let interval = STATUS_INTERVAL.min(MAX_STATUS_SPREAD / enclaves.len().max(1) as u32);
+        for (index, enclave) in (0..).zip(enclaves.iter().flatten()) {
+            std::thread::sleep((start + interval * index).saturating_duration_since(Instant::now()));
+            enclave.request_status();
+        }
         let wait_for_report = |enclave: &Option<Arc<Enclave>>| {
             let status =
                 enclave.as_ref().and_then(|enclave| enclave.wait_for_status(start, start + STATUS_TIMEOUT));

@@ -1,12 +1,15 @@
-//! Slows refills when many start on one machine at once (`journal/refill-pacing.md`).
+//! Spreads restarts and slows refills when many start on one machine at once (`journal/refill-pacing.md`).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use ramvault_protocol::MemberConfig;
 
 /// Exits within this time count as one event.
-const EXIT_WINDOW: Duration = Duration::from_secs(2);
+const EXIT_WINDOW: Duration = Duration::from_secs(4);
+/// Between the restarts of two arrays. Three starts and their 70 handshakes take about 100 ms of CPU.
+const RESTART_INTERVAL: Duration = Duration::from_millis(40);
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(3);
 /// The joiners of one array share the decoding, and an array tolerates this many.
 const JOINERS_PER_ARRAY: usize = 3;
 /// Refills of this many arrays or fewer keep their configured pace.
@@ -18,12 +21,23 @@ const MIN_SECTORS_PER_S: usize = 100_000;
 #[derive(Default)]
 pub(super) struct RefillPacing {
     exit_times: VecDeque<Instant>,
+    /// By array, for the recent exits.
+    restart_times: BTreeMap<usize, Instant>,
 }
 
 impl RefillPacing {
     pub fn record_exit(&mut self, now: Instant) {
         while self.exit_times.pop_front_if(|time| now > *time + EXIT_WINDOW).is_some() {}
         self.exit_times.push_back(now);
+    }
+
+    /// Returns how long a member of `array` waits for its restart. The members of one array restart
+    /// together, so that they share a seal and the decoding.
+    pub fn schedule_restart(&mut self, now: Instant, array: usize) -> Duration {
+        self.restart_times.retain(|_, time| now <= *time + RESTART_INTERVAL * MAX_UNPACED_ARRAY_COUNT as u32);
+        let turn = self.restart_times.len().saturating_sub(MAX_UNPACED_ARRAY_COUNT - 1);
+        let delay = (RESTART_INTERVAL * turn as u32).min(MAX_RESTART_DELAY);
+        self.restart_times.entry(array).or_insert(now + delay).saturating_duration_since(now)
     }
 
     /// Limits the refill rate in `config` to one array's share of the machine.
@@ -51,6 +65,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn only_many_arrays_take_turns_to_restart() {
+        let (start, mut pacing) = (Instant::now(), RefillPacing::default());
+        let delays = [0, 1, 2, 3, 4, 5, 4, 0].map(|array| pacing.schedule_restart(start, array).as_millis());
+        assert_eq!(delays, [0, 0, 0, 0, 40, 80, 40, 0]);
+        assert_eq!(
+            (6..1000).map(|array| pacing.schedule_restart(start, array)).max(),
+            Some(MAX_RESTART_DELAY)
+        );
+        assert_eq!(pacing.schedule_restart(start + EXIT_WINDOW, 999), Duration::ZERO);
+    }
+
+    #[test]
     fn only_many_recent_exits_slow_a_refill() {
         let start = Instant::now();
         let get_config = |exit_count, elapsed_s| {
@@ -60,7 +86,7 @@ mod tests {
             config
         };
         assert_eq!(get_config(12, 0), MemberConfig::default());
-        assert_eq!(get_config(192, 3), MemberConfig::default());
+        assert_eq!(get_config(192, 5), MemberConfig::default());
         let config = get_config(192, 1);
         assert_eq!((config.min_refill_rate, config.refill_duration), (2_500, Duration::from_secs(20)));
     }

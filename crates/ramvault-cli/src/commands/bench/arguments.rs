@@ -37,6 +37,10 @@ pub struct Arguments {
     #[arg(long, value_name = "N", value_parser = parse_seconds)]
     seconds: Option<Duration>,
 
+    /// Run the same load for this many seconds first, unmeasured, which fills the read cache
+    #[arg(long, value_name = "N", value_parser = parse_seconds, conflicts_with = "trace")]
+    warm_up: Option<Duration>,
+
     /// Replay a CSV file with the header time_us,op,sector
     #[arg(long, value_name = "FILE", conflicts_with_all = ["op", "distribution", "sectors", "seed"])]
     trace: Option<PathBuf>,
@@ -74,7 +78,7 @@ pub struct Arguments {
     #[arg(long, help_heading = "Generator")]
     busy_wait: bool,
 
-    /// Whether the cache array's thread polls while it has traffic [default: by core count]
+    /// Whether the signer's threads poll while they wait for members [default: by core count]
     #[arg(long, value_name = "BOOL", value_parser = BoolishValueParser::new(), help_heading = "Signer")]
     polling: Option<bool>,
 
@@ -154,6 +158,14 @@ impl Arguments {
         Ok(Workload::Trace { trace, is_closed_loop: self.rate.is_some() })
     }
 
+    pub(super) fn create_warm_up(&self, workload: &Workload) -> Option<Workload> {
+        let mut warm_up = workload.clone();
+        let Workload::Synthetic { duration, seed, .. } = &mut warm_up else { return None };
+        // With the same seed, the run would find its cold sectors cached.
+        (*duration, *seed) = (self.warm_up?, !*seed);
+        Some(warm_up)
+    }
+
     pub(super) fn select_cpus(&self, cluster: &Cluster) -> SignerCpus {
         if self.no_affinity { SignerCpus::default() } else { cluster.get_layout().signer_cpus.clone() }
     }
@@ -171,6 +183,7 @@ impl Arguments {
             read_cache_sectors: self.read_cache_sectors.unwrap_or(defaults.read_cache_sectors),
             cache_thread_cpus: cpus.cache_thread.clone(),
             home_thread_cpus: cpus.home_threads.clone(),
+            sender_thread_cpus: cpus.sender_threads.clone(),
             sender_thread_count: self.sender_threads.map_or(defaults.sender_thread_count, usize::from),
             sender_thread_rate: self.sender_thread_rate.unwrap_or(defaults.sender_thread_rate),
             cache_writer: WriterConfig {

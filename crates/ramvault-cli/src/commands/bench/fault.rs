@@ -14,7 +14,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use super::arguments::parse_seconds;
 
 /// A status request wakes every enclave, so a shorter interval would disturb the measurement.
-const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+const STATUS_INTERVAL: Duration = Duration::from_millis(750);
 const SLEEP_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]

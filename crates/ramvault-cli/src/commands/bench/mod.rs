@@ -29,6 +29,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let credential = cluster.load_credential()?;
     let workload = arguments.create_workload(credential.capacity())?;
     let fault = arguments.fault.create_fault(&cluster, &workload)?;
+    crate::heap::prefault_heap(credential.capacity());
     arguments.attach.check_signer(&cluster)?;
 
     let addresses = cluster.get_addresses();
@@ -62,6 +63,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(error) = target.permanent_error() {
         bail!("the run ended early: {error}");
     }
+    // Otherwise the next run would begin with this one's write-back.
+    block_on(target.volume().close())?;
     fault_result.and(verification_result)
 }
 
@@ -82,6 +85,11 @@ fn measure_load(
     let is_finished = &AtomicBool::new(false);
     let options = arguments.create_load_options(arguments.select_cpus(cluster));
 
+    // Only its wrong answers count in the report.
+    let warm_up = arguments
+        .create_warm_up(workload)
+        .map(|warm_up| run_load(target, &warm_up, &options, &is_interrupted));
+
     let initial_cluster_cpu_s = cluster.get_status().get_cpu_seconds();
     let initial_signer_cpu_time = get_process_cpu_time();
     let start = Instant::now();
@@ -89,7 +97,8 @@ fn measure_load(
         let fault_thread =
             fault.map(|fault| scope.spawn(move || fault.inject_fault(cluster, start, is_finished)));
         scope.spawn(move || show_progress(workload.get_duration(), start, is_finished));
-        let load = run_load(target, workload, &options, &is_interrupted);
+        let mut load = run_load(target, workload, &options, &is_interrupted);
+        load.mismatch_count += warm_up.map_or(0, |warm_up| warm_up.mismatch_count);
         let elapsed_s = start.elapsed().as_secs_f64();
         let signer_cpu_cores = (get_process_cpu_time() - initial_signer_cpu_time).as_secs_f64() / elapsed_s;
         is_finished.store(true, Ordering::Relaxed);
