@@ -1,11 +1,13 @@
 """Runs single measurements. Each cluster starts on first use, and each report is measured once."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,6 +19,21 @@ PEAK_RATE = 20_000
 HEALTH_TIMEOUT_S = 120
 # Lets write-back and spare removal finish, so that they do not count against the next measurement.
 SETTLE_TIME_S = 1.5
+# A new signer has read 99% of the hot sectors after this long at PEAK_RATE.
+WARM_UP_ARGUMENT = "--warm-up=8"
+STEAL_COLUMN = 8
+
+
+def get_stolen_cpu_s() -> float:
+    """Returns how long this virtual machine's CPUs have waited for the hypervisor, in total."""
+    return int(Path("/proc/stat").read_text().split()[STEAL_COLUMN]) / os.sysconf("SC_CLK_TCK")
+
+
+def measure_with_steal(measure: Callable[[], Report]) -> Report:
+    start_s, initial_stolen_s = time.monotonic(), get_stolen_cpu_s()
+    report = measure()
+    stolen_cores = (get_stolen_cpu_s() - initial_stolen_s) / (time.monotonic() - start_s)
+    return report | {"stolen_cores": stolen_cores}
 
 
 @dataclass(frozen=True)
@@ -45,12 +62,15 @@ class Measurements:
         if name not in self.reports:
             self._prepare_cluster(up_arguments)
             print(f"Measuring {name}", file=sys.stderr)
-            self.reports[name] = json.loads(subprocess.check_output(self._build_bench_command(*arguments)))
+            command = self._build_bench_command(*arguments)
+            self.reports[name] = measure_with_steal(lambda: json.loads(subprocess.check_output(command)))
         return self.reports[name]
 
     def run_at_rate(self, operation: str, rate: int) -> Report:
         """Runs the default workload. A `rate` of 0 is a closed loop."""
-        report = self.run_bench(f"ramvault {operation} at {rate}", f"--op={operation}", f"--rate={rate}")
+        warm_up = WARM_UP_ARGUMENT if operation == "update" else "--warm-up=1"
+        arguments = [f"--op={operation}", f"--rate={rate}", warm_up]
+        report = self.run_bench(f"ramvault {operation} at {rate}", *arguments)
         report.update(series=f"ramvault {operation}", rate=rate)
         return report
 
@@ -94,7 +114,9 @@ class Measurements:
             print(f"Measuring {name}", file=sys.stderr)
             cluster = self._get_valkey(variant, self.settings.valkey_key_count)
             arguments = [f"--rate={rate}", f"--seconds={self.settings.duration_s}"]
-            report = cluster.run_load(*arguments, f"--connections={4 if rate else 8}")
+            report = measure_with_steal(
+                lambda: cluster.run_load(*arguments, f"--connections={4 if rate else 8}")
+            )
             self.reports[name] = report | {"series": f"Valkey write, {variant}", "rate": rate}
         return self.reports[name]
 

@@ -4,11 +4,11 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from generate_trace import PATTERNS
-from measurements import PEAK_RATE, Measurements
+from measurements import PEAK_RATE, WARM_UP_ARGUMENT, Measurements
 from valkey_cluster import Report
 
 CURVE_RATES = (5_000, PEAK_RATE, 50_000, 100_000, 200_000, 400_000, 600_000)
-MIN_FAULT_DURATION_S = 20
+MIN_FAULT_DURATIONS_S = {"kill": 26, "pause": 9}
 OVERLOAD_RATE = 2_000_000
 VALKEY_TLS_VARIANTS = ("TLS", "TLS TCP_NODELAY")
 
@@ -59,13 +59,15 @@ def measure_update(measurements: Measurements) -> Iterator[Check]:
     report = measurements.run_at_rate("update", PEAK_RATE)
     yield Check("update p99, us", report["p99_us"], maximum=1200)
     yield check_failures("update", report)
+    cold_start = measurements.run_bench("update without warm-up", "--op=update", f"--rate={PEAK_RATE}")
+    yield Check("update p99 with an empty read cache, us", cold_start["p99_us"])
     yield from check_valkey_latency(measurements, "update", report["p99_us"], 1)
 
 
 def measure_cpu(measurements: Measurements) -> Iterator[Check]:
     """Cores at 20,000 updates/s, with and without polling."""
     yield Check("cores", measurements.run_at_rate("update", PEAK_RATE)["cpu_cores"], maximum=6)
-    arguments = ["--op=update", f"--rate={PEAK_RATE}", "--polling=false"]
+    arguments = ["--op=update", f"--rate={PEAK_RATE}", "--polling=false", WARM_UP_ARGUMENT]
     report = measurements.run_bench("polling off", *arguments, up_arguments=("--polling-us=0",))
     yield Check("cores with polling off", report["cpu_cores"], maximum=3)
     yield Check("update p99 with polling off, us", report["p99_us"])
@@ -73,9 +75,9 @@ def measure_cpu(measurements: Measurements) -> Iterator[Check]:
 
 def measure_fault(measurements: Measurements, fault: str) -> Iterator[Check]:
     # The load must last until full redundancy; bench reports null otherwise.
-    duration_s = max(MIN_FAULT_DURATION_S, measurements.settings.duration_s)
+    duration_s = max(MIN_FAULT_DURATIONS_S[fault], measurements.settings.duration_s)
     arguments = ["--op=update", f"--rate={PEAK_RATE}", f"--seconds={duration_s}", f"--fault={fault}"]
-    report = measurements.run_bench(fault, *arguments, "--fault-at=1", "--verify")
+    report = measurements.run_bench(fault, *arguments, WARM_UP_ARGUMENT, "--fault-at=1", "--verify")
     recovery_s = report["recovery_s"]
     affected_seconds = report["seconds"][1 : None if recovery_s is None else int(recovery_s) + 2]
     yield Check("update p99, us", report["p99_us"], maximum=3000)
