@@ -1,6 +1,6 @@
 //! Assigns CPUs to the members of a local cluster (`journal/polling-and-affinity.md`).
 
-use ramvault::Geometry;
+use ramvault::{Geometry, Options};
 use ramvault_enclave::control::CpuAffinity;
 use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,18 @@ pub struct SignerCpus {
     pub sender_threads: Vec<usize>,
     /// Includes the home members' CPUs, which bulk traffic needs.
     pub home_threads: Vec<usize>,
+}
+
+impl SignerCpus {
+    /// Returns the default options with these CPUs.
+    pub fn create_options(&self) -> Options {
+        Options {
+            cache_thread_cpus: self.cache_thread.clone(),
+            home_thread_cpus: self.home_threads.clone(),
+            sender_thread_cpus: self.sender_threads.clone(),
+            ..Options::default()
+        }
+    }
 }
 
 /// The cache array's members share a few CPUs, and about a third of the CPUs is left to the signer. The last

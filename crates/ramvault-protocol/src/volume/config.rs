@@ -43,7 +43,8 @@ pub struct VolumeConfig {
     /// From this many written sectors per second, a clean line waits for a write to reuse it.
     pub line_reuse_rate: u64,
     pub write_routing: WriteRouting,
-    /// `Automatic` writes directly while this many writes and releases are uncommitted in the cache array.
+    /// `Automatic` writes directly while this many writes and releases are uncommitted in the cache array,
+    /// and sequential writes while half as many operations are open.
     pub direct_write_backlog: usize,
     /// `Automatic` writes directly while callers write more sectors per second than this.
     pub direct_write_rate: u64,

@@ -32,8 +32,10 @@ impl<C> VolumeState<C> {
             if let Operation::Write(SectorWrite { body: Some(body), .. }) = operation {
                 prefetch_body(body);
             }
-            if let Operation::Read { sector } | Operation::Write(SectorWrite { sector, .. }) = operation {
-                self.sectors.prefetch_sector(*sector as u32);
+            if let Operation::Read { sector } | Operation::Write(SectorWrite { sector, .. }) = operation
+                && let Some(key) = self.sectors.find_key(*sector as u32)
+            {
+                self.sectors.prefetch_entry(key);
             }
         }
     }

@@ -116,6 +116,13 @@ impl<C> VolumeState<C> {
             || self.config.write_routing == WriteRouting::Automatic && self.exceeds_cache_capacity()
     }
 
+    /// A sequential write never reuses its line, and enough of them fill the homes' batches.
+    fn is_deep_scan(&self, sector: u32) -> bool {
+        let is_being_written = |key| !self.is_committed(self.sectors[key].last_write);
+        self.scheduler.get_open_count() >= self.config.direct_write_backlog / 2
+            && self.sectors.find_key(sector.wrapping_sub(1)).is_some_and(is_being_written)
+    }
+
     fn get_open_direct_write(&self, key: EntryKey, cache: usize) -> Option<WritePosition> {
         Some(self.sectors[key].last_write).filter(|&write| write.array != cache && !self.is_committed(write))
     }
@@ -137,6 +144,7 @@ impl<C> VolumeState<C> {
                 target.is_discard
                     || self.get_open_direct_write(target.entry, cache).is_some()
                     || self.is_bulk_load()
+                    || self.is_deep_scan(entry.sector)
                     || !self.lines.waiters.is_empty()
                     || !self.has_lines_for(id)
             }

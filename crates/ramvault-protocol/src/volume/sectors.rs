@@ -80,10 +80,8 @@ impl SectorTable {
         self.entries.prefetch(key);
     }
 
-    pub fn prefetch_sector(&self, sector: u32) {
-        if let Some(&key) = self.index[select_shard(sector)].get(&sector) {
-            self.entries.prefetch(key);
-        }
+    pub fn find_key(&self, sector: u32) -> Option<EntryKey> {
+        self.index[select_shard(sector)].get(&sector).copied()
     }
 
     /// Finds or creates the entry of `sector`, and pins it.

@@ -190,11 +190,11 @@ fn a_backlog_or_a_high_rate_switches_to_direct_writes_until_it_ends() {
         let mut world = World::new(64, 2, Some(1_024), config);
         let signer = world.attach_signer();
         for sector in 0..30 {
-            world.write(signer, sector);
+            world.write(signer, 2 * sector);
         }
         world.run_all_arrays(signer);
         world.advance_time(signer, Duration::from_millis(20));
-        world.write(signer, 30);
+        world.write(signer, 60);
         let counters = world.signers[signer].state.get_counters();
         assert_eq!((counters.cache_write_count, counters.direct_write_count), (11, 20));
     }
@@ -206,15 +206,29 @@ fn a_persistent_backlog_keeps_writes_direct_for_a_while() {
     let mut world = World::new(64, 2, Some(1_024), config);
     let signer = world.attach_signer();
     for sector in 0..30 {
-        world.write(signer, sector);
+        world.write(signer, 2 * sector);
         world.advance_time(signer, Duration::from_millis(10));
     }
     world.run_all_arrays(signer);
-    for (sector, expected_counts) in [(30, (10, 21)), (31, (11, 21))] {
+    for (sector, expected_counts) in [(60, (10, 21)), (62, (11, 21))] {
         world.write(signer, sector);
         let counters = world.signers[signer].state.get_counters();
         assert_eq!((counters.cache_write_count, counters.direct_write_count), expected_counts);
         world.advance_time(signer, Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn only_a_deep_queue_of_sequential_writes_bypasses_the_cache_array() {
+    for (stride, expected_counts) in [(1, (9, 6)), (2, (15, 0))] {
+        let config = VolumeConfig { direct_write_backlog: 20, ..VolumeConfig::default() };
+        let mut world = World::new(64, 2, Some(1_024), config);
+        let signer = world.attach_signer();
+        for index in 0..15 {
+            world.write(signer, stride * index);
+        }
+        let counters = world.signers[signer].state.get_counters();
+        assert_eq!((counters.cache_write_count, counters.direct_write_count), expected_counts);
     }
 }
 

@@ -171,7 +171,7 @@ impl Arguments {
     }
 
     pub(super) fn create_volume_options(&self, cpus: &SignerCpus) -> Options {
-        let defaults = Options::default();
+        let defaults = cpus.create_options();
         Options {
             polling: self.polling.unwrap_or(defaults.polling),
             write_routing: match self.write_routing {
@@ -181,9 +181,6 @@ impl Arguments {
             },
             home_thread_count: self.home_threads.map(NonZero::get),
             read_cache_sectors: self.read_cache_sectors.unwrap_or(defaults.read_cache_sectors),
-            cache_thread_cpus: cpus.cache_thread.clone(),
-            home_thread_cpus: cpus.home_threads.clone(),
-            sender_thread_cpus: cpus.sender_threads.clone(),
             sender_thread_count: self.sender_threads.map_or(defaults.sender_thread_count, usize::from),
             sender_thread_rate: self.sender_thread_rate.unwrap_or(defaults.sender_thread_rate),
             cache_writer: WriterConfig {
