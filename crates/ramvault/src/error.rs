@@ -77,6 +77,13 @@ impl Error {
     }
 
     /// Returns whether the operation had no effect and the same call can succeed later.
+    ///
+    /// ```
+    /// use ramvault::{Error, Overload};
+    ///
+    /// assert!(Error::Overloaded { cause: Overload::OpenOperations { limit: 1 } }.is_retryable());
+    /// assert!(!Error::Fenced { epoch: 2 }.is_retryable());
+    /// ```
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Unavailable { .. } | Self::Overloaded { .. })
     }

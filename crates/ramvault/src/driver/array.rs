@@ -71,8 +71,9 @@ impl ArrayConnection {
         if let Some(senders) = self.senders.as_mut().filter(|_| !results.completions.is_empty())
             && senders.is_needed(now)
         {
-            let completions = std::mem::take(&mut results.completions);
-            senders.submit_job(Job::Deliver(Results { completions, ..Results::default() }));
+            let mut offloaded = Results::default();
+            results.move_completions_to(&mut offloaded, usize::MAX);
+            senders.submit_job(Job::Deliver(offloaded));
         }
     }
 

@@ -10,6 +10,7 @@
 
 mod array;
 mod descriptors;
+mod erasure_barrier;
 mod inbox;
 mod inputs;
 mod outputs;

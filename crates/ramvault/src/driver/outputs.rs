@@ -32,7 +32,7 @@ impl Driver {
         now: Timestamp,
         results: &mut Results,
     ) -> Workers {
-        let has_erasure = state.collect_outputs(now, results);
+        state.collect_outputs(now, results);
         let open_count = state.volume.as_ref().map_or(0, |volume| volume.get_open_operation_count());
         self.open_operation_count.store(open_count, Ordering::Relaxed);
         let mut workers = Workers::new();
@@ -46,13 +46,13 @@ impl Driver {
             lock(&self.inboxes[TIMER_WORKER]).timer_deadline = deadline;
             workers.push(TIMER_WORKER);
         }
-        if state.is_stopping() || has_erasure {
-            // An erased value may be among the bodies of an earlier handoff, and a worker may have failed.
+        if state.is_stopping() {
+            // A worker that has failed would never deliver its results.
             for (worker, inbox) in self.inboxes.iter().enumerate() {
                 let mut inbox = lock(inbox);
                 inbox.results.move_to(results, usize::MAX);
-                inbox.is_stopping = state.is_stopping();
-                workers.extend(inbox.is_stopping.then_some(worker));
+                inbox.is_stopping = true;
+                workers.push(worker);
             }
         } else if self.is_combining() && self.get_combiner() > 0 {
             self.hand_off_results(&mut state.last_handoff_worker, results, &mut workers);
@@ -84,7 +84,7 @@ impl Driver {
         }
         // The combiner passes these to its sender threads, if they run.
         if !results.completions.is_empty() {
-            lock(&self.inboxes[combiner]).results.completions.append(&mut results.completions);
+            results.move_completions_to(&mut lock(&self.inboxes[combiner]).results, usize::MAX);
             workers.push(combiner);
         }
     }

@@ -1,9 +1,12 @@
 //! The outputs of the volume that are too slow to deliver under its lock.
 
+use std::sync::Arc;
+
 use futures_channel::oneshot;
 use ramvault_protocol::Epoch;
 use ramvault_protocol::volume::{Body, Outcome};
 
+use super::erasure_barrier::ErasureBarrier;
 use crate::Error;
 use crate::operation::OutcomeSender;
 
@@ -14,6 +17,8 @@ pub(super) struct Results {
     pub released_bodies: Vec<Body>,
     pub completions: Vec<(OutcomeSender, Result<Outcome, Error>)>,
     pub attach_completion: Option<(AttachSender, Result<Epoch, Error>)>,
+    /// Last, so that it is dropped after the values.
+    pub barriers: Vec<Arc<ErasureBarrier>>,
 }
 
 impl Results {
@@ -23,8 +28,17 @@ impl Results {
 
     /// Moves at most `count` completions, the oldest first, and as many bodies to `other`.
     pub fn move_to(&mut self, other: &mut Self, count: usize) {
-        other.completions.extend(self.completions.drain(..count.min(self.completions.len())));
         other.released_bodies.extend(self.released_bodies.drain(..count.min(self.released_bodies.len())));
+        self.move_completions_to(other, count);
+    }
+
+    pub fn move_completions_to(&mut self, other: &mut Self, count: usize) {
+        other.completions.extend(self.completions.drain(..count.min(self.completions.len())));
+        if self.len() == 0 {
+            other.barriers.append(&mut self.barriers);
+        } else {
+            other.barriers.extend_from_slice(&self.barriers);
+        }
     }
 
     /// Wipes the bodies, and then wakes the tasks.
@@ -37,5 +51,6 @@ impl Results {
         if let Some((sender, result)) = self.attach_completion.take() {
             let _ = sender.send(result);
         }
+        self.barriers.clear();
     }
 }

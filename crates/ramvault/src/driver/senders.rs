@@ -2,6 +2,7 @@
 //! (`journal/sender-threads.md`).
 
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -73,8 +74,13 @@ impl SenderPool {
             std::thread::Builder::new().name(format!("ramvault-send{index}")).spawn(move || {
                 crate::set_thread_cpus(&cpus);
                 while let Some(job) = receive_job(&jobs, polling_duration) {
+                    // A lost job would block the log for good. A caller's waker can panic too.
+                    let Ok(finished_job) = catch_unwind(AssertUnwindSafe(|| job.run())) else {
+                        driver.apply_input(|state, _| state.record_sender_failure());
+                        continue;
+                    };
                     // The send fails only once the worker has exited.
-                    if job.run().is_some_and(|job| finished_queue.send(job).is_ok()) {
+                    if finished_job.is_some_and(|job| finished_queue.send(job).is_ok()) {
                         driver.signals[worker].notify();
                     }
                 }

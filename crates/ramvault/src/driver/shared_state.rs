@@ -1,12 +1,14 @@
 //! Everything behind the driver's lock: the volume's state machine, its queues and its lifecycle.
 
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_channel::oneshot;
 use ramvault_protocol::volume::{Outcome, VolumeError, VolumeState, VolumeStatus};
 use ramvault_protocol::{ArrayCommand, Epoch, Timestamp};
 
+use super::erasure_barrier::ErasureBarrier;
 use super::inputs::{Inputs, Request, Submission};
 use super::results::{AttachSender, Results};
 use crate::metrics::Metrics;
@@ -52,6 +54,7 @@ pub(super) struct SharedState {
     pub last_handoff_worker: usize,
     /// The worker of each array.
     array_workers: Vec<usize>,
+    erasure_barrier: Arc<ErasureBarrier>,
     phase: Phase,
     running_worker_count: usize,
     has_worker_failed: bool,
@@ -71,6 +74,7 @@ impl SharedState {
             array_workers,
             last_handoff_worker: 0,
             timer_deadline: Timestamp::MAX,
+            erasure_barrier: Arc::default(),
             phase: Phase::Open,
             running_worker_count: worker_count,
             has_worker_failed: false,
@@ -162,17 +166,19 @@ impl SharedState {
         }
     }
 
-    /// Fills `results` and `commands`. Returns whether an erasure has completed.
-    pub fn collect_outputs(&mut self, now: Timestamp, results: &mut Results) -> bool {
+    /// Fills `results` and `commands`.
+    pub fn collect_outputs(&mut self, now: Timestamp, results: &mut Results) {
         self.advance_close(now);
-        let mut has_erasure = false;
+        let mut erasures = Vec::new();
         while let Some(completion) = self.volume.as_mut().and_then(VolumeState::poll_completion) {
             let Request { sender, submit_time } = completion.context;
             if let Ok(outcome) = &completion.result {
                 self.metrics.record_success(outcome, now.saturating_sub(submit_time));
-                has_erasure |= matches!(outcome, Outcome::Erased);
             }
-            results.completions.push((sender, completion.result.map_err(|error| self.report_error(error))));
+            match completion.result.map_err(|error| self.report_error(error)) {
+                Ok(Outcome::Erased) => erasures.push(sender),
+                result => results.completions.push((sender, result)),
+            }
         }
         if let Some(volume) = &mut self.volume {
             while let Some((array, command)) = volume.poll_command() {
@@ -183,7 +189,12 @@ impl SharedState {
         if self.attach_sender.is_some() {
             results.attach_completion = self.take_attach_completion();
         }
-        has_erasure
+        if results.len() > 0 || !erasures.is_empty() {
+            results.barriers.push(Arc::clone(&self.erasure_barrier));
+        }
+        if !erasures.is_empty() {
+            ErasureBarrier::add_erasures(&mut self.erasure_barrier, erasures);
+        }
     }
 
     fn take_attach_completion(&mut self) -> Option<(AttachSender, Result<Epoch, Error>)> {
@@ -237,6 +248,11 @@ impl SharedState {
         {
             self.phase = Phase::Stopping;
         }
+    }
+
+    /// The workers then exit, which fails the open operations.
+    pub fn record_sender_failure(&mut self) {
+        (self.has_worker_failed, self.phase) = (true, Phase::Stopping);
     }
 
     /// Returns the state machine, whose drop cancels any open operation, and the calls to `close`
