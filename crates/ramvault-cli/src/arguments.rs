@@ -40,12 +40,8 @@ pub struct AttachArguments {
 }
 
 impl AttachArguments {
-    pub async fn attach(&self) -> anyhow::Result<Volume> {
-        self.attach_with_options(Options::default()).await
-    }
-
     /// Attaches, unless that would fence a connected signer. It blocks while it asks the hosts.
-    pub async fn attach_with_options(&self, options: Options) -> anyhow::Result<Volume> {
+    pub async fn attach(&self, options: Options) -> anyhow::Result<Volume> {
         let cluster = self.cluster.open()?;
         let credential = cluster.load_credential()?;
         self.check_signer(&cluster)?;

@@ -17,7 +17,9 @@ use ramvault_enclave::control::{
 };
 use ramvault_protocol::{Role, Slot};
 use support::enclave::{Array, CONTROL_TIMEOUT, Enclave, read_process_number};
-use support::{ENCLAVE, wait_until};
+use support::{ENCLAVE, wait_with_timeout};
+
+const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
 
 const SLOT_COUNT: usize = 5;
 static KEYS: LazyLock<TestKeys> = LazyLock::new(TestKeys::generate);
@@ -54,7 +56,9 @@ fn a_restarted_enclave_joins_at_the_same_address() {
     let mut array = start_array(1000);
     for index in 0..SLOT_COUNT {
         array.restart_slot(index);
-        wait_until("the joiner votes", || array.enclaves[index].get_status().member.role == Role::Voter);
+        wait_with_timeout("the joiner votes", TIMEOUT, || {
+            array.enclaves[index].get_status().member.role == Role::Voter
+        });
     }
     let record = array.enclaves[SLOT_COUNT - 1].get_status().member.record;
     assert!(array.enclaves.iter().all(|enclave| record.find_slot(enclave.key).is_some()));
@@ -125,7 +129,7 @@ fn an_idle_enclave_is_small_and_reports_its_protections() {
     // The table has 448 MB, none of which is touched.
     let mut array = start_array(1_000_000);
     let enclave = &mut array.enclaves[0];
-    wait_until("the peers connect", || {
+    wait_with_timeout("the peers connect", TIMEOUT, || {
         enclave.get_status().transport.slots[1..].iter().all(|slot| slot.is_connected)
     });
     assert!(enclave.read_kilobytes("RssAnon:") < 4096);

@@ -2,7 +2,7 @@
 
 mod support;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ramvault::{
     Addresses, BatchWrite, Error, InvalidArgument, Options, Refusal, SECTOR_BYTES, Sector, SectorState,
@@ -159,9 +159,11 @@ fn write_without_a_quorum_has_an_unknown_outcome() {
     });
     let write_result = volume.write(0, &[2]).wait();
     // The 6 running members still confirm the signer, so a read of sector 1 succeeds until the writer reports
-    // the array unavailable. That takes two `unreachable_timeout`s, as long as the write's timeout. A read of
-    // sector 0 cannot succeed, and ends only after that report or a second timeout.
-    let read_results = [0, 1].map(|sector| volume.read(sector).wait());
+    // the array unavailable. That takes two `unreachable_timeout`s, as long as the write's timeout.
+    let report_deadline = Instant::now() + Duration::from_secs(1);
+    while volume.read(1).wait().is_ok() && Instant::now() < report_deadline {}
+    let reads = [0, 1].map(|sector| volume.read(sector));
+    let read_results = reads.map(|read| read.wait());
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
 
     assert!(
@@ -169,7 +171,10 @@ fn write_without_a_quorum_has_an_unknown_outcome() {
         "{write_result:?}"
     );
     assert!(
-        read_results.iter().all(|result| matches!(result, Err(Error::Unavailable { .. }))),
+        read_results.iter().all(|result| matches!(
+            result,
+            Err(Error::Unavailable { cause: UnavailableCause::Array { .. }, .. })
+        )),
         "{read_results:?}"
     );
     wait_until("the write commits after all", || {

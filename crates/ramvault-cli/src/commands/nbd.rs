@@ -45,8 +45,7 @@ async fn export_volume(arguments: Arguments) -> anyhow::Result<()> {
     let (listener, _socket_file) = nbd::bind_private_socket(&arguments.socket)?;
     let cluster = arguments.attach.cluster.open()?;
     crate::heap::prefault_heap(cluster.load_credential()?.capacity());
-    let volume =
-        arguments.attach.attach_with_options(cluster.get_layout().signer_cpus.create_options()).await?;
+    let volume = arguments.attach.attach(cluster.get_layout().signer_cpus.create_options()).await?;
     let size = indicatif::HumanBytes(volume.capacity() * ramvault::SECTOR_BYTES as u64);
     eprintln!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display());
     nbd::serve(UnixListener::from_std(listener)?, volume.clone(), stop).await?;

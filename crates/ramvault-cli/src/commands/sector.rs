@@ -60,6 +60,6 @@ fn run_operation<T>(
         operation_timeout: OPERATION_TIMEOUT,
         ..Options::default()
     };
-    let volume = block_on(arguments.attach.attach_with_options(options))?;
+    let volume = block_on(arguments.attach.attach(options))?;
     Ok(submit(&volume, sector).wait()?)
 }

@@ -26,10 +26,15 @@ pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Panics if `condition` is still false after [`TIMEOUT`].
 #[track_caller]
-pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+pub fn wait_until(description: &str, condition: impl FnMut() -> bool) {
+    wait_with_timeout(description, TIMEOUT, condition);
+}
+
+#[track_caller]
+pub fn wait_with_timeout(description: &str, timeout: Duration, mut condition: impl FnMut() -> bool) {
     let start = Instant::now();
     while !condition() {
-        assert!(start.elapsed() < TIMEOUT, "timed out waiting until {description}");
+        assert!(start.elapsed() < timeout, "timed out waiting until {description}");
         std::thread::sleep(Duration::from_millis(20));
     }
 }

@@ -7,7 +7,7 @@ use ramvault_protocol::MemberConfig;
 
 /// Exits within this time count as one event.
 const EXIT_WINDOW: Duration = Duration::from_secs(4);
-/// Between the restarts of two arrays. Three starts and their 70 handshakes take about 100 ms of CPU.
+/// Between the restarts of two arrays. Each is up to 3 process starts and 36 handshakes.
 const RESTART_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(3);
 /// The joiners of one array share the decoding, and an array tolerates this many.

@@ -219,6 +219,28 @@ fn a_persistent_backlog_keeps_writes_direct_for_a_while() {
 }
 
 #[test]
+fn a_load_that_outlasts_the_hold_doubles_it() {
+    let config = VolumeConfig { direct_write_rate: 100, ..VolumeConfig::default() };
+    // The holds are from 0.1 to 0.6 s, and then from 0.7 to 1.7 s.
+    for (load_ms, idle_ms, is_direct) in
+        [(300, 200, true), (300, 400, false), (800, 800, true), (800, 1_000, false)]
+    {
+        let mut world = World::new(1_024, 2, Some(1_024), config.clone());
+        let signer = world.attach_signer();
+        for index in 0..load_ms / 5 {
+            world.write(signer, 2 * index);
+            world.run_all_arrays(signer);
+            world.advance_time(signer, Duration::from_millis(5));
+        }
+        world.advance_time(signer, Duration::from_millis(idle_ms));
+        let direct_count = world.signers[signer].state.get_counters().direct_write_count;
+        world.write(signer, 1_000);
+        let added_count = world.signers[signer].state.get_counters().direct_write_count - direct_count;
+        assert_eq!(added_count, u64::from(is_direct), "after {load_ms} ms of load and {idle_ms} ms idle");
+    }
+}
+
+#[test]
 fn only_a_deep_queue_of_sequential_writes_bypasses_the_cache_array() {
     for (stride, expected_counts) in [(1, (9, 6)), (2, (15, 0))] {
         let config = VolumeConfig { direct_write_backlog: 20, ..VolumeConfig::default() };
