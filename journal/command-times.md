@@ -42,6 +42,8 @@ The library calls ran one at a time from a Tokio program with default options an
 
 Not explained: `bench --op read --distribution uniform --rate 0 --depth 1` gives 0.52 ms for a cold read (`effdb6e`, 16 arrays). It sets CPU affinity and has a newer library; neither difference was isolated.
 
+`status`, `check-restart`, `/metrics` and every command that attaches have since become up to 0.17 s slower on the full volume, [on purpose](latency-during-faults.md).
+
 ## The worst
 
 | finding | change |

@@ -76,4 +76,46 @@ These short runs start with an empty read cache, so a quarter or more of their u
 A cold read is 10 messages to 10 processes that have not run for milliseconds. Updates took 3.5 cores more than writes for about 4,000 cold reads per second, or about 85 us per message and reply.
 With over 1% of updates cold, the update p99 is a cold read's tail. The writes' remaining time is the cache thread's rounds: it spends about half its time in `send`, and sends about 5,000 rounds per second.
 
-Not tried: batched sends through io_uring, sending on the caller's thread, and spreading a home's members over two CPUs.
+Not tried: batched sends through io_uring, and sending on the caller's thread.
+
+## Second round: cold reads, and what the stalls were
+
+### What the VM does by itself
+
+- A thread that only spins loses up to 1.3% of its time in gaps over 100 us. A timer wakes an idle vCPU 35 to 140 us late at the median.
+- The hypervisor withholds 0 to 2.7 cores, changing by the minute. In calm minutes the generator is 0.1 ms late at p99 and update p99 is 1.4 to 1.6 ms. With one core withheld, they are 1.0 and 2.7 to 3.1 ms.
+- The kernel's DAMON thread holds one CPU for 5 to 100 ms twice a second, walking the mappings that 845 processes share.
+- The first touch of a huge page that the hypervisor has not backed takes 10 to 35 ms.
+
+The last one was ours to avoid, and explains why `body_reserve.rs` gained nothing: the encoder's and the sockets' buffers faulted too. It is removed. `bench` and `nbd` touch the heap before they attach, and turn purging off.
+At 100,000 writes/s, p99 was 5.0 ms with that and 18.6 ms without, and the generator's lag 0.08 against 10 ms. A first version allocated 4 MiB blocks, and was suspected of leaving gaps; the stall that suggested it had another cause.
+
+### A cold read
+
+2,000 uniform reads/s, 2 s per row. Each row adds to the one before, except where it says otherwise.
+
+| configuration | p50 us | cores |
+|---|--:|--:|
+| a home's members on one CPU | 1,321 | 4.5 |
+| the home thread polls while a read is open | 1,161 to 1,182 | 4.8 to 5.2 |
+| instead two home threads that always poll | 1,153 | 4.8 |
+| instead no address randomization | 1,023 | 4.7; rejected, as it weakens the enclave |
+| Reno instead of BBR | 1,202 | 4.8; no gain, not kept |
+| members on 3 CPUs | 781 | 4.3 |
+| members on 5 CPUs | 691 | 4.2 |
+| members on 10 CPUs | 641; 707 without the polling | 4.2 |
+
+**Wrong guess** of the first round: that one wakeup for ten members is cheaper than ten. A member that has slept for 30 ms needs about 60 us for one read, mostly in first touches of its pages, so ten in turn cost more than the wakeups save.
+Five CPUs were chosen because none then has more than 3 members, so a read can do without a stalled one.
+
+### Other attempts, at 20,000/s
+
+| change | with | without | verdict |
+|---|---|---|---|
+| The `stable` notice waits 350 ms for the next write-back instead of 10 ms: cores for updates | 8.9, 7.8 | 8.8, 8.5 | kept: it removes a third of a home's write rounds |
+| Home threads poll: update p99, ms | 3.0, 1.57 | 2.9, 1.81 | kept; costs up to 0.8 cores |
+| Lazy members get committed entries every 3 ms instead of every 1 ms: write p99, ms | 0.71, 0.58 | 0.51, 0.56 | removed |
+| A read asks all 13 members: update p99 with 0.6 to 1.2 cores withheld, ms | 3.4, 2.2, 2.5 | 3.1, 2.7, 2.9 | removed: within the noise, for 0.5 cores and 30% more packets |
+
+**Why 6 cores are missed.** Of about 8, the cache thread and the members that poll take 3.5, and the generator 0.35. The 2,000 cold reads per second are 20,000 messages at about 130 us each for both ends, which is 2.6.
+Write-back and the scrub are the rest. Turning polling off does not touch the last two.

@@ -3,7 +3,7 @@
 **Problem.** Each joiner paces itself to finish in 3 s, or at 16,000 sectors/s if that is sooner. When 3 members of all 65 arrays are killed on one machine, that asks for
 a million decoded sectors per second. On 640,000 sectors at 20,000 updates/s, the enclaves took 20 cores, updates fell to 5,900/s with timeouts, and the cluster had not recovered 10 s later.
 
-A joiner cannot know how many others share its machine, but the host can. It counts the exits of the last 2 s, and above 4 arrays' worth gives each home's joiners an equal share of
+A joiner cannot know how many others share its machine, but the host can. It counts the exits of the last 4 s, and above 4 arrays' worth gives each home's joiners an equal share of
 5,000 sectors per core per second. The cache array keeps its own pace, and its members do their bulk work on other CPUs than the homes.
 
 **Cost.** After such a mass failure, 3 million sectors on 32 cores stay at reduced redundancy for about 19 s. A single array's refill is not slowed.
@@ -21,4 +21,4 @@ Before the window, one run on 640,000 sectors with pacing and the separate CPUs 
 | killed; 26 s run | **miss**: 14 ms | 94, 90 and 34 ms in the first 3 s, then 2.2 to 8.5 ms | 11 ms | 0 | 19.9 s |
 | paused for 2 s; 8 s run | **miss**: 11 ms | 2.7 ms while paused, 19 and 11 ms around the resumption | 12 ms | 0 | 2.7 s |
 
-The paced refill adds under 1 ms in most seconds. The misses are in the seconds in which 195 processes start, or all catch up at once. They were not profiled.
+The paced refill adds under 1 ms in most seconds. The misses are in the seconds in which 195 processes start, or all catch up at once. [latency-during-faults.md](latency-during-faults.md) has their causes.

@@ -20,7 +20,25 @@ Giving each thread its own `Endpoint` was rejected on paper: it adds two thread 
 
 **Decision.** They are used from 30,000 writes/s. At 20,000/s they would exceed the budget of 6 cores and still miss 0.5 ms. `--sender-thread-rate 0` uses them always, and `--sender-threads 0` never.
 
-**The target of 200,000 writes/s at a p99 of 2 ms is missed.** Encryption, encoding and the volume's events remain on one thread. Forcing the load to the homes instead gave a p99 of 25 ms at 100,000/s, and fell behind at 200,000/s.
-The next step would be to encode each slot's shards in its sender thread, directly into the frame.
+## Encoding and completions on the same threads
 
-Overload is bounded: an offered 1,000,000 writes/s gave 144,000/s, and `overloaded` errors only.
+With only the sends moved, 100,000 writes/s was partly refused. An entry's encoding needs nothing but its sequence number, so it became a job too, and entries enter the log in order as jobs finish.
+The simulator finishes jobs late and out of order. One queue serves all threads, so a send does not wait behind one thread's encoding.
+
+One run each, on the Zen 5 VM with 3 million sectors:
+
+| writes/s | configuration | p50 us | p99 us |
+|--:|---|--:|--:|
+| 100,000 | all of it | 998 | 5,003; 1,600 to 1,900 after the first second |
+| 100,000 | encoding on the cache thread | 1,704 | 22,687 |
+| 200,000 | all of it, 6 threads | 861 | 3,053 |
+| 200,000 | 4 threads | 1,379 | 4,491 |
+| 200,000 | callers woken by the cache thread | 1,628 | 7,875 |
+| 200,000 | 6 open entries instead of 3 | 1,287 | 5,027 |
+| 200,000 | 32,768 lines instead of 65,536, 4 threads | 13,207 | 80,831; it fell back to direct writes |
+
+The last three of the 65,536-line runs had 0.3 to 0.5 cores withheld by the hypervisor, or followed a run that left its lines dirty, so their gaps are upper bounds.
+
+**Cost.** Six polling threads take six cores from 30,000 writes/s on, although two would do up to about 80,000/s.
+
+**What limits it.** The cache thread, at about 4.5 us per write: the volume's state machine with its write-back, 13 acknowledgments per entry, and waking the home threads. Its profile is flat.

@@ -38,7 +38,7 @@ With 3 enclaves of every array killed, 12 arrays were healthy after 3.6 s, which
 
 A release build (`tests/full_size.rs`, 845 enclaves) was up in 2.1 s and idled at 0.025 cores. Its largest empty enclave had 6.0 MB resident, shared code included.
 
-## Open: status during a mass restart
+## Status during a mass restart
 
 With 845 enclaves on 4 contended cores (load average 110 to 310), the first `status` after 195 kills finds the host silent, and shows every member as unreachable.
 The command still ends in 1.7 s, and a later one is right within 4 s. It also happened once in three runs on 32 contended cores. Timestamps put 1.7 to 1.8 s in the loop that sends the requests, against 0.03 s at rest.
@@ -50,4 +50,12 @@ The command still ends in 1.7 s, and a later one is right within 4 s. It also ha
 | And no blocking on an enclave's lock | 3 of 4; without the nice value, 4 of 4 |
 | Without the nice value, and with a deadline on the sending loop | 4 of 4 |
 
-The locks were a wrong guess. The remaining suspect is that the thread gets too little CPU among hundreds of starting processes. Not tried: a limit on concurrent restarts, or an early reply with only the pids.
+The locks were a wrong guess. With 845 enclaves on 2 cores, about 90 restarting threads were queued on the host's `mmap_lock`, and the status thread then got too little CPU.
+
+| variant | silent answers during the recovery |
+|---|---|
+| before | the first 3 to 5, in all 4 rounds |
+| one restart at a time per 4 cores | the first 2, in 1 round |
+| and nice -15 for the control listener and status requests | 0 of 10 |
+
+The nice value needs a privilege, so an unprivileged host can still be silent.

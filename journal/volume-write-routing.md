@@ -18,6 +18,9 @@ No size ran out of lines, because write-back starts early under pressure. Even 4
 absorption, not batching. The default of 32,768 is the smallest of these at which the main job is bound by the 1 s delay and not by pressure.
 A successor then loads about 60 MB after a crash at 20,000/s, and 95 MB at 200,000/s. If failover is too slow, 16,384 costs the main job only 4% more write-backs.
 
+**Revised to 65,536.** At 200,000 writes/s the smaller size writes back 92,000 sectors/s, and on real arrays that work saturated the cache array's thread. The larger one writes back 42,000/s and takes 16 cores instead of 20.
+Attach to first commit stayed at 141 to 164 ms. With 131,072 lines it was 164 to 456 ms, for no further gain.
+
 ## When to write directly
 
 The cache array turns 20,000 home entries per second into 220, but it is one array behind one thread. `Automatic` has two signals:
@@ -26,6 +29,14 @@ The cache array turns 20,000 home entries per second into 220, but it is one arr
 - **Rate.** Above 250,000 sectors/s everything eligible goes direct. At 600,000/s, 98% of writes do, and write-backs fall below 0.01 per write.
 
 Both thresholds are estimates, chosen so that 200,000/s can stay in the cache array. `AlwaysCache` and `AlwaysDirect` exist to compare the two paths on real arrays.
+
+### Three feedback loops on real arrays
+
+| symptom | cause | change |
+|---|---|---|
+| After one stall, 200,000 writes/s stayed direct at a p50 of 24 ms | The backlog counted direct writes, which wait for their batches: 200,000/s x 24 ms is above the threshold | Only the cache array's own writes count. A hold that doubles keeps a closed loop direct: 401,000/s, against 335,000/s when only the backlog, and not the rate, started a hold |
+| Leaving the cache array caused `overloaded` errors for 2 s | Every dirty line was written back at once, and its release went to the array that was already behind | Only a hold starts that, one batch per home at a time. No errors in the next runs, except straight after an attach that loaded 40,000 lines |
+| Sequential NBD writes ran at 576 MB/s | Every sector was written twice, and 4,096 open writes never reached the backlog | A write that follows an open write of the previous sector goes direct under a deep queue: 728 MB/s, measured together with CPU affinity for `nbd` |
 
 ## Spreading write-back
 
