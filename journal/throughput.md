@@ -111,6 +111,8 @@ Each row removes one change from the finished version. Two runs each, in thousan
 | Results go to a worker that is awake | 333, 299 | | no gain; removed |
 | 16 home threads instead of 8 | 332, 314 | 464, 473 | no gain; the default is 10, for bursts of single reads |
 
+Under 2 million offered writes/s, the combiner spent its time on refusals and served 213,000/s. A caller now refuses by itself when the published count of open operations is at the limit: 455,000/s.
+
 [member-storage.md](member-storage.md) has the members' part.
 
 **What limits it now.** A write costs 55 to 70 us: about 37 in the members and 25 to 30 in the signer, so even 32 full cores would give about 530,000/s. Its 26 shards are 11 KB,

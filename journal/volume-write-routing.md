@@ -30,12 +30,13 @@ The cache array turns 20,000 home entries per second into 220, but it is one arr
 
 Both thresholds are estimates, chosen so that 200,000/s can stay in the cache array. `AlwaysCache` and `AlwaysDirect` exist to compare the two paths on real arrays.
 
-### Three feedback loops on real arrays
+### Feedback loops on real arrays
 
 | symptom | cause | change |
 |---|---|---|
 | After one stall, 200,000 writes/s stayed direct at a p50 of 24 ms | The backlog counted direct writes, which wait for their batches: 200,000/s x 24 ms is above the threshold | Only the cache array's own writes count. A hold that doubles keeps a closed loop direct: 401,000/s, against 335,000/s when only the backlog, and not the rate, started a hold |
 | Leaving the cache array caused `overloaded` errors for 2 s | Every dirty line was written back at once, and its release went to the array that was already behind | Only a hold starts that, one batch per home at a time. No errors in the next runs, except straight after an attach that loaded 40,000 lines |
+| 200,000 writes/s was still refused in part, in 1 of 2 runs | The cache array carries about 215,000/s, so the backlog of one stall took over 100 ms to clear and started a hold. Draining the lines then overloaded the cache thread for 1 to 2 s | A backlog must last 500 ms. Three alternating runs each: no refusal, against refusals in two. At 235,000/s both refuse 4 to 6% during the switch |
 | Sequential NBD writes ran at 576 MB/s | Every sector was written twice, and 4,096 open writes never reached the backlog | A write that follows an open write of the previous sector goes direct under a deep queue: 728 MB/s, measured together with CPU affinity for `nbd` |
 
 ## Spreading write-back

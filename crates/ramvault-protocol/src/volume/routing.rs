@@ -8,9 +8,13 @@ use crate::Timestamp;
 
 const RATE_WINDOWS_PER_SECOND: u64 = 100;
 const RATE_WINDOW: Duration = Duration::from_millis(1_000 / RATE_WINDOWS_PER_SECOND);
-/// A backlog that lasts this long keeps writes direct for a hold time, which lets the lines drain.
-const BACKLOG_DURATION: Duration = Duration::from_millis(100);
-/// The hold time doubles while the backlog returns within `MIN_HOLD_TIME` of its end.
+/// A rate or a backlog that lasts this long keeps writes direct for a hold time, which lets the lines
+/// drain. Draining costs the cache array more than it saves at first, so a backlog gets time to clear.
+const HIGH_RATE_DURATION: Duration = Duration::from_millis(100);
+const BACKLOG_DURATION: Duration = Duration::from_millis(500);
+/// A shorter interruption does not end a backlog.
+const MAX_BACKLOG_GAP: Duration = Duration::from_millis(50);
+/// The hold time doubles while the backlog returns within twice `MIN_HOLD_TIME` of its end.
 const MIN_HOLD_TIME: Duration = Duration::from_millis(500);
 const MAX_HOLD_TIME: Duration = Duration::from_secs(8);
 
@@ -51,13 +55,13 @@ pub(super) struct BacklogMeter {
 }
 
 impl BacklogMeter {
-    pub fn record_backlog(&mut self, now: Timestamp) {
+    fn record_backlog(&mut self, now: Timestamp, min_duration: Duration) {
         if now >= self.end {
             self.start = now;
         }
-        self.end = now + BACKLOG_DURATION / 2;
-        if now >= self.start.max(self.bulk_deadline) + BACKLOG_DURATION {
-            let is_repeated = now < self.bulk_deadline + MIN_HOLD_TIME;
+        self.end = now + MAX_BACKLOG_GAP;
+        if now >= self.start.max(self.bulk_deadline) + min_duration {
+            let is_repeated = now < self.bulk_deadline + 2 * MIN_HOLD_TIME;
             self.hold_time =
                 (self.hold_time * 2 * u32::from(is_repeated)).clamp(MIN_HOLD_TIME, MAX_HOLD_TIME);
             self.bulk_deadline = now + self.hold_time;
@@ -102,9 +106,21 @@ impl<C> VolumeState<C> {
 
     /// Open direct writes do not count. They wait for their batches, so a load that the cache array can
     /// carry would never return to it.
-    pub(super) fn exceeds_cache_capacity(&self) -> bool {
+    fn has_cache_backlog(&self) -> bool {
         self.arrays[self.layout.deciding_array()].get_open_write_count() >= self.config.direct_write_backlog
-            || self.write_rate.get_sectors_per_second(self.now) > self.config.direct_write_rate
+    }
+
+    fn has_high_write_rate(&self) -> bool {
+        self.write_rate.get_sectors_per_second(self.now) > self.config.direct_write_rate
+    }
+
+    pub(super) fn record_write_load(&mut self, sector_count: usize) {
+        self.write_rate.add_sectors(self.now, sector_count as u64);
+        if self.has_high_write_rate() {
+            self.backlog.record_backlog(self.now, HIGH_RATE_DURATION);
+        } else if self.has_cache_backlog() {
+            self.backlog.record_backlog(self.now, BACKLOG_DURATION);
+        }
     }
 
     pub(super) fn is_lasting_bulk_load(&self) -> bool {
@@ -113,7 +129,8 @@ impl<C> VolumeState<C> {
 
     fn is_bulk_load(&self) -> bool {
         self.is_lasting_bulk_load()
-            || self.config.write_routing == WriteRouting::Automatic && self.exceeds_cache_capacity()
+            || self.config.write_routing == WriteRouting::Automatic
+                && (self.has_cache_backlog() || self.has_high_write_rate())
     }
 
     /// A sequential write never reuses its line, and enough of them fill the homes' batches.

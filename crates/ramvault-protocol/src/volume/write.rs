@@ -67,12 +67,9 @@ impl<C> VolumeState<C> {
             self.set_value(key, value);
         }
         self.send_writes(array, writes);
-        self.write_rate.add_sectors(self.now, sector_count as u64);
+        self.record_write_load(sector_count);
 
         self.scheduler[id].is_sent = true;
-        if self.exceeds_cache_capacity() {
-            self.backlog.record_backlog(self.now);
-        }
         self.release_locks(id);
         self.wait_for_commit(position, id);
         // A commit on the deciding array is itself a confirmation.

@@ -207,7 +207,7 @@ fn a_persistent_backlog_keeps_writes_direct_for_a_while() {
     let signer = world.attach_signer();
     for sector in 0..30 {
         world.write(signer, 2 * sector);
-        world.advance_time(signer, Duration::from_millis(10));
+        world.advance_time(signer, Duration::from_millis(30));
     }
     world.run_all_arrays(signer);
     for (sector, expected_counts) in [(60, (10, 21)), (62, (11, 21))] {

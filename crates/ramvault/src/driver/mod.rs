@@ -23,7 +23,7 @@ mod worker;
 
 use std::cell::Cell;
 use std::fmt;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 use std::time::Instant;
 
@@ -39,9 +39,9 @@ use self::inputs::{Inputs, Request, Submission};
 use self::results::Results;
 use self::shared_state::SharedState;
 use self::signal::WorkerSignal;
-use crate::Error;
 use crate::metrics::Metrics;
 use crate::operation::OutcomeReceiver;
+use crate::{Error, Overload};
 
 /// The worker that runs the volume's timers. It serves home arrays, which keeps write-back off the
 /// cache array's thread.
@@ -67,6 +67,9 @@ pub(crate) struct Driver {
     inputs: Mutex<Inputs>,
     /// As of the last lock hold.
     open_operation_count: AtomicUsize,
+    max_open_operations: usize,
+    /// Refusals that `SharedState::metrics` does not count.
+    early_refusal_count: AtomicU64,
     /// Once set, a notification may reach no worker.
     has_worker_exited: AtomicBool,
     /// By worker, like `signals`.
@@ -140,7 +143,15 @@ impl Driver {
 
     /// Submits `operation`, or completes it with the error that its validation returned.
     pub fn submit(&self, operation: Result<Operation, Error>) -> OutcomeReceiver {
-        self.queue_submission(Submission::Start(operation))
+        let limit = self.max_open_operations;
+        if operation.is_err() || self.open_operation_count.load(Ordering::Relaxed) < limit {
+            return self.queue_submission(Submission::Start(operation));
+        }
+        // Refused here, because the combiner's time is what an overloaded volume lacks.
+        self.early_refusal_count.fetch_add(1, Ordering::Relaxed);
+        let (sender, receiver) = oneshot::channel();
+        let _ = sender.send(Err(Error::Overloaded { cause: Overload::OpenOperations { limit } }));
+        receiver
     }
 
     fn queue_submission(&self, submission: Submission) -> OutcomeReceiver {
@@ -202,6 +213,7 @@ impl Driver {
     pub fn get_metrics(&self) -> Metrics {
         let state = lock(&self.state);
         let mut metrics = state.metrics.clone();
+        metrics.0.overloaded_count += self.early_refusal_count.load(Ordering::Relaxed);
         metrics.0.connected_member_count = state.links.iter().map(|links| links.connected_count as u64).sum();
         if let Some(volume) = &state.volume {
             metrics.0.set_volume_counters(volume.get_counters());

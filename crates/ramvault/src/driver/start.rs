@@ -91,6 +91,8 @@ impl Driver {
             layout,
             state,
             inputs: Mutex::default(),
+            max_open_operations: options.max_open_operations,
+            early_refusal_count: 0.into(),
             open_operation_count: 0.into(),
             inboxes,
             has_worker_exited: false.into(),
