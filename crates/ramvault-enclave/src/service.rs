@@ -18,6 +18,8 @@ use crate::scheduling::Scheduling;
 /// silence, because the scrub never stops. The delay exceeds the transport's buffer release delay.
 const TRIM_DELAY: Duration = Duration::from_secs(3);
 const TRIM_TRAFFIC_BYTES: u64 = 256 << 10;
+/// This fraction of the table replaces `TRIM_TRAFFIC_BYTES` if it is more. The default scrub moves 1/160 in `TRIM_DELAY`.
+const TRIM_TABLE_DIVISOR: u64 = 64;
 /// A joiner's first announcement would be dropped without sessions, so its timers wait for them this long.
 const MAX_JOIN_DELAY: Duration = Duration::from_millis(20);
 
@@ -163,7 +165,8 @@ impl Service {
     }
 
     fn trim_heap_after_burst(&mut self, now: Timestamp, traffic_bytes: u64) {
-        if traffic_bytes >= self.traffic_bytes + TRIM_TRAFFIC_BYTES {
+        if traffic_bytes >= self.traffic_bytes + TRIM_TRAFFIC_BYTES.max(self.table_bytes / TRIM_TABLE_DIVISOR)
+        {
             (self.traffic_bytes, self.trim_at) = (traffic_bytes, Some(now + TRIM_DELAY));
         } else if self.trim_at.take_if(|trim_at| *trim_at <= now).is_some()
             && let Err(error) = trim_heap(&self.memory_lock)
