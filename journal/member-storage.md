@@ -34,6 +34,9 @@ These are single runs on a shared VM, where everything cost about a third more. 
 A spare that is superseded is wiped in place. Its block is reallocated once a third of it is unused, which bounds the memory during an outage.
 With 3 members paused, finding such a spare takes a cache member 1 us per write, in three cache misses.
 
+**What the kept heap cost.** The heap is trimmed once traffic is low, and the scrub of a table of more than about 100,000 sectors never let it be.
+With 210 MB tables, an enclave had a median of 44 MB and up to 62 MB beyond its table 15 s after a load. The threshold now grows with the table: 7.5 MB and at most 8.0 MB.
+
 **Wrong guess.** A prefetch instruction was expected to hide a random cell's latency behind the tags of the cells before it. The samples only moved to the
 prefetch itself, about 230 ns per cell. That suggests page walks, which are nested in a VM; hardware counters were not available.
 

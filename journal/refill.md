@@ -88,3 +88,7 @@ The second figure is the fair one, but the target was stated for one link.
 When two more joined halfway, the first slowed to half its rate, because decoders then served both halves of the table. It finished 10 s before the others.
 A joiner now halves its window for each range that it receives from far ahead of its own requests. With 1.8 GB per member, under load, one run each,
 the first joiner voted after 8.2 s instead of 13.8 s, and the other two after 13.2 s instead of 13.8 s.
+
+A second set of machines carried 2.86 Gbit/s into the joiner's node, and 1.89 to 3.33 Gbit/s per node when all sent to all: floors of 81 s, and of 123 s for the slowest node.
+One joiner of 31.4 GB took 155 s under load, which is 1.9 and 1.25 times those. With two more from 65 s on, the first voted after 144 s and the others after 206 s.
+The earlier machines had needed 263 s. Nothing explains why the first joiner was faster in the second run; each is a single run.
