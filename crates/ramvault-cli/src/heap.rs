@@ -23,7 +23,7 @@ const THREAD_COUNT: usize = 8;
 pub fn prefault_heap(capacity: u64) {
     // SAFETY: no other thread sets an option, and the allocator only reads this one.
     unsafe { mi_option_set(PURGE_DELAY_OPTION, -1) };
-    // Large allocations would leave untouched gaps between them.
+    // Sector-sized buffers, as the signer allocates them.
     let buffer_count = capacity.min(MAX_PREFAULT_BYTES / SECTOR_BYTES as u64) as usize / THREAD_COUNT;
     let barrier = Barrier::new(THREAD_COUNT);
     let touch_buffers = || {

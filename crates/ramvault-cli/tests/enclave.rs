@@ -19,7 +19,7 @@ use ramvault_protocol::{Role, Slot};
 use support::enclave::{Array, CONTROL_TIMEOUT, Enclave, read_process_number};
 use support::{ENCLAVE, wait_with_timeout};
 
-const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 const SLOT_COUNT: usize = 5;
 static KEYS: LazyLock<TestKeys> = LazyLock::new(TestKeys::generate);
