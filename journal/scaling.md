@@ -17,7 +17,7 @@ a write with spares is 11 KB on the wire, so 200,000/s need 17.6 Gbit/s, and the
 | Descriptors and socket buffers | one per member | 13,000 | Above default limits. |
 | Write-back | 3 rounds to 13 members per dirty home and second | 39,000 wakeups/s | About 2 cores, whatever the write rate. The delay should grow with the array count. |
 | Batching at the homes | write rate / arrays | 20 sectors/s per home | None. Direct writes would cost 13 wakeups each at any realistic rate. |
-| Cache lines per home | 32,768 / arrays | 32 | Write-back comes sooner and smaller. The line count must grow, and attach time with it. |
+| Cache lines per home | 65,536 / arrays | 65 | Write-back comes sooner and smaller. The line count must grow, and attach time with it. |
 | Chance that some array has 4 losses | linear in arrays | 16 times that of 64 | Placement should reuse few distinct sets of hosts. |
 
 Most rows count processes or connections, not data. Larger arrays are therefore better than more arrays: 64 arrays of 32 GB enclaves already hold 18 TB. What argues against that is refill time, which is linear in the enclave's size.
