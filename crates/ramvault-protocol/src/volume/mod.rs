@@ -20,6 +20,7 @@ mod error;
 mod header;
 mod layout;
 mod line_reuse;
+mod load;
 mod lock;
 mod operation;
 mod pool;
