@@ -16,6 +16,8 @@ pub struct Plaintext {
     pub body: Arc<SecretBytes>,
 }
 
+pub(crate) type ArrayWrites = SmallVec<[(SectorIndex, Option<Plaintext>); 1]>;
+
 /// The tokens of `Write`, `Confirm` and `WaitStable` must each increase per array.
 #[derive(Clone, Debug)]
 pub enum ArrayCommand {
@@ -23,7 +25,7 @@ pub enum ArrayCommand {
     Attach { epoch: Option<Epoch> },
     /// Writes up to [`MAX_ENTRY_WRITES`](crate::MAX_ENTRY_WRITES) sectors atomically; `None` discards.
     /// Writes commit in submission order and never time out, so the caller bounds the open ones.
-    Write { token: u64, writes: SmallVec<[(SectorIndex, Option<Plaintext>); 1]> },
+    Write { token: u64, writes: ArrayWrites },
     /// Returns the newest write that had committed at submission, or a later one. A value also proves
     /// that this writer owned the array at some time after the submission.
     Read { token: u64, sector: SectorIndex },

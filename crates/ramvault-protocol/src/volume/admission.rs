@@ -200,7 +200,7 @@ impl<C> VolumeState<C> {
     pub(super) fn check_availability(&self, array: usize) -> Result<(), VolumeError> {
         let state = &self.arrays[array];
         if state.is_refusing || (!state.is_attached && self.now >= self.attach.deadline) {
-            return Err(VolumeError::Unavailable(self.explain_attach_timeout(array)));
+            return Err(VolumeError::Unavailable(self.explain_unavailability(array)));
         }
         Ok(())
     }

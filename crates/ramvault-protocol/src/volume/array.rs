@@ -2,14 +2,11 @@
 
 use std::collections::VecDeque;
 
-use smallvec::SmallVec;
-
 use super::barrier::Barrier;
 use super::sectors::{EntryKey, WritePosition};
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
-use crate::{ArrayCommand, Plaintext, SectorIndex, Timestamp, Unavailability};
-
-pub(super) type ArrayWrites = SmallVec<[(SectorIndex, Option<Plaintext>); 1]>;
+pub(super) use crate::array_interface::ArrayWrites;
+use crate::{ArrayCommand, Timestamp, Unavailability};
 
 pub(super) enum WriteKind {
     /// A caller's write to a line.

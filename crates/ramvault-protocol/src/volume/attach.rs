@@ -131,8 +131,8 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// Why `array` has not attached.
-    pub(super) fn explain_attach_timeout(&self, array: usize) -> UnavailableCause {
+    /// Why `array` refuses operations: the cause that its writer reported, or else a missed attach.
+    pub(super) fn explain_unavailability(&self, array: usize) -> UnavailableCause {
         self.get_reported_cause(array).unwrap_or(UnavailableCause::AttachTimeout {
             array: self.layout.get_array_name(array),
             timeout: self.config.attach_timeout,
@@ -144,7 +144,7 @@ impl<C> VolumeState<C> {
             && self.now >= self.attach.deadline
             && let Some(array) = self.find_blocking_array()
         {
-            self.fail_volume(VolumeError::Unavailable(self.explain_attach_timeout(array)));
+            self.fail_volume(VolumeError::Unavailable(self.explain_unavailability(array)));
         }
     }
 

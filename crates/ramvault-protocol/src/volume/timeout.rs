@@ -3,6 +3,7 @@
 use super::scheduler::OpenOperation;
 use super::{Overload, UnavailableCause, UnknownCause, VolumeError, VolumeState, VolumeStatus};
 use crate::Timestamp;
+use crate::backoff::{find_earliest, is_due};
 
 /// Expiry scans all open operations, at most this often per `operation_timeout`. The hot path
 /// then maintains no timer queue.
@@ -13,17 +14,19 @@ impl<C> VolumeState<C> {
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let attach_deadline = matches!(self.status, VolumeStatus::Attaching).then_some(self.attach.deadline);
         let release_deadline = self.lines.clean_lines.front().map(|line| line.due_time);
-        [attach_deadline, self.expiry_deadline, self.lines.write_back_deadline, release_deadline]
-            .into_iter()
-            .flatten()
-            .min()
+        find_earliest([
+            attach_deadline,
+            self.expiry_deadline,
+            self.lines.write_back_deadline,
+            release_deadline,
+        ])
     }
 
     /// May be called at any time.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
         self.expire_attach();
-        if self.expiry_deadline.is_some_and(|deadline| deadline <= self.now) {
+        if is_due(self.expiry_deadline, self.now) {
             self.expire_operations();
         }
         self.release_clean_lines(|volume, line| line.due_time <= volume.now);

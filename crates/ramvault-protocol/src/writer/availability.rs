@@ -7,7 +7,7 @@ use crate::{ArrayEvent, NodeKey, SlotSet, Timestamp, Unavailability};
 pub(super) struct Availability {
     /// Enclaves that answered that no record lists them, with the time of the last such answer.
     blanks: Vec<(NodeKey, Timestamp)>,
-    short_since: Option<Timestamp>,
+    quorum_lost_since: Option<Timestamp>,
     reported: Option<Unavailability>,
     pub deadline: Option<Timestamp>,
 }
@@ -55,14 +55,15 @@ impl ArrayWriter {
         }
     }
 
-    /// A shortage is reported only once it lasts, so that a seal or a reconnection refuses no operation.
+    /// A lost read quorum is reported only after `unreachable_timeout`, so that a seal or a reconnection
+    /// refuses no operation.
     pub(super) fn update_availability(&mut self) {
         let (mut cause, mut deadline) = (None, None);
         if self.has_read_quorum() {
-            self.availability.short_since = None;
+            self.availability.quorum_lost_since = None;
         } else {
-            let report_time =
-                *self.availability.short_since.get_or_insert(self.now) + self.config.unreachable_timeout;
+            let report_time = *self.availability.quorum_lost_since.get_or_insert(self.now)
+                + self.config.unreachable_timeout;
             if report_time <= self.now {
                 cause = Some(self.describe_unavailability());
             } else {

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use rand::RngExt;
-use smallvec::SmallVec;
 
 use super::ArrayWriter;
 use super::encoder::{EncodeJob, EncodedEntry};
 use super::link::Link;
+use crate::array_interface::ArrayWrites;
 use crate::message::Entry;
 use crate::{MAX_ENTRY_WRITES, Plaintext, SectorIndex, Slot, Timestamp, Version};
 
@@ -22,7 +22,13 @@ pub(super) enum Token {
 
 pub(super) struct QueuedWrite {
     pub token: Token,
-    pub writes: SmallVec<[SectorWrite; 1]>,
+    pub writes: ArrayWrites,
+}
+
+impl QueuedWrite {
+    fn get_weight(&self) -> usize {
+        self.writes.len().max(1)
+    }
 }
 
 pub(super) struct LogEntry {
@@ -100,7 +106,7 @@ impl Log {
     }
 
     fn has_full_entry_queued(&self) -> bool {
-        let weights = self.queue.iter().take(MAX_ENTRY_WRITES).map(|queued| queued.writes.len().max(1));
+        let weights = self.queue.iter().take(MAX_ENTRY_WRITES).map(QueuedWrite::get_weight);
         weights.sum::<usize>() >= MAX_ENTRY_WRITES
     }
 
@@ -122,15 +128,16 @@ impl ArrayWriter {
         }
         while let Some(first) = self.log.queue.front() {
             // A write larger than the window goes alone, so that a small window refuses nothing.
-            let room = self.config.window.saturating_sub(self.log.uncommitted_weight);
-            let has_room = room >= first.writes.len().max(1) || self.log.uncommitted_weight == 0;
+            let free_weight = self.config.window.saturating_sub(self.log.uncommitted_weight);
+            let fits_window = free_weight >= first.get_weight() || self.log.uncommitted_weight == 0;
             let open_count = (self.log.get_last_created().0 - self.log.commit.0) as usize;
-            if !has_room || (open_count >= self.config.max_open_entries && !self.log.has_full_entry_queued())
+            if !fits_window
+                || (open_count >= self.config.max_open_entries && !self.log.has_full_entry_queued())
             {
                 break;
             }
-            if let Some(entry) = encode(self.create_entry(room.max(first.writes.len()).min(MAX_ENTRY_WRITES)))
-            {
+            let write_limit = free_weight.max(first.writes.len()).min(MAX_ENTRY_WRITES);
+            if let Some(entry) = encode(self.create_entry(write_limit)) {
                 self.log.add_encoded_entry(entry);
             }
         }

@@ -115,10 +115,6 @@ impl ArrayWriter {
         self.log.commit
     }
 
-    pub fn stable(&self) -> Version {
-        self.log.stable
-    }
-
     /// Whether a read waits for answers that are not yet overdue.
     pub fn is_awaiting_read_replies(&self) -> bool {
         self.reads.count_open_batches() > 0
