@@ -1,67 +1,20 @@
-//! Refusals, quotas, placement, write-back pacing and the read cache.
+//! Limits on arguments, open work, lines, write-back rate and the read cache, and the refusals that they cause.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::ArrayEvent;
 use ramvault_protocol::volume::{
-    ArrayName, InvalidArgument, LayoutError, Operation, Overload, SectorWrite, UnavailableCause,
-    VolumeConfig, VolumeError, VolumeLayout, VolumeStatus, WriteRouting, compute_home_sector_count,
+    ArrayName, InvalidArgument, Operation, Overload, SectorWrite, UnavailableCause, VolumeConfig,
+    VolumeError, VolumeStatus, WriteRouting,
 };
 
 use crate::model::UNAVAILABILITY;
-use crate::scenarios::{CACHE, SECOND, create_world};
-use crate::world::World;
+use crate::world::{CACHE, SECOND, World, create_world};
 
 fn create_unavailable_error(array: ArrayName) -> VolumeError {
     VolumeError::Unavailable(UnavailableCause::Array { array, cause: UNAVAILABILITY })
-}
-
-#[test]
-fn placement_is_a_permutation() {
-    for (capacity, home_count) in [(1, 1), (1, 64), (1_000, 7), (4_096, 64)] {
-        let layout = VolumeLayout::new(capacity, home_count, None, 8, [3; 16]).unwrap();
-        let sector_count = compute_home_sector_count(capacity, home_count).unwrap();
-        let locations: HashSet<_> =
-            (0..capacity).map(|sector| layout.locate_sector(sector).unwrap()).collect();
-        assert_eq!(locations.len() as u64, capacity);
-        assert!(
-            locations.iter().all(|location| location.home < home_count && location.index.0 < sector_count)
-        );
-        assert_eq!(layout.locate_sector(capacity), None);
-        assert_eq!(layout.locate_sector(1 << 32), None);
-    }
-    assert_eq!(compute_home_sector_count(0, 1), Err(LayoutError::Capacity(0)));
-    assert_eq!(compute_home_sector_count(1 << 32, 1), Err(LayoutError::Capacity(1 << 32)));
-    assert_eq!(compute_home_sector_count(1, 0), Err(LayoutError::HomeCount(0)));
-}
-
-#[test]
-fn placement_spreads_every_stride() {
-    let layout = VolumeLayout::new(u32::MAX.into(), 64, None, 8, [3; 16]).unwrap();
-    for stride in [1, 2, 63, 64, 65, 4_096, 65_536] {
-        let mut sector_counts = [0; 64];
-        for index in 0..64_000 {
-            sector_counts[layout.locate_sector(index * stride).unwrap().home] += 1;
-        }
-        assert!(
-            sector_counts.iter().all(|count| (850..1_150).contains(count)),
-            "stride {stride}: {sector_counts:?}"
-        );
-    }
-}
-
-/// A change here would make every existing volume unreadable.
-#[test]
-fn placement_is_stable_across_releases() {
-    let layout = VolumeLayout::new(3_000_000, 64, None, 8, [3; 16]).unwrap();
-    let locations = [0, 1, 64, 2_999_999].map(|sector| layout.locate_sector(sector).unwrap());
-    assert_eq!(
-        locations.map(|location| (location.home, location.index.0)),
-        [(48, 0), (49, 0), (4, 1), (6, 46_874)]
-    );
 }
 
 #[test]
@@ -180,78 +133,6 @@ fn write_back_is_one_batch_per_home_spread_within_the_delay() {
     assert_eq!(batch_counts, [0, 1, 2, 3, 4, 5, 6, 7, 8]);
     world.run_all_arrays(signer);
     assert!(world.signers[signer].state.is_idle());
-}
-
-#[test]
-fn a_backlog_or_a_high_rate_switches_to_direct_writes_until_it_ends() {
-    let backlog_config = VolumeConfig { direct_write_backlog: 10, ..VolumeConfig::default() };
-    let rate_config = VolumeConfig { direct_write_rate: 999, ..VolumeConfig::default() };
-    for config in [backlog_config, rate_config] {
-        let mut world = World::new(64, 2, Some(1_024), config);
-        let signer = world.attach_signer();
-        for sector in 0..30 {
-            world.write(signer, 2 * sector);
-        }
-        world.run_all_arrays(signer);
-        world.advance_time(signer, Duration::from_millis(20));
-        world.write(signer, 60);
-        let counters = world.signers[signer].state.get_counters();
-        assert_eq!((counters.cache_write_count, counters.direct_write_count), (11, 20));
-    }
-}
-
-#[test]
-fn a_persistent_backlog_keeps_writes_direct_for_a_while() {
-    let config = VolumeConfig { direct_write_backlog: 10, ..VolumeConfig::default() };
-    let mut world = World::new(64, 2, Some(1_024), config);
-    let signer = world.attach_signer();
-    for sector in 0..30 {
-        world.write(signer, 2 * sector);
-        world.advance_time(signer, Duration::from_millis(30));
-    }
-    world.run_all_arrays(signer);
-    for (sector, expected_counts) in [(60, (10, 21)), (62, (11, 21))] {
-        world.write(signer, sector);
-        let counters = world.signers[signer].state.get_counters();
-        assert_eq!((counters.cache_write_count, counters.direct_write_count), expected_counts);
-        world.advance_time(signer, Duration::from_secs(1));
-    }
-}
-
-#[test]
-fn a_load_that_outlasts_the_hold_doubles_it() {
-    let config = VolumeConfig { direct_write_rate: 100, ..VolumeConfig::default() };
-    // The holds are from 0.1 to 0.6 s, and then from 0.7 to 1.7 s.
-    for (load_ms, idle_ms, is_direct) in
-        [(300, 200, true), (300, 400, false), (800, 800, true), (800, 1_000, false)]
-    {
-        let mut world = World::new(1_024, 2, Some(1_024), config.clone());
-        let signer = world.attach_signer();
-        for index in 0..load_ms / 5 {
-            world.write(signer, 2 * index);
-            world.run_all_arrays(signer);
-            world.advance_time(signer, Duration::from_millis(5));
-        }
-        world.advance_time(signer, Duration::from_millis(idle_ms));
-        let direct_count = world.signers[signer].state.get_counters().direct_write_count;
-        world.write(signer, 1_000);
-        let added_count = world.signers[signer].state.get_counters().direct_write_count - direct_count;
-        assert_eq!(added_count, u64::from(is_direct), "after {load_ms} ms of load and {idle_ms} ms idle");
-    }
-}
-
-#[test]
-fn only_a_deep_queue_of_sequential_writes_bypasses_the_cache_array() {
-    for (stride, expected_counts) in [(1, (9, 6)), (2, (15, 0))] {
-        let config = VolumeConfig { direct_write_backlog: 20, ..VolumeConfig::default() };
-        let mut world = World::new(64, 2, Some(1_024), config);
-        let signer = world.attach_signer();
-        for index in 0..15 {
-            world.write(signer, stride * index);
-        }
-        let counters = world.signers[signer].state.get_counters();
-        assert_eq!((counters.cache_write_count, counters.direct_write_count), expected_counts);
-    }
 }
 
 #[test]

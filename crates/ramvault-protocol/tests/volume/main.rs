@@ -3,6 +3,8 @@
 mod checker;
 mod limits;
 mod model;
+mod placement;
 mod random_schedules;
+mod routing;
 mod scenarios;
 mod world;

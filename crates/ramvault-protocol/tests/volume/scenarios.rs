@@ -1,22 +1,12 @@
 //! One scripted schedule for each rule of `docs/volume.md`.
 
-use std::time::Duration;
-
 use ramvault_protocol::volume::{
     ArrayName, Corruption, Operation, Outcome, SectorContent, SectorValue, SectorWrite, UnknownCause,
     UpdateDecision, VolumeConfig, VolumeError, VolumeStatus, VolumeVersion, WriteRouting,
 };
 use ramvault_protocol::{ReadError, StoredValue};
 
-use crate::world::World;
-
-pub const CACHE: usize = 2;
-pub const SECOND: Duration = Duration::from_secs(1);
-
-/// 64 sectors on homes 0 and 1, with 16 lines.
-pub fn create_world(write_routing: WriteRouting) -> World {
-    World::new(64, 2, Some(16), VolumeConfig { write_routing, ..VolumeConfig::default() })
-}
+use crate::world::{CACHE, SECOND, World, create_world};
 
 #[test]
 fn reads_tell_unwritten_from_discarded() {

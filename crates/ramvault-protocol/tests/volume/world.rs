@@ -6,7 +6,8 @@ use std::time::Duration;
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::volume::{
     Body, Completion, Operation, OperationId, Outcome, SectorValue, SectorWrite, UpdateDecision,
-    VolumeConfig, VolumeLayout, VolumeState, VolumeStatus, VolumeVersion, compute_home_sector_count,
+    VolumeConfig, VolumeLayout, VolumeState, VolumeStatus, VolumeVersion, WriteRouting,
+    compute_home_sector_count,
 };
 use ramvault_protocol::{ArrayCommand, ArrayEvent, Epoch};
 
@@ -14,6 +15,9 @@ use crate::checker::{Checker, OperationRecord, OperationResult, Request};
 use crate::model::{Connection, ModelArray};
 
 const BODY_BYTES: usize = 8;
+/// The index of the cache array in [`create_world`].
+pub const CACHE: usize = 2;
+pub const SECOND: Duration = Duration::from_secs(1);
 
 pub struct Signer {
     /// An operation's context is its index in `World::records`.
@@ -40,6 +44,11 @@ pub struct World {
     pub updates: Vec<OpenUpdate>,
     pub checker: Checker,
     body_count: u64,
+}
+
+/// 64 sectors on homes 0 and 1, with 16 lines.
+pub fn create_world(write_routing: WriteRouting) -> World {
+    World::new(64, 2, Some(16), VolumeConfig { write_routing, ..VolumeConfig::default() })
 }
 
 impl World {
