@@ -69,16 +69,13 @@ impl Initiator {
     ) -> Result<Session, HandshakeError> {
         let message = frame.strip_prefix(&[FrameKind::Welcome as u8]).ok_or(HandshakeError::Corrupt)?;
         let (key, introduction) = read_introduction(&mut self.noise, message)?;
-        let version = introduction.version;
+        let (version, slot) = (introduction.version, introduction.proof.get_slot());
         // Only members listen.
-        if !(node.versions.min..=node.versions.max).contains(&version)
-            || introduction.proof.get_slot().is_none()
-        {
+        if !(node.versions.min..=node.versions.max).contains(&version) || slot.is_none() {
             return Err(Refusal::MalformedFrame.into());
         }
         let peer = policy.verify_proof(key, &introduction.proof)?;
         let (sealer, opener) = split_keys(&mut self.noise);
-        let slot = introduction.proof.get_slot();
         Ok(Session { peer, slot, version, application_data: introduction.application_data, sealer, opener })
     }
 }

@@ -89,9 +89,7 @@ impl ArrayPolicy {
 
     pub(crate) fn verify_proof(&mut self, boot_key: NodeKey, proof: &Proof) -> Result<Peer, Refusal> {
         match proof {
-            Proof::Member { slot, .. } if usize::from(slot.0) >= self.slot_count => {
-                Err(Refusal::MalformedFrame)
-            }
+            Proof::Member { slot, .. } if slot.index() >= self.slot_count => Err(Refusal::MalformedFrame),
             Proof::Member { evidence, .. } => {
                 self.verifier.verify_evidence(boot_key, evidence).map(Peer::Member)
             }

@@ -46,14 +46,14 @@ impl Endpoint {
             Destination::Member(slot, key) => (slot, Some(key), find_key(key)),
             Destination::Address(slot) => {
                 // A second enclave for a slot, at another address, must not capture the slot's traffic.
-                let address = &self.dialers.get(usize::from(slot.0))?.configured_address;
+                let address = &self.dialers.get(slot.index())?.configured_address;
                 let route = self
                     .get_slot_routes(slot)
                     .min_by_key(|route| (!route.is_dialed, route.address != *address));
                 (slot, None, route.map(|route| route.link_index))
             }
         };
-        let dialer = self.dialers.get_mut(usize::from(slot.0))?;
+        let dialer = self.dialers.get_mut(slot.index())?;
         dialer.expected_key = key.or(dialer.expected_key);
         if index.is_none() {
             dialer.has_traffic = true;
@@ -63,7 +63,7 @@ impl Endpoint {
             if self.is_connected(slot)
                 && let Some(address) = address.filter(|address| !self.has_session_at(slot, address))
             {
-                self.dialers[usize::from(slot.0)].requested_address = Some(address);
+                self.dialers[slot.index()].requested_address = Some(address);
             }
             self.schedule_dial(slot);
         }
@@ -72,7 +72,7 @@ impl Endpoint {
 
     pub(super) fn get_dial_time(&self, slot: Slot) -> Option<Timestamp> {
         let dial_time =
-            self.dialers[usize::from(slot.0)].get_dial_time(self.is_connected(slot), self.backoff_limits);
+            self.dialers[slot.index()].get_dial_time(self.is_connected(slot), self.backoff_limits);
         dial_time.filter(|_| self.context.node.get_slot() != Some(slot))
     }
 
@@ -82,7 +82,7 @@ impl Endpoint {
 
     /// Dials `address` without backoff.
     pub(super) fn request_dial(&mut self, slot: Slot, address: Address) {
-        let dialer = &mut self.dialers[usize::from(slot.0)];
+        let dialer = &mut self.dialers[slot.index()];
         dialer.requested_address = Some(address);
         dialer.reset_backoff();
         if let Some(index) = dialer.pending_connection {
@@ -117,26 +117,26 @@ impl Endpoint {
         if is_dialed && dialed_slot != slot {
             // The address list is wrong, but it has revealed where another slot is.
             self.close_link(now, index);
-            return slot
-                .zip(address)
-                .into_iter()
-                .for_each(|(slot, address)| self.handle_hint(AddressHint { slot, key, address }));
+            if let Some((slot, address)) = slot.zip(address) {
+                self.handle_hint(AddressHint { slot, key, address });
+            }
+            return;
         }
         if is_dialed
             && self
                 .routes
                 .iter()
-                .any(|route| route.key == key && (route.is_dialed || self.must_yield_to(key)))
+                .any(|route| route.key == key && (route.is_dialed || self.has_higher_key_than(key)))
         {
             return self.close_link(now, index);
         }
         self.routes.push(Route { key, remote, address: address.clone(), link_index: index, is_dialed });
 
-        let must_yield = self.must_yield_to(key);
-        let expected_key = slot.and_then(|slot| self.dialers[usize::from(slot.0)].expected_key);
+        let has_higher_key = self.has_higher_key_than(key);
+        let expected_key = slot.and_then(|slot| self.dialers[slot.index()].expected_key);
         self.close_routes(now, |route| match route {
             _ if route.link_index == index => false,
-            _ if route.key == key => !is_dialed && (!route.is_dialed || must_yield),
+            _ if route.key == key => !is_dialed && (!route.is_dialed || has_higher_key),
             // One dialed link per slot, and a second only while it leads to the expected member.
             _ => {
                 is_dialed
@@ -151,12 +151,12 @@ impl Endpoint {
     }
 
     /// When two members have dialed each other, the one with the higher key closes the link that it dialed.
-    fn must_yield_to(&self, key: NodeKey) -> bool {
+    fn has_higher_key_than(&self, key: NodeKey) -> bool {
         self.context.node.get_key().0 > key.0
     }
 
     fn handle_member_session(&mut self, slot: Slot, key: NodeKey, address: Option<Address>, is_dialed: bool) {
-        let dialer = &mut self.dialers[usize::from(slot.0)];
+        let dialer = &mut self.dialers[slot.index()];
         dialer.last_refusal = None;
         if is_dialed {
             dialer.pending_connection = None;
@@ -183,14 +183,14 @@ impl Endpoint {
 
     pub(super) fn remove_route(&mut self, now: Timestamp, index: usize, link: &Link) {
         if let Some((slot, _)) = link.dial_target {
-            self.dialers[usize::from(slot.0)].pending_connection.take_if(|pending| *pending == index);
+            self.dialers[slot.index()].pending_connection.take_if(|pending| *pending == index);
             self.schedule_dial(slot);
         }
         let Some(position) = self.routes.iter().position(|route| route.link_index == index) else { return };
         if let Some(slot) = self.routes.remove(position).remote.slot.filter(|slot| !self.is_connected(*slot))
         {
             if now >= link.connection.created_at + STABLE_SESSION_AGE {
-                self.dialers[usize::from(slot.0)].reset_backoff();
+                self.dialers[slot.index()].reset_backoff();
             }
             self.schedule_dial(slot);
             self.context.events.push_back(EndpointEvent::Disconnected(slot));
@@ -216,7 +216,7 @@ impl Endpoint {
             return;
         }
         let is_new =
-            self.dialers.get_mut(usize::from(slot.0)).is_some_and(|dialer| dialer.record_hint(key, &address));
+            self.dialers.get_mut(slot.index()).is_some_and(|dialer| dialer.record_hint(key, &address));
         // A new key at the address of a session suggests that the session's peer is gone.
         if is_new && (!self.is_connected(slot) || self.has_session_at(slot, &address)) {
             self.request_dial(slot, address);
@@ -228,7 +228,7 @@ impl Endpoint {
         self.context.counters.refusal_count += 1;
         let slot = self.get_link(index).dial_target.as_ref().map(|(slot, _)| *slot);
         let last_refusal = match slot {
-            Some(slot) => &mut self.dialers[usize::from(slot.0)].last_refusal,
+            Some(slot) => &mut self.dialers[slot.index()].last_refusal,
             None => &mut self.last_inbound_refusal,
         };
         if last_refusal.replace(refusal.clone()).as_ref() != Some(&refusal) {

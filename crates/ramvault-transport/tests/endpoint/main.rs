@@ -12,9 +12,9 @@ use ramvault_channel::testing::TestKeys;
 use ramvault_channel::{LocalNode, decode_refusal};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{Destination, Message, Segment, Slot, Transmit};
-use ramvault_transport::{Address, Listener, Refusal, SendJob};
+use ramvault_transport::{Address, Refusal, SendJob};
 
-use crate::network::{Network, SLOT_COUNT, bind_loopback};
+use crate::network::{Network, SLOT_COUNT, bind_loopback, bind_unix_socket};
 use crate::relay::Relay;
 
 fn count_handshakes(network: &mut Network, index: usize) -> u64 {
@@ -36,8 +36,7 @@ fn members_keep_one_connection_per_pair_while_idle() {
 #[test]
 fn carries_messages_of_all_sizes_in_order_over_tcp_and_unix_sockets() {
     let directory = tempfile::tempdir().unwrap();
-    let bind_unix =
-        |index: usize| Listener::bind(&Address::Unix(directory.path().join(index.to_string()))).unwrap();
+    let bind_unix = |index| bind_unix_socket(directory.path(), index);
     for mut network in [Network::start(), Network::start_with(bind_unix, Address::clone)] {
         let client = network.connect_client();
         let (client_key, member_key) = (network.get_node(client).key, network.get_node(1).key);
@@ -142,8 +141,7 @@ fn replaces_a_black_holed_connection_with_traffic_before_its_keepalive() {
 #[test]
 fn a_restart_ends_the_backoff_of_peers_and_clients() {
     let directory = tempfile::tempdir().unwrap();
-    let bind_unix =
-        |index: usize| Listener::bind(&Address::Unix(directory.path().join(index.to_string()))).unwrap();
+    let bind_unix = |index| bind_unix_socket(directory.path(), index);
     let mut network = Network::start_with(bind_unix, Address::clone);
     let client = network.connect_client();
     network.kill_node(2);
@@ -230,8 +228,7 @@ fn raising_min_release_disconnects_older_members() {
 fn refuses_malformed_frames() {
     let mut network = Network::start();
     for input in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[3, 0, 0, 0, 1, 2, 3].repeat(9), &[0; 36]] {
-        let mut stream =
-            TcpStream::connect(network.addresses[0].as_ref().unwrap().as_tcp().unwrap()).unwrap();
+        let mut stream = TcpStream::connect(network.get_tcp_address(0)).unwrap();
         let refusal_count = network.get_node(0).endpoint.get_counters().refusal_count;
         stream.write_all(input).unwrap();
         network
@@ -247,7 +244,7 @@ fn refuses_malformed_frames() {
 fn limits_unauthenticated_connections() {
     let mut network = Network::start();
     network.advance_time(Duration::from_secs(1));
-    let address = network.addresses[0].as_ref().unwrap().as_tcp().unwrap();
+    let address = network.get_tcp_address(0);
     let _streams: Vec<_> = (0..100).map(|_| TcpStream::connect(address).unwrap()).collect();
     network.connect_client();
     assert!(network.get_node(0).endpoint.get_status().connection_count <= SLOT_COUNT + 32);

@@ -1,5 +1,7 @@
 //! Runs the endpoints of one (4, 1) array on one `Poll`, with a clock that tests can advance.
 
+use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -37,6 +39,10 @@ pub struct Network {
 
 pub fn bind_loopback() -> Listener {
     Listener::bind(&"127.0.0.1:0".parse().unwrap()).unwrap()
+}
+
+pub fn bind_unix_socket(directory: &Path, index: usize) -> Listener {
+    Listener::bind(&Address::Unix(directory.join(index.to_string()))).unwrap()
 }
 
 impl Network {
@@ -120,6 +126,10 @@ impl Network {
 
     pub fn get_node(&mut self, index: usize) -> &mut Node {
         self.nodes[index].as_mut().unwrap()
+    }
+
+    pub fn get_tcp_address(&self, slot: usize) -> SocketAddr {
+        self.addresses[slot].as_ref().unwrap().as_tcp().unwrap()
     }
 
     pub fn get_time(&self) -> Timestamp {

@@ -17,7 +17,7 @@ fn a_peer_with_a_newer_version_keeps_its_session_after_unknown_content() {
     let mut policy = ArrayPolicy::new(&network.genesis);
     let mut initiator = Initiator::new(&node, &policy, b"");
 
-    let mut stream = TcpStream::connect(network.addresses[0].as_ref().unwrap().as_tcp().unwrap()).unwrap();
+    let mut stream = TcpStream::connect(network.get_tcp_address(0)).unwrap();
     let hello = initiator.get_hello();
     stream.write_all(&[&(hello.len() as u32).to_le_bytes(), hello].concat()).unwrap();
     stream.set_nonblocking(true).unwrap();

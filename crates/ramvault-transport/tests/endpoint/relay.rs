@@ -15,7 +15,7 @@ pub struct Relay {
     /// The probability of each of: drop, tamper, replay of an earlier frame, swap with the next frame.
     fault_rate: f64,
     connection_count: AtomicU64,
-    /// Connections numbered below this forward nothing and stay open.
+    /// Connections with a lower index forward nothing and stay open.
     first_live_connection: AtomicU64,
 }
 
@@ -35,19 +35,19 @@ impl Relay {
         thread::spawn(move || {
             for inbound in listener.incoming().flatten() {
                 let Ok(outbound) = TcpStream::connect(target) else { continue };
-                let number = relay.connection_count.fetch_add(1, Ordering::SeqCst);
+                let connection_index = relay.connection_count.fetch_add(1, Ordering::SeqCst);
                 let streams = [Arc::new(inbound), Arc::new(outbound)];
                 for direction in 0..2 {
                     let (relay, streams) = (Arc::clone(&relay), streams.clone());
                     thread::spawn(move || {
-                        let random = ChaCha8Rng::seed_from_u64(2 * number + direction as u64);
+                        let random = ChaCha8Rng::seed_from_u64(2 * connection_index + direction as u64);
                         let _ = relay.forward_frames(
-                            number,
+                            connection_index,
                             random,
                             &streams[direction],
                             &streams[1 - direction],
                         );
-                        if relay.is_live(number) {
+                        if relay.is_live(connection_index) {
                             let _ = streams[1 - direction].shutdown(Shutdown::Both);
                         }
                     });
@@ -57,13 +57,13 @@ impl Relay {
         address.into()
     }
 
-    fn is_live(&self, number: u64) -> bool {
-        number >= self.first_live_connection.load(Ordering::SeqCst)
+    fn is_live(&self, connection_index: u64) -> bool {
+        connection_index >= self.first_live_connection.load(Ordering::SeqCst)
     }
 
     fn forward_frames(
         &self,
-        number: u64,
+        connection_index: u64,
         mut random: ChaCha8Rng,
         mut input: &TcpStream,
         mut output: &TcpStream,
@@ -76,7 +76,7 @@ impl Relay {
             let mut frame = [&prefix[..], &vec![0; u32::from_le_bytes(prefix) as usize]].concat();
             input.read_exact(&mut frame[4..])?;
             history.push(frame.clone());
-            if !self.is_live(number) || random.random_bool(self.fault_rate) {
+            if !self.is_live(connection_index) || random.random_bool(self.fault_rate) {
                 continue;
             }
             if random.random_bool(self.fault_rate) {
