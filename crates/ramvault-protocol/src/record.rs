@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use crate::message::{MAX_MESSAGE_BYTES, estimate_largest_message_bytes};
 use crate::{ArrayId, Destination, Epoch, Identity, NodeKey, Release, Segment, Slot, SlotSet, Version};
 
+/// No array reaches this. It leaves a writer 2^63 sequence numbers, so that a peer's record cannot overflow them.
+const MAX_START: Version = Version(1 << 63);
+
 /// What an array is created with. Its hash is the array id, so a new blank array has a different id.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
@@ -141,7 +144,7 @@ impl Record {
     /// Checks what every later record of the same array satisfies.
     pub(crate) fn can_follow(&self, earlier: &Self) -> bool {
         self.segment > earlier.segment
-            && self.start >= earlier.start
+            && (earlier.start..=MAX_START).contains(&self.start)
             && self.slots.len() == earlier.slots.len()
             && self.min_release >= earlier.min_release
             && self.get_epoch() >= earlier.get_epoch()

@@ -103,3 +103,41 @@ impl ArrayWriter {
         self.events.push_back(ArrayEvent::Fenced { epoch });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ramvault_codec::{DataKey, Geometry};
+
+    use super::*;
+    use crate::{
+        ArrayCommand, Genesis, Identity, Message, NodeKey, Owner, Peer, Segment, Timestamp, Version,
+        WriterConfig, WriterSetup,
+    };
+
+    #[test]
+    fn a_record_that_exhausts_the_sequence_numbers_is_ignored() {
+        let genesis = Genesis {
+            geometry: Geometry::new(4, 1, 32).unwrap(),
+            sector_count: 1,
+            platform_key: [0; 32],
+            release_key: [0; 32],
+            credential_key: [0; 32],
+            min_release: 1,
+            founders: (0..5).map(|index| Identity { key: NodeKey([index; 32]), release: 1 }).collect(),
+        };
+        let (now, key, sender) = (Timestamp::ZERO, NodeKey([9; 32]), Peer::Member(genesis.founders[0]));
+        let (segment, owner) = (Segment(1), Some(Owner { key, epoch: 1 }));
+        let record = Record { segment, owner, ..genesis.create_first_record() };
+        let (data_key, config) = (DataKey::from_bytes([1; 32]), WriterConfig::default());
+        let mut writer = ArrayWriter::new(WriterSetup { genesis, key, data_key, seed: [2; 32], config }, now);
+        writer.handle_command(now, ArrayCommand::Attach { epoch: None });
+        for (start, expected) in
+            [(u64::MAX, None), (u64::MAX - 1, None), (7, Some(ArrayEvent::Attached { epoch: 1 }))]
+        {
+            let body = Body::Record(Arc::new(Record { start: Version(start), ..record.clone() }));
+            writer.handle_message(now, sender, Message { segment, body });
+            writer.flush(now);
+            assert_eq!(writer.poll_event(), expected, "start {start}");
+        }
+    }
+}
