@@ -1,16 +1,6 @@
-//! Decodes any bytes as a message. A decoded message must survive a round trip.
-
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use ramvault_codec::SecretBytes;
-use ramvault_protocol::Message;
+use ramvault_fuzz::message::check_message;
 
-fuzz_target!(|bytes: &[u8]| {
-    if let Ok(message) = Message::decode(bytes) {
-        let mut encoded = SecretBytes::default();
-        message.encode(&mut encoded);
-        assert!(encoded.len() <= bytes.len());
-        assert_eq!(Message::decode(&encoded), Ok(message));
-    }
-});
+fuzz_target!(|bytes: &[u8]| check_message(bytes));
