@@ -1,50 +1,36 @@
 //! Scans of the real processes' memory for shards that must be gone.
 
-use std::collections::HashSet;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::thread;
 
-use ramvault_codec::{ErasureCode, Geometry, StripeId};
+use anyhow::Context;
+use ramvault::{Error, Volume};
+use ramvault_codec::{DataKey, SectorCipher, StripeId, VerifiedStripe};
+use ramvault_harness::chaos::retry_until_ok;
 use ramvault_harness::proxy::{Action, Parties};
 use ramvault_protocol::{CellLayout, SectorIndex};
 
 use crate::fixture::*;
+use crate::search::*;
 
-const GEOMETRY: Geometry = Geometry::STANDARD;
 const SECTOR: u64 = 5;
-/// Searching for every piece of this size also finds a copy that was partly overwritten.
-const FRAGMENT_BYTES: usize = 16;
-
-fn get_version(cell: &[u8]) -> u64 {
-    u64::from_le_bytes(cell[CellLayout::VERSION].try_into().unwrap())
-}
 
 /// Returns the slots whose memory has any fragment of `shards`.
 fn find_holders(fixture: &Fixture, array: usize, shards: &[Vec<u8>]) -> Vec<u8> {
-    let fragments: HashSet<&[u8]> =
-        shards.iter().flat_map(|shard| shard.chunks_exact(FRAGMENT_BYTES)).collect();
-    let searcher = aho_corasick::AhoCorasick::new(fragments).unwrap();
-    let has_fragment = |&slot: &u8| {
-        let mappings = fixture.open_memory(array, slot).unwrap().dump_writable_memory().unwrap();
-        mappings.iter().any(|bytes| searcher.is_match(bytes))
-    };
-    fixture.list_slots(array).into_iter().filter(has_fragment).collect()
+    let dumps = fixture.dump_members(array);
+    let searcher = create_searcher(shards);
+    (0..).zip(dumps).filter(|(_, mappings)| has_match(&searcher, mappings)).map(|(slot, _)| slot).collect()
 }
 
-/// Returns all 26 shards of the only stripe in `array`. Decoding needs no key.
-fn compute_shards(fixture: &Fixture, array: usize) -> Vec<Vec<u8>> {
+fn iter_stripes(fixture: &Fixture, array: usize) -> impl Iterator<Item = (StripeId, VerifiedStripe)> {
     let memories: Vec<_> = (0..10).map(|slot| fixture.open_memory(array, slot).unwrap()).collect();
-    let has_shard =
-        |&index: &SectorIndex| memories[0].read_cell(index).unwrap()[CellLayout::HEADER_BYTES..] != [0; 416];
-    let index = (0..fixture.get_genesis(array).sector_count).map(SectorIndex).find(has_shard).unwrap();
-    let cells: Vec<_> = memories.iter().map(|memory| memory.read_cell(index).unwrap()).collect();
-    let shards: Vec<_> = cells.iter().map(|cell| &cell[CellLayout::HEADER_BYTES..]).enumerate().collect();
-    let mut code = ErasureCode::new(GEOMETRY);
-    let stripe = code.decode(StripeId { sector: index.0, version: get_version(&cells[0]) }, &shards).unwrap();
-    let encode_shard = |shard_index| {
-        let mut shard = vec![0; GEOMETRY.shard_bytes()];
-        code.encode_shard(&stripe, shard_index, &mut shard);
-        shard
-    };
-    (0..26).map(encode_shard).collect()
+    (0..fixture.get_genesis(array).sector_count)
+        .filter_map(move |index| read_stripe(&memories, SectorIndex(index)))
+}
+
+/// Returns all 26 shards of the only stripe in `array`.
+fn compute_shards(fixture: &Fixture, array: usize) -> Vec<Vec<u8>> {
+    encode_shards(&iter_stripes(fixture, array).next().unwrap().1)
 }
 
 #[test]
@@ -89,6 +75,87 @@ fn wait_erased_leaves_no_shard_in_any_member() {
             );
         }
     }
+}
+
+/// Returns all 26 shards of the stripe in `array` that decrypts to `value`.
+fn find_value_shards(fixture: &Fixture, array: usize, value: &[u8]) -> Option<Vec<Vec<u8>>> {
+    let [data_key, _] = get_credential_keys(&fixture.cluster().load_credential().unwrap());
+    let cipher = SectorCipher::new(&DataKey::from_bytes(data_key), fixture.get_genesis(array).compute_id().0);
+    iter_stripes(fixture, array).find_map(|(id, stripe)| {
+        let shards = encode_shards(&stripe);
+        cipher.decrypt(id, stripe).is_ok_and(|(_, body)| body[..] == *value).then_some(shards)
+    })
+}
+
+/// A slow scan pauses an array for so long that the signer refuses calls until its members answer again.
+fn retry_refusals<T>(mut call: impl FnMut() -> Result<T, Error>) -> T {
+    let call_once = || match call() {
+        Err(error) if error.is_retryable() => Err(error.into()),
+        result => Ok(result.unwrap()),
+    };
+    retry_until_ok(TIMEOUT, call_once).unwrap()
+}
+
+/// Writes and reads the 64 sectors after `SECTOR` in a closed loop, so that their shards share its buffers.
+fn run_load(volume: &Volume, round_count: &AtomicU64, is_finished: &AtomicBool) {
+    while !is_finished.load(Ordering::Relaxed) {
+        let generation = round_count.fetch_add(1, Ordering::Relaxed) as u8;
+        retry_refusals(|| {
+            let writes: Vec<_> = (SECTOR + 1..=SECTOR + 64)
+                .map(|sector| volume.write(sector, &create_value(sector, generation)))
+                .collect();
+            volume.read(SECTOR).wait()?;
+            writes.into_iter().try_for_each(|write| write.wait().map(drop))
+        });
+    }
+}
+
+fn check_erasure_round(fixture: &Fixture, volume: &Volume, array: usize, round: u8) {
+    let secret = create_secret(u64::from(round) * 2 + array as u64);
+    // A write-back can release the line before it is found, and a repeated write gets another.
+    let store_secret = || {
+        let version = retry_refusals(|| volume.write(SECTOR, &secret).wait());
+        if array == HOME {
+            retry_refusals(|| volume.wait_erased(SECTOR, version).wait());
+        } else {
+            let last = fixture.get_status(array, 0)?.member.last;
+            fixture.wait_for_members(array, &fixture.list_slots(array), |member| member.stable >= last);
+        }
+        find_value_shards(fixture, array, &secret).context("no stripe holds the secret")
+    };
+    let shards = retry_until_ok(TIMEOUT, store_secret).unwrap();
+    if array == HOME {
+        fixture.kill_members(array, &[round]).unwrap();
+        fixture.wait_until_healthy(array).unwrap();
+        assert_eq!(find_holders(fixture, array, &shards), fixture.list_slots(array));
+    }
+
+    let is_discard = round % 2 == 1;
+    let write =
+        || if is_discard { volume.discard(SECTOR) } else { volume.write(SECTOR, &create_value(SECTOR, 2)) };
+    let version = retry_refusals(|| write().wait());
+    retry_refusals(|| volume.wait_erased(SECTOR, version).wait());
+    let holders = find_holders(fixture, array, &shards);
+    assert!(holders.is_empty(), "array {array}, round {round}: slots {holders:?} hold a fragment");
+}
+
+#[test]
+fn wait_erased_leaves_no_shard_in_any_member_under_load() {
+    let Some(fixture) = Fixture::start_with_memory_access(&create_options(true, 256)) else { return };
+    let volume = fixture.attach();
+    let (load_round_count, is_finished) = (AtomicU64::new(0), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| run_load(&volume, &load_round_count, &is_finished));
+        let checker = scope.spawn(|| {
+            for (array, round) in (0..6).flat_map(|round| [(CACHE, round), (HOME, round)]) {
+                check_erasure_round(&fixture, &volume, array, round);
+            }
+        });
+        let result = checker.join();
+        is_finished.store(true, Ordering::Relaxed);
+        result.unwrap();
+    });
+    assert!(load_round_count.into_inner() > 1, "the load did not run");
 }
 
 /// Returns the shards of the cells at `version` outside the table, recognized by their header.

@@ -31,6 +31,12 @@ pub fn lock_cluster() -> MutexGuard<'static, ()> {
     CLUSTER_LOCK.lock()
 }
 
+pub fn report_missing_memory_access() {
+    // `eprintln!` would be captured, and hidden because the test passes.
+    let message = b"SKIPPED: access to the memory of enclaves needs root or CAP_SYS_PTRACE\n";
+    std::io::Write::write_all(&mut std::io::stderr(), message).unwrap();
+}
+
 pub struct Fixture {
     testbed: Testbed,
     _directory: TempDir,
@@ -96,9 +102,7 @@ impl Fixture {
     pub fn start_with_memory_access(options: &VolumeOptions) -> Option<Self> {
         let fixture = Some(Self::start(options)).filter(|fixture| fixture.can_access_memory().unwrap());
         if fixture.is_none() {
-            // `eprintln!` would be captured, and hidden because the test passes.
-            let message = b"SKIPPED: access to the memory of enclaves needs root or CAP_SYS_PTRACE\n";
-            std::io::Write::write_all(&mut std::io::stderr(), message).unwrap();
+            report_missing_memory_access();
         }
         fixture
     }
@@ -159,6 +163,18 @@ impl Fixture {
         self.wait_for_members(array, &self.list_slots(array), |member| {
             member.provisional_count == 0 && member.spare_count == 0 && member.stable == member.last
         })
+    }
+
+    /// Returns each slot's writable mappings. All members are paused first, so that none runs on while
+    /// the others are copied.
+    pub fn dump_members(&self, array: usize) -> Vec<Vec<Vec<u8>>> {
+        let slots = self.list_slots(array);
+        let _paused_processes = self.pause_members(array, &slots).unwrap();
+        // A member can still remove a mapping until the signal is delivered.
+        let dump_member = |slot| {
+            retry_until_ok(TIMEOUT, || Ok(self.open_memory(array, slot)?.dump_writable_memory()?)).unwrap()
+        };
+        slots.into_iter().map(dump_member).collect()
     }
 
     /// Returns the largest resident size among the members of `array`.

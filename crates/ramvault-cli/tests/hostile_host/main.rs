@@ -3,9 +3,13 @@
 //! The ignored tests are the full sizes: `cargo test --test hostile_host -- --ignored --nocapture`.
 
 mod command;
+mod confidentiality;
 mod erasure;
 mod fixture;
 mod integrity;
 mod load;
 mod membership;
 mod orphans;
+mod search;
+#[path = "../support/mod.rs"]
+mod support;
