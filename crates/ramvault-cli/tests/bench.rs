@@ -2,11 +2,11 @@
 
 mod support;
 
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use ramvault_harness::load::{Stamp, VolumeTarget, build_content};
 use serde_json::Value;
-use support::{TestCluster, assert_refusal, assert_success, wait_until};
+use support::{Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 
 const SECTOR_COUNT: u64 = 500;
 
@@ -17,6 +17,12 @@ fn run_bench(cluster: &TestCluster, arguments: &[&str]) -> Value {
     let report: Value = serde_json::from_slice(&assert_success(output)).unwrap();
     assert!(report["error_count"] == 0 && report["mismatch_count"] == 0, "{arguments:?}: {report}");
     report
+}
+
+fn has_handler(pid: u32, signal: Signal) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:\t")).unwrap();
+    u64::from_str_radix(mask, 16).unwrap() & (1 << (signal.as_raw() - 1)) != 0
 }
 
 #[test]
@@ -86,6 +92,24 @@ fn a_fenced_run_ends_with_an_error() {
     wait_until("the volume is filled", || cluster.directory().join("bench-filled").exists());
     let _successor = cluster.attach();
     assert_refusal(bench.unwrap().wait_with_output().unwrap(), "the run ended early: fenced");
+}
+
+#[test]
+fn a_hangup_ends_the_run_unless_it_is_ignored() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let run_with_hangup = |env_option: &str| {
+        let bench = cluster.command("bench");
+        let mut command = Command::new("env");
+        command.arg(env_option).arg(bench.get_program()).args(bench.get_args());
+        command.args(["--rate=100", "--seconds=3", "--force"]).stdout(Stdio::null()).stderr(Stdio::piped());
+        let bench = command.spawn().unwrap();
+        wait_until("bench handles SIGTERM", || has_handler(bench.id(), Signal::TERM));
+        // The handler for SIGHUP, if any, is registered first.
+        send_signal(bench.id(), Signal::HUP);
+        bench.wait_with_output().unwrap()
+    };
+    assert_refusal(run_with_hangup("--default-signal=HUP"), "interrupted");
+    assert_success(run_with_hangup("--ignore-signal=HUP"));
 }
 
 #[test]

@@ -2,10 +2,10 @@
 
 mod arguments;
 mod fault;
+mod interruption;
 mod preparation;
 mod report;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -14,7 +14,6 @@ use anyhow::{Context, bail, ensure};
 use ramvault::{Volume, block_on};
 use ramvault_harness::load::{VolumeTarget, Workload, get_process_cpu_time, run_load};
 use ramvault_host::Cluster;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 pub use self::arguments::Arguments;
 use self::fault::Fault;
@@ -76,12 +75,7 @@ fn measure_load(
     workload: &Workload,
     fault: Option<Fault>,
 ) -> anyhow::Result<(BenchReport, anyhow::Result<()>)> {
-    // The first signal ends the run in order, which resumes paused enclaves. A second one exits at once.
-    let is_interrupted = Arc::new(AtomicBool::new(false));
-    for signal in [SIGINT, SIGTERM, SIGHUP] {
-        signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_interrupted))?;
-        signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
-    }
+    let is_interrupted = interruption::register_handlers()?;
     let is_finished = &AtomicBool::new(false);
     let options = arguments.create_load_options(arguments.select_cpus(cluster));
 
