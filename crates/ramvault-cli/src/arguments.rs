@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use ramvault::{Options, Volume};
+use ramvault::{Credential, Options, Volume};
 use ramvault_host::{Cluster, ClusterDirectory};
 
 /// How long members get to notice that the previous command's connections have closed.
@@ -41,11 +41,14 @@ pub struct AttachArguments {
 
 impl AttachArguments {
     /// Attaches, unless that would fence a connected signer. It blocks while it asks the hosts.
-    pub async fn attach(&self, options: Options) -> anyhow::Result<Volume> {
-        let cluster = self.cluster.open()?;
-        let credential = cluster.load_credential()?;
-        self.check_signer(&cluster)?;
-        let result = Volume::attach_with_options(&credential, &cluster.get_addresses(), options).await;
+    pub async fn attach(
+        &self,
+        cluster: &Cluster,
+        credential: &Credential,
+        options: Options,
+    ) -> anyhow::Result<Volume> {
+        self.check_signer(cluster)?;
+        let result = Volume::attach_with_options(credential, &cluster.get_addresses(), options).await;
         result.context("cannot attach")
     }
 

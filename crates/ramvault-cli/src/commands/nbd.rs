@@ -44,8 +44,10 @@ async fn export_volume(arguments: Arguments) -> anyhow::Result<()> {
     // The socket comes first, so that a bad path fences nobody. Early clients wait in its backlog.
     let (listener, _socket_file) = nbd::bind_private_socket(&arguments.socket)?;
     let cluster = arguments.attach.cluster.open()?;
-    crate::heap::prefault_heap(cluster.load_credential()?.capacity());
-    let volume = arguments.attach.attach(cluster.get_layout().signer_cpus.create_options()).await?;
+    let credential = cluster.load_credential()?;
+    crate::heap::prefault_heap(credential.capacity());
+    let options = cluster.get_layout().signer_cpus.create_options();
+    let volume = arguments.attach.attach(&cluster, &credential, options).await?;
     let size = indicatif::HumanBytes(volume.capacity() * ramvault::SECTOR_BYTES as u64);
     eprintln!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display());
     nbd::serve(UnixListener::from_std(listener)?, volume.clone(), stop).await?;

@@ -51,15 +51,16 @@ fn run_operation<T>(
     arguments: &Arguments,
     submit: impl FnOnce(&Volume, u64) -> Operation<T>,
 ) -> anyhow::Result<T> {
+    let cluster = arguments.attach.cluster.open()?;
+    let credential = cluster.load_credential()?;
     // Checked before attaching, so that a mistyped index fences nobody.
-    let (sector, capacity) =
-        (arguments.sector, arguments.attach.cluster.open()?.load_credential()?.capacity());
+    let (sector, capacity) = (arguments.sector, credential.capacity());
     ensure!(sector < capacity, "sector {sector} is out of range: the volume has {capacity} sectors");
     let options = Options {
         attach_timeout: ATTACH_TIMEOUT,
         operation_timeout: OPERATION_TIMEOUT,
         ..Options::default()
     };
-    let volume = block_on(arguments.attach.attach(options))?;
+    let volume = block_on(arguments.attach.attach(&cluster, &credential, options))?;
     Ok(submit(&volume, sector).wait()?)
 }
