@@ -20,6 +20,8 @@ pub enum TraceError {
     InvalidField { line: u64, column: &'static str, value: String, cause: String },
     #[error("line {line}: sector {sector} is out of range: the capacity is {capacity} sectors")]
     SectorOutOfRange { line: u64, sector: u64, capacity: u64 },
+    #[error("line {line}: {value:?} is a spreadsheet error; expected a value, or a comment")]
+    SpreadsheetError { line: u64, value: String },
     #[error("the trace has no requests")]
     Empty,
 }
@@ -35,6 +37,7 @@ impl Trace {
     /// with equal times keep their order.
     pub fn parse(bytes: &[u8], capacity: u64) -> Result<Self, TraceError> {
         let delimiter = find_delimiter(bytes);
+        check_comments(bytes, delimiter)?;
         let reader = csv::ReaderBuilder::new()
             .delimiter(delimiter)
             .comment(Some(b'#'))
@@ -137,6 +140,26 @@ fn find_delimiter(bytes: &[u8]) -> u8 {
     lines.flatten().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',')
 }
 
+/// A row whose first cell is an error, such as `#N/A` or `#REF!`, would otherwise be skipped as a comment.
+fn check_comments(bytes: &[u8], delimiter: u8) -> Result<(), TraceError> {
+    for (line, text) in (1..).zip(bytes.split(|&byte| byte == b'\n')) {
+        let Some(end) = text.iter().position(|&byte| byte == delimiter) else { continue };
+        let is_error = match &text[..end] {
+            [b'#', name @ .., b'!' | b'?'] => {
+                !name.iter().any(|&byte| byte == b' ' || byte.is_ascii_lowercase())
+            }
+            cell => cell == b"#N/A",
+        };
+        if is_error {
+            return Err(TraceError::SpreadsheetError {
+                line,
+                value: String::from_utf8_lossy(&text[..end]).into(),
+            });
+        }
+    }
+    Ok(())
+}
+
 fn get_line(record: &csv::StringRecord) -> u64 {
     record.position().map_or(0, csv::Position::line)
 }
@@ -161,6 +184,7 @@ mod tests {
             "\u{feff}Time_US,OP,Sector\r\n\r\n0,WRITE,7\r\n,,\r\n1500,Discard,99\r\n\r\n",
             "sector, note, op, time_us\n 99 ,\"a, b\",discard,1500\n7,,write,0.0,\n",
             "# host a, run 2\ntime_us;op;sector\n0;write;7.0\n1500;discard;99\n",
+            "#NOTE, run 2!\ntime_us,op,sector\n0,write,7\n#100,read,1\n1500,discard,99\n",
             "time_us\top\tsector\n0\twrite\t7\n1500\tdiscard\t99\n",
             "time_us,op,sector\n1799325000000001,write,7\n1799325000001501,discard,99\n",
         ] {
@@ -180,6 +204,11 @@ mod tests {
             ("time_us,op,sector\n0,erase,1\n", "line 2: invalid op \"erase\""),
             ("time_us,op,sector\n0,read\n", "line 2: invalid sector \"\""),
             ("time_us,op,sector\n0,read,1,000\n", "line 2: the row has 4 fields"),
+            ("time_us,op,sector\n0,read,1\n#N/A,read,2\n", "line 3: \"#N/A\" is a spreadsheet error"),
+            (
+                "op;time_us;sector\r\n#DIV/0!;0;1\r\nread;0;1\r\n",
+                "line 2: \"#DIV/0!\" is a spreadsheet error",
+            ),
             ("time_us,op,sector\n0,read,100\n", "line 2: sector 100 is out of range"),
         ] {
             let message = parse_trace(text).unwrap_err().to_string();
