@@ -7,6 +7,8 @@ use std::time::Duration;
 use super::Request;
 
 const COLUMN_NAMES: [&str; 3] = ["time_us", "op", "sector"];
+/// From here on, a spreadsheet writes a number with an exponent and rounds it, which would merge Unix times.
+const EXPONENT_FORM_LIMIT: f64 = 1e11;
 
 #[derive(Debug, thiserror::Error)]
 pub enum TraceError {
@@ -127,8 +129,16 @@ struct WholeNumber(u64);
 impl FromStr for WholeNumber {
     type Err = &'static str;
 
-    /// Data frames export `7` as `7.0`. Any other fraction could be a thousands separator.
+    /// Data frames export `7` as `7.0`, and `100000` as `1e+05`. Any other fraction could be a thousands separator.
     fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if text.contains(['e', 'E'])
+            && let Ok(number) = text.parse::<f64>()
+        {
+            let is_exact = number.fract() == 0.0 && (0.0..EXPONENT_FORM_LIMIT).contains(&number);
+            let cause =
+                "a number with an exponent must be whole and below 1e11; export it with all its digits";
+            return is_exact.then_some(Self(number as u64)).ok_or(cause);
+        }
         let digits = text.strip_suffix(".0").unwrap_or(text);
         digits.parse().map(Self).map_err(|_| "expected a non-negative whole number without separators")
     }
@@ -185,6 +195,7 @@ mod tests {
             "sector, note, op, time_us\n 99 ,\"a, b\",discard,1500\n7,,write,0.0,\n",
             "# host a, run 2\ntime_us;op;sector\n0;write;7.0\n1500;discard;99\n",
             "#NOTE, run 2!\ntime_us,op,sector\n0,write,7\n#100,read,1\n1500,discard,99\n",
+            "time_us,op,sector\n1e+05,write,7.000e+00\n1.015E+05,discard,99\n",
             "time_us\top\tsector\n0\twrite\t7\n1500\tdiscard\t99\n",
             "time_us,op,sector\n1799325000000001,write,7\n1799325000001501,discard,99\n",
         ] {
@@ -201,6 +212,8 @@ mod tests {
             ("time_us,op,sector,op\n0,read,1,read\n", "must have one column op"),
             ("time_us,op,sector\n0,read,1\n-5,read,1\n", "line 3: invalid time_us \"-5\""),
             ("time_us;op;sector\n1.500;read;1\n", "line 2: invalid time_us \"1.500\""),
+            ("time_us,op,sector\n1.79933E+15,read,1\n", "export it with all its digits"),
+            ("time_us,op,sector\n0,read,1.5e0\n", "line 2: invalid sector \"1.5e0\""),
             ("time_us,op,sector\n0,erase,1\n", "line 2: invalid op \"erase\""),
             ("time_us,op,sector\n0,read\n", "line 2: invalid sector \"\""),
             ("time_us,op,sector\n0,read,1,000\n", "line 2: the row has 4 fields"),
