@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 use futures_channel::oneshot;
 use ramvault_protocol::volume::Outcome;
 
-use crate::{Error, UnknownCause};
+use crate::{Error, Sector, UnknownCause, Version};
 
 pub(crate) type OutcomeSender = oneshot::Sender<Result<Outcome, Error>>;
 pub(crate) type OutcomeReceiver = oneshot::Receiver<Result<Outcome, Error>>;
@@ -40,5 +40,19 @@ impl<T> Future for Operation<T> {
         let result = ready!(Pin::new(&mut self.receiver).poll(context));
         let outcome = result.unwrap_or(Err(Error::OutcomeUnknown { cause: UnknownCause::WriterFailed }))?;
         Poll::Ready(Ok((self.extract_value)(outcome).expect("each operation has one kind of outcome")))
+    }
+}
+
+pub(crate) fn extract_sector(outcome: Outcome) -> Option<Sector> {
+    match outcome {
+        Outcome::Read(value) | Outcome::UpdateReady(value) => Some(Sector(value)),
+        Outcome::Written(_) | Outcome::Erased => None,
+    }
+}
+
+pub(crate) fn extract_version(outcome: Outcome) -> Option<Version> {
+    match outcome {
+        Outcome::Written(version) => Some(version),
+        Outcome::Read(_) | Outcome::UpdateReady(_) | Outcome::Erased => None,
     }
 }

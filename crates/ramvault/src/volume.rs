@@ -4,10 +4,11 @@ use std::fmt;
 use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
-use ramvault_protocol::volume::{Operation as Request, OperationId, Outcome, UpdateDecision};
+use ramvault_protocol::volume::{Operation as VolumeOperation, OperationId, Outcome, UpdateDecision};
 
 use crate::driver::{Driver, UpdateInput};
 use crate::metrics::{TextFormat, VolumeCollector};
+use crate::operation::{extract_sector, extract_version};
 use crate::sector::copy_to_body;
 use crate::{
     Addresses, BatchWrite, Credential, Error, InvalidArgument, MAX_BATCH_SECTORS, MetricsSnapshot, Operation,
@@ -74,7 +75,7 @@ impl Volume {
 
     /// Returns the latest acknowledged write of `sector`, or a newer one.
     pub fn read(&self, sector: u64) -> Operation<Sector> {
-        Operation::new(self.get_driver().submit(Ok(Request::Read { sector })), extract_sector)
+        Operation::new(self.get_driver().submit(Ok(VolumeOperation::Read { sector })), extract_sector)
     }
 
     /// Replaces `sector` with `data`, padded with zeros, and returns the new version once it has committed.
@@ -105,7 +106,10 @@ impl Volume {
     }
 
     fn submit_write(&self, write: BatchWrite<'_>) -> Operation<Version> {
-        Operation::new(self.get_driver().submit(write.copy_to_write().map(Request::Write)), extract_version)
+        Operation::new(
+            self.get_driver().submit(write.copy_to_write().map(VolumeOperation::Write)),
+            extract_version,
+        )
     }
 
     /// Writes 1 to [`MAX_BATCH_SECTORS`] distinct sectors, all or none. Each gets the returned version.
@@ -127,11 +131,14 @@ impl Volume {
     /// # Ok::<(), ramvault::Error>(()) }).unwrap();
     /// ```
     pub fn write_batch(&self, writes: &[BatchWrite<'_>]) -> Operation<Version> {
-        let request = match writes.len() {
+        let sector_writes = match writes.len() {
             1..=MAX_BATCH_SECTORS => writes.iter().map(BatchWrite::copy_to_write).collect(),
             actual => Err(InvalidArgument::BatchLength { actual, limit: MAX_BATCH_SECTORS }.into()),
         };
-        Operation::new(self.get_driver().submit(request.map(Request::WriteBatch)), extract_version)
+        Operation::new(
+            self.get_driver().submit(sector_writes.map(VolumeOperation::WriteBatch)),
+            extract_version,
+        )
     }
 
     /// Waits until no member holds a shard of `sector` that is older than `version`.
@@ -147,7 +154,7 @@ impl Volume {
     /// # Ok::<(), ramvault::Error>(()) }).unwrap();
     /// ```
     pub fn wait_erased(&self, sector: u64, version: Version) -> Operation<()> {
-        let receiver = self.get_driver().submit(Ok(Request::WaitErased { sector, version }));
+        let receiver = self.get_driver().submit(Ok(VolumeOperation::WaitErased { sector, version }));
         Operation::new(receiver, |outcome| (outcome == Outcome::Erased).then_some(()))
     }
 
@@ -252,19 +259,5 @@ struct UpdateGuard<'a> {
 impl Drop for UpdateGuard<'_> {
     fn drop(&mut self) {
         self.driver.cancel_update(self.id);
-    }
-}
-
-fn extract_sector(outcome: Outcome) -> Option<Sector> {
-    match outcome {
-        Outcome::Read(value) | Outcome::UpdateReady(value) => Some(Sector(value)),
-        Outcome::Written(_) | Outcome::Erased => None,
-    }
-}
-
-fn extract_version(outcome: Outcome) -> Option<Version> {
-    match outcome {
-        Outcome::Written(version) => Some(version),
-        Outcome::Read(_) | Outcome::UpdateReady(_) | Outcome::Erased => None,
     }
 }

@@ -23,12 +23,11 @@ pub(super) struct ArrayConnection {
 
 impl ArrayConnection {
     pub fn new(index: usize, slot_count: usize, writer: ArrayWriter, endpoint: Endpoint) -> Self {
-        let (deadline, slot_count) = (Timestamp::ZERO, slot_count as u8);
         Self {
             index,
-            deadline,
+            deadline: Timestamp::ZERO,
             senders: None,
-            slot_count,
+            slot_count: slot_count as u8,
             writer,
             endpoint,
             have_links_changed: true,

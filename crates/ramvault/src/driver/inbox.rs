@@ -22,15 +22,15 @@ pub(super) struct BatchPolicy {
 }
 
 impl BatchPolicy {
-    pub const IMMEDIATE: Self = Self { sector_count: 0, delay: Duration::ZERO };
+    const IMMEDIATE: Self = Self { sector_count: 0, delay: Duration::ZERO };
 
     /// A batch is one home's share of the open operations. Filling it takes about one round trip at any
     /// load, and a closed loop of any depth still fills it.
     pub fn for_home(open_operation_count: usize, home_count: usize) -> Self {
-        let sector_count = (open_operation_count / home_count).min(MAX_BATCH_SECTORS);
         if open_operation_count < MIN_OPEN_OPERATIONS {
             return Self::IMMEDIATE;
         }
+        let sector_count = (open_operation_count / home_count).min(MAX_BATCH_SECTORS);
         Self { sector_count, delay: DELAY_PER_SECTOR * sector_count as u32 }
     }
 

@@ -1,15 +1,23 @@
 //! The inputs that wait for the next holder of the volume's lock.
 
+use futures_channel::oneshot;
 use ramvault_protocol::volume::{Operation, OperationId, UpdateDecision};
 use ramvault_protocol::{ArrayEvent, Timestamp};
 
 use crate::Error;
-use crate::operation::OutcomeSender;
+use crate::operation::{OutcomeReceiver, OutcomeSender};
 
 /// The context of one operation in the `VolumeState`.
 pub(super) struct Request {
     pub sender: OutcomeSender,
     pub submit_time: Timestamp,
+}
+
+impl Request {
+    pub fn new(submit_time: Timestamp) -> (Self, OutcomeReceiver) {
+        let (sender, receiver) = oneshot::channel();
+        (Self { sender, submit_time }, receiver)
+    }
 }
 
 pub(super) enum Submission {

@@ -9,10 +9,12 @@
 //! the combiner, so that the state stays in one CPU's cache (`journal/throughput.md`).
 
 mod array;
+mod calls;
 mod descriptors;
 mod erasure_barrier;
 mod inbox;
 mod inputs;
+mod lifecycle;
 mod outputs;
 mod results;
 mod senders;
@@ -27,28 +29,21 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
 use std::time::Instant;
 
-use futures_channel::oneshot;
-use ramvault_protocol::volume::{
-    Operation, OperationId, SectorValue, UpdateDecision, VolumeLayout, VolumeStatus,
-};
+use ramvault_protocol::volume::VolumeLayout;
 use ramvault_protocol::{ArrayEvent, Timestamp};
 
+pub(crate) use self::calls::UpdateInput;
 pub(crate) use self::descriptors::reserve_descriptors;
 use self::inbox::Inbox;
-use self::inputs::{Inputs, Request, Submission};
+use self::inputs::Inputs;
 use self::results::Results;
 use self::shared_state::SharedState;
 use self::signal::WorkerSignal;
-use crate::metrics::Metrics;
-use crate::operation::OutcomeReceiver;
-use crate::{Error, Overload};
 
 /// The worker that runs the volume's timers. It serves home arrays, which keeps write-back off the
 /// cache array's thread.
 const TIMER_WORKER: usize = 0;
 
-/// Beyond this many queued submissions, a caller waits for the lock and applies them itself.
-const MAX_QUEUED_SUBMISSIONS: usize = 8192;
 /// Covers a lock hold for a single operation.
 const LOCK_ATTEMPT_COUNT: usize = 64;
 /// From this many open operations, only the combiner takes the lock for queued inputs.
@@ -77,22 +72,12 @@ pub(crate) struct Driver {
     signals: Vec<WorkerSignal>,
 }
 
-/// The input of an update's function.
-pub(crate) enum UpdateInput {
-    Ready(SectorValue),
-    Pending(OutcomeReceiver),
-}
-
 /// `ExitGuard` needs the state after a panic, so poisoning is ignored.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 impl Driver {
-    pub fn capacity(&self) -> u64 {
-        self.layout.capacity()
-    }
-
     fn get_time(&self) -> Timestamp {
         self.clock_origin.elapsed()
     }
@@ -141,34 +126,6 @@ impl Driver {
         output
     }
 
-    /// Submits `operation`, or completes it with the error that its validation returned.
-    pub fn submit(&self, operation: Result<Operation, Error>) -> OutcomeReceiver {
-        let limit = self.max_open_operations;
-        if operation.is_err() || self.open_operation_count.load(Ordering::Relaxed) < limit {
-            return self.queue_submission(Submission::Start(operation));
-        }
-        // Refused here, because the combiner's time is what an overloaded volume lacks.
-        self.early_refusal_count.fetch_add(1, Ordering::Relaxed);
-        let (sender, receiver) = oneshot::channel();
-        let _ = sender.send(Err(Error::Overloaded { cause: Overload::OpenOperations { limit } }));
-        receiver
-    }
-
-    fn queue_submission(&self, submission: Submission) -> OutcomeReceiver {
-        let (sender, receiver) = oneshot::channel();
-        let request = Request { sender, submit_time: self.get_time() };
-        let mut inputs = lock(&self.inputs);
-        inputs.submissions.push((submission, request));
-        let queued_count = inputs.submissions.len();
-        drop(inputs);
-        if queued_count >= MAX_QUEUED_SUBMISSIONS {
-            self.apply_input(|_, _| ());
-        } else if queued_count == 1 {
-            self.request_lock_hold();
-        }
-        receiver
-    }
-
     /// Makes sure that some thread applies the queued inputs. It does not sleep on the lock, because a
     /// caller that sleeps cannot submit, which starves the batches.
     fn request_lock_hold(&self) {
@@ -180,48 +137,6 @@ impl Driver {
         } else {
             self.signals[self.get_combiner()].notify();
         }
-    }
-
-    pub fn begin_update(&self, sector: u64) -> Result<(OperationId, UpdateInput), Error> {
-        self.apply_input(|state, now| {
-            let mut receiver = None;
-            let create_request = || {
-                let channel = oneshot::channel();
-                receiver = Some(channel.1);
-                Request { sender: channel.0, submit_time: now }
-            };
-            let result = state.get_open_volume()?.begin_update(now, sector, create_request);
-            let start = result.map_err(|error| state.report_error(error))?;
-            let input = start.value.map(UpdateInput::Ready).or(receiver.map(UpdateInput::Pending));
-            Ok((start.id, input.expect("an update without a value has a request")))
-        })
-    }
-
-    pub fn finish_update(&self, id: OperationId, decision: UpdateDecision) -> OutcomeReceiver {
-        self.queue_submission(Submission::FinishUpdate(id, decision))
-    }
-
-    pub fn cancel_update(&self, id: OperationId) {
-        self.apply_input(|state, now| state.volume.as_mut().map(|volume| volume.cancel_update(now, id)));
-    }
-
-    /// The receiver completes when every worker has exited, and is canceled if one failed.
-    pub fn start_close(&self) -> oneshot::Receiver<()> {
-        self.apply_input(|state, _| state.start_close())
-    }
-
-    pub fn get_metrics(&self) -> Metrics {
-        let state = lock(&self.state);
-        let mut metrics = state.metrics.clone();
-        metrics.0.overloaded_count += self.early_refusal_count.load(Ordering::Relaxed);
-        metrics.0.connected_member_count = state.links.iter().map(|links| links.connected_count as u64).sum();
-        if let Some(volume) = &state.volume {
-            metrics.0.set_volume_counters(volume.get_counters());
-            metrics.0.open_operation_count = volume.get_open_operation_count() as u64;
-            metrics.0.dirty_line_count = volume.get_dirty_count() as u64;
-            metrics.0.is_fenced = matches!(volume.get_status(), VolumeStatus::Failed(_));
-        }
-        metrics
     }
 
     /// Queues `worker`'s events. The combiner also applies what the other threads have left to it.

@@ -46,7 +46,7 @@ impl Driver {
             lock(&self.inboxes[TIMER_WORKER]).timer_deadline = deadline;
             workers.push(TIMER_WORKER);
         }
-        if state.is_stopping() {
+        if state.lifecycle.is_stopping() {
             // A worker that has failed would never deliver its results.
             for (worker, inbox) in self.inboxes.iter().enumerate() {
                 let mut inbox = lock(inbox);

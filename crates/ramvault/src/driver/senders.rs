@@ -1,5 +1,5 @@
-//! Threads that encode the cache array's entries, write its frames and wake its callers when one thread cannot keep up
-//! (`journal/sender-threads.md`).
+//! Threads that encode the cache array's entries, write its frames and wake its callers when one thread
+//! cannot keep up (`journal/sender-threads.md`).
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -76,7 +76,7 @@ impl SenderPool {
                 while let Some(job) = receive_job(&jobs, polling_duration) {
                     // A lost job would block the log for good. A caller's waker can panic too.
                     let Ok(finished_job) = catch_unwind(AssertUnwindSafe(|| job.run())) else {
-                        driver.apply_input(|state, _| state.record_sender_failure());
+                        driver.apply_input(|state, _| state.lifecycle.record_sender_failure());
                         continue;
                     };
                     // The send fails only once the worker has exited.

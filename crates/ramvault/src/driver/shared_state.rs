@@ -1,21 +1,18 @@
-//! Everything behind the driver's lock: the volume's state machine, its queues and its lifecycle.
+//! Everything behind the driver's lock: the volume's state machine and its queues.
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures_channel::oneshot;
 use ramvault_protocol::volume::{Outcome, VolumeError, VolumeState, VolumeStatus};
 use ramvault_protocol::{ArrayCommand, Epoch, Timestamp};
 
 use super::erasure_barrier::ErasureBarrier;
 use super::inputs::{Inputs, Request, Submission};
+use super::lifecycle::{CloseSender, Lifecycle};
 use super::results::{AttachSender, Results};
 use crate::metrics::Metrics;
 use crate::{ArrayName, ConnectionFailures, Error, UnavailableCause};
 
-/// How long close waits for write-back. The next signer writes back whatever remains.
-const CLOSE_WRITE_BACK_TIMEOUT: Duration = Duration::from_secs(1);
 /// What one prefetch loads must stay in the first-level cache.
 const PREFETCH_CHUNK_LENGTH: usize = 32;
 
@@ -26,21 +23,10 @@ pub(super) struct ArrayLinks {
     pub failures: ConnectionFailures,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    Open,
-    /// New operations are refused, and the open ones finish or time out.
-    Draining,
-    WritingBack {
-        deadline: Timestamp,
-    },
-    /// The workers exit.
-    Stopping,
-}
-
 pub(super) struct SharedState {
     /// `None` once a worker has exited.
     pub volume: Option<VolumeState<Request>>,
+    pub lifecycle: Lifecycle,
     pub metrics: Metrics,
     /// Empty between lock holds.
     pub inputs: Inputs,
@@ -55,11 +41,7 @@ pub(super) struct SharedState {
     /// The worker of each array.
     array_workers: Vec<usize>,
     erasure_barrier: Arc<ErasureBarrier>,
-    phase: Phase,
-    running_worker_count: usize,
-    has_worker_failed: bool,
     attach_sender: Option<AttachSender>,
-    close_senders: Vec<oneshot::Sender<()>>,
 }
 
 impl SharedState {
@@ -67,6 +49,7 @@ impl SharedState {
         let worker_count = array_workers.iter().max().map_or(0, |last| last + 1);
         Self {
             volume: Some(volume),
+            lifecycle: Lifecycle::new(worker_count),
             metrics: Metrics::default(),
             inputs: Inputs::default(),
             links: vec![ArrayLinks::default(); array_workers.len()],
@@ -75,23 +58,15 @@ impl SharedState {
             last_handoff_worker: 0,
             timer_deadline: Timestamp::MAX,
             erasure_barrier: Arc::default(),
-            phase: Phase::Open,
-            running_worker_count: worker_count,
-            has_worker_failed: false,
             attach_sender: Some(attach_sender),
-            close_senders: Vec::new(),
         }
     }
 
     pub fn get_open_volume(&mut self) -> Result<&mut VolumeState<Request>, Error> {
-        if self.phase != Phase::Open {
-            return Err(self.create_closed_error());
-        }
-        self.volume.as_mut().ok_or(Error::Closed)
-    }
-
-    pub fn create_closed_error(&self) -> Error {
-        if self.has_worker_failed { Error::from_thread_failure() } else { Error::Closed }
+        self.volume
+            .as_mut()
+            .filter(|_| self.lifecycle.is_open())
+            .ok_or_else(|| self.lifecycle.create_closed_error())
     }
 
     /// Counts `error`, and adds what the transport knows about its cause.
@@ -152,7 +127,7 @@ impl SharedState {
             // Also while closing, because the update is an open operation.
             Submission::FinishUpdate(id, decision) => match &mut self.volume {
                 Some(volume) => return volume.finish_update(now, id, decision, request),
-                None => self.create_closed_error(),
+                None => self.lifecycle.create_closed_error(),
             },
         };
         self.metrics.record_error(&error);
@@ -168,7 +143,9 @@ impl SharedState {
 
     /// Fills `results` and `commands`.
     pub fn collect_outputs(&mut self, now: Timestamp, results: &mut Results) {
-        self.advance_close(now);
+        if let Some(volume) = &mut self.volume {
+            self.lifecycle.advance_close(now, volume);
+        }
         let mut erasures = Vec::new();
         while let Some(completion) = self.volume.as_mut().and_then(VolumeState::poll_completion) {
             let Request { sender, submit_time } = completion.context;
@@ -202,57 +179,13 @@ impl SharedState {
             Some(VolumeStatus::Attaching) => return None,
             Some(VolumeStatus::Serving { epoch }) => Ok(epoch),
             Some(VolumeStatus::Failed(error)) => Err(self.report_error(error)),
-            None => Err(self.create_closed_error()),
+            None => Err(self.lifecycle.create_closed_error()),
         };
         Some((self.attach_sender.take()?, result))
     }
 
-    pub fn is_stopping(&self) -> bool {
-        self.phase == Phase::Stopping
-    }
-
     pub fn get_deadline(&self) -> Option<Timestamp> {
-        let volume_deadline = self.volume.as_ref()?.poll_timeout();
-        match self.phase {
-            Phase::WritingBack { deadline } => {
-                Some(volume_deadline.map_or(deadline, |other| other.min(deadline)))
-            }
-            _ => volume_deadline,
-        }
-    }
-
-    pub fn start_close(&mut self) -> oneshot::Receiver<()> {
-        if self.phase == Phase::Open {
-            self.phase = Phase::Draining;
-        }
-        let (sender, receiver) = oneshot::channel();
-        if self.running_worker_count > 0 {
-            self.close_senders.push(sender);
-        } else if !self.has_worker_failed {
-            let _ = sender.send(());
-        }
-        receiver
-    }
-
-    fn advance_close(&mut self, now: Timestamp) {
-        let (Some(volume), Phase::Draining | Phase::WritingBack { .. }) = (&mut self.volume, self.phase)
-        else {
-            return;
-        };
-        if self.phase == Phase::Draining && volume.get_open_operation_count() == 0 {
-            volume.start_write_back(now);
-            self.phase = Phase::WritingBack { deadline: now + CLOSE_WRITE_BACK_TIMEOUT };
-        }
-        let is_serving = matches!(volume.get_status(), VolumeStatus::Serving { .. });
-        if matches!(self.phase, Phase::WritingBack { deadline } if !is_serving || volume.is_idle() || deadline <= now)
-        {
-            self.phase = Phase::Stopping;
-        }
-    }
-
-    /// The workers then exit, which fails the open operations.
-    pub fn record_sender_failure(&mut self) {
-        (self.has_worker_failed, self.phase) = (true, Phase::Stopping);
+        [self.volume.as_ref()?.poll_timeout(), self.lifecycle.get_deadline()].into_iter().flatten().min()
     }
 
     /// Returns the state machine, whose drop cancels any open operation, and the calls to `close`
@@ -260,18 +193,13 @@ impl SharedState {
     pub fn record_worker_exit(
         &mut self,
         has_failed: bool,
-    ) -> (Option<VolumeState<Request>>, Vec<oneshot::Sender<()>>) {
-        self.running_worker_count -= 1;
-        self.has_worker_failed |= has_failed;
-        self.phase = Phase::Stopping;
+    ) -> (Option<VolumeState<Request>>, Vec<CloseSender>) {
+        let close_senders = self.lifecycle.record_worker_exit(has_failed);
+        if !self.lifecycle.has_running_workers() {
+            self.links.fill(ArrayLinks::default());
+        }
         if let Some(volume) = &self.volume {
             self.metrics.0.set_volume_counters(volume.get_counters());
-        }
-        let mut close_senders = Vec::new();
-        if self.running_worker_count == 0 {
-            self.links.fill(ArrayLinks::default());
-            close_senders = mem::take(&mut self.close_senders);
-            close_senders.retain(|_| !self.has_worker_failed);
         }
         (self.volume.take(), close_senders)
     }
