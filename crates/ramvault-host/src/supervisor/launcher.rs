@@ -7,22 +7,21 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use ramvault_channel::{Measurement, PlatformKey};
 
 use super::refill_pacing::RefillPacing;
+use super::restart_limiter::RestartLimiter;
 use crate::ClusterDirectory;
 use crate::system::{count_cores, get_cpu_seconds};
-
-const CORES_PER_CONCURRENT_RESTART: usize = 4;
 
 pub(super) struct Launcher {
     pub platform_key: PlatformKey,
     pub refill_pacing: Arc<Mutex<RefillPacing>>,
+    pub restart_limiter: RestartLimiter,
     directory: ClusterDirectory,
     measurements: Mutex<HashMap<PathBuf, (FileVersion, Measurement)>>,
     processes: Mutex<Processes>,
-    restart_locks: Vec<Mutex<()>>,
 }
 
 /// The inode and its change time, in seconds and nanoseconds.
@@ -36,21 +35,14 @@ struct Processes {
 
 impl Launcher {
     pub fn new(directory: ClusterDirectory, platform_key: PlatformKey) -> Self {
-        let restart_lock_count = count_cores().div_ceil(CORES_PER_CONCURRENT_RESTART);
         Self {
             platform_key,
             refill_pacing: Arc::default(),
+            restart_limiter: RestartLimiter::new(count_cores()),
             directory,
             measurements: Mutex::default(),
             processes: Mutex::default(),
-            restart_locks: (0..restart_lock_count).map(|_| Mutex::default()).collect(),
         }
-    }
-
-    /// Limits the concurrent restarts. Starting a process or a thread takes this process's `mmap_lock`.
-    /// On saturated CPUs, a queue of 200 restarts keeps it from a control connection's thread for seconds.
-    pub fn lock_restart(&self, array: usize) -> MutexGuard<'_, ()> {
-        self.restart_locks[array % self.restart_locks.len()].lock()
     }
 
     /// Returns the path of a stored build and the hash of that file, which is what the platform attests.

@@ -3,6 +3,7 @@
 mod enclave;
 mod launcher;
 mod refill_pacing;
+mod restart_limiter;
 mod slot;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,15 +1,12 @@
-//! Spreads restarts and slows refills when many start on one machine at once (`journal/refill-pacing.md`).
+//! Slows refills when many start on one machine at once (`journal/refill-pacing.md`).
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use ramvault_protocol::MemberConfig;
 
 /// Exits within this time count as one event.
 const EXIT_WINDOW: Duration = Duration::from_secs(4);
-/// Between the restarts of two arrays. Each is up to 3 process starts and 36 handshakes.
-const RESTART_INTERVAL: Duration = Duration::from_millis(40);
-const MAX_RESTART_DELAY: Duration = Duration::from_secs(3);
 /// The joiners of one array share the decoding, and an array tolerates this many.
 const JOINERS_PER_ARRAY: usize = 3;
 /// Refills of this many arrays or fewer keep their configured pace.
@@ -21,23 +18,12 @@ const MIN_SECTORS_PER_S: usize = 100_000;
 #[derive(Default)]
 pub(super) struct RefillPacing {
     exit_times: VecDeque<Instant>,
-    /// By array, for the recent exits.
-    restart_times: BTreeMap<usize, Instant>,
 }
 
 impl RefillPacing {
     pub fn record_exit(&mut self, now: Instant) {
         while self.exit_times.pop_front_if(|time| now > *time + EXIT_WINDOW).is_some() {}
         self.exit_times.push_back(now);
-    }
-
-    /// Returns how long a member of `array` waits for its restart. The members of one array restart
-    /// together, so that they share a seal and the decoding.
-    pub fn schedule_restart(&mut self, now: Instant, array: usize) -> Duration {
-        self.restart_times.retain(|_, time| now <= *time + RESTART_INTERVAL * MAX_UNPACED_ARRAY_COUNT as u32);
-        let turn = self.restart_times.len().saturating_sub(MAX_UNPACED_ARRAY_COUNT - 1);
-        let delay = (RESTART_INTERVAL * turn as u32).min(MAX_RESTART_DELAY);
-        self.restart_times.entry(array).or_insert(now + delay).saturating_duration_since(now)
     }
 
     /// Limits the refill rate in `config` to one array's share of the machine.
@@ -63,18 +49,6 @@ impl RefillPacing {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_many_arrays_take_turns_to_restart() {
-        let (start, mut pacing) = (Instant::now(), RefillPacing::default());
-        let delays = [0, 1, 2, 3, 4, 5, 4, 0].map(|array| pacing.schedule_restart(start, array).as_millis());
-        assert_eq!(delays, [0, 0, 0, 0, 40, 80, 40, 0]);
-        assert_eq!(
-            (6..1000).map(|array| pacing.schedule_restart(start, array)).max(),
-            Some(MAX_RESTART_DELAY)
-        );
-        assert_eq!(pacing.schedule_restart(start + EXIT_WINDOW, 999), Duration::ZERO);
-    }
 
     #[test]
     fn only_many_recent_exits_slow_a_refill() {

@@ -222,10 +222,12 @@ impl SlotRunner {
     fn restart_after(self: &Arc<Self>, backoff: Duration) {
         // The cache array guards the whole volume, so it does not queue behind the homes.
         let is_home = self.get_array().is_ok_and(|array| array.role == ArrayRole::Home);
-        let delay = is_home
-            .then(|| self.launcher.refill_pacing.lock().schedule_restart(Instant::now(), self.id.array));
-        std::thread::sleep(backoff.max(delay.unwrap_or_default()));
-        let _guard = is_home.then(|| self.launcher.lock_restart(self.id.array));
+        let _guard = if is_home {
+            Some(self.launcher.restart_limiter.wait_for_turn(self.id.array, backoff))
+        } else {
+            std::thread::sleep(backoff);
+            None
+        };
         self.start_enclave(&mut self.state.lock());
     }
 }
