@@ -23,7 +23,8 @@ use slot::SlotRunner;
 use crate::control::Founder;
 use crate::system::check_descriptor_limit;
 use crate::{
-    Build, ClusterDirectory, HostConfig, KeyKind, Layout, MemberReport, PortReservation, SlotId, SlotStatus,
+    Build, ClusterDirectory, HostConfig, KeyKind, Layout, MemberReport, MemberState, PortReservation, SlotId,
+    SlotStatus,
 };
 
 const BOOT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -161,11 +162,7 @@ impl Supervisor {
         let runners: Vec<_> = self.runners.lock().values().cloned().collect();
         let enclaves: Vec<_> =
             runners.iter().map(|runner| runner.get_enclave_before(start + LOCK_TIMEOUT)).collect();
-        let interval = STATUS_INTERVAL.min(MAX_STATUS_SPREAD / enclaves.len().max(1) as u32);
-        for (index, enclave) in (0..).zip(enclaves.iter().flatten()) {
-            std::thread::sleep((start + interval * index).saturating_duration_since(Instant::now()));
-            enclave.request_status();
-        }
+        request_statuses(&enclaves, start);
         let wait_for_report = |enclave: &Option<Arc<Enclave>>| {
             let status =
                 enclave.as_ref().and_then(|enclave| enclave.wait_for_status(start, start + STATUS_TIMEOUT));
@@ -235,6 +232,23 @@ impl Supervisor {
         let mut enclaves = self.extra_enclaves.lock();
         enclaves.retain(|enclave| !enclave.has_exited());
         enclaves.push(enclave);
+    }
+}
+
+/// Spreads the requests over time, unless the first enclave's answer shows no signer that they could delay.
+fn request_statuses(enclaves: &[Option<Arc<Enclave>>], start: Instant) {
+    let Some(first) = enclaves.iter().flatten().next() else { return };
+    let interval = STATUS_INTERVAL.min(MAX_STATUS_SPREAD / enclaves.len() as u32);
+    let mut may_have_signer = true;
+    for (index, enclave) in (0..).zip(enclaves.iter().flatten()) {
+        if may_have_signer {
+            std::thread::sleep((start + interval * index).saturating_duration_since(Instant::now()));
+            // A signer may not have dialed a restarted member yet, so only a voter's answer counts.
+            let report = first.wait_for_status(start, start).map(MemberReport::from);
+            may_have_signer =
+                report.is_none_or(|report| report.state != MemberState::Voter || report.is_signer_connected);
+        }
+        enclave.request_status();
     }
 }
 
