@@ -85,11 +85,13 @@ impl CpuPlan {
             (usize::from(id.slot), geometry.slot_count(), geometry.write_quorum());
         // A read wakes each of these CPUs, and can do without any one of them.
         let home_spread = slot_count.div_ceil(geometry.parity_count());
+        // Some of an array's CPUs get fewer members. Each pass over the CPUs changes which ones.
+        let first_index = id.array * home_spread;
+        let home_index = first_index + (slot + first_index / self.home_cpus.len()) % home_spread;
         let (shared_cpu, sharing_count) = match self.cache_cpus.split_last() {
-            _ if id.array < self.home_count => (
-                self.home_cpus[(id.array * home_spread + slot % home_spread) % self.home_cpus.len()],
-                slot_count,
-            ),
+            _ if id.array < self.home_count => {
+                (self.home_cpus[home_index % self.home_cpus.len()], slot_count)
+            }
             Some((_, eager_cpus @ [_, ..])) if slot < eager_count => {
                 (eager_cpus[slot % eager_cpus.len()], eager_count.div_ceil(eager_cpus.len()))
             }
@@ -129,6 +131,16 @@ mod tests {
             [10, 11, 12, 13, 14]
         );
         assert_eq!(plan.home_cpus, (4..=9).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn home_cpus_get_equal_member_counts() {
+        let plan = CpuPlan::new((0..32).collect(), 3, 60, 0).unwrap();
+        let mut member_counts = [0; 32];
+        for id in (0..60).flat_map(|array| (0..13).map(move |slot| SlotId { array, slot })) {
+            member_counts[plan.get_affinity(id, Geometry::STANDARD).shared_cpu] += 1;
+        }
+        assert_eq!(member_counts[7..22], [52; 15]);
     }
 
     #[test]
