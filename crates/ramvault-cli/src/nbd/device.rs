@@ -181,6 +181,10 @@ fn split_range(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<u
 async fn run_concurrently(
     mut operations: impl Iterator<Item = impl Future<Output = Result<(), Error>>>,
 ) -> Result<(), Error> {
+    let Some(first) = operations.next() else { return Ok(()) };
+    // A request within one sector needs none of the set's allocations.
+    let Some(second) = operations.next() else { return first.await };
+    let mut operations = [first, second].into_iter().chain(operations);
     let mut open: FuturesUnordered<_> = operations.by_ref().take(MAX_REQUEST_SECTORS).collect();
     while let Some(result) = open.next().await {
         result?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::stream::{self, StreamExt};
 use ramvault::SECTOR_BYTES;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
@@ -89,10 +89,7 @@ async fn receive_request(
 
     let mut payload = validation.map(|()| Vec::new());
     match (request.command, &mut payload) {
-        (command::WRITE, Ok(data)) => {
-            *data = vec![0; request.length as usize];
-            reader.read_exact(data).await?;
-        }
+        (command::WRITE, Ok(data)) => *data = wire::read_bytes(reader, request.length).await?,
         (command::WRITE, Err(_)) => wire::skip_bytes(reader, request.length).await?,
         _ => {}
     }

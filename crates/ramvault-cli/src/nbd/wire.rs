@@ -107,6 +107,17 @@ pub fn encode_reply_header(cookie: u64, error: Option<ErrorCode>) -> [u8; 16] {
     header
 }
 
+/// Reads a payload into memory that it does not zero first.
+pub async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), byte_count: u32) -> io::Result<Vec<u8>> {
+    let (mut data, mut reader) = (Vec::with_capacity(byte_count as usize), reader.take(byte_count.into()));
+    while reader.limit() > 0 {
+        if reader.read_buf(&mut data).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(data)
+}
+
 /// Consumes the data of a refused message without storing it, which keeps the stream in step.
 pub async fn skip_bytes(reader: &mut (impl AsyncRead + Unpin), byte_count: u32) -> io::Result<()> {
     let skipped_count = tokio::io::copy(&mut reader.take(byte_count.into()), &mut tokio::io::sink()).await?;
