@@ -1,7 +1,10 @@
 //! `ramvault nbd`.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 
+use ramvault::Options;
+use ramvault_host::{Cluster, Layout};
 use tokio::net::UnixListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -10,6 +13,8 @@ use crate::nbd;
 
 /// More workers only add wakeups: the volume's own threads do the encryption and coding.
 const MAX_WORKER_THREADS: usize = 4;
+/// Further polling threads take CPU time from write-back and from the clients (journal/nbd.md).
+const MAX_SENDER_THREADS: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -23,16 +28,29 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     ramvault_host::initialize_logging(None)?;
+    let cluster = arguments.attach.cluster.open()?;
+    let caller_cpus = cluster.get_layout().signer_cpus.callers.clone();
     let worker_count = std::thread::available_parallelism()?.get().min(MAX_WORKER_THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(worker_count)
         .thread_name("nbd")
+        .on_thread_start(move || ramvault::set_thread_cpus(&caller_cpus))
         .enable_all()
         .build()?;
-    runtime.block_on(export_volume(arguments))
+    runtime.block_on(export_volume(&arguments, &cluster))
 }
 
-async fn export_volume(arguments: Arguments) -> anyhow::Result<()> {
+/// Keeps the home threads off the members' CPUs, which sequential writes saturate (journal/nbd.md).
+fn create_options(layout: &Layout) -> Options {
+    let affinities = layout.iter_members().filter_map(|(_, member)| member.cpu_affinity.as_ref());
+    let member_cpus: HashSet<_> = affinities.map(|affinity| affinity.shared_cpu).collect();
+    let mut options = layout.signer_cpus.create_options();
+    options.home_thread_cpus.retain(|cpu| !member_cpus.contains(cpu));
+    options.sender_thread_count = options.sender_thread_count.min(MAX_SENDER_THREADS);
+    options
+}
+
+async fn export_volume(arguments: &Arguments, cluster: &Cluster) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let stop = async move {
@@ -43,11 +61,9 @@ async fn export_volume(arguments: Arguments) -> anyhow::Result<()> {
     };
     // The socket comes first, so that a bad path fences nobody. Early clients wait in its backlog.
     let (listener, _socket_file) = nbd::bind_private_socket(&arguments.socket)?;
-    let cluster = arguments.attach.cluster.open()?;
     let credential = cluster.load_credential()?;
     crate::heap::prefault_heap(credential.capacity());
-    let options = cluster.get_layout().signer_cpus.create_options();
-    let volume = arguments.attach.attach(&cluster, &credential, options).await?;
+    let volume = arguments.attach.attach(cluster, &credential, create_options(&cluster.get_layout())).await?;
     let size = indicatif::HumanBytes(volume.capacity() * ramvault::SECTOR_BYTES as u64);
     eprintln!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display());
     nbd::serve(UnixListener::from_std(listener)?, volume.clone(), stop).await?;
