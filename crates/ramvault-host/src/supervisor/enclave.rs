@@ -22,9 +22,11 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use super::launcher::Launcher;
 use super::refill_pacing::RefillPacing;
 use crate::system::count_cores;
-use crate::{ArrayLayout, ArrayRole, SlotId};
+use crate::{ArrayLayout, ArrayRole, MemberReport, MemberState, SlotId};
 
 const MAX_LOG_LINE_BYTES: usize = 4096;
+/// Covers the time from an upgrade's status request to the last replacement that it selects.
+const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
 
 /// A running or exited enclave. It is never restarted: a slot gets a new one.
 pub struct Enclave {
@@ -140,6 +142,14 @@ impl Enclave {
 
     pub(super) fn get_uptime(&self) -> Duration {
         self.started_at.elapsed()
+    }
+
+    /// False only if a recent status shows a voter without a signer. A signer may not have dialed a joiner yet.
+    pub(super) fn may_have_signer(&self) -> bool {
+        let status = self.state.lock().status.clone();
+        let status = status.filter(|(received_at, _)| received_at.elapsed() < MAX_STATUS_AGE);
+        let report = status.map(|(_, status)| MemberReport::from(*status));
+        report.is_none_or(|report| report.state != MemberState::Voter || report.is_signer_connected)
     }
 
     /// Assigns the enclave as soon as it has booted. A later call only updates the addresses.

@@ -4,7 +4,6 @@ use std::collections::{BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -65,7 +64,6 @@ impl Launcher {
     }
 
     pub fn remove_process(&self, pid: u32) {
-        self.refill_pacing.lock().record_exit(Instant::now());
         let mut processes = self.processes.lock();
         processes.live_pids.remove(&pid);
         processes.exited_cpu_seconds += get_cpu_seconds(pid).unwrap_or(0.0);

@@ -23,8 +23,7 @@ use slot::SlotRunner;
 use crate::control::Founder;
 use crate::system::check_descriptor_limit;
 use crate::{
-    Build, ClusterDirectory, HostConfig, KeyKind, Layout, MemberReport, MemberState, PortReservation, SlotId,
-    SlotStatus,
+    Build, ClusterDirectory, HostConfig, KeyKind, Layout, MemberReport, PortReservation, SlotId, SlotStatus,
 };
 
 const BOOT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -239,14 +238,10 @@ impl Supervisor {
 fn request_statuses(enclaves: &[Option<Arc<Enclave>>], start: Instant) {
     let Some(first) = enclaves.iter().flatten().next() else { return };
     let interval = STATUS_INTERVAL.min(MAX_STATUS_SPREAD / enclaves.len() as u32);
-    let mut may_have_signer = true;
     for (index, enclave) in (0..).zip(enclaves.iter().flatten()) {
-        if may_have_signer {
+        // `first` goes by its previous answer until the new one arrives.
+        if first.may_have_signer() {
             std::thread::sleep((start + interval * index).saturating_duration_since(Instant::now()));
-            // A signer may not have dialed a restarted member yet, so only a voter's answer counts.
-            let report = first.wait_for_status(start, start).map(MemberReport::from);
-            may_have_signer =
-                report.is_none_or(|report| report.state != MemberState::Voter || report.is_signer_connected);
         }
         enclave.request_status();
     }

@@ -106,6 +106,10 @@ impl SlotRunner {
     pub fn configure(self: &Arc<Self>, certificate: &ReleaseCertificate, array: Option<Arc<ArrayLayout>>) {
         let is_other_build = self.state.lock().certificate.as_ref() != Some(certificate);
         if is_other_build && let Some(enclave) = self.stop() {
+            // Pacing protects a signer's latency, so an upgrade without a signer needs none.
+            if enclave.may_have_signer() {
+                self.launcher.refill_pacing.lock().record_exit(Instant::now());
+            }
             enclave.kill();
         }
         let mut state = self.state.lock();
@@ -192,6 +196,7 @@ impl SlotRunner {
         if state.enclave.take_if(|current| Arc::ptr_eq(current, enclave)).is_none() {
             return;
         }
+        self.launcher.refill_pacing.lock().record_exit(Instant::now());
         // A kill from outside says nothing about the next start, however often it happens.
         let refusal = enclave.get_refusal();
         let was_killed = status.signal() == Some(libc::SIGKILL) && refusal.is_none();
