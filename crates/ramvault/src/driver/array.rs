@@ -3,7 +3,6 @@
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayWriter, Slot, Timestamp};
 use ramvault_transport::{Endpoint, EndpointEvent};
 
-use super::results::Results;
 use super::senders::{FinishedJob, Job, SenderPool};
 use super::shared_state::ArrayLinks;
 use crate::ConnectionFailures;
@@ -65,15 +64,9 @@ impl ArrayConnection {
         }
     }
 
-    /// Takes the completions of `results` if the sender threads are in use.
-    pub fn offload_completions(&mut self, now: Timestamp, results: &mut Results) {
-        if let Some(senders) = self.senders.as_mut().filter(|_| !results.completions.is_empty())
-            && senders.is_needed(now)
-        {
-            let mut offloaded = Results::default();
-            results.move_completions_to(&mut offloaded, usize::MAX);
-            senders.submit_job(Job::Deliver(offloaded));
-        }
+    pub fn get_active_senders(&mut self, now: Timestamp) -> Option<&SenderPool> {
+        let senders = self.senders.as_mut()?;
+        senders.is_needed(now).then_some(senders)
     }
 
     /// Reads from the sockets, and appends the writer's events to `events`.
@@ -94,7 +87,7 @@ impl ArrayConnection {
 
     /// Runs the timers, group-commits the queued commands, writes to the sockets, and sets the next deadline.
     pub fn send(&mut self, now: Timestamp, events: &mut Vec<(usize, ArrayEvent)>) {
-        let is_parallel = self.senders.as_mut().is_some_and(|senders| senders.is_needed(now));
+        let is_parallel = self.get_active_senders(now).is_some();
         self.writer.flush_with_encoder(now, |job| match &self.senders {
             Some(senders) if is_parallel => {
                 senders.submit_job(Job::Encode(job));

@@ -59,6 +59,8 @@ pub(super) struct Inbox {
     /// When this worker must run the volume's timers.
     pub timer_deadline: Timestamp,
     pub is_stopping: bool,
+    /// As of the worker's last visit.
+    pub has_active_senders: bool,
     /// By array.
     batches: Vec<Batch>,
     /// The arrays whose batch has commands.
@@ -73,6 +75,7 @@ impl Inbox {
             results: Results::default(),
             timer_deadline: Timestamp::MAX,
             is_stopping: false,
+            has_active_senders: false,
             batches: (0..array_count).map(|_| Batch::default()).collect(),
             pending_arrays: Vec::new(),
             deadline: Timestamp::MAX,

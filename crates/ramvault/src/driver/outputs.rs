@@ -77,13 +77,22 @@ impl Driver {
 
     fn hand_off_results(&self, last_worker: &mut usize, results: &mut Results, workers: &mut Workers) {
         let combiner = self.get_combiner();
+        // Sender threads deliver at once, while a home thread may be busy with write-back (journal/nbd.md).
+        if results.len() > MAX_COMBINER_RESULTS && lock(&self.inboxes[combiner]).has_active_senders {
+            self.hand_off_to_combiner(results, workers);
+        }
         while results.len() > MAX_COMBINER_RESULTS {
             *last_worker = (*last_worker + 1) % combiner;
             results.move_to(&mut lock(&self.inboxes[*last_worker]).results, 2 * MAX_COMBINER_RESULTS);
             workers.push(*last_worker);
         }
-        // The combiner passes these to its sender threads, if they run.
+        self.hand_off_to_combiner(results, workers);
+    }
+
+    /// The combiner passes the completions to its sender threads, if they are active.
+    fn hand_off_to_combiner(&self, results: &mut Results, workers: &mut Workers) {
         if !results.completions.is_empty() {
+            let combiner = self.get_combiner();
             results.move_completions_to(&mut lock(&self.inboxes[combiner]).results, usize::MAX);
             workers.push(combiner);
         }
@@ -100,10 +109,12 @@ impl Driver {
     pub(super) fn read_inbox(
         &self,
         worker: usize,
+        has_active_senders: bool,
         commands: &mut Vec<(usize, ArrayCommand)>,
         results: &mut Results,
     ) -> Instructions {
         let mut inbox = lock(&self.inboxes[worker]);
+        inbox.has_active_senders = has_active_senders;
         inbox.results.move_to(results, usize::MAX);
         Instructions {
             is_stopping: inbox.is_stopping,

@@ -114,6 +114,15 @@ impl SenderPool {
         self.job_queue.send(job).expect("a sender thread runs until its queue is dropped");
     }
 
+    /// Moves the completions of `results` to a sender thread.
+    pub fn offload_completions(&self, results: &mut Results) {
+        if !results.completions.is_empty() {
+            let mut offloaded = Results::default();
+            results.move_completions_to(&mut offloaded, usize::MAX);
+            self.submit_job(Job::Deliver(offloaded));
+        }
+    }
+
     pub fn poll_finished_job(&self) -> Option<FinishedJob> {
         self.finished_jobs.try_recv().ok()
     }

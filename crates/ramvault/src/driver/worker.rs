@@ -72,8 +72,12 @@ impl Worker {
                 if self.instructions.timer_deadline <= now {
                     driver.run_timers();
                 }
-                self.instructions = driver.read_inbox(self.index, &mut self.commands, &mut self.results);
-                self.arrays[0].offload_completions(now, &mut self.results);
+                let senders = self.arrays[0].get_active_senders(now);
+                self.instructions =
+                    driver.read_inbox(self.index, senders.is_some(), &mut self.commands, &mut self.results);
+                if let Some(senders) = senders {
+                    senders.offload_completions(&mut self.results);
+                }
                 self.results.deliver();
                 if self.instructions.is_stopping {
                     return self.arrays.iter_mut().for_each(|array| array.send_final_commit(now));
