@@ -66,13 +66,16 @@ impl AttachArguments {
                 "no host answers ({}), so a signer may be connected; pass --force to attach anyway",
                 errors[0]
             );
-            if !status.is_signer_connected() {
-                return Ok(());
-            }
-            ensure!(
-                start.elapsed() < DISCONNECT_TIMEOUT,
-                "a signer is connected to the volume, and attaching would fence it; pass --force to do that"
-            );
+            let obstacle = match status.is_signer_connected() {
+                true => {
+                    "a signer is connected to the volume, and attaching would fence it; pass --force to do that"
+                }
+                false if status.can_rule_out_signer() => return Ok(()),
+                false => {
+                    "too few members answer to tell whether a signer is connected; pass --force to attach anyway"
+                }
+            };
+            ensure!(start.elapsed() < DISCONNECT_TIMEOUT, obstacle);
             std::thread::sleep(Duration::from_millis(20));
         }
     }

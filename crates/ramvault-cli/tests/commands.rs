@@ -56,7 +56,11 @@ fn only_force_fences_a_connected_signer() {
     assert_refusal(cluster.read_sector(1), "--force");
     assert_refusal(cluster.write_sector(1, b"command"), "--force");
     assert_refusal(cluster.run(&["discard", "1"]), "--force");
-    signer.write(2, b"still the owner").wait().unwrap();
+    let pids: Vec<_> = cluster.get_status().iter_members().map(|member| member.pid.unwrap()).collect();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    assert_refusal(cluster.read_sector(1), "too few members answer");
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    wait_until("the signer commits again", || signer.write(2, b"still the owner").wait().is_ok());
 
     assert!(assert_success(cluster.run(&["read", "1", "--force"])).starts_with(b"signer"));
     assert!(signer.write(2, b"fenced").wait().unwrap_err().is_fenced());

@@ -233,6 +233,18 @@ impl ClusterStatus {
         self.iter_members().any(|member| member.report.is_signer_connected)
     }
 
+    /// Returns whether enough members have reported that a working signer has a session with one of them.
+    /// It has one with a read quorum of the cache array, or of home 0 without one.
+    pub fn can_rule_out_signer(&self) -> bool {
+        let cache = self.arrays.iter().find(|array| array.role == ArrayRole::Cache);
+        cache.or(self.arrays.first()).is_some_and(|array| {
+            let read_quorum = array.count_voters() as i32 - array.loss_tolerance;
+            let silent =
+                array.members.iter().filter(|member| member.report.state == MemberState::Unreachable);
+            (silent.count() as i32) < read_quorum
+        })
+    }
+
     /// Returns the CPU time of all hosts that answered, and of their enclaves.
     pub fn get_cpu_seconds(&self) -> f64 {
         self.hosts.iter().map(|host| host.cpu_seconds).sum()
