@@ -28,7 +28,7 @@ pub use member::{HeldShard, ShardLocation};
 pub use message::{MAX_MESSAGE_BYTES, Message, MessageError, Transmit};
 pub use record::{Genesis, GenesisError, Occupancy, Owner, Record};
 pub use shard_batch::{Content, SectorShards, ShardBatch};
-pub use writer::{ArrayWriter, EncodeJob, EncodedEntry, WriterConfig, WriterSetup};
+pub use writer::{ArrayWriter, EncodeJob, EncodedEntry, SparePolicy, WriterConfig, WriterSetup};
 
 /// The most sector writes in one entry, which commits as a whole.
 pub const MAX_ENTRY_WRITES: usize = 64;

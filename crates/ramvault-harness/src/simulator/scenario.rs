@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ramvault_codec::Geometry;
 use ramvault_protocol::volume::{VolumeConfig, WriteRouting, compute_home_sector_count};
-use ramvault_protocol::{MAX_WINDOW, MemberConfig, RefillMode, WriterConfig};
+use ramvault_protocol::{MAX_WINDOW, MemberConfig, RefillMode, SparePolicy, WriterConfig};
 
 use super::adversary::Fault;
 use super::cluster::{FaultRates, NetworkFaults};
@@ -186,7 +186,7 @@ fn draw_member_config(random: &mut Random) -> MemberConfig {
         ]),
         orphan_timeout: from_millis(random.choose(&[20, 100, 1000])),
         status_timeout: defaults.status_timeout / divisor,
-        spare_timeout: defaults.spare_timeout / divisor,
+        spare_timeout: random.choose(&[from_millis(50), defaults.spare_timeout]) / divisor,
         vacancy_timeout: defaults.vacancy_timeout / divisor,
         spare_limit: random.choose(&[None, None, Some(1), Some(2), Some(4)]),
         scrub_period: from_millis(if has_scrub { 300 } else { 4000 }),
@@ -206,7 +206,12 @@ fn draw_writer_config(random: &mut Random) -> WriterConfig {
         commit_quorum: random.choose(&[0, 0, 0, usize::MAX]),
         eager_count: random.choose(&[0, usize::MAX, usize::MAX]),
         lazy_delay: from_millis(random.choose(&[1, 20])),
-        omit_spares: random.draw_bool(0.33),
+        spare_policy: random.choose(&[
+            SparePolicy::Always,
+            SparePolicy::UnlessCongested,
+            SparePolicy::OnDemand,
+        ]),
+        min_spare_delay: from_millis(random.choose(&[0, 1, 10, 10_000])),
         max_open_entries: random.choose(&[1, 2, usize::MAX, usize::MAX]),
         notice_delay: from_millis(random.choose(&[1, 10, 100])),
         stall_timeout: from_millis(random.choose(&[20, 100])),

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ramvault_harness::simulator::{Cluster, ClusterConfig, Envelope, ReadValue};
+use ramvault_protocol::SparePolicy::{Always, OnDemand};
 use ramvault_protocol::{Role, Timestamp};
 
 /// In simulated time, so the limit does not depend on the machine.
@@ -34,9 +35,9 @@ impl DistantCluster {
 
 #[test]
 fn seals_and_refills_finish_when_the_round_trip_exceeds_every_first_timeout() {
-    for (round_trip_ms, omit_spares) in [(20, false), (60, false), (200, false), (200, true)] {
+    for (round_trip_ms, spare_policy) in [(20, Always), (60, Always), (200, Always), (200, OnDemand)] {
         let mut config = ClusterConfig::new(10, 3);
-        config.writer.omit_spares = omit_spares;
+        config.writer.spare_policy = spare_policy;
         let mut cluster = Cluster::new(config);
         cluster.hold_messages(|_| true);
         let round_trip = Duration::from_millis(round_trip_ms);

@@ -5,4 +5,5 @@ mod host_inputs;
 mod latency;
 mod rare_schedules;
 mod regressions;
+mod spares;
 mod sweep;

@@ -20,10 +20,12 @@ fn list_versions(cluster: &Cluster, member: NodeId, location: ShardLocation) -> 
     versions
 }
 
-/// Returns a stable (4, 1) array whose writer omits spares, with that writer and the members.
+/// Returns a stable (4, 1) array whose members must decode their own spares, with its writer and the members.
 fn start_without_spares() -> (Cluster, NodeId, Vec<NodeId>) {
     let mut config = ClusterConfig::new(4, 1);
-    config.writer.omit_spares = true;
+    config.writer.spare_policy = ramvault_protocol::SparePolicy::OnDemand;
+    config.writer.min_spare_delay = Duration::from_secs(3600);
+    config.member.spare_timeout = Duration::from_millis(50);
     let mut cluster = Cluster::new(config);
     let (writer, members) = (cluster.attach(0), cluster.get_members(0));
     cluster.wait_until_stable(writer);

@@ -34,7 +34,8 @@ pub struct MemberConfig {
     pub orphan_timeout: Duration,
     /// How long `stable` stays behind before members exchange their progress.
     pub status_timeout: Duration,
-    /// How long an entry without spares may stay above `stable` before the member decodes its own.
+    /// How long an entry without spares may stay above `stable` before the member decodes its own. The
+    /// writer usually supplies them much sooner, with a sixth of the bytes.
     pub spare_timeout: Duration,
     /// How long a slot leaves requests unanswered before it may be declared vacant.
     pub vacancy_timeout: Duration,
@@ -63,7 +64,7 @@ impl Default for MemberConfig {
             proposal_stagger: Duration::from_millis(3),
             orphan_timeout: Duration::from_secs(1),
             status_timeout: Duration::from_millis(500),
-            spare_timeout: Duration::from_millis(50),
+            spare_timeout: Duration::from_secs(2),
             vacancy_timeout: Duration::from_millis(500),
             spare_limit: None,
             scrub_period: Duration::from_secs(15 * 60),

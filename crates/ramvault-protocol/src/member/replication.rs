@@ -45,14 +45,18 @@ impl Member {
     }
 
     fn store_entry(&mut self, Entry { version, shards }: &Entry) {
+        let is_valid = shards
+            .iter(self.geometry)
+            .all(|write| write.version == *version && self.ranges.contains(write.sector));
+        if is_valid && !shards.lacks_spares() && self.sequence.mark_entry_protected(*version) {
+            self.counters.supplied_spares += shards.len() as u64;
+            return shards.iter(self.geometry).for_each(|write| self.storage.add_spare(write));
+        }
         // A repeated entry must not bring back a shard that a later write has erased.
         if self.sequence.contains(*version) {
             self.counters.duplicate_entries += 1;
             return;
         }
-        let is_valid = shards
-            .iter(self.geometry)
-            .all(|write| write.version == *version && self.ranges.contains(write.sector));
         let is_in_window = *version <= self.sequence.commit()
             || self.storage.provisional_count() + shards.len() <= MAX_WINDOW;
         if !(is_valid && is_in_window && self.sequence.insert(*version)) {

@@ -65,6 +65,11 @@ impl Sequence {
         self.unprotected.insert(version);
     }
 
+    /// Returns whether the entry lacked its spares.
+    pub fn mark_entry_protected(&mut self, version: Version) -> bool {
+        self.unprotected.remove(&version)
+    }
+
     pub fn mark_protected(&mut self, through: Version) {
         while self.unprotected.first().is_some_and(|&version| version <= through) {
             self.unprotected.pop_first();

@@ -78,6 +78,8 @@ define_counters! {
     catch_up_skips,
     /// Spares that catch-up decoded for entries that arrived without them.
     late_spares,
+    /// Spares that the writer sent for such entries.
+    supplied_spares,
     /// Sectors stored by refill.
     refill_writes,
     /// Sectors that refill left to the log because they were written after the join.

@@ -24,6 +24,7 @@ impl ArrayWriter {
         if self.state == State::Idle {
             self.state = State::Attaching { fixed_epoch };
             self.links.iter_mut().for_each(|link| link.retry_now(self.now));
+            self.lag.restart();
             self.check_owner();
         }
     }
@@ -69,6 +70,7 @@ impl ArrayWriter {
             link.tally = Tally { sent_through: self.record.start, ..Tally::default() };
             link.retry_now(self.now);
         }
+        self.lag.restart();
         self.check_owner();
         if self.is_attached() {
             // A member that is still in the old segment would drop the messages that follow.

@@ -66,7 +66,7 @@ impl ArrayWriter {
     }
 
     /// Returns the highest value that `quorum` voters have reached in this segment.
-    fn find_quorum_value<T: Copy + Ord + Default>(
+    pub(super) fn find_quorum_value<T: Copy + Ord + Default>(
         &self,
         quorum: usize,
         get_value: impl Fn(&Tally) -> T,
@@ -89,10 +89,9 @@ impl ArrayWriter {
             self.reads.record_commit(&entry.source.writes);
         }
         self.events.extend(last_token.map(|token| ArrayEvent::Committed { token }));
-        self.log.trim_tail(self.find_version_held_by_all(), self.config.tail_limit);
     }
 
-    fn find_version_held_by_all(&self) -> Version {
+    pub(super) fn find_version_held_by_all(&self) -> Version {
         self.iter_links().map(|(_, link)| link.tally.last).min().unwrap_or_default()
     }
 
@@ -111,7 +110,7 @@ impl ArrayWriter {
         let applied_by_all = self.iter_links().map(|(_, link)| link.tally.applied).min().unwrap_or_default();
         let stable = self.log.stable.max(applied_by_all.max(reported).min(self.log.commit));
         self.log.stable = stable;
-        self.log.trim_tail(stable, self.config.tail_limit);
+        self.trim_tail();
         let reached =
             std::iter::from_fn(|| self.waiters.stable.pop_front_if(|(version, _)| *version <= stable));
         self.events.extend(reached.last().map(|(_, token)| ArrayEvent::Stable { token }));

@@ -2,6 +2,18 @@
 
 use std::time::Duration;
 
+/// When entries carry spares. Without them an entry has half the bytes, and its commit waits for all members
+/// instead of a quorum. They are supplied as soon as a member is late (`journal/omitting-spares.md`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SparePolicy {
+    /// The lowest latency, if the link carries the bytes.
+    Always,
+    /// Unless queues have lengthened the round trip.
+    UnlessCongested,
+    /// Only while a member is late.
+    OnDemand,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriterConfig {
     /// The most uncommitted sector writes, between `MAX_ENTRY_WRITES` and `MAX_WINDOW`.
@@ -14,11 +26,9 @@ pub struct WriterConfig {
     /// which saves their wakeups and also covers for an eager member that has stopped.
     pub eager_count: usize,
     pub lazy_delay: Duration,
-    /// Sends an entry without spares while every member keeps up. It then commits only once all of them
-    /// have it, and members decode their own spares if one falls silent. It gains about 17% of peak
-    /// throughput. It is off because that decoding cuts throughput to a fifth or less when a member is
-    /// slow or paused. Turn it on for a bulk load on a healthy, dedicated cluster (`journal/omitting-spares.md`).
-    pub omit_spares: bool,
+    pub spare_policy: SparePolicy,
+    /// The shortest time that a member may trail a write quorum before the others get the omitted spares.
+    pub min_spare_delay: Duration,
     /// New writes wait, and so share an entry, while this many entries are uncommitted. A full entry never waits.
     /// Reads share a request in the same way.
     pub max_open_entries: usize,
@@ -47,7 +57,8 @@ impl Default for WriterConfig {
             commit_quorum: 0,
             eager_count: usize::MAX,
             lazy_delay: Duration::from_millis(1),
-            omit_spares: false,
+            spare_policy: SparePolicy::Always,
+            min_spare_delay: Duration::from_millis(1),
             max_open_entries: usize::MAX,
             notice_delay: Duration::from_millis(10),
             stable_notice_delay: Duration::from_millis(350),

@@ -8,6 +8,10 @@ use crate::{Slot, SlotSet, Timestamp, Version};
 
 /// Keeps every timeout that derives from the round trip in range, whatever the clock does.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
+/// Jitter and batching alone put the average at up to three times the minimum.
+const CONGESTION_FACTOR: u32 = 4;
+/// Within one machine, waiting for a CPU explains a shorter one.
+const MIN_CONGESTED_ROUND_TRIP: Duration = Duration::from_millis(2);
 
 /// What one member has been sent and has acknowledged, all in the current segment.
 #[derive(Clone, Default)]
@@ -26,6 +30,8 @@ pub(super) struct Tally {
     pub gap: Option<(Version, Version)>,
     /// An acknowledgment below this stamp predates the last resend, so its gap is out of date.
     pub resend_stamp: u64,
+    /// The stamp of the last message with spares that had been omitted.
+    pub spare_stamp: u64,
 }
 
 #[derive(Clone, Default)]
@@ -72,24 +78,33 @@ impl Link {
 
 /// A moving average of the members' response times, which include their queueing.
 #[derive(Default)]
-pub(super) struct RoundTrip(Duration);
+pub(super) struct RoundTrip {
+    pub average: Duration,
+    minimum: Option<Duration>,
+}
 
 impl RoundTrip {
+    /// Whether most of the round trip is spent in queues.
+    pub fn is_congested(&self) -> bool {
+        self.average >= (self.minimum.unwrap_or_default() * CONGESTION_FACTOR).max(MIN_CONGESTED_ROUND_TRIP)
+    }
+
     pub fn add_sample(&mut self, now: Timestamp, stamp: u64) {
         // The cap keeps a member that resumes after a pause from inflating every timeout.
-        let cap = (self.0 * 4 + Duration::from_millis(1)).min(MAX_ROUND_TRIP);
-        let sample = now.saturating_sub(Duration::from_nanos(stamp)).min(cap);
-        self.0 = (self.0 * 15 + sample) / 16;
+        let cap = self.average * 4 + Duration::from_millis(1);
+        let sample = now.saturating_sub(Duration::from_nanos(stamp)).min(MAX_ROUND_TRIP);
+        self.average = (self.average * 15 + sample.min(cap)) / 16;
+        self.minimum = Some(self.minimum.unwrap_or(sample).min(sample));
     }
 }
 
 impl ArrayWriter {
     pub(super) fn get_hedge_timeout(&self) -> Duration {
-        (self.round_trip.0 * 3).max(self.config.min_hedge_timeout)
+        (self.round_trip.average * 3).max(self.config.min_hedge_timeout)
     }
 
     pub(super) fn get_retry_timeout(&self) -> Duration {
-        (self.round_trip.0 * 4).max(self.config.min_retry_timeout)
+        (self.round_trip.average * 4).max(self.config.min_retry_timeout)
     }
 
     /// Returns the occupied slots whose links satisfy `predicate`.

@@ -38,11 +38,19 @@ pub(super) struct LogEntry {
     parts: Vec<Arc<Entry>>,
     /// The share of the window. An empty entry takes one.
     pub weight: usize,
+    /// Whether the entry was created without spares, which `source` may have gained since.
+    pub omits_spares: bool,
     pub last_write_token: Option<u64>,
     pub created: Timestamp,
 }
 
 impl LogEntry {
+    pub fn add_spares(&mut self) {
+        if !std::mem::replace(&mut self.source.has_spares, true) {
+            self.parts = self.source.run().parts;
+        }
+    }
+
     pub fn get_part(&self, slot: Slot) -> Arc<Entry> {
         self.parts.get(slot.index()).cloned().unwrap_or_else(|| Arc::new(self.source.encode_part(slot)))
     }
@@ -110,12 +118,11 @@ impl Log {
         weights.sum::<usize>() >= MAX_ENTRY_WRITES
     }
 
-    /// Erases the committed entries that every member holds, and those beyond `limit`.
-    pub fn trim_tail(&mut self, held_by_all: Version, limit: usize) {
-        while self.get_tail_start() <= self.commit
-            && (self.get_tail_start() <= held_by_all || self.committed_weight > limit)
-        {
-            let Some(entry) = self.tail.pop_front() else { break };
+    /// Erases the oldest committed entries while `should_erase` holds for one and `committed_weight`.
+    pub fn trim_tail(&mut self, should_erase: impl Fn(&LogEntry, usize) -> bool) {
+        while let Some(entry) = (self.tail).pop_front_if(|entry| {
+            entry.source.version <= self.commit && should_erase(entry, self.committed_weight)
+        }) {
             self.committed_weight -= entry.weight;
         }
     }
@@ -181,17 +188,11 @@ impl ArrayWriter {
             source: job.clone(),
             parts: Vec::new(),
             weight,
+            omits_spares: !has_spares,
             last_write_token,
             created: self.now,
         });
         self.log.uncommitted_weight += weight;
         job
-    }
-
-    fn can_omit_spares(&self) -> bool {
-        let (timeout, tail_start) = (self.get_retry_timeout(), self.log.get_tail_start());
-        let is_keeping_up =
-            |link: &Link| !link.is_silent(self.now, timeout) && link.tally.last.next() >= tail_start;
-        self.config.omit_spares && self.iter_links().all(|(_, link)| is_keeping_up(link))
     }
 }

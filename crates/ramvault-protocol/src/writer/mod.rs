@@ -9,6 +9,7 @@ mod link;
 mod log;
 mod read;
 mod send;
+mod spares;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use ramvault_codec::{DataKey, ErasureCode, Geometry, SectorCipher};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-pub use self::config::WriterConfig;
+pub use self::config::{SparePolicy, WriterConfig};
 pub use self::encoder::{EncodeJob, EncodedEntry};
 use crate::backoff::find_earliest;
 use crate::message::Body;
@@ -58,6 +59,7 @@ pub struct ArrayWriter {
     record: Arc<Record>,
     links: Vec<link::Link>,
     round_trip: link::RoundTrip,
+    lag: spares::LagMeter,
     availability: availability::Availability,
     log: log::Log,
     waiters: commit::Waiters,
@@ -96,6 +98,7 @@ impl ArrayWriter {
             links: vec![link::Link::default(); record.slots.len()],
             record,
             round_trip: link::RoundTrip::default(),
+            lag: spares::LagMeter::default(),
             availability: availability::Availability::default(),
             log: log::Log::default(),
             waiters: commit::Waiters::default(),
@@ -222,6 +225,7 @@ impl ArrayWriter {
             attach::State::Idle | attach::State::Fenced => return,
             attach::State::Attaching { .. } => self.send_attach_requests(),
             attach::State::Attached => {
+                self.update_lag();
                 self.create_entries(encode);
                 self.send_reads();
                 self.send_writes();
@@ -236,7 +240,8 @@ impl ArrayWriter {
         if matches!(self.state, attach::State::Idle | attach::State::Fenced) {
             return None;
         }
-        find_earliest([self.send_deadline, self.reads.find_deadline(), self.availability.deadline])
+        let read_deadline = self.reads.find_deadline();
+        find_earliest([self.send_deadline, read_deadline, self.lag.deadline, self.availability.deadline])
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {

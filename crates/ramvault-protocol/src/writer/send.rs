@@ -3,6 +3,7 @@
 
 use super::ArrayWriter;
 use super::link::Link;
+use super::log::LogEntry;
 use crate::backoff::{compute_backoff, find_earliest, is_due};
 use crate::message::{Body, TARGET_MESSAGE_BYTES, Write};
 use crate::{Destination, Slot, SlotSet, Timestamp, Version};
@@ -50,13 +51,15 @@ impl ArrayWriter {
         let delay = |is_eager: bool, since: Timestamp| if is_eager { since } else { since + lazy_delay };
 
         let first_unsent = self.log.find_index(tally.sent_through.next().max(self.log.get_tail_start()));
-        let entry_time =
-            first_unsent.map(|index| delay(eager.entries.contains(slot), self.log.tail[index].created));
+        // An entry without spares waits for every member.
+        let is_eager =
+            eager.entries.contains(slot) || self.log.tail.back().is_some_and(|entry| entry.omits_spares);
+        let entry_time = first_unsent.map(|index| delay(is_eager, self.log.tail[index].created));
         let unsent_confirmation =
             self.waiters.confirmations.iter().find(|waiter| waiter.stamp > tally.sent_stamp);
         let confirmation_time =
             unsent_confirmation.map(|waiter| delay(eager.confirmations.contains(slot), waiter.requested));
-        let resend_time = self.find_resend_range(link).map(|_| self.now);
+        let resend_time = self.find_resend_range(link).or(self.find_spare_range(link)).map(|_| self.now);
         let notice_time = if tally.sent_commit == self.log.commit {
             (tally.sent_stable < self.log.stable)
                 .then(|| link.last_send_time + self.config.stable_notice_delay)
@@ -111,6 +114,9 @@ impl ArrayWriter {
                 let tally = &mut self.links[slot.index()].tally;
                 (tally.gap, tally.resend_stamp) = (None, tally.sent_stamp);
             }
+            if let Some((first, last)) = self.find_spare_range(&self.links[slot.index()]) {
+                self.send_spares(slot, first, last);
+            }
             loop {
                 let tally = &mut self.links[slot.index()].tally;
                 tally.sent_through = tally.sent_through.max(self.log.get_tail_start().previous());
@@ -127,7 +133,18 @@ impl ArrayWriter {
         link.record_request(self.now);
     }
 
-    /// Sends one message with the entries from `first` through at most `last`, and returns `sent_through`.
+    fn send_spares(&mut self, slot: Slot, mut first: Version, last: Version) {
+        let entries = self.log.tail.iter_mut().filter(|entry| (first..=last).contains(&entry.source.version));
+        entries.for_each(LogEntry::add_spares);
+        while first <= last {
+            first = self.send_entries(slot, first, last).next();
+        }
+        let tally = &mut self.links[slot.index()].tally;
+        tally.spare_stamp = tally.sent_stamp;
+    }
+
+    /// Sends one message with the entries from `first` through at most `last`. Returns the version before
+    /// the first that it left out.
     fn send_entries(&mut self, slot: Slot, first: Version, last: Version) -> Version {
         let (mut entries, mut byte_count) = (Vec::new(), 0);
         let stamp = self.create_stamp();
@@ -144,7 +161,8 @@ impl ArrayWriter {
         }
         let (commit, stable, sent_through) = (self.log.commit, self.log.stable, tally.sent_through);
         (tally.sent_stamp, tally.sent_commit, tally.sent_stable) = (stamp, commit, stable);
+        let end = entries.last().map_or(first.previous(), |entry| entry.version);
         self.send_to_slot(slot, Body::Write(Write { stamp, commit, stable, sent_through, entries }));
-        sent_through
+        end
     }
 }
