@@ -1,11 +1,12 @@
 //! The deployment file, `hosts.toml`: the hosts of a cluster and their failure domains.
 
 use std::collections::BTreeSet;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use ramvault_transport::Relay;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{FORMAT_VERSION, FormatHeader, write_atomically};
@@ -34,6 +35,10 @@ pub struct HostConfig {
     pub address: String,
     /// The first and last port for enclaves. The kernel picks ports if this is absent.
     pub ports: Option<[u16; 2]>,
+    /// The port of a relay, through which signers reach this host's members over one connection. On a network
+    /// that limits packets it saves two thirds of them. It is off because it lengthens each round trip; turn it
+    /// on behind a user-space tunnel or proxy (journal/relay.md).
+    pub relay_port: Option<u16>,
     /// `HOSTNAME:PORT` of the Prometheus endpoint, which is off if this is absent.
     pub metrics_address: Option<String>,
     /// Caps the memory that placement may use, below what the host reports as available.
@@ -48,6 +53,7 @@ impl Deployment {
             domain: crate::local::LOCAL_HOST_NAME.to_owned(),
             address: address.to_string(),
             ports: None,
+            relay_port: None,
             metrics_address: Some(metrics_address.to_string()),
             memory_mib: None,
         };
@@ -102,6 +108,11 @@ impl HostConfig {
         self.ports.map(|[first, last]| first..=last)
     }
 
+    /// `ip` is the address of this host's members.
+    pub(crate) fn get_relay(&self, ip: IpAddr) -> Option<Relay> {
+        Some(Relay { address: SocketAddr::new(ip, self.relay_port?), member_ports: self.get_port_range()? })
+    }
+
     pub fn resolve_address(&self) -> Result<SocketAddr> {
         let context = || format!("cannot resolve address {:?}", self.address);
         self.address.to_socket_addrs().with_context(context)?.next().with_context(context)
@@ -121,6 +132,15 @@ impl HostConfig {
         }
         if let Some([first, last]) = self.ports {
             ensure!(0 < first && first <= last, "ports is [{first}, {last}]; expected 0 < first <= last");
+        }
+        if let Some(port) = self.relay_port {
+            let ports = self
+                .get_port_range()
+                .context("relay_port needs ports, which limits where the relay connects")?;
+            ensure!(
+                port != 0 && !ports.contains(&port),
+                "relay_port is {port}; expected a port above 0 and outside ports"
+            );
         }
         Ok(())
     }
@@ -181,6 +201,8 @@ ports = [7401, 7600]
             (SAMPLE.replace(":7400", ""), "expected HOSTNAME:PORT"),
             (SAMPLE.replace("127.0.0.1", "0.0.0.0"), "wildcard"),
             (SAMPLE.replace("7600", "7000"), "ports is [7401, 7000]"),
+            (format!("{SAMPLE}relay_port = 7500"), "relay_port is 7500"),
+            (SAMPLE.replace("ports = [7401, 7600]", "relay_port = 7399"), "relay_port needs ports"),
             (duplicate, "\"a1\" is listed twice"),
         ] {
             let message = format!("{:#}", Deployment::parse(&text).unwrap_err());

@@ -11,6 +11,8 @@ use ramvault_protocol::{ArrayId, Genesis, MemberConfig};
 use ramvault_transport::Address;
 use serde::{Deserialize, Serialize};
 
+use crate::{Deployment, HostConfig};
+
 /// Home arrays are numbered from 0. The cache array, if there is one, is last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SlotId {
@@ -88,12 +90,17 @@ impl Layout {
         self.iter_members().filter(|(_, member)| member.host == host_name).map(|(id, _)| id).collect()
     }
 
-    pub fn get_addresses(&self) -> Addresses {
+    pub fn get_addresses(&self, deployment: &Deployment) -> Addresses {
+        let find_relay = |host: &HostConfig| {
+            let (_, member) = self.iter_members().find(|(_, member)| member.host == host.name)?;
+            host.get_relay(member.address.ip())
+        };
         let select_arrays =
             |role| self.arrays.iter().filter(move |array| array.role == role).map(ArrayLayout::get_addresses);
         Addresses {
             cache: select_arrays(ArrayRole::Cache).next(),
             homes: select_arrays(ArrayRole::Home).collect(),
+            relays: deployment.hosts.iter().filter_map(find_relay).collect(),
         }
     }
 

@@ -19,7 +19,7 @@ pub use self::offload::SendJob;
 use self::routing::Route;
 use crate::connection::Context;
 use crate::dialer::{BackoffLimits, SlotDialer};
-use crate::{Address, Listener, SlotStatus, TransportCounters, TransportStatus};
+use crate::{Address, Listener, RelayDialer, SlotStatus, TransportCounters, TransportStatus};
 
 /// A token is the endpoint's index, followed by this many bits for the connection's.
 const CONNECTION_TOKEN_BITS: u32 = 16;
@@ -75,6 +75,7 @@ pub struct Endpoint {
     /// The established sessions, oldest first.
     routes: Vec<Route>,
     dialers: Vec<SlotDialer>,
+    relay_dialer: Option<Arc<RelayDialer>>,
     backoff_limits: BackoffLimits,
     /// Readable links between a client and a member.
     foreground_reads: VecDeque<usize>,
@@ -115,6 +116,7 @@ impl Endpoint {
             links: Vec::new(),
             routes: Vec::new(),
             dialers,
+            relay_dialer: None,
             foreground_reads: VecDeque::new(),
             background_reads: VecDeque::new(),
             iteration_reads: None,
@@ -226,6 +228,11 @@ impl Endpoint {
             self.request_dial(slot, address);
         }
         true
+    }
+
+    /// Makes later dials use the relays of `dialer`.
+    pub fn set_relay_dialer(&mut self, dialer: Arc<RelayDialer>) {
+        self.relay_dialer = Some(dialer);
     }
 
     /// Refuses members below `min_release` from now on, and closes their sessions.

@@ -59,7 +59,7 @@ pub(crate) fn connect_socket(address: &Address) -> io::Result<Socket> {
     }
 }
 
-fn create_socket(address: &SockAddr) -> io::Result<Socket> {
+pub(crate) fn create_socket(address: &SockAddr) -> io::Result<Socket> {
     let socket = Socket::new(address.domain(), Type::STREAM.nonblocking(), None)?;
     if address.as_socket().is_some() {
         socket.set_tcp_nodelay(true)?;

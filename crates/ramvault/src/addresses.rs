@@ -1,6 +1,6 @@
 //! Where to dial a volume's members.
 
-use ramvault_transport::Address;
+use ramvault_transport::{Address, Relay};
 use serde::{Deserialize, Serialize};
 
 use crate::{ArrayName, Credential, Error};
@@ -15,6 +15,9 @@ pub struct Addresses {
     pub cache: Option<Vec<Address>>,
     /// By home array, then by slot.
     pub homes: Vec<Vec<Address>>,
+    /// The members behind one of these are dialed through it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<Relay>,
 }
 
 impl Addresses {

@@ -51,8 +51,8 @@ pub use ramvault_protocol::volume::{
     ArrayName, Corruption, InvalidArgument, MAX_BATCH_SECTORS, Overload, UnavailableCause, UnknownCause,
     VolumeVersion as Version, WriteRouting,
 };
-pub use ramvault_protocol::{Genesis, NodeKey, Release, WriterConfig};
-pub use ramvault_transport::Address;
+pub use ramvault_protocol::{Genesis, NodeKey, Release, SparePolicy, WriterConfig};
+pub use ramvault_transport::{Address, Relay};
 
 pub use addresses::Addresses;
 pub use affinity::set_thread_cpus;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ramvault_protocol::volume::VolumeConfig;
 
-use crate::{Error, WriteRouting, WriterConfig};
+use crate::{Error, SparePolicy, WriteRouting, WriterConfig};
 
 /// With fewer cores, a polling thread takes its core from the signer's other threads.
 const MIN_POLLING_CORE_COUNT: usize = 8;
@@ -16,6 +16,9 @@ const MAX_DEFAULT_SENDER_THREAD_COUNT: usize = 6;
 const CACHE_OPEN_ENTRY_COUNT: usize = 3;
 /// Under a heavy load the next batch arrives within this time, and carries the commit at no extra wakeup.
 const HOME_NOTICE_DELAY: Duration = Duration::from_millis(20);
+/// No caller waits for a write-back, and a home member often waits milliseconds for a CPU.
+const HOME_SPARE_DELAY: Duration = Duration::from_millis(10);
+const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// Limits and tuning for [`Volume::attach_with_options`](crate::Volume::attach_with_options).
@@ -64,6 +67,9 @@ pub struct Options {
     pub write_routing: WriteRouting,
     /// The longest that a write stays only in the cache array. The default is 1 s.
     pub write_back_delay: Duration,
+    /// How often the signer sends to each of [`Addresses::relays`](crate::Addresses::relays). A longer interval
+    /// saves packets, and adds half its length to a round trip. `None` ignores the relays. The default is 0.5 ms.
+    pub relay_interval: Option<Duration>,
     /// Timers and batching for the cache array. By default only a write quorum gets an entry at once.
     pub cache_writer: WriterConfig,
     /// Timers and batching for each home array.
@@ -88,14 +94,18 @@ impl Default for Options {
             sender_thread_rate: 30_000,
             write_routing: config.write_routing,
             write_back_delay: config.write_back_delay,
+            relay_interval: Some(Duration::from_micros(500)),
             cache_writer: WriterConfig {
                 eager_count: 0,
                 max_open_entries: CACHE_OPEN_ENTRY_COUNT,
+                spare_policy: SparePolicy::UnlessCongested,
                 ..WriterConfig::default()
             },
             home_writer: WriterConfig {
                 max_open_entries: 2,
                 notice_delay: HOME_NOTICE_DELAY,
+                spare_policy: SparePolicy::OnDemand,
+                min_spare_delay: HOME_SPARE_DELAY,
                 ..WriterConfig::default()
             },
         }
@@ -113,6 +123,10 @@ impl Options {
             durations.iter().find(|(_, value)| value.is_zero() || *value > MAX_TIMEOUT)
         {
             let message = format!("{name} is {value:?}, expected more than 0 and at most {MAX_TIMEOUT:?}");
+            return Err(Error::InvalidConfiguration(message));
+        }
+        if let Some(interval) = self.relay_interval.filter(|interval| *interval > MAX_RELAY_INTERVAL) {
+            let message = format!("relay_interval is {interval:?}, expected at most {MAX_RELAY_INTERVAL:?}");
             return Err(Error::InvalidConfiguration(message));
         }
         let counts = [

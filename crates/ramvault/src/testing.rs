@@ -54,7 +54,11 @@ impl TestVolume {
             cache_line_count: DEFAULT_CACHE_LINE_COUNT,
         });
         let credential = credential.expect("a valid capacity");
-        let addresses = Addresses { homes: vec![get_addresses(&home)], cache: Some(get_addresses(&cache)) };
+        let addresses = Addresses {
+            homes: vec![get_addresses(&home)],
+            cache: Some(get_addresses(&cache)),
+            relays: Vec::new(),
+        };
 
         let poll = Poll::new().expect("an epoll instance");
         let registry = Arc::new(poll.registry().try_clone().expect("a descriptor"));

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
 use anyhow::Context;
-use ramvault::{Error, Volume};
+use ramvault::{Error, SparePolicy, Volume};
 use ramvault_codec::{DataKey, SectorCipher, StripeId, VerifiedStripe};
 use ramvault_harness::chaos::retry_until_ok;
 use ramvault_harness::proxy::{Action, Parties};
@@ -174,8 +174,17 @@ fn find_provisional_shards(fixture: &Fixture, slot: u8, table_cell: &[u8], versi
 
 #[test]
 fn rollback_leaves_no_shard_in_any_member() {
+    check_rollback(SparePolicy::Always, 2);
+    check_rollback(SparePolicy::OnDemand, 1);
+}
+
+fn check_rollback(spare_policy: SparePolicy, shards_per_holder: usize) {
     let Some(fixture) = Fixture::start_with_memory_access(&create_options(false, 256)) else { return };
-    let volume = fixture.try_attach(&fixture.cluster().get_addresses(), REFUSAL_TIMEOUT).unwrap();
+    let mut options = create_signer_options(REFUSAL_TIMEOUT);
+    options.home_writer.spare_policy = spare_policy;
+    // The holders are fewer than a quorum, so only a long silence of the others would add spares.
+    options.home_writer.min_spare_delay = TIMEOUT;
+    let volume = fixture.try_attach_with_options(&fixture.cluster().get_addresses(), options).unwrap();
     write_sectors(&volume, SECTOR..SECTOR + 1, 1);
     fixture.wait_until_stable(HOME);
     let table_cell = fixture.open_memory(HOME, 0).unwrap().read_cell(SectorIndex(SECTOR as u32)).unwrap();
@@ -191,7 +200,7 @@ fn rollback_leaves_no_shard_in_any_member() {
         fixture.wait_for_members(HOME, &holders, |member| member.provisional_count == 1)[0].member.last.0;
     fixture.crash_signer(volume);
     let shards = holders.map(|slot| find_provisional_shards(&fixture, slot, &table_cell, version)).concat();
-    assert_eq!(shards.len(), 2 * holders.len());
+    assert_eq!(shards.len(), shards_per_holder * holders.len());
     assert_eq!(find_holders(&fixture, HOME, &shards), holders);
 
     fixture.proxy().remove_rules(&rules);

@@ -51,6 +51,17 @@ impl Deref for Fixture {
     }
 }
 
+/// The signer has no read cache, so every read of a clean sector reaches the members.
+pub fn create_signer_options(timeout: Duration) -> Options {
+    Options {
+        attach_timeout: timeout,
+        operation_timeout: timeout,
+        read_cache_sectors: 0,
+        polling: false,
+        ..Options::default()
+    }
+}
+
 pub fn create_options(has_cache: bool, sector_count: u64) -> VolumeOptions {
     let cache_geometry = has_cache.then_some(Geometry::STANDARD);
     VolumeOptions { array_count: 1, sector_count, cache_geometry, ..VolumeOptions::default() }
@@ -107,15 +118,11 @@ impl Fixture {
         fixture
     }
 
-    /// The signer has no read cache, so every read of a clean sector reaches the members.
     pub fn try_attach(&self, addresses: &Addresses, timeout: Duration) -> Result<Volume, Error> {
-        let options = Options {
-            attach_timeout: timeout,
-            operation_timeout: timeout,
-            read_cache_sectors: 0,
-            polling: false,
-            ..Options::default()
-        };
+        self.try_attach_with_options(addresses, create_signer_options(timeout))
+    }
+
+    pub fn try_attach_with_options(&self, addresses: &Addresses, options: Options) -> Result<Volume, Error> {
         block_on(Volume::attach_with_options(&self.cluster().load_credential().unwrap(), addresses, options))
     }
 

@@ -54,7 +54,8 @@ fn thirteen_replaced_members_serve_nothing() {
     };
     let (old_members, paused_processes): (Vec<_>, Vec<_>) = (0..13).map(replace_member).unzip();
     let get_listen_address = |slot| fixture.get_enclave(HOME, slot).unwrap().listen_address().into();
-    let direct_addresses = Addresses { cache: None, homes: vec![(0..13).map(get_listen_address).collect()] };
+    let direct_addresses =
+        Addresses { homes: vec![(0..13).map(get_listen_address).collect()], ..Addresses::default() };
     write_sectors(&fixture.try_attach(&direct_addresses, TIMEOUT).unwrap(), 0..8, 2);
 
     // Without peer links the old members cannot retire each other.

@@ -59,19 +59,25 @@ pub struct TestDeployment {
 impl TestDeployment {
     /// Starts one host per entry of `domains`, named `h0`, `h1` and so on. `settings` are TOML lines for each.
     pub fn start(domains: &[&str], settings: &str) -> Self {
+        Self::start_with(domains, |_| (Ipv4Addr::LOCALHOST, settings.to_owned()))
+    }
+
+    /// `configure_host` returns the IP address and the settings of the host with an index.
+    pub fn start_with(domains: &[&str], configure_host: impl Fn(usize) -> (Ipv4Addr, String)) -> Self {
         let directory = tempfile::tempdir().unwrap();
         assert_success(create_command("keygen", directory.path()).output().unwrap());
         let create_host = |(index, domain): (usize, &&str)| TestHost {
             name: format!("h{index}"),
             domain: domain.to_string(),
-            address: PortReservation::reserve_address(SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).unwrap(),
+            address: PortReservation::reserve_address(SocketAddr::from((configure_host(index).0, 0)))
+                .unwrap(),
             directory: tempfile::tempdir().unwrap(),
             process: None,
         };
         let mut hosts: Vec<_> = domains.iter().enumerate().map(create_host).collect();
         let mut text = "format_version = 1\n".to_owned();
-        for TestHost { name, domain, address, .. } in &hosts {
-            let address = address.address();
+        for (index, TestHost { name, domain, address, .. }) in hosts.iter().enumerate() {
+            let (address, (_, settings)) = (address.address(), configure_host(index));
             writeln!(
                 text,
                 "[[host]]\nname = {name:?}\ndomain = {domain:?}\naddress = \"{address}\"\n{settings}"

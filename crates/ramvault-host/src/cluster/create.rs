@@ -206,7 +206,7 @@ impl HostSet {
             arrays: arrays.enumerate().map(create_array).collect(),
         };
         credential.save(self.directory.get_credential_path())?;
-        save_layout(&self.directory, &layout)?;
+        save_layout(self, &layout)?;
         Ok(Arc::new(layout))
     }
 

@@ -63,7 +63,7 @@ impl HostSet {
                 client.send_request::<Option<Layout>>(Request::GetLayout { known_generation: 0 })
             });
         let newest = results.into_iter().flatten().flatten().max_by_key(|layout| layout.generation);
-        newest.map_or(Ok(()), |layout| save_layout(&self.directory, &layout))
+        newest.map_or(Ok(()), |layout| save_layout(self, &layout))
     }
 
     /// Downloads a build that the cluster directory lacks from the first selected host that has it.

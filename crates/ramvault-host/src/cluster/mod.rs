@@ -75,7 +75,7 @@ impl Cluster {
     }
 
     pub fn get_addresses(&self) -> Addresses {
-        self.get_layout().get_addresses()
+        self.get_layout().get_addresses(self.deployment())
     }
 
     pub fn load_credential(&self) -> Result<Credential> {
@@ -145,7 +145,7 @@ impl Cluster {
             return Ok(());
         }
         *current = layout;
-        save_layout(self.directory(), &current)
+        save_layout(&self.hosts, &current)
     }
 
     /// Sends the current layout to every host that `status` reached. The others fetch it when they return.
@@ -182,8 +182,8 @@ fn load_layout(directory: &ClusterDirectory) -> Result<Option<Layout>> {
     Ok(Some(layout))
 }
 
-fn save_layout(directory: &ClusterDirectory, layout: &Layout) -> Result<()> {
-    save_json(&directory.get_addresses_path(), &layout.get_addresses(), 0o644)?;
+fn save_layout(HostSet { directory, deployment, .. }: &HostSet, layout: &Layout) -> Result<()> {
+    save_json(&directory.get_addresses_path(), &layout.get_addresses(deployment), 0o644)?;
     save_json(&directory.get_layout_path(), layout, 0o644)
 }
 

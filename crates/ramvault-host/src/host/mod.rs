@@ -1,16 +1,19 @@
-//! The daemon on each machine: a supervisor behind a control listener and a metrics endpoint.
+//! The daemon on each machine: a supervisor behind a control listener, a metrics endpoint and a relay.
 
+mod listener;
 mod metrics;
 mod service;
 
 use std::fs::File;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use listener::accept_connections;
+use ramvault_transport::serve_relay_connection;
 use service::Service;
 
 use crate::files::{create_private_directory, try_lock_file};
@@ -19,6 +22,8 @@ use crate::{AddressTranslator, ClusterDirectory, Deployment, Supervisor, raise_d
 
 /// Further connections are closed at once. One that does not authenticate holds its thread for 5 s at most.
 const MAX_CONTROL_CONNECTIONS: usize = 64;
+/// A signer needs one.
+const MAX_RELAY_CONNECTIONS: usize = 32;
 /// The status of 845 enclaves takes about 30 ms of CPU. At their priority, it outlasts the command's
 /// timeout while hundreds of them are runnable.
 const STATUS_NICE_OFFSET: i32 = -15;
@@ -27,7 +32,7 @@ const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(5);
 /// A running host. Dropping it kills its enclaves and keeps its state file.
 pub struct Host {
     service: Arc<Service>,
-    listener: Arc<TcpListener>,
+    listeners: Vec<Arc<TcpListener>>,
     metrics_server: Option<Arc<tiny_http::Server>>,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
@@ -49,8 +54,12 @@ impl Host {
             .with_context(|| format!("host {name} is already running in {}", directory.path().display()))?;
 
         let address = config.resolve_address()?;
-        let listener =
-            Arc::new(TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?);
+        let bind_listener = |address| {
+            TcpListener::bind(address).map(Arc::new).with_context(|| format!("cannot listen on {address}"))
+        };
+        let listener = bind_listener(address)?;
+        let relay = config.get_relay(address.ip());
+        let relay_listener = relay.as_ref().map(|relay| bind_listener(relay.address)).transpose()?;
         let start_server = |address: &String| {
             tiny_http::Server::http(address).map_err(|error| anyhow!("cannot listen on {address}: {error}"))
         };
@@ -61,10 +70,25 @@ impl Host {
         tracing::info!(name, %address, "host started");
 
         let is_stopping = Arc::new(AtomicBool::new(false));
+        let listeners = relay_listener.iter().chain([&listener]).cloned().collect();
         let mut host =
-            Self { service, listener, metrics_server, is_stopping, threads: Vec::new(), _lock: lock };
-        let listener = host.listener.clone();
-        host.spawn_task(move |service, is_stopping| accept_connections(&listener, service, is_stopping));
+            Self { service, listeners, metrics_server, is_stopping, threads: Vec::new(), _lock: lock };
+        host.spawn_task(move |service, is_stopping| {
+            set_nice_offset(STATUS_NICE_OFFSET);
+            let service = service.clone();
+            accept_connections(&listener, ("control", MAX_CONTROL_CONNECTIONS), is_stopping, move |stream| {
+                service.serve_connection(stream);
+            });
+        });
+        if let Some((relay, listener)) = relay.zip(relay_listener) {
+            host.spawn_task(move |_, is_stopping| {
+                accept_connections(&listener, ("relay", MAX_RELAY_CONNECTIONS), is_stopping, move |stream| {
+                    if let Err(error) = serve_relay_connection(stream, &relay) {
+                        tracing::info!(%error, "a relay connection failed");
+                    }
+                });
+            });
+        }
         host.spawn_task(|service, is_stopping| {
             loop {
                 thread::park_timeout(SYNCHRONIZATION_INTERVAL);
@@ -98,40 +122,12 @@ impl Host {
 impl Drop for Host {
     fn drop(&mut self) {
         self.is_stopping.store(true, Ordering::Relaxed);
-        shut_down_listener(&self.listener);
+        self.listeners.iter().for_each(|listener| shut_down_listener(listener));
         self.metrics_server.iter().for_each(|server| server.unblock());
         for thread in self.threads.drain(..) {
             thread.thread().unpark();
             thread.join().ok();
         }
         self.service.supervisor.stop_all();
-    }
-}
-
-fn accept_connections(listener: &TcpListener, service: &Arc<Service>, is_stopping: &AtomicBool) {
-    set_nice_offset(STATUS_NICE_OFFSET);
-    // Each connection's thread holds a clone, so the reference count is the number of connections.
-    let permits = Arc::new(());
-    let serve_connection = |stream: TcpStream| {
-        let (service, permit) = (service.clone(), permits.clone());
-        thread::Builder::new().spawn(move || {
-            service.serve_connection(stream);
-            drop(permit);
-        })
-    };
-    while !is_stopping.load(Ordering::Relaxed) {
-        let result = listener.accept().and_then(|(stream, peer)| {
-            if Arc::strong_count(&permits) > MAX_CONTROL_CONNECTIONS {
-                tracing::warn!(%peer, limit = MAX_CONTROL_CONNECTIONS, "too many control connections");
-                return Ok(());
-            }
-            serve_connection(stream).map(drop)
-        });
-        if let Err(error) = result
-            && !is_stopping.load(Ordering::Relaxed)
-        {
-            tracing::warn!(%error, "cannot accept a control connection");
-            thread::sleep(Duration::from_millis(100));
-        }
     }
 }

@@ -99,7 +99,11 @@ impl Endpoint {
                 && let Some(address) = self.dialers[slot_index].start_attempt(now)
             {
                 self.context.counters.dial_count += 1;
-                self.dialers[slot_index].pending_connection = connect_socket(&address)
+                let socket = match &self.relay_dialer {
+                    Some(dialer) => dialer.connect_socket(&address),
+                    None => connect_socket(&address),
+                };
+                self.dialers[slot_index].pending_connection = socket
                     .and_then(|socket| self.add_link(now, socket, Some((slot, address))))
                     .inspect_err(|error| tracing::debug!(slot = slot.0, %error, "dial failed"))
                     .ok();

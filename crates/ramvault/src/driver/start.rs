@@ -9,7 +9,7 @@ use mio::{Poll, Waker};
 use ramvault_channel::{LocalNode, generate_random_bytes};
 use ramvault_protocol::volume::VolumeState;
 use ramvault_protocol::{ArrayWriter, Epoch, Timestamp, WriterSetup};
-use ramvault_transport::{Endpoint, EndpointSetup};
+use ramvault_transport::{Endpoint, EndpointSetup, RelayDialer};
 
 use super::array::ArrayConnection;
 use super::inbox::Inbox;
@@ -43,7 +43,12 @@ impl Driver {
             .chain(layout.cache_array().map(|_| home_worker_count))
             .collect();
         let socket_count: usize = addresses.iter_arrays().map(Vec::len).sum();
-        reserve_descriptors(socket_count + DESCRIPTORS_PER_WORKER * worker_count)?;
+        let relay_dialer = (options.relay_interval.filter(|_| !addresses.relays.is_empty()))
+            .map(|interval| Arc::new(RelayDialer::new(&addresses.relays, interval)));
+        // A relayed member has a socket pair, and a relay has a socket and an epoll instance.
+        let relay_descriptor_count =
+            relay_dialer.as_ref().map_or(0, |_| socket_count + 2 * addresses.relays.len());
+        reserve_descriptors(socket_count + relay_descriptor_count + DESCRIPTORS_PER_WORKER * worker_count)?;
 
         let convert_error = |error: io::Error| Error::System(format!("cannot start an I/O thread: {error}"));
         let create_poll = |_| {
@@ -78,7 +83,8 @@ impl Driver {
                 config: config.clone(),
             };
             let writer = ArrayWriter::new(setup, Timestamp::ZERO);
-            let endpoint = endpoint.map_err(convert_error)?;
+            let mut endpoint = endpoint.map_err(convert_error)?;
+            relay_dialer.iter().for_each(|dialer| endpoint.set_relay_dialer(Arc::clone(dialer)));
             worker_arrays[worker].push(ArrayConnection::new(array, addresses.len(), writer, endpoint));
         }
 

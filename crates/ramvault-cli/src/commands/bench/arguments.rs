@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
-use ramvault::{Options, WriteRouting, WriterConfig};
+use ramvault::{Options, SparePolicy, WriteRouting, WriterConfig};
 use ramvault_harness::load::{Distribution, LoadOptions, OperationKind, Trace, Workload};
 use ramvault_host::{Cluster, SignerCpus};
 
@@ -114,6 +114,22 @@ pub struct Arguments {
     #[arg(long, value_name = "N", help_heading = "Signer")]
     max_open_entries: Option<usize>,
 
+    /// Whether entries carry spare shards before a member is late
+    #[arg(long, value_enum, default_value = "automatic", help_heading = "Signer")]
+    spares: Spares,
+
+    /// The longest that a write stays only in the cache array, in seconds [default: the library's]
+    #[arg(long, value_name = "N", value_parser = parse_seconds, help_heading = "Signer")]
+    write_back_seconds: Option<Duration>,
+
+    /// Microseconds between packets to each host's relay [default: the library's]
+    #[arg(long, value_name = "N", help_heading = "Signer")]
+    relay_interval_us: Option<u64>,
+
+    /// Dial every member directly, although hosts.toml names relays
+    #[arg(long, conflicts_with = "relay_interval_us", help_heading = "Signer")]
+    no_relays: bool,
+
     /// The size of the read cache; 0 disables it [default: the library's]
     #[arg(long, value_name = "N", help_heading = "Signer")]
     read_cache_sectors: Option<usize>,
@@ -127,6 +143,13 @@ enum Routing {
     Automatic,
     AlwaysCache,
     AlwaysDirect,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Spares {
+    Automatic,
+    Always,
+    OnDemand,
 }
 
 impl Arguments {
@@ -171,7 +194,14 @@ impl Arguments {
     }
 
     pub(super) fn create_volume_options(&self, cpus: &SignerCpus) -> Options {
-        let defaults = cpus.create_options();
+        let mut defaults = cpus.create_options();
+        for writer in [&mut defaults.cache_writer, &mut defaults.home_writer] {
+            match self.spares {
+                Spares::Automatic => {}
+                Spares::Always => writer.spare_policy = SparePolicy::Always,
+                Spares::OnDemand => writer.spare_policy = SparePolicy::OnDemand,
+            }
+        }
         Options {
             polling: self.polling.unwrap_or(defaults.polling),
             write_routing: match self.write_routing {
@@ -182,6 +212,9 @@ impl Arguments {
             home_thread_count: self.home_threads.map(NonZero::get),
             read_cache_sectors: self.read_cache_sectors.unwrap_or(defaults.read_cache_sectors),
             sender_thread_count: self.sender_threads.map_or(defaults.sender_thread_count, usize::from),
+            write_back_delay: self.write_back_seconds.unwrap_or(defaults.write_back_delay),
+            relay_interval: (self.relay_interval_us.map(Duration::from_micros).or(defaults.relay_interval))
+                .filter(|_| !self.no_relays),
             sender_thread_rate: self.sender_thread_rate.unwrap_or(defaults.sender_thread_rate),
             cache_writer: WriterConfig {
                 commit_quorum: self.commit_quorum.unwrap_or(defaults.cache_writer.commit_quorum),

@@ -1,0 +1,30 @@
+//! Carries a client's connections to all members of one host over one TCP connection, so that their frames
+//! share packets (journal/relay.md). A relay sees only what the host sees anyway, and is not trusted.
+
+mod client;
+mod server;
+#[cfg(test)]
+mod tests;
+mod tunnel;
+
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::client::RelayDialer;
+pub use self::server::serve_relay_connection;
+
+/// A host's relay, and the members behind it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relay {
+    pub address: SocketAddr,
+    /// The ports of the members, which have the IP address of `address`.
+    pub member_ports: RangeInclusive<u16>,
+}
+
+impl Relay {
+    fn has_member(&self, address: SocketAddr) -> bool {
+        address.ip() == self.address.ip() && self.member_ports.contains(&address.port())
+    }
+}
