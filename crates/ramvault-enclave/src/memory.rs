@@ -4,7 +4,6 @@ use std::path::Path;
 use std::{fs, io};
 
 use memmap2::{Advice, MmapMut, MmapOptions};
-use ramvault_protocol::TableMemory;
 use rustix::mm::{MlockAllFlags, madvise, mlockall};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 
@@ -50,36 +49,8 @@ pub(crate) fn configure_heap() {
     }
 }
 
-/// The mapping that holds a member's table.
-pub(crate) struct Table(MmapMut);
-
-impl AsRef<[u8]> for Table {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl AsMut<[u8]> for Table {
-    fn as_mut(&mut self) -> &mut [u8] {
-        &mut self.0
-    }
-}
-
-impl TableMemory for Table {
-    #[cfg(target_arch = "x86_64")]
-    fn prefetch(&self, range: std::ops::Range<usize>) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-
-        const CACHE_LINE_BYTES: usize = 64;
-        for line in self.0[range].chunks(CACHE_LINE_BYTES) {
-            // SAFETY: every x86-64 CPU has SSE, and a prefetch changes no memory and cannot fault.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
-        }
-    }
-}
-
 /// Maps zeroed memory in constant time. The kernel backs each page when it is first written.
-pub(crate) fn map_table(table_bytes: u64, budget_bytes: Option<u64>) -> Result<Table, RequestError> {
+pub(crate) fn map_table(table_bytes: u64, budget_bytes: Option<u64>) -> Result<MmapMut, RequestError> {
     let budget_bytes = budget_bytes.unwrap_or(MAX_TABLE_BYTES).min(MAX_TABLE_BYTES);
     if table_bytes > budget_bytes {
         return Err(RequestError::TableExceedsBudget { table_bytes, budget_bytes });
@@ -100,7 +71,7 @@ pub(crate) fn map_table(table_bytes: u64, budget_bytes: Option<u64>) -> Result<T
     if let Err(error) = result.and_then(|()| table.advise(Advice::HugePage)) {
         tracing::info!(%error, "the table uses small pages");
     }
-    Ok(Table(table))
+    Ok(table)
 }
 
 /// The address range of a table, for [`TableRange::populate_in_background`].
@@ -111,7 +82,7 @@ pub(crate) struct TableRange {
 }
 
 impl TableRange {
-    pub(crate) fn new(Table(table): &Table) -> Self {
+    pub(crate) fn new(table: &MmapMut) -> Self {
         Self { address: table.as_ptr().expose_provenance(), byte_count: table.len() }
     }
 
@@ -224,6 +195,6 @@ mod tests {
         let expected =
             RequestError::TableExceedsBudget { table_bytes: 33 << 30, budget_bytes: MAX_TABLE_BYTES };
         assert_eq!(map_table(33 << 30, Some(u64::MAX)).err(), Some(expected));
-        assert_eq!(map_table(4096, Some(4096)).unwrap().as_ref(), [0; 4096]);
+        assert_eq!(map_table(4096, Some(4096)).unwrap()[..], [0; 4096]);
     }
 }

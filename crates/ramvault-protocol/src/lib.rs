@@ -9,6 +9,7 @@ mod gather;
 mod identifiers;
 mod member;
 pub mod message;
+mod prefetch;
 mod record;
 mod shard_batch;
 pub mod volume;

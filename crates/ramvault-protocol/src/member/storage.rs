@@ -8,18 +8,16 @@ use ramvault_codec::{Geometry, wipe};
 use super::cell::{self, CellAddress, CellCodec, CellLayout, CellValue};
 use super::cell_block::CellBlock;
 use super::spares::Spares;
+use crate::prefetch::prefetch_range;
 use crate::{Content, SectorIndex, SectorShards, ShardBatch, Version};
 
 /// How many cells ahead of its use a cell is prefetched. Their tags take longer than a cache miss.
 const PREFETCH_DISTANCE: usize = 8;
 
 /// Zeroed memory for the table. The enclave supplies a locked mapping, the simulator a vector.
-pub trait TableMemory: AsRef<[u8]> + AsMut<[u8]> + Send {
-    /// Starts to load `range` into the CPU's cache, and does not wait for it.
-    fn prefetch(&self, _range: Range<usize>) {}
-}
+pub trait TableMemory: AsRef<[u8]> + AsMut<[u8]> + Send {}
 
-impl TableMemory for Vec<u8> {}
+impl<T: AsRef<[u8]> + AsMut<[u8]> + Send> TableMemory for T {}
 
 /// The writes of an entry that has not been applied. Both blocks have the same sectors.
 pub(super) struct ProvisionalEntry {
@@ -130,7 +128,7 @@ impl Storage {
     /// Call this before each step of a pass over the cells of `upcoming`, which starts as all of its sectors.
     pub fn prefetch_cells(&self, step_index: usize, upcoming: &mut impl Iterator<Item = SectorIndex>) {
         for sector in upcoming.take(if step_index == 0 { PREFETCH_DISTANCE } else { 1 }) {
-            self.table.prefetch(self.get_cell_range(sector));
+            prefetch_range(self.get_cell(sector).as_ptr(), self.cell_bytes);
         }
     }
 

@@ -2,7 +2,8 @@
 
 use std::ops::{Index, IndexMut};
 
-use super::prefetch::{PREFETCH_DISTANCE, prefetch_range};
+use super::prefetch::PREFETCH_DISTANCE;
+use crate::prefetch::prefetch_range;
 
 pub(super) struct Pool<T> {
     slots: Vec<Option<T>>,

@@ -8,17 +8,10 @@ use std::sync::Arc;
 use super::sectors::EntryKey;
 use super::{Body, Operation, SectorWrite, VolumeState};
 use crate::ArrayEvent;
+use crate::prefetch::prefetch_range;
 
 /// How many items ahead a loop prefetches.
 pub(super) const PREFETCH_DISTANCE: usize = 4;
-const CACHE_LINE_BYTES: usize = 64;
-const L1_LOCALITY: i32 = 0;
-
-pub(super) fn prefetch_range(start: *const u8, byte_count: usize) {
-    for offset in (0..byte_count).step_by(CACHE_LINE_BYTES).chain([byte_count - 1]) {
-        branches::prefetch_write_data::<_, L1_LOCALITY>(start.wrapping_add(offset));
-    }
-}
 
 /// Covers the reference counts and the length, not the bytes.
 fn prefetch_body(body: &Body) {

@@ -1,0 +1,12 @@
+//! Loads memory into the CPU's cache ahead of its use.
+
+const CACHE_LINE_BYTES: usize = 64;
+const L1_LOCALITY: i32 = 0;
+
+/// Does not wait for the load, and accepts any address.
+#[inline]
+pub(crate) fn prefetch_range(start: *const u8, byte_count: usize) {
+    for line in 0..(start.addr() % CACHE_LINE_BYTES + byte_count).div_ceil(CACHE_LINE_BYTES) {
+        branches::prefetch_write_data::<_, L1_LOCALITY>(start.wrapping_add(line * CACHE_LINE_BYTES));
+    }
+}
