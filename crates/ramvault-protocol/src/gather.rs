@@ -118,14 +118,14 @@ impl Gather {
     fn iter_answers(&self, index: usize) -> impl Iterator<Item = (Slot, SectorShards<'_>)> {
         let answers =
             self.replies.iter().map(move |(slot, shards)| (*slot, shards.get(self.geometry, index)));
-        answers.filter(|(_, answer)| answer.content != Content::Unknown)
+        answers.filter(|(_, answer)| !matches!(answer.content, Content::Unknown))
     }
 
     /// Returns `None` without a read quorum, or unless the intact answers intersect every write quorum.
     pub fn find_newest_version(&self, index: usize) -> Option<Version> {
-        let (intact_count, newest) = self
-            .iter_answers(index)
-            .fold((0, Version(0)), |(count, newest), (_, answer)| (count + 1, newest.max(answer.version)));
+        let versions = self.replies.iter().filter_map(|(_, shards)| shards.get_version(index));
+        let (intact_count, newest) =
+            versions.fold((0, Version(0)), |(count, newest), version| (count + 1, newest.max(version)));
         let has_intersection = intact_count + self.geometry.write_quorum() > self.geometry.slot_count();
         (self.has_quorum() && has_intersection).then_some(newest)
     }

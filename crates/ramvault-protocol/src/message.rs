@@ -192,7 +192,25 @@ pub struct Ack {
 pub struct Fetch {
     pub request_id: u64,
     pub position: Version,
+    #[serde(with = "sector_bytes")]
     pub sectors: Arc<[SectorIndex]>,
+}
+
+/// Encodes sectors as one string of little-endian `u32`s, which is a copy instead of a varint for each.
+mod sector_bytes {
+    use serde::{Deserializer, Serializer};
+
+    use super::{Arc, Deserialize, SectorIndex};
+
+    pub fn serialize<S: Serializer>(sectors: &[SectorIndex], serializer: S) -> Result<S::Ok, S::Error> {
+        let words: Vec<_> = sectors.iter().map(|sector| sector.0.to_le_bytes()).collect();
+        serializer.serialize_bytes(words.as_flattened())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[SectorIndex]>, D::Error> {
+        let (words, _) = <&[u8]>::deserialize(deserializer)?.as_chunks();
+        Ok(words.iter().map(|&word| SectorIndex(u32::from_le_bytes(word))).collect())
+    }
 }
 
 /// A member's position in the sequence.

@@ -30,60 +30,108 @@ pub struct SectorShards<'a> {
     pub content: Content<'a>,
 }
 
-/// [`Content`] with offsets into the batch's bytes. An offset out of bounds reads as an erasure.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Location {
-    Unknown,
-    Empty,
-    Data { primary: Option<u32>, spare: Option<u32> },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A sector's entry in a batch. It has a fixed size, so a batch is two byte strings and needs no parsing.
+#[derive(Clone, Copy)]
 struct Item {
     sector: SectorIndex,
     version: Version,
-    location: Location,
+    /// The position of the first shard in the batch's bytes. A shard out of bounds reads as an erasure.
+    offset: usize,
+    kind: u8,
+}
+
+const ITEM_BYTES: usize = 16;
+
+// An item's kind is a combination of these bits. Without `EMPTY` or `DATA` it is unknown.
+const UNKNOWN: u8 = 0;
+const EMPTY: u8 = 1;
+const DATA: u8 = 2;
+const HAS_PRIMARY: u8 = 4;
+/// The spare follows the primary, if there is one.
+const HAS_SPARE: u8 = 8;
+
+impl Item {
+    /// Little endian: 8 bytes of version, 4 of sector, 3 of offset, and the kind.
+    #[inline]
+    fn to_bytes(self) -> [u8; ITEM_BYTES] {
+        let location = self.offset as u32 | u32::from(self.kind) << 24;
+        (u128::from(self.version.0) | u128::from(self.sector.0) << 64 | u128::from(location) << 96)
+            .to_le_bytes()
+    }
+
+    #[inline]
+    fn from_bytes(bytes: &[u8; ITEM_BYTES]) -> Self {
+        let bits = u128::from_le_bytes(*bytes);
+        Self {
+            version: Version(bits as u64),
+            sector: SectorIndex((bits >> 64) as u32),
+            offset: (bits >> 96) as usize & 0xff_ffff,
+            kind: (bits >> 120) as u8,
+        }
+    }
+
+    fn count_shards(self) -> usize {
+        (self.kind & (HAS_PRIMARY | HAS_SPARE)).count_ones() as usize
+    }
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardBatch {
-    items: Vec<Item>,
+    items: SecretBytes,
     bytes: SecretBytes,
 }
 
 impl ShardBatch {
     pub fn with_capacity(sector_count: usize, byte_count: usize) -> Self {
-        Self { items: Vec::with_capacity(sector_count), bytes: SecretBytes::with_capacity(byte_count) }
+        Self {
+            items: SecretBytes::with_capacity(sector_count * ITEM_BYTES),
+            bytes: SecretBytes::with_capacity(byte_count),
+        }
     }
 
     pub fn len(&self) -> usize {
-        self.items.len()
+        self.items.len() / ITEM_BYTES
     }
 
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
+        self.len() == 0
     }
 
     /// Returns an upper bound on the encoded size.
     pub(crate) fn estimate_encoded_bytes(&self) -> usize {
-        self.bytes.len() + 32 * (self.items.len() + 1)
+        self.bytes.len() + 32 * (self.len() + 1)
     }
 
+    #[inline]
+    fn get_item(&self, index: usize) -> Item {
+        Item::from_bytes(&self.items.as_chunks().0[index])
+    }
+
+    fn set_item(&mut self, index: usize, item: Item) {
+        self.items.as_chunks_mut().0[index] = item.to_bytes();
+    }
+
+    fn iter_items(&self) -> impl Iterator<Item = Item> {
+        self.items.as_chunks().0.iter().map(Item::from_bytes)
+    }
+
+    /// The caller appends the item's shards next.
+    #[inline]
+    fn push_item(&mut self, sector: SectorIndex, version: Version, kind: u8) {
+        self.items.extend_from_slice(&Item { sector, version, offset: self.bytes.len(), kind }.to_bytes());
+    }
+
+    #[inline]
     pub fn push(&mut self, SectorShards { sector, version, content }: SectorShards<'_>) {
-        let mut append_shard = |shard: &[u8]| {
-            let offset = self.bytes.len() as u32;
-            self.bytes.extend_from_slice(shard);
-            offset
-        };
-        let location = match content {
-            Content::Unknown => Location::Unknown,
-            Content::Empty => Location::Empty,
-            Content::Data { primary, spare } => Location::Data {
-                primary: primary.map(&mut append_shard),
-                spare: spare.map(&mut append_shard),
-            },
-        };
-        self.items.push(Item { sector, version, location });
+        match content {
+            Content::Unknown => self.push_item(sector, version, UNKNOWN),
+            Content::Empty => self.push_item(sector, version, EMPTY),
+            Content::Data { primary, spare } => {
+                let kind = DATA | primary.map_or(0, |_| HAS_PRIMARY) | spare.map_or(0, |_| HAS_SPARE);
+                self.push_item(sector, version, kind);
+                primary.into_iter().chain(spare).for_each(|shard| self.bytes.extend_from_slice(shard));
+            }
+        }
     }
 
     /// Appends a write and returns the space for its primary shard and, with `has_spare`, its spare.
@@ -94,23 +142,28 @@ impl ShardBatch {
         version: Version,
         has_spare: bool,
     ) -> &mut [u8] {
-        let (offset, shard_bytes) = (self.bytes.len() as u32, geometry.shard_bytes());
-        let spare = has_spare.then_some(offset + shard_bytes as u32);
-        self.items.push(Item { sector, version, location: Location::Data { primary: Some(offset), spare } });
-        self.bytes.append_zeroed(shard_bytes * (1 + usize::from(has_spare)))
+        self.push_item(sector, version, DATA | HAS_PRIMARY | if has_spare { HAS_SPARE } else { 0 });
+        self.bytes.append_zeroed(geometry.shard_bytes() * (1 + usize::from(has_spare)))
     }
 
     /// Panics unless `index < self.len()`.
+    #[inline]
     pub fn get(&self, geometry: Geometry, index: usize) -> SectorShards<'_> {
-        let Item { sector, version, location } = self.items[index];
-        let get_shard =
-            |offset: Option<u32>| self.bytes.get(offset? as usize..)?.get(..geometry.shard_bytes());
-        let content = match location {
-            Location::Unknown => Content::Unknown,
-            Location::Empty => Content::Empty,
-            Location::Data { primary, spare } => {
-                Content::Data { primary: get_shard(primary), spare: get_shard(spare) }
+        let Item { sector, version, offset, kind } = self.get_item(index);
+        let shard_bytes = geometry.shard_bytes();
+        let get_shard = |flag: u8, offset: usize| {
+            if kind & flag == 0 { None } else { self.bytes.get(offset..offset + shard_bytes) }
+        };
+        let content = if kind & DATA != 0 {
+            let spare_offset = offset + usize::from(kind & HAS_PRIMARY != 0) * shard_bytes;
+            Content::Data {
+                primary: get_shard(HAS_PRIMARY, offset),
+                spare: get_shard(HAS_SPARE, spare_offset),
             }
+        } else if kind & EMPTY != 0 {
+            Content::Empty
+        } else {
+            Content::Unknown
         };
         SectorShards { sector, version, content }
     }
@@ -119,12 +172,19 @@ impl ShardBatch {
         (0..self.len()).map(move |index| self.get(geometry, index))
     }
 
+    /// Returns `None` if the version at `index` is unknown. Panics unless `index < self.len()`.
+    #[inline]
+    pub(crate) fn get_version(&self, index: usize) -> Option<Version> {
+        let Item { version, kind, .. } = self.get_item(index);
+        (kind & (EMPTY | DATA) != 0).then_some(version)
+    }
+
     pub(crate) fn lacks_spares(&self) -> bool {
-        self.items.iter().any(|item| matches!(item.location, Location::Data { spare: None, .. }))
+        self.iter_items().any(|item| item.kind & (DATA | HAS_SPARE) == DATA)
     }
 
     pub(crate) fn iter_sectors(&self) -> impl Iterator<Item = SectorIndex> {
-        self.items.iter().map(|item| item.sector)
+        self.iter_items().map(|item| item.sector)
     }
 
     /// Erases the shards at `index` if they are older than `version`, and leaves that version in their place.
@@ -136,8 +196,9 @@ impl ShardBatch {
         version: Version,
         position: Version,
     ) {
-        if self.items[index].version < version && self.erase_shards(geometry, index) && version > position {
-            self.items[index].version = version;
+        if self.get_item(index).version < version && self.erase_shards(geometry, index) && version > position
+        {
+            self.set_item(index, Item { version, ..self.get_item(index) });
         }
     }
 
@@ -148,7 +209,8 @@ impl ShardBatch {
         predicate: impl Fn(SectorIndex, Version) -> bool,
     ) {
         for index in 0..self.len() {
-            if predicate(self.items[index].sector, self.items[index].version) {
+            let Item { sector, version, .. } = self.get_item(index);
+            if predicate(sector, version) {
                 self.erase_shards(geometry, index);
             }
         }
@@ -156,17 +218,19 @@ impl ShardBatch {
 
     /// Returns false for a discard or an unknown version, which have no shards.
     fn erase_shards(&mut self, geometry: Geometry, index: usize) -> bool {
-        let Location::Data { primary, spare } = &mut self.items[index].location else { return false };
-        for offset in [primary.take(), spare.take()].into_iter().flatten() {
-            let tail = self.bytes.get_mut(offset as usize..).unwrap_or_default();
-            wipe(tail.get_mut(..geometry.shard_bytes()).unwrap_or_default());
+        let item = self.get_item(index);
+        if item.kind & DATA == 0 {
+            return false;
         }
+        let tail = self.bytes.get_mut(item.offset..).unwrap_or_default();
+        tail.chunks_mut(geometry.shard_bytes()).take(item.count_shards()).for_each(wipe);
+        self.set_item(index, Item { kind: DATA, ..item });
         true
     }
 }
 
 impl fmt::Debug for ShardBatch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_map().entries(self.items.iter().map(|item| (item.sector, item.version))).finish()
+        formatter.debug_map().entries(self.iter_items().map(|item| (item.sector, item.version))).finish()
     }
 }
