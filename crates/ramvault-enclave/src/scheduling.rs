@@ -18,6 +18,9 @@ const BULK_HOLD_TIME: Duration = Duration::from_millis(500);
 /// slice, while a sleeping enclave would preempt that process.
 const MAX_YIELD_TIME: Duration = Duration::from_millis(1);
 const CONTENTION_BACKOFF: Duration = Duration::from_millis(20);
+/// Above this traffic, which takes an unpaced refill, the thread is more than half busy and its pauses are
+/// short. Waking it from each would cost the senders more than it saves (`journal/refill.md`).
+const SATURATED_BYTES_PER_S: f64 = 5e8;
 
 pub(crate) struct Scheduling {
     polling_time: Duration,
@@ -28,6 +31,7 @@ pub(crate) struct Scheduling {
     /// `None` until the first update.
     is_bulk: Option<bool>,
     bulk_until: Timestamp,
+    saturated_until: Timestamp,
     /// The time and the traffic counter at the start of the rate window.
     window_start: (Timestamp, u64),
 }
@@ -43,6 +47,7 @@ impl Scheduling {
             is_bulk: None,
             // The handshakes and the first page faults would delay the others on the shared CPU.
             bulk_until: now + BULK_HOLD_TIME,
+            saturated_until: now,
             window_start: (now, 0),
         }
     }
@@ -55,9 +60,10 @@ impl Scheduling {
         }
     }
 
-    /// Off the shared CPU, polling would cost a core per member.
+    /// Off the shared CPU, polling would cost a core per member, unless the member needs that core anyway.
     pub fn is_polling(&self, now: Timestamp) -> bool {
-        (self.contended_until..self.polling_deadline).contains(&now) && self.is_bulk != Some(true)
+        let awaits_client = now < self.polling_deadline && self.is_bulk != Some(true);
+        now >= self.contended_until && (awaits_client || now < self.saturated_until)
     }
 
     /// Lets the other members on this CPU poll.
@@ -81,18 +87,26 @@ impl Scheduling {
         }
     }
 
-    /// Returns the CPUs to run on, if they have changed.
-    fn select_cpus(&mut self, now: Timestamp, traffic_bytes: u64) -> Option<&[usize]> {
-        let affinity = self.affinity.as_ref()?;
+    /// Judges a window before it ends, so that a backlog is not processed on the shared CPU.
+    fn measure_rate(&mut self, now: Timestamp, traffic_bytes: u64) -> f64 {
         let elapsed = now.saturating_sub(self.window_start.0);
-        // Judged before the window ends, so that a backlog is not processed on the shared CPU.
         let bytes_per_s =
             (traffic_bytes - self.window_start.1) as f64 / elapsed.max(RATE_WINDOW).as_secs_f64();
-        if bytes_per_s > affinity.max_shared_bytes_per_s as f64 {
-            self.bulk_until = now + BULK_HOLD_TIME;
-        }
         if elapsed >= RATE_WINDOW {
             self.window_start = (now, traffic_bytes);
+        }
+        if bytes_per_s > SATURATED_BYTES_PER_S {
+            self.saturated_until = now + 2 * RATE_WINDOW;
+        }
+        bytes_per_s
+    }
+
+    /// Returns the CPUs to run on, if they have changed.
+    fn select_cpus(&mut self, now: Timestamp, traffic_bytes: u64) -> Option<&[usize]> {
+        let bytes_per_s = self.measure_rate(now, traffic_bytes);
+        let affinity = self.affinity.as_ref()?;
+        if bytes_per_s > affinity.max_shared_bytes_per_s as f64 {
+            self.bulk_until = now + BULK_HOLD_TIME;
         }
         let is_bulk = now < self.bulk_until;
         (self.is_bulk.replace(is_bulk) != Some(is_bulk))
@@ -103,6 +117,18 @@ impl Scheduling {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn polls_while_saturated_and_sleeps_soon_after() {
+        let mut scheduling = Scheduling::new(Timestamp::ZERO, Duration::ZERO, None);
+        for (time_ms, traffic_mb, is_polling) in
+            [(20, 5, false), (40, 25, true), (60, 25, true), (80, 25, false)]
+        {
+            let now = Duration::from_millis(time_ms);
+            scheduling.update_affinity(now, traffic_mb << 20);
+            assert_eq!(scheduling.is_polling(now), is_polling, "at {time_ms} ms");
+        }
+    }
 
     #[test]
     fn shares_a_cpu_and_polls_only_while_traffic_is_light() {
