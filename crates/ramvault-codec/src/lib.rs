@@ -15,6 +15,6 @@ mod tag;
 pub use cipher::{DataKey, DecryptError, SectorCipher};
 pub use erasure::{DecodeError, ErasureCode};
 pub use geometry::{Geometry, GeometryError};
-pub use secret::{SecretBytes, wipe};
+pub use secret::{SecretBytes, rely_on_zeroing_allocator, wipe};
 pub use stripe::{StripeId, VerifiedStripe};
 pub use tag::{ShardTagger, compute_digest};

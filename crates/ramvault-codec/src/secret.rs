@@ -2,8 +2,17 @@
 
 use std::fmt;
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+static HAS_ZEROING_ALLOCATOR: AtomicBool = AtomicBool::new(false);
+
+/// Leaves the wipe of every dropped [`SecretBytes`] to the global allocator, which saves a second pass over
+/// the bytes. Call it only in a program whose allocator zeroes each block that it frees.
+pub fn rely_on_zeroing_allocator() {
+    HAS_ZEROING_ALLOCATOR.store(true, Ordering::Relaxed);
+}
 
 /// Zeroes `bytes` at `memset` speed, in a way that the compiler cannot elide.
 #[inline]
@@ -83,7 +92,9 @@ impl SecretBytes {
 
 impl Drop for SecretBytes {
     fn drop(&mut self) {
-        wipe(&mut self.0);
+        if !HAS_ZEROING_ALLOCATOR.load(Ordering::Relaxed) {
+            wipe(&mut self.0);
+        }
     }
 }
 

@@ -9,3 +9,4 @@ mod service;
 
 pub use event_loop::run_enclave;
 pub use memory::{MAX_TABLE_BYTES, disable_core_dumps};
+pub use ramvault_codec::rely_on_zeroing_allocator;

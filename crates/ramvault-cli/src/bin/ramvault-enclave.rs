@@ -30,6 +30,8 @@ fn main() -> ExitCode {
 }
 
 fn run_process() -> io::Result<()> {
+    // True because of `ALLOCATOR`.
+    ramvault_enclave::rely_on_zeroing_allocator();
     ramvault_enclave::disable_core_dumps()?;
     let control_socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     if control_socket.local_addr().is_err() {
