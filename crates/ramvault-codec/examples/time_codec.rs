@@ -34,5 +34,5 @@ fn main() {
     print_median_time("decode from data shards", || code.decode(id, &shards).unwrap());
     print_median_time("decode without 3 data shards", || code.decode(id, &shards[3..]).unwrap());
     print_median_time("copy and decrypt", || cipher.decrypt(id, stripe.clone()).unwrap());
-    print_median_time("tag 440 bytes", || tagger.compute_tag([7; 12], black_box(&[8; 440])));
+    print_median_time("tag 440 bytes", || tagger.compute_tag([7; 16], black_box(&[8; 440])));
 }

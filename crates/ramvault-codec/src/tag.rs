@@ -1,44 +1,62 @@
 //! Shard authentication and digests.
 
 use aegis::aegis128l::Aegis128L;
+use aegis::aegis128x4::Aegis128X4;
 use aws_lc_rs::digest;
 
 use crate::wipe;
 
 /// Authenticates stored shards under a member-local key.
 ///
-/// A tag is AEGIS-128L over an empty plaintext with the message as associated data, which takes half
-/// the time of GMAC at shard lengths (`journal/codec.md`).
+/// A tag is AEGIS over an empty plaintext with the message as associated data, which takes half
+/// the time of GMAC at shard lengths (`journal/codec.md`). Tags never leave the process, so the variant
+/// can depend on the CPU.
 pub struct ShardTagger {
     key: [u8; 16],
+    /// With 512-bit AES, AEGIS-128X4 takes two thirds of the time of AEGIS-128L (`journal/refill.md`).
+    is_wide: bool,
 }
 
 impl ShardTagger {
     pub fn new(mut key: [u8; 32]) -> Self {
-        // AEGIS-128L takes 128 bits; hashing makes them depend on every byte of `key`.
+        // AEGIS takes 128 bits; hashing makes them depend on every byte of `key`.
         let mut key_digest = compute_digest(&key);
-        let tagger = Self { key: std::array::from_fn(|index| key_digest[index]) };
+        let tagger = Self { key: std::array::from_fn(|index| key_digest[index]), is_wide: has_wide_aes() };
         wipe(&mut key_digest);
         wipe(&mut key);
         tagger
     }
 
     /// The caller must never use one `nonce` for two different messages.
-    pub fn compute_tag(&self, nonce: [u8; 12], message: &[u8]) -> [u8; 16] {
-        self.create_aead(nonce).encrypt_in_place(&mut [], message)
+    #[inline]
+    pub fn compute_tag(&self, nonce: [u8; 16], message: &[u8]) -> [u8; 16] {
+        if self.is_wide {
+            Aegis128X4::new(&self.key, &nonce).encrypt_in_place(&mut [], message)
+        } else {
+            Aegis128L::new(&self.key, &nonce).encrypt_in_place(&mut [], message)
+        }
     }
 
     /// Compares in constant time.
     #[must_use]
-    pub fn verify_tag(&self, nonce: [u8; 12], message: &[u8], tag: &[u8; 16]) -> bool {
-        self.create_aead(nonce).decrypt_in_place(&mut [], tag, message).is_ok()
+    #[inline]
+    pub fn verify_tag(&self, nonce: [u8; 16], message: &[u8], tag: &[u8; 16]) -> bool {
+        if self.is_wide {
+            Aegis128X4::new(&self.key, &nonce).decrypt_in_place(&mut [], tag, message).is_ok()
+        } else {
+            Aegis128L::new(&self.key, &nonce).decrypt_in_place(&mut [], tag, message).is_ok()
+        }
     }
+}
 
-    fn create_aead(&self, nonce: [u8; 12]) -> Aegis128L<16> {
-        let mut padded_nonce = [0; 16];
-        padded_nonce[..12].copy_from_slice(&nonce);
-        Aegis128L::new(&self.key, &padded_nonce)
-    }
+#[cfg(target_arch = "x86_64")]
+fn has_wide_aes() -> bool {
+    is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("vaes")
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn has_wide_aes() -> bool {
+    false
 }
 
 impl Drop for ShardTagger {
@@ -52,4 +70,20 @@ pub fn compute_digest(bytes: &[u8]) -> [u8; 32] {
     let mut output = [0; 32];
     output.copy_from_slice(digest::digest(&digest::SHA256, bytes).as_ref());
     output
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_variant_accepts_only_its_own_nonce_and_message() {
+        for is_wide in [false, true] {
+            let tagger = ShardTagger { key: [1; 16], is_wide };
+            let tag = tagger.compute_tag([2; 16], &[3; 432]);
+            assert!(tagger.verify_tag([2; 16], &[3; 432], &tag));
+            assert!(!tagger.verify_tag([4; 16], &[3; 432], &tag));
+            assert!(!tagger.verify_tag([2; 16], &[4; 432], &tag));
+        }
+    }
 }

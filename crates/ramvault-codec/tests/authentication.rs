@@ -62,8 +62,8 @@ fn a_tag_depends_on_every_byte_of_key_nonce_and_message() {
         let (tag, message) = rest.split_first_chunk().unwrap();
         ShardTagger::new(*key).verify_tag(*nonce, message, tag)
     };
-    let tag = ShardTagger::new([1; 32]).compute_tag([2; 12], &[0; 440]);
-    let mut bytes = [&[1; 32][..], &[2; 12], &tag, &[0; 440]].concat();
+    let tag = ShardTagger::new([1; 32]).compute_tag([2; 16], &[0; 440]);
+    let mut bytes = [&[1; 32][..], &[2; 16], &tag, &[0; 440]].concat();
     assert!(verify_tag(&bytes));
     assert!(!verify_tag(&bytes[..bytes.len() - 1]), "a message without its trailing zero");
     for offset in 0..bytes.len() {

@@ -88,12 +88,14 @@ impl CellCodec {
         Self { tagger: ShardTagger::new(key), tag_count: 0, shard_bytes: geometry.shard_bytes() }
     }
 
-    fn compute_nonce(address: CellAddress, cell: &[u8]) -> [u8; 12] {
-        let mut nonce = [0; 12];
-        nonce[..7].copy_from_slice(&cell[CellLayout::COUNTER]);
-        nonce[7] = address.is_spare.into();
-        nonce[8..].copy_from_slice(&address.sector.0.to_le_bytes());
-        nonce
+    /// The header after the tag, with the address added to its version. The tag also covers the version
+    /// itself, so the sum determines the address. One vector operation builds it, because the cipher's load
+    /// of a nonce that was stored in pieces stalls for a quarter of a tag's time.
+    #[inline]
+    fn compute_nonce(address: CellAddress, cell: &[u8]) -> [u8; 16] {
+        let header = &cell[CellLayout::TAG.end..CellLayout::HEADER_BYTES];
+        let address = (u128::from(address.is_spare) << 32 | u128::from(address.sector.0)).to_le_bytes();
+        std::array::from_fn(|index| header[index].wrapping_add(address[index]))
     }
 
     /// Returns a header with a new counter and without a tag.
@@ -143,6 +145,7 @@ impl CellCodec {
     }
 
     /// Returns `None` if the tag is bad. The version is then as untrustworthy as the shard.
+    #[inline]
     pub fn read<'a>(&self, cell: &'a [u8], address: CellAddress) -> Option<(Version, CellValue<'a>)> {
         if is_unwritten(cell) {
             return Some((Version(0), CellValue::Empty));
@@ -164,6 +167,7 @@ impl CellCodec {
     }
 
     /// Checks `cell` against `tag` instead of its own tag field.
+    #[inline]
     pub fn read_with_tag<'a>(
         &self,
         cell: &'a [u8],
