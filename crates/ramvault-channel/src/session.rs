@@ -1,4 +1,4 @@
-//! Seals and opens frames in place with AES-256-GCM. The two directions share no state, so they can
+//! Seals and opens frames with AES-256-GCM. The two directions share no state, so they can
 //! live on different threads.
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
@@ -35,26 +35,39 @@ pub struct Sealer {
 }
 
 impl Sealer {
+    /// What a frame and its length prefix add to a payload.
+    pub const OVERHEAD_BYTES: usize = LENGTH_BYTES + HEADER_BYTES + TAG_BYTES;
+
     pub(crate) fn new(key: &[u8; 32]) -> Self {
         Self { key: create_key(key), next_counter: 0, sealed_bytes: 0 }
     }
 
-    /// Appends one frame, with its length prefix, to `output`. `write_payload` appends the plaintext,
-    /// which is then encrypted where it lies.
+    /// Appends one frame, with its length prefix, to `output`. `write_payload` appends the plaintext.
     pub fn seal_frame(&mut self, output: &mut SecretBytes, write_payload: impl FnOnce(&mut SecretBytes)) {
-        let start = output.len();
-        output.append_zeroed(LENGTH_BYTES + HEADER_BYTES);
-        write_payload(output);
-        let (prefix, payload) = output[start..].split_at_mut(LENGTH_BYTES + HEADER_BYTES);
-        let frame_bytes = HEADER_BYTES + payload.len() + TAG_BYTES;
+        let mut payload = SecretBytes::default();
+        write_payload(&mut payload);
+        self.seal_parts(&payload, &[], output.append_zeroed(Self::OVERHEAD_BYTES + payload.len()));
+    }
+
+    /// Writes the frame whose payload is `head` followed by `tail`, with its length prefix. `output` never
+    /// holds plaintext, and must be [`Self::OVERHEAD_BYTES`] longer than the payload.
+    pub fn seal_parts(&mut self, head: &[u8], tail: &[u8], output: &mut [u8]) {
+        let frame_bytes = output.len() - LENGTH_BYTES;
+        let (prefix, rest) = output.split_at_mut(LENGTH_BYTES + HEADER_BYTES);
+        let (head_output, tail_output) = rest.split_at_mut(head.len());
         prefix[..LENGTH_BYTES].copy_from_slice(&(frame_bytes as u32).to_le_bytes());
         prefix[LENGTH_BYTES] = FrameKind::Sealed as u8;
         prefix[LENGTH_BYTES + 1..].copy_from_slice(&self.next_counter.to_le_bytes());
-        let tag = self
-            .key
-            .seal_in_place_separate_tag(create_nonce(self.next_counter), Aad::empty(), payload)
-            .expect("a frame is far below the AES-GCM input limit");
-        output.extend_from_slice(tag.as_ref());
+        self.key
+            .seal_out_of_place_scatter(
+                create_nonce(self.next_counter),
+                Aad::empty(),
+                head,
+                head_output,
+                tail,
+                tail_output,
+            )
+            .expect("output fits the payload, which is far below the AES-GCM input limit");
         self.next_counter += 1;
         self.sealed_bytes += frame_bytes as u64;
     }

@@ -8,7 +8,7 @@ use rusty_erasure::Matrix;
 use rusty_erasure::kernel::Kernels;
 use smallvec::SmallVec;
 
-use crate::{Geometry, SecretBytes, StripeId, VerifiedStripe};
+use crate::{Geometry, SecretBytes, StripeId, VerifiedStripe, wipe};
 
 const MAX_SHARDS: usize = 2 * Geometry::MAX_SLOTS;
 /// Holds all 286 ways to choose 10 of 13 slots. The cache is cleared when it is full.
@@ -38,6 +38,8 @@ pub struct ErasureCode {
     parity_tables: Vec<u8>,
     /// For a set of `data_count` source shards, the tables that compute the missing data shards.
     decode_plans: BTreeMap<ShardMask, Vec<u8>>,
+    /// Zeroed memory for the next decode, or empty.
+    free_buffer: SecretBytes,
 }
 
 impl ErasureCode {
@@ -47,7 +49,14 @@ impl ErasureCode {
         let matrix = Matrix::cauchy(geometry.data_count(), parity_rows)
             .expect("a valid geometry has at most 32 rows, and GF(256) allows 255");
         let parity_tables = (kernels.init)(matrix.parity_bytes());
-        Self { geometry, kernels, matrix, parity_tables, decode_plans: BTreeMap::new() }
+        Self {
+            geometry,
+            kernels,
+            matrix,
+            parity_tables,
+            decode_plans: BTreeMap::new(),
+            free_buffer: SecretBytes::default(),
+        }
     }
 
     /// Writes shard `i`, to `slot_outputs[i]`, then shard `slot_count + i` if the outputs have room for two.
@@ -82,10 +91,10 @@ impl ErasureCode {
     /// If `shard_index` is not below `2 * slot_count`, or a length does not match the geometry.
     pub fn encode_shard(&self, stripe: &VerifiedStripe, shard_index: usize, output: &mut [u8]) {
         assert_eq!(output.len(), self.geometry.shard_bytes(), "output must hold one shard");
-        let sources = self.split_stripe(stripe);
-        match shard_index.checked_sub(sources.len()) {
-            None => output.copy_from_slice(sources[shard_index]),
+        match shard_index.checked_sub(self.geometry.data_count()) {
+            None => output.copy_from_slice(&stripe.as_bytes()[shard_index * output.len()..][..output.len()]),
             Some(parity_row) => {
+                let sources = self.split_stripe(stripe);
                 let row_bytes = sources.len() * self.kernels.table_bytes;
                 let tables = &self.parity_tables[parity_row * row_bytes..][..row_bytes];
                 (self.kernels.encode)(tables, &sources, &mut [output]);
@@ -119,6 +128,12 @@ impl ErasureCode {
             .into_iter()
             .find_map(|sources| self.decode_sources(id, &shards_by_index, sources))
             .ok_or(DecodeError::ChecksumMismatch)
+    }
+
+    /// Wipes `stripe` and keeps its memory, which saves the next decode an allocation.
+    pub fn recycle_stripe(&mut self, stripe: VerifiedStripe) {
+        self.free_buffer = stripe.into_bytes();
+        wipe(&mut self.free_buffer);
     }
 
     fn split_stripe<'a>(&self, stripe: &'a VerifiedStripe) -> Sources<'a> {
@@ -164,7 +179,10 @@ impl ErasureCode {
         shards_by_index: &[&[u8]; MAX_SHARDS],
         sources: ShardMask,
     ) -> Option<VerifiedStripe> {
-        let mut bytes = SecretBytes::zeroed(self.geometry.stripe_bytes());
+        let mut bytes = std::mem::take(&mut self.free_buffer);
+        if bytes.len() != self.geometry.stripe_bytes() {
+            bytes = SecretBytes::zeroed(self.geometry.stripe_bytes());
+        }
         let mut missing_outputs = Outputs::new();
         for (index, output) in bytes.chunks_exact_mut(self.geometry.shard_bytes()).enumerate() {
             if sources & (1 << index) == 0 {
@@ -174,7 +192,8 @@ impl ErasureCode {
             }
         }
         if !missing_outputs.is_empty() {
-            let inputs: Sources = iterate_bits(sources).map(|index| shards_by_index[index]).collect();
+            let mut inputs = Sources::new();
+            iterate_bits(sources).for_each(|index| inputs.push(shards_by_index[index]));
             let encode = self.kernels.encode;
             encode(self.get_decode_plan(sources), &inputs, &mut missing_outputs);
         }

@@ -35,13 +35,18 @@ pub(crate) fn decode_version<'a>(
     answers: impl Iterator<Item = (Slot, SectorShards<'a>)>,
 ) -> Resolution {
     let mut shards = SmallVec::<[(usize, &[u8]); 32]>::new();
-    for (slot, answer) in answers.filter(|(_, answer)| answer.version == version) {
+    for (slot, answer) in answers {
         match answer.content {
+            _ if answer.version != version => {}
             Content::Unknown => {}
             Content::Empty => return Resolution::Empty(version),
             Content::Data { primary, spare } => {
-                shards.extend(primary.map(|bytes| (slot.index(), bytes)));
-                shards.extend(spare.map(|bytes| (geometry.slot_count() + slot.index(), bytes)));
+                if let Some(bytes) = primary {
+                    shards.push((slot.index(), bytes));
+                }
+                if let Some(bytes) = spare {
+                    shards.push((geometry.slot_count() + slot.index(), bytes));
+                }
             }
         }
     }
@@ -116,9 +121,12 @@ impl Gather {
     }
 
     fn iter_answers(&self, index: usize) -> impl Iterator<Item = (Slot, SectorShards<'_>)> {
-        let answers =
-            self.replies.iter().map(move |(slot, shards)| (*slot, shards.get(self.geometry, index)));
-        answers.filter(|(_, answer)| !matches!(answer.content, Content::Unknown))
+        self.replies.iter().map(move |(slot, shards)| (*slot, shards.get(self.geometry, index)))
+    }
+
+    /// Starts to load the shards at `index`, which may be out of range.
+    pub fn prefetch_shards(&self, index: usize) {
+        self.replies.iter().for_each(|(_, shards)| shards.prefetch_shard(self.geometry, index));
     }
 
     /// Returns `None` without a read quorum, or unless the intact answers intersect every write quorum.
@@ -156,13 +164,14 @@ impl Gather {
         };
         self.iter_answers(index)
             .filter(|(slot, answer)| match answer.content {
+                Content::Unknown => false,
                 // Above `position`, a slot may simply not have applied the version yet.
                 _ if answer.version < version => version <= self.request.position,
                 Content::Data { primary, spare } => {
                     is_wrong(slot.index(), primary)
                         || is_wrong(self.geometry.slot_count() + slot.index(), spare)
                 }
-                Content::Unknown | Content::Empty => false,
+                Content::Empty => false,
             })
             .map(|(slot, _)| slot)
             .collect()

@@ -8,20 +8,26 @@ use std::sync::Arc;
 use ramvault_codec::SecretBytes;
 use serde::{Deserialize, Serialize};
 
+use crate::shard_batch::without_shards;
 use crate::{Destination, Epoch, Record, SectorIndex, Segment, ShardBatch, Slot, SlotSet, Version};
 
 /// The largest encoded message.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
 
-/// The most sectors in a [`Fetch`], a refill range or a repair hint.
+/// The most sectors in a read, a repair, a repair hint or a scrubbed range. A refill range may have more.
 pub const MAX_FETCH_SECTORS: usize = 128;
 
 /// A sender stops adding entries to a message at this size. One more entry still fits the limit.
 pub(crate) const TARGET_MESSAGE_BYTES: usize = 96 << 10;
 
+/// Returns an upper bound on the encoded size of a message with both shards of `sector_count` sectors.
+pub(crate) fn estimate_reply_bytes(shard_bytes: usize, sector_count: usize) -> usize {
+    sector_count * (2 * shard_bytes + 32) + 1024
+}
+
 /// Returns an upper bound on the encoded size of every message of an array.
 pub(crate) fn estimate_largest_message_bytes(shard_bytes: usize, sector_count: u32) -> usize {
-    let get_batch_bytes = |limit: usize| limit.min(sector_count as usize) * (2 * shard_bytes + 32) + 1024;
+    let get_batch_bytes = |limit: usize| estimate_reply_bytes(shard_bytes, limit.min(sector_count as usize));
     get_batch_bytes(MAX_FETCH_SECTORS).max(TARGET_MESSAGE_BYTES + get_batch_bytes(crate::MAX_ENTRY_WRITES))
 }
 
@@ -65,6 +71,7 @@ pub enum Body {
     FetchReply {
         request_id: u64,
         progress: Progress,
+        #[serde(with = "without_shards")]
         shards: ShardBatch,
     },
     /// Lets catch-up and spare removal proceed without a writer. It never counts toward a commit.
@@ -122,6 +129,7 @@ pub enum Body {
         request_id: u64,
         progress: Progress,
         through: Version,
+        #[serde(with = "without_shards")]
         shards: ShardBatch,
     },
 
@@ -134,6 +142,7 @@ pub enum Body {
     RefillReply {
         range: u32,
         progress: Progress,
+        #[serde(with = "without_shards")]
         shards: ShardBatch,
     },
 
@@ -240,19 +249,45 @@ pub enum MessageError {
     Malformed { cause: String },
 }
 
+/// Matches the variants whose shards follow the rest of the message.
+macro_rules! reply_with {
+    ($shards:pat) => {
+        Body::FetchReply { shards: $shards, .. }
+            | Body::CatchUpReply { shards: $shards, .. }
+            | Body::RefillReply { shards: $shards, .. }
+    };
+}
+
 impl Message {
     /// Appends the encoding to `output`.
     pub fn encode(&self, output: &mut SecretBytes) {
+        let shard_bytes = self.encode_head(output);
+        output.extend_from_slice(shard_bytes);
+    }
+
+    /// Appends the start of the encoding to `output`, and returns the rest: a reply's shards, which a
+    /// transport can encrypt from where they are.
+    pub fn encode_head(&self, output: &mut SecretBytes) -> &[u8] {
         postcard::serialize_with_flavor(self, Appender(output))
             .expect("a growable buffer accepts any message");
+        match &self.body {
+            reply_with!(shards) => shards.get_shard_bytes(),
+            _ => &[],
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
         if bytes.len() > MAX_MESSAGE_BYTES {
             return Err(MessageError::TooLarge { byte_count: bytes.len() });
         }
-        postcard::from_bytes_exact(bytes)
-            .map_err(|error| MessageError::Malformed { cause: error.to_string() })
+        let (mut message, tail): (Self, _) = postcard::take_from_bytes(bytes)
+            .map_err(|error| MessageError::Malformed { cause: error.to_string() })?;
+        match &mut message.body {
+            reply_with!(shards) => shards.set_shard_bytes(tail),
+            _ if tail.is_empty() => {}
+            _ => return Err(MessageError::Malformed { cause: format!("{} trailing bytes", tail.len()) }),
+        }
+        Ok(message)
     }
 }
 

@@ -5,6 +5,7 @@ use std::fmt;
 use ramvault_codec::{Geometry, SecretBytes, wipe};
 use serde::{Deserialize, Serialize};
 
+use crate::prefetch::{Access, prefetch_range};
 use crate::{SectorIndex, Version};
 
 /// What a slot has of one version of a sector.
@@ -81,6 +82,21 @@ pub struct ShardBatch {
     bytes: SecretBytes,
 }
 
+/// Encodes only the items, for a message whose shards follow its last field.
+pub(crate) mod without_shards {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::ShardBatch;
+
+    pub fn serialize<S: Serializer>(batch: &ShardBatch, serializer: S) -> Result<S::Ok, S::Error> {
+        batch.items.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ShardBatch, D::Error> {
+        Ok(ShardBatch { items: Deserialize::deserialize(deserializer)?, ..ShardBatch::default() })
+    }
+}
+
 impl ShardBatch {
     pub fn with_capacity(sector_count: usize, byte_count: usize) -> Self {
         Self {
@@ -95,6 +111,14 @@ impl ShardBatch {
 
     pub fn is_empty(&self) -> bool {
         self.len() == 0
+    }
+
+    pub(crate) fn get_shard_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub(crate) fn set_shard_bytes(&mut self, bytes: &[u8]) {
+        self.bytes = SecretBytes::from_slice(bytes);
     }
 
     /// Returns an upper bound on the encoded size.
@@ -121,7 +145,7 @@ impl ShardBatch {
         self.items.extend_from_slice(&Item { sector, version, offset: self.bytes.len(), kind }.to_bytes());
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, SectorShards { sector, version, content }: SectorShards<'_>) {
         match content {
             Content::Unknown => self.push_item(sector, version, UNKNOWN),
@@ -129,7 +153,12 @@ impl ShardBatch {
             Content::Data { primary, spare } => {
                 let kind = DATA | primary.map_or(0, |_| HAS_PRIMARY) | spare.map_or(0, |_| HAS_SPARE);
                 self.push_item(sector, version, kind);
-                primary.into_iter().chain(spare).for_each(|shard| self.bytes.extend_from_slice(shard));
+                if let Some(shard) = primary {
+                    self.bytes.extend_from_slice(shard);
+                }
+                if let Some(shard) = spare {
+                    self.bytes.extend_from_slice(shard);
+                }
             }
         }
     }
@@ -147,7 +176,7 @@ impl ShardBatch {
     }
 
     /// Panics unless `index < self.len()`.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, geometry: Geometry, index: usize) -> SectorShards<'_> {
         let Item { sector, version, offset, kind } = self.get_item(index);
         let shard_bytes = geometry.shard_bytes();
@@ -177,6 +206,18 @@ impl ShardBatch {
     pub(crate) fn get_version(&self, index: usize) -> Option<Version> {
         let Item { version, kind, .. } = self.get_item(index);
         (kind & (EMPTY | DATA) != 0).then_some(version)
+    }
+
+    /// Accepts any `index`.
+    #[inline]
+    pub(crate) fn prefetch_shard(&self, geometry: Geometry, index: usize) {
+        if index < self.len() {
+            prefetch_range(
+                self.bytes.as_ptr().wrapping_add(self.get_item(index).offset),
+                geometry.shard_bytes(),
+                Access::Read,
+            );
+        }
     }
 
     pub(crate) fn lacks_spares(&self) -> bool {

@@ -37,9 +37,10 @@ const CONTENT_MESSAGE: u8 = 0;
 const CONTENT_PROBE: u8 = 1;
 const CONTENT_HINTS: u8 = 2;
 
-pub(crate) fn encode_message(message: &Message, output: &mut SecretBytes) {
+/// Appends the head of the payload to `output`, and returns its tail.
+pub(crate) fn encode_message<'a>(message: &'a Message, output: &mut SecretBytes) -> &'a [u8] {
     output.extend_from_slice(&[CONTENT_MESSAGE]);
-    message.encode(output);
+    message.encode_head(output)
 }
 
 /// The state that all connections of an endpoint share.
@@ -160,7 +161,7 @@ impl Connection {
 
     pub(crate) fn queue_hints(&mut self, hints: &[AddressHint]) {
         let payload = postcard::to_vec(&(CONTENT_HINTS, hints)).expect("hints are serializable");
-        self.sender.queue_sealed(|output| output.extend_from_slice(&payload));
+        self.sender.queue_sealed(|_| &payload);
     }
 
     pub(crate) fn get_deadline(&self) -> Timestamp {
@@ -196,7 +197,7 @@ impl Connection {
                 self.sender.queue_cleartext(initiator.get_hello())
             }
             Phase::Established => {
-                self.sender.queue_sealed(|output| output.extend_from_slice(&[CONTENT_PROBE]));
+                self.sender.queue_sealed(|_| &[CONTENT_PROBE]);
             }
             _ => {}
         }

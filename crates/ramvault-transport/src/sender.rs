@@ -17,9 +17,16 @@ pub(crate) const MAX_WRITE_BYTES: usize = 128 << 10;
 /// A frame this large goes to the socket at once. Smaller ones wait to share a system call.
 const MIN_DIRECT_FRAME_BYTES: usize = 16 << 10;
 
+#[derive(Default)]
+struct SealBuffers {
+    head: SecretBytes,
+    /// Never holds plaintext, so it is not wiped between frames.
+    frame: Vec<u8>,
+}
+
 thread_local! {
-    /// Where frames are sealed. Unlike a buffer for each link, it stays in the CPU's cache.
-    static FRAME_BUFFER: RefCell<SecretBytes> = RefCell::default();
+    /// Where frames are sealed. Unlike a buffer for each link, they stay in the CPU's cache.
+    static SEAL_BUFFERS: RefCell<SealBuffers> = RefCell::default();
 }
 
 /// Frames are encrypted before they are queued, so both buffers hold only ciphertext.
@@ -71,14 +78,22 @@ impl SendHalf {
         }
     }
 
-    /// Returns the number of bytes that the socket has taken already, or `None` if the frame was dropped.
-    pub(crate) fn queue_sealed(&mut self, write_payload: impl FnOnce(&mut SecretBytes)) -> Option<usize> {
+    /// `write_payload` appends the head of the payload and returns its tail. Returns the number of bytes that
+    /// the socket has taken already, or `None` if the frame was dropped.
+    pub(crate) fn queue_sealed<'a>(
+        &mut self,
+        write_payload: impl FnOnce(&mut SecretBytes) -> &'a [u8],
+    ) -> Option<usize> {
         let (is_full, is_empty) = (self.is_full(), self.get_queued_bytes() == 0);
         let sealer = self.sealer.as_mut().filter(|_| !is_full)?;
-        FRAME_BUFFER.with_borrow_mut(|frame| {
-            sealer.seal_frame(frame, write_payload);
+        SEAL_BUFFERS.with_borrow_mut(|SealBuffers { head, frame }| {
+            let tail = write_payload(head);
+            let frame_bytes = Sealer::OVERHEAD_BYTES + head.len() + tail.len();
             // The receiver would close the connection on an oversized frame.
-            let result = (frame.len() <= LENGTH_BYTES + MAX_FRAME_BYTES).then(|| {
+            let result = (frame_bytes <= LENGTH_BYTES + MAX_FRAME_BYTES).then(|| {
+                frame.resize(frame.len().max(frame_bytes), 0);
+                let frame = &mut frame[..frame_bytes];
+                sealer.seal_parts(head, tail, frame);
                 let is_direct = is_empty && frame.len() >= MIN_DIRECT_FRAME_BYTES && !sealer.is_exhausted();
                 // After an error the frame is queued, so `write_queued` fails too.
                 let result = is_direct.then(|| self.socket.send_with_flags(frame, libc::MSG_NOSIGNAL));
@@ -86,7 +101,7 @@ impl SendHalf {
                 self.filling.extend_from_slice(&frame[sent_bytes..]);
                 sent_bytes
             });
-            frame.clear();
+            head.clear();
             result
         })
     }

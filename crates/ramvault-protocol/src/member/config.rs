@@ -47,7 +47,7 @@ pub struct MemberConfig {
     /// The shortest time between two ranges that one member scrubs.
     pub min_scrub_interval: Duration,
     pub refill_mode: RefillMode,
-    /// The most ranges that a joiner requests at a time. It requests fewer while replies queue.
+    /// The most ranges of 128 sectors that a joiner requests at a time. It requests fewer while replies queue.
     pub refill_window: u32,
     /// A refill is paced to take this long, so that many small ones at once leave the CPUs to commits.
     /// A large enclave cannot keep this pace and refills as fast as it can.

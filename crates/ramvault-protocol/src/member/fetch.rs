@@ -8,7 +8,7 @@ use ramvault_codec::ErasureCode;
 use super::Member;
 use crate::backoff::compute_backoff;
 use crate::gather::{Gather, Resolution};
-use crate::message::{Body, Fetch, MAX_FETCH_SECTORS};
+use crate::message::{Body, Fetch};
 use crate::{Destination, NodeKey, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 /// A gather with a quorum stops waiting for the other voters after this many timeouts.
@@ -75,7 +75,7 @@ impl Member {
     /// Returns `None` until this member has applied the request's position. The requester retries, so
     /// no read waits here.
     fn create_fetch_reply(&mut self, fetch: &Fetch) -> Option<Body> {
-        if fetch.sectors.len() > MAX_FETCH_SECTORS
+        if fetch.sectors.len() > self.refill_ranges.get_fetch_limit()
             || !fetch.sectors.iter().all(|&sector| self.ranges.contains(sector))
         {
             self.counters.refused_messages += 1;
@@ -85,16 +85,7 @@ impl Member {
         if self.sequence.last() < fetch.position {
             return None;
         }
-        let mut shards =
-            ShardBatch::with_capacity(fetch.sectors.len(), fetch.sectors.len() * self.geometry.shard_bytes());
-        let mut damaged = Vec::new();
-        let mut upcoming = fetch.sectors.iter().copied();
-        for (index, &sector) in fetch.sectors.iter().enumerate() {
-            self.storage.prefetch_cells(index, &mut upcoming);
-            let checked = self.storage.read_table(sector);
-            shards.push(checked.shards);
-            damaged.extend(checked.has_bad_tag.then_some(sector));
-        }
+        let (shards, damaged) = self.storage.read_table(&fetch.sectors);
         self.report_bad_tags(&damaged);
         Some(Body::FetchReply { request_id: fetch.request_id, progress: self.get_progress(), shards })
     }
@@ -148,16 +139,10 @@ impl Member {
         else {
             return;
         };
+        let gather = &mut self.gathers[task_index].gather;
         // The reply may have been delayed past a write that this member has applied since.
-        let request = &self.gathers[task_index].gather.request;
-        for (index, &sector) in request.sectors.iter().enumerate().take(shards.len()) {
-            if let Some(version) =
-                self.storage.find_newer_version(sector, shards.get(self.geometry, index).version)
-            {
-                shards.supersede(self.geometry, index, version, request.position);
-            }
-        }
-        if self.gathers[task_index].gather.add_reply(from, shards) {
+        self.storage.supersede_answer(&gather.request, &mut shards);
+        if gather.add_reply(from, shards) {
             let task = self.gathers.swap_remove(task_index);
             let latency = self.now.saturating_sub(task.start_time).min(MAX_FETCH_LATENCY);
             self.fetch_latency = (self.fetch_latency * 7 + latency) / 8;

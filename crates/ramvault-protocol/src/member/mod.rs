@@ -23,6 +23,7 @@ mod sequence;
 mod spares;
 mod status;
 mod storage;
+mod table;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -37,7 +38,7 @@ pub use self::config::{MemberConfig, RefillMode};
 #[cfg(feature = "inspection")]
 pub use self::inspection::{HeldShard, ShardLocation};
 pub use self::status::{Counters, MemberStatus, Role};
-pub use self::storage::TableMemory;
+pub use self::table::TableMemory;
 use crate::backoff::find_earliest;
 use crate::message::Body;
 use crate::{Destination, Genesis, GenesisError, Identity, Message, Peer, Record, Slot, Timestamp, Transmit};
@@ -75,7 +76,9 @@ pub struct Member {
     slot: Slot,
     config: MemberConfig,
     spare_limit: u64,
+    /// The scrub's.
     ranges: ranges::Ranges,
+    refill_ranges: ranges::Ranges,
     code: ErasureCode,
     random: ChaCha8Rng,
     /// The time of the input being handled.
@@ -140,6 +143,7 @@ impl Member {
             spare_limit: config.get_spare_limit(genesis.sector_count),
             config,
             ranges: ranges::Ranges::new(genesis.sector_count),
+            refill_ranges: ranges::Ranges::for_refill(genesis.sector_count, geometry),
             code: ErasureCode::new(geometry),
             random: ChaCha8Rng::from_seed(ramvault_codec::compute_digest(&seed)),
             now,

@@ -51,16 +51,17 @@ impl Refill {
 
 impl Member {
     pub(super) fn start_refill(&mut self) {
-        let range_count = self.ranges.count();
+        let range_count = self.refill_ranges.count();
         let slowest =
             Duration::from_secs(self.ranges.sector_count().into()) / self.config.min_refill_rate.max(1);
+        let max_window = self.refill_ranges.scale_limit(self.config.refill_window);
         self.peers.get_mut(self.slot).is_voter = false;
         self.refill = Some(Refill {
             is_done: vec![false; range_count as usize],
             done_count: 0,
             next_range: 0,
             open_ranges: BTreeMap::new(),
-            window: RefillWindow::new(self.config.refill_window, self.config.retry_timeout * 5 / 2, self.now),
+            window: RefillWindow::new(max_window, self.config.retry_timeout * 5 / 2, self.now),
             skipped: Version(0),
             started: self.now,
             range_interval: self.config.refill_duration.min(slowest) / range_count,
@@ -129,7 +130,7 @@ impl Member {
         let join_start = self.record.slots[self.slot.index()].join_start;
         let mut upcoming = shards.iter_sectors();
         for (index, write) in shards.iter(self.geometry).enumerate() {
-            self.storage.prefetch_cells(index, &mut upcoming);
+            self.storage.get_cells().prefetch(index, &mut upcoming);
             if write.content == Content::Unknown {
                 if self.storage.invalidate_unwritten(write.sector) {
                     self.catch_up.incomplete_through = join_start;
@@ -157,7 +158,7 @@ impl Member {
     /// A joiner votes once it has *applied* every version that it skipped. With `last` alone it could
     /// omit an older write from a peer's catch-up while its `commit` does not cover the newer one.
     pub(super) fn finish_refill(&mut self) {
-        let (range_count, applied) = (self.ranges.count(), self.sequence.applied());
+        let (range_count, applied) = (self.refill_ranges.count(), self.sequence.applied());
         if self
             .refill
             .take_if(|refill| refill.done_count == range_count && applied >= refill.skipped)

@@ -1,37 +1,51 @@
 //! A decoder's side of refill: gathers one range and sends every joiner its finished shards.
 
+use ramvault_codec::Geometry;
+
 use super::Member;
 use super::fetch::{GatherTask, Purpose};
 use crate::gather::{Resolution, encode_resolution};
 use crate::message::Body;
 use crate::{ShardBatch, Slot, SlotSet, Version};
 
-/// Bounds a decoder's memory to about 0.6 MB for each. A joiner retries what is refused beyond it.
-const MAX_REFILL_GATHERS: usize = 64;
+/// Bounds a decoder's memory to about 0.6 MB for each 128 sectors. A joiner retries what is refused beyond it.
+const MAX_REFILL_GATHERS: u32 = 64;
 
 impl Member {
     pub(super) fn handle_refill_request(&mut self, joiner: Slot, range: u32, first_needed_range: u32) {
-        if range >= self.ranges.count() {
+        if range >= self.refill_ranges.count() {
             self.counters.refused_messages += 1;
             return;
         }
         self.peers.get_mut(joiner).first_needed_range = Some(first_needed_range.min(range));
         let purpose = Purpose::Refill { range };
-        if self.has_gather(purpose) || self.gathers.len() >= MAX_REFILL_GATHERS {
+        if self.has_gather(purpose)
+            || self.gathers.len() >= self.refill_ranges.scale_limit(MAX_REFILL_GATHERS) as usize
+        {
             return;
         }
-        // Starting at the decoder's own slot saves one transfer, and spreads the load over all voters.
-        let voters = self.find_responsive_voters();
-        let rotated = voters
-            .iter()
-            .filter(|&slot| slot >= self.slot)
-            .chain(voters.iter().filter(|&slot| slot < self.slot));
-        let mut sources: SlotSet = rotated.take(self.geometry.read_quorum()).collect();
-        if sources.len() < self.geometry.read_quorum() {
-            sources = self.record.get_occupied_slots();
-        }
         // Every joiner's `join_start` is at or below `start`, so each source has applied all that they need.
-        self.start_gather(purpose, self.record.start, self.ranges.list_sectors(range), sources);
+        let (sectors, sources) = (self.refill_ranges.list_sectors(range), self.choose_refill_sources());
+        self.start_gather(purpose, self.record.start, sectors, sources);
+    }
+
+    /// Takes the decoder's own slot, which saves a transfer, and the voters that owe it the fewest answers,
+    /// so that a slow one does not set the rate. Ties go to the next slots, which spreads the load.
+    fn choose_refill_sources(&self) -> SlotSet {
+        let (voters, slot_count) = (self.find_responsive_voters(), self.geometry.slot_count());
+        if voters.len() < self.geometry.read_quorum() {
+            return self.record.get_occupied_slots();
+        }
+        let mut owed_counts = [0; Geometry::MAX_SLOTS];
+        for GatherTask { gather, .. } in &self.gathers {
+            let awaited = gather.asked.difference(gather.get_answered_slots());
+            awaited.iter().filter(|&slot| slot != self.slot).for_each(|slot| owed_counts[slot.index()] += 1);
+        }
+        let mut slots: Vec<_> = voters.iter().collect();
+        slots.sort_by_key(|slot| {
+            (owed_counts[slot.index()], (slot_count + slot.index() - self.slot.index()) % slot_count)
+        });
+        slots.into_iter().take(self.geometry.read_quorum()).collect()
     }
 
     /// Returns `None`, and sends nothing, if `task` needs more answers.
@@ -48,6 +62,7 @@ impl Member {
         let mut replies: Vec<_> = joiners.iter().map(|joiner| (joiner, create_batch())).collect();
         // Each stripe is used and erased before the next, so that it stays in the CPU's first cache.
         for (index, &sector) in sectors.iter().enumerate() {
+            task.gather.prefetch_shards(index + 1);
             let resolution = task.resolve_sector(&mut self.code, index, is_final)?;
             if matches!(resolution, Resolution::Empty(Version(0))) {
                 continue;
@@ -60,6 +75,9 @@ impl Member {
                     (sector, &resolution),
                     shards,
                 );
+            }
+            if let Resolution::Decoded(_, stripe) = resolution {
+                self.code.recycle_stripe(stripe);
             }
         }
         self.counters.shared_refill_ranges += u64::from(joiners.len() > 1);

@@ -22,6 +22,7 @@ impl Spares {
         self.count
     }
 
+    #[inline]
     pub fn find(&self, version: Version, sector: SectorIndex) -> Option<LogCell<'_>> {
         self.blocks.get(&version)?.find(sector)
     }

@@ -100,7 +100,7 @@ define_counters! {
 impl Member {
     /// Takes constant time.
     pub fn get_status(&self) -> MemberStatus {
-        let range_count = self.ranges.count();
+        let range_count = self.refill_ranges.count();
         MemberStatus {
             role: self.role,
             record: self.record.clone(),

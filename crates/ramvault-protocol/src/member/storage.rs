@@ -8,16 +8,9 @@ use ramvault_codec::{Geometry, wipe};
 use super::cell::{self, CellAddress, CellCodec, CellLayout, CellValue};
 use super::cell_block::CellBlock;
 use super::spares::Spares;
-use crate::prefetch::prefetch_range;
+use super::table::{Cells, TableMemory};
+use crate::message::Fetch;
 use crate::{Content, SectorIndex, SectorShards, ShardBatch, Version};
-
-/// How many cells ahead of its use a cell is prefetched. Their tags take longer than a cache miss.
-const PREFETCH_DISTANCE: usize = 8;
-
-/// Zeroed memory for the table. The enclave supplies a locked mapping, the simulator a vector.
-pub trait TableMemory: AsRef<[u8]> + AsMut<[u8]> + Send {}
-
-impl<T: AsRef<[u8]> + AsMut<[u8]> + Send> TableMemory for T {}
 
 /// The writes of an entry that has not been applied. Both blocks have the same sectors.
 pub(super) struct ProvisionalEntry {
@@ -116,20 +109,17 @@ impl Storage {
         offset..offset + self.cell_bytes
     }
 
+    pub fn get_cells(&self) -> Cells<'_> {
+        Cells { bytes: (*self.table).as_ref(), cell_bytes: self.cell_bytes }
+    }
+
     fn get_cell(&self, sector: SectorIndex) -> &[u8] {
-        &(*self.table).as_ref()[self.get_cell_range(sector)]
+        self.get_cells().get(sector)
     }
 
     fn get_cell_mut(&mut self, sector: SectorIndex) -> &mut [u8] {
         let range = self.get_cell_range(sector);
         &mut (*self.table).as_mut()[range]
-    }
-
-    /// Call this before each step of a pass over the cells of `upcoming`, which starts as all of its sectors.
-    pub fn prefetch_cells(&self, step_index: usize, upcoming: &mut impl Iterator<Item = SectorIndex>) {
-        for sector in upcoming.take(if step_index == 0 { PREFETCH_DISTANCE } else { 1 }) {
-            prefetch_range(self.get_cell(sector).as_ptr(), self.cell_bytes);
-        }
     }
 
     /// Stores the writes of a new entry, which name distinct sectors.
@@ -213,7 +203,7 @@ impl Storage {
         let mut upcoming = primaries.iter().map(|primary| primary.sector);
         let mut outcomes = Vec::with_capacity(primaries.len());
         for (index, primary) in primaries.iter().enumerate() {
-            self.prefetch_cells(index, &mut upcoming);
+            self.get_cells().prefetch(index, &mut upcoming);
             let outcome = self.admit(primary.sector, version, primary.is_missing, Origin::Log);
             if outcome.is_stored() {
                 primary.copy_to_table(self.get_cell_mut(primary.sector));
@@ -267,14 +257,14 @@ impl Storage {
     }
 
     pub fn is_intact(&self, sector: SectorIndex) -> bool {
-        let checked = self.read_table(sector);
+        let checked = self.read_cell(sector, self.get_cell(sector));
         !checked.has_bad_tag && !matches!(checked.shards.content, Content::Data { primary: None, .. })
     }
 
     /// Returns the committed version of `sector`, with its spare if that still exists.
-    pub fn read_table(&self, sector: SectorIndex) -> CheckedShards<'_> {
-        let Some((version, primary)) = self.codec.read(self.get_cell(sector), get_primary_address(sector))
-        else {
+    #[inline(always)]
+    fn read_cell<'a>(&'a self, sector: SectorIndex, cell: &'a [u8]) -> CheckedShards<'a> {
+        let Some((version, primary)) = self.codec.read(cell, get_primary_address(sector)) else {
             let shards = SectorShards { sector, version: Version(0), content: Content::Unknown };
             return CheckedShards { shards, has_bad_tag: true };
         };
@@ -282,6 +272,36 @@ impl Storage {
         let spare =
             spare.map_or(Some(CellValue::Missing), |cell| self.codec.read_log_cell(cell, true, version));
         combine_cells(sector, version, Some(primary), spare)
+    }
+
+    /// Returns the committed shards of `sectors`, and the sectors that have a bad tag.
+    pub fn read_table(&self, sectors: &[SectorIndex]) -> (ShardBatch, Vec<SectorIndex>) {
+        let mut shards =
+            ShardBatch::with_capacity(sectors.len(), sectors.len() * self.geometry.shard_bytes());
+        let (table, mut damaged) = (self.get_cells(), Vec::new());
+        let mut upcoming = sectors.iter().copied();
+        for (index, &sector) in sectors.iter().enumerate() {
+            table.prefetch(index, &mut upcoming);
+            let checked = self.read_cell(sector, table.get(sector));
+            shards.push(checked.shards);
+            if checked.has_bad_tag {
+                damaged.push(sector);
+            }
+        }
+        (shards, damaged)
+    }
+
+    /// Erases the shards in a peer's answer to `request` that this table has replaced.
+    pub fn supersede_answer(&self, request: &Fetch, shards: &mut ShardBatch) {
+        let table = self.get_cells();
+        for (index, &sector) in request.sectors.iter().enumerate().take(shards.len()) {
+            if let Some(version) = shards.get_version(index)
+                && cell::peek_version(table.get(sector)) > version
+                && let Some(newer) = self.find_newer_version(sector, version)
+            {
+                shards.supersede(self.geometry, index, newer, request.position);
+            }
+        }
     }
 
     /// Returns the logged writes above `after`, in order of version. Superseded writes are not logged.
@@ -316,6 +336,7 @@ impl Storage {
 }
 
 /// `None` is a cell that failed its check.
+#[inline]
 fn combine_cells<'a>(
     sector: SectorIndex,
     version: Version,

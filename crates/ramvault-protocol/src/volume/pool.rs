@@ -3,7 +3,7 @@
 use std::ops::{Index, IndexMut};
 
 use super::prefetch::PREFETCH_DISTANCE;
-use crate::prefetch::prefetch_range;
+use crate::prefetch::{Access, prefetch_range};
 
 pub(super) struct Pool<T> {
     slots: Vec<Option<T>>,
@@ -45,7 +45,11 @@ impl<T> Pool<T> {
     }
 
     pub fn prefetch(&self, key: u32) {
-        prefetch_range(self.slots.as_ptr().wrapping_add(key as usize).cast(), size_of::<Option<T>>());
+        prefetch_range(
+            self.slots.as_ptr().wrapping_add(key as usize).cast(),
+            size_of::<Option<T>>(),
+            Access::Write,
+        );
     }
 }
 

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use super::sectors::EntryKey;
 use super::{Body, Operation, SectorWrite, VolumeState};
 use crate::ArrayEvent;
-use crate::prefetch::prefetch_range;
+use crate::prefetch::{Access, prefetch_range};
 
 /// How many items ahead a loop prefetches.
 pub(super) const PREFETCH_DISTANCE: usize = 4;
 
 /// Covers the reference counts and the length, not the bytes.
 fn prefetch_body(body: &Body) {
-    prefetch_range(Arc::as_ptr(body).cast::<u8>().wrapping_sub(16), 40);
+    prefetch_range(Arc::as_ptr(body).cast::<u8>().wrapping_sub(16), 40, Access::Write);
 }
 
 impl<C> VolumeState<C> {
