@@ -207,6 +207,7 @@ pub struct Fetch {
 
 /// Encodes sectors as one string of little-endian `u32`s, which is a copy instead of a varint for each.
 mod sector_bytes {
+    use serde::de::Error;
     use serde::{Deserializer, Serializer};
 
     use super::{Arc, Deserialize, SectorIndex};
@@ -217,7 +218,10 @@ mod sector_bytes {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[SectorIndex]>, D::Error> {
-        let (words, _) = <&[u8]>::deserialize(deserializer)?.as_chunks();
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        let (words, []) = bytes.as_chunks() else {
+            return Err(D::Error::invalid_length(bytes.len(), &"a multiple of 4"));
+        };
         Ok(words.iter().map(|&word| SectorIndex(u32::from_le_bytes(word))).collect())
     }
 }

@@ -20,7 +20,7 @@ const MIN_DIRECT_FRAME_BYTES: usize = 16 << 10;
 #[derive(Default)]
 struct SealBuffers {
     head: SecretBytes,
-    /// Never holds plaintext, so it is not wiped between frames.
+    /// Holds only ciphertext, which the host sees anyway, so it is not wiped between frames.
     frame: Vec<u8>,
 }
 

@@ -76,7 +76,7 @@ pub struct Member {
     slot: Slot,
     config: MemberConfig,
     spare_limit: u64,
-    /// The scrub's.
+    /// For bounds checks and the scrub.
     ranges: ranges::Ranges,
     refill_ranges: ranges::Ranges,
     code: ErasureCode,
