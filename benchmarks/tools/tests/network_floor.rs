@@ -1,0 +1,25 @@
+//! `network-floor` against its own server on loopback.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_network-floor");
+
+#[test]
+fn reports_link_and_quorum_latencies() {
+    let mut server =
+        Command::new(PROGRAM).args(["serve", "127.0.0.1:0"]).stdout(Stdio::piped()).spawn().unwrap();
+    let address = BufReader::new(server.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let measure_quorum = |quorum| {
+        let options = ["measure", "--seconds", "1", "--request-bytes", "70000", "--quorum", quorum];
+        Command::new(PROGRAM).args(options).args([&address; 3]).output().unwrap()
+    };
+    let (output, refusal) = (measure_quorum("3"), measure_quorum("4"));
+    server.kill().unwrap();
+    server.wait().unwrap();
+
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let get_median = |name: &str| report[name]["p50_us"].as_u64().unwrap();
+    assert!(get_median("quorum") >= get_median("round_trip"), "{report}");
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("--quorum 4 exceeds the 3 servers"));
+}
