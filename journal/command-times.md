@@ -2,53 +2,58 @@
 
 **Problem.** Every attaching command opens 845 sessions on a full volume, and `status` asks 845 processes. Either could make routine work take seconds.
 
-Release build of `920d01c`, on a 32-vCPU VM that other work kept busy (load average 180 to 240), so these are upper bounds. Small is 2 home arrays and 16,384 sectors (39 enclaves).
-Full is 64 and 3,000,000 (845 enclaves), filled. A range is over three runs, and a single figure is one run. Times include starting a shell.
+`scripts/benchmark-commands 2 16384` (small, 39 enclaves) and `scripts/benchmark-commands 64 3000000` (full, 845 enclaves), both filled, on fresh 32-vCPU Zen 5 VMs that ran nothing else.
+A range is over three runs or more, and a single figure is one run. The first two columns are from before the changes below. The last is from a VM whose hypervisor withheld 0.4 to 1.6 cores,
+where the old build took 0.20 to 0.23 s for `status`, 0.38 to 0.43 s for `read`, 0.90 to 1.0 s for `bench` and 75 s for `upgrade`.
 
-| command | small | full |
-|---|--:|--:|
-| `up` | 0.18 s | 1.4 s |
-| `status` | 16-19 ms | 55-61 ms |
-| `status --json` | 12-15 ms | 61-63 ms |
-| `check-restart` | 15-20 ms | 54-60 ms |
-| `GET /metrics` | 22-23 ms | 70-78 ms |
-| `read` | 28-37 ms | 184-209 ms |
-| `write` | 28-34 ms | 201-231 ms |
-| `discard` | 36-41 ms | 184-209 ms |
-| `nbd`: start, one connection, stop | 32-40 ms | 153-162 ms |
-| `bench --seconds 0`: the first, which fills | 0.22 s | 19.7 s |
-| the same after another `bench` | 59-68 ms | 321-366 ms |
-| the same with `--verify` | 0.15 s | 8.5 s |
-| `sign` | 45 ms | 43 ms |
-| `upgrade` (`281fe0b`) | 9.1 s | 63 s |
-| `down` (small: `281fe0b`) | 88 ms | 0.70 s |
+| command | small | full | full, after |
+|---|--:|--:|--:|
+| `up` | 0.26 s | 1.6 s | |
+| `status` | 17 ms | 213-214 ms | 44-61 ms |
+| `status --json` | 16-17 ms | 206-217 ms | |
+| `read` | 32-36 ms | 352-406 ms | 228-309 ms |
+| `write` | 31-34 ms | 354-360 ms | |
+| `discard` | 32-38 ms | 330-359 ms | |
+| `nbd`: start, one connection, stop | 37-42 ms | 353-443 ms | |
+| `bench --seconds 0`: the first, which fills | 0.19 s | 12 s | |
+| the same after another `bench` | 77-82 ms | 803-846 ms | 720-826 ms |
+| the same with `--verify` | 0.14 s | 6.4 s | |
+| the same after another signer | 0.14 s | 6.3 s | |
+| `keygen`; `sign` | 6 ms; 30 ms | 6 ms; 36 ms | |
+| `upgrade`, no signer connected | 8.2 s | 74 s | 47-50 s |
+| `down` | 33 ms | 0.40 s | |
+| `create`, 5 hosts on loopback | 0.32 s | 0.87 s | |
+| `check-restart` | 9-10 ms | 50-51 ms | |
+| `move` of one of the 5 hosts | 2.0 s | 9.9 s | |
+| `move --dead` | 0.83 s | 3.7 s | |
 
-On 5 to 7 hosts on loopback with 39 enclaves (`9bc0374`), `create` took 0.4 to 1.1 s, `move --dead` of 8 slots 0.7 s, and a rolling `move` 1.2 s. They were not timed on the full volume.
-
-The library calls ran one at a time from a Tokio program with default options and no CPU affinity, on the library of `f5708ab`. These are medians of 200 calls, or as noted.
+The library calls run one at a time, with default options and no CPU affinity (`examples/time_library.rs`). These are medians of 1,000 calls, or as noted.
 
 | call | small | full |
 |---|--:|--:|
-| `Credential::load` (5) | 8 us | 62 us |
-| `attach` (3) | 16 ms | 63 ms |
-| `read`: cached; cold | 74 us; 1.19 ms | 96 us; 1.20 ms |
-| `write`; `write_if` | 137 us; 134 us | 164 us; 161 us |
-| `update`: cached; cold | 154 us; 1.32 ms | 160 us; 1.78 ms |
-| `write_batch` of 64 (50) | 1.20 ms | 1.18 ms |
-| `discard` | 0.46 ms | 1.45 ms |
-| `discard` and `wait_erased` (20) | 1.1 ms | 4.0 ms |
+| `Credential::load` (5) | 9 us | 108 us |
+| `attach` (5) | 11 ms | 107 ms |
+| `read`: cached; cold | 80 us; 365 us | 83 us; 457 us |
+| `write`; `write_if` | 162 us; 143 us | 161 us; 191 us |
+| `update`: cached; cold | 185 us; 559 us | 143 us; 627 us |
+| `write_batch` of 64 (50) | 1.01 ms | 1.05 ms |
+| `discard` (200) | 0.47 ms | 0.54 ms |
+| `discard` and `wait_erased` (200) | 1.3 ms | 1.4 ms |
 | `encode_metrics` (20) | 7 us | 8 us |
-| `close` (1) | 29 ms | 7 ms |
+| `close` after a write (5) | 1.7 ms | 5.1 ms |
 
-Not explained: `bench --op read --distribution uniform --rate 0 --depth 1` gives 0.52 ms for a cold read (`effdb6e`, 16 arrays). It sets CPU affinity and has a newer library; neither difference was isolated.
-
-`status`, `check-restart`, `/metrics` and every command that attaches have since become up to 0.17 s slower on the full volume, [on purpose](latency-during-faults.md).
+An earlier round, at a load average of 180 to 240, found a cold `read` of 1.2 ms against 0.52 ms in `bench`, and suspected the signer's CPU affinity. That gap is gone with no affinity.
+The likely cause was that a home's members [shared one CPU](polling-and-affinity.md) in the older build. That round also timed `GET /metrics`, at 22 ms and 70 to 78 ms. It asks the same enclaves as `status`, and was not repeated.
 
 ## The worst
 
 | finding | change |
 |---|---|
+| `status` spent 0.17 of its 0.21 s [spreading its requests](latency-during-faults.md), and every attaching command asks for a status first. | The spread protects a signer's cold reads. The host skips it when its first enclave is a voter without a signer. With a signer, nothing changes. |
+| `upgrade` is 13 refills of every array in a row. The host slowed each to 5.7 s, to protect commits. | It does not count a planned replacement while no signer is connected. A signer that attaches then meets at most one round of unpaced refills. **With a signer, the pace is unchanged.** |
+| What remains of `upgrade` is each member's own pace of 3 s, 13 times. | None. Two members at a time would halve the rounds, but leave one loss of margin. Copying from the old process instead of decoding from ten would move a tenth of the bytes, but needs a new protocol step. Neither was built. |
+| `nbd`, `read`, `write` and `discard` parsed the layout and the credential twice. | Once. Not timed by itself. |
+| `attach` has grown from 63 to 107 ms. | None. It reads every line, and the cache array now has [twice as many](volume-write-routing.md). |
 | The demo took 14.2 s on 2 cores, 8 s of them in the attach timeout of its last step. | That step waits 3 s. The demo takes 10.8 s, and its processes peak at 0.45 GB. |
 | The host process had 1.38 GB resident with 845 enclaves. It has two threads per enclave, and mimalloc put their heaps on huge pages. | The host disables huge pages for itself: 363 MB became 92 MB with 221 enclaves. Children inherit that setting, so an enclave enables them again. |
-| `upgrade` is 13 refills in a row, each paced to protect commits. | None. |
-| A `bench` after another signer reads the whole volume first (25 s on `281fe0b`). | None: that is how it refuses to overwrite other data. |
+| A `bench` after another signer reads the whole volume first. | None: that is how it refuses to overwrite other data. |

@@ -53,3 +53,53 @@ number of homes, because the same open writes make smaller entries and each entr
 Library options did not help beyond the noise, so the server keeps the defaults: `max_open_entries` of 1 or 2 at the homes,
 `AlwaysDirect` routing, and `omit_spares`. Turning the read cache off saved 2 to 5 us per sequentially written sector, but a
 sub-sector write would then need a read from its home every time.
+
+## Second round: scheduling
+
+Before it, the published figures were 138,000 random writes/s, and 1,031 and 740 MB/s on four connections and one. The tables here are from fresh 32-vCPU Zen 5 VMs that ran nothing else,
+with 845 enclaves and fio runs of 2 s. The VM's host matters more than any single change: the old code gave 112,000 to 133,000 random writes/s on one, and up to 159,000 on another.
+So compare only within a row.
+
+**Findings.**
+
+- Only about 250 of the 1,024 random writes were open in the volume. The earlier conclusion, that the volume is the limit and that the routing must change, was wrong.
+- Threads waited for a CPU as long as they ran, while 9 to 12 CPUs were idle. By `schedstat`, the home threads ran 3.7 s and waited 3.8 s per second, and the server's threads 1.4 and 1.7 s.
+- Under sequential writes, 9 of the members' 15 CPUs were 2 to 9% idle, and the other 6 were 29 to 34% idle. An array puts 3, 3, 3, 2 and 2 members on 5 consecutive CPUs, and 15 is a multiple of 5.
+- The combiner left large sets of completions to the home threads, which under random writes are busy with write-back.
+
+**Kept.** One value per run. Sequential rates are MB/s, and random ones thousands per second.
+
+| change | workload | without | with |
+|---|---|---|---|
+| The server's threads run on the callers' CPUs | sequential, 1 connection | 701, 802, 824 | 824, 905, 985 |
+| | random | 112, 125, 125 | 120, 135, 138 |
+| Each pass over the home CPUs rotates which get 3 members | sequential, 1 connection | 824, 905, 985 | 944, 997, 948 |
+| | random | 120, 135, 138 | 111, 136, 134 |
+| The home threads stay off the members' CPUs | sequential, 4 connections | 1,169, 1,162, 1,151 | 1,259, 1,302, 1,256 |
+| | sequential, 1 connection | 918, 995, 1,032 | 1,038, 1,057, 1,095 |
+| Active sender threads deliver all completions | random | 163, 142, 162, 138 | 146, 162, 168, 175 |
+| | `bench`, 200,000 writes/s: p99, ms | 3.5, 6.6 | 1.8, 2.4 |
+| 3 sender threads instead of 6 | random | 170, 157, 167, 157; p99 13 to 21 ms | 166, 177; p99 11 to 12 ms |
+
+The rotation's gain is within the noise. It stays because it only removes an imbalance. A write's payload is no longer zeroed first, and a request within one sector allocates no set of futures.
+Those two were about a tenth of the server's samples, and were not timed by themselves.
+
+**Rejected.** Each is compared with the nearest configuration in the same run.
+
+| option | result |
+|---|---|
+| Completions never go to a home thread | This variant gave the figures of the kept one above. But `bench` reads 340,000 to 351,000/s instead of 647,000 to 669,000: the combiner then wakes every reader |
+| Members also use the 4 overflow CPUs | 840 to 970 and 645 to 720 MB/s, against 1,020 to 1,110 and 940 to 1,000: the home threads need those CPUs |
+| Members leave their shared CPU at a tenth of the traffic, and may use the overflow CPUs | Up to 10% more on four connections, up to 10% less on one, and random writes 112,000 to 122,000 |
+| One fixed CPU for each home thread | 5 to 8% more sequential writes in a calm run, and up to 11% less when the hypervisor withheld CPU time |
+| One fixed CPU for each sender thread; senders that yield, or poll for 20 us | Within the noise |
+| A thread and a runtime for each connection | 11% more random writes in two runs, and none in two with the kept changes; sequential unchanged |
+| And another thread for its replies | 106,000 to 182,000, with no pattern that repeated |
+| No read cache | 2 to 8% more sequential writes in a calm run; random unchanged. A sub-sector write would need a home read each time |
+| A home's batch is 50% or 70% of its share of the open operations | Sequential writes on one connection 5 to 20% slower |
+| The same at 150% | Half the rate, because every batch waits for its timeout |
+| A batch waits 100 us per sector; combining from 16 open operations; 6 open cache entries; 8 eager home members | Within the noise |
+| `always-direct` routing | 137,000 and 161,000, equal to the cache array's path. With a 150 us wait per sector and a thread per connection, 154,000 and 180,000 |
+
+**What limits it now.** Sequential writes cost the members about 50 us per sector, so their 15 CPUs allow about 1.25 GB/s. One connection's 16 MiB in flight make batches of about 32 sectors,
+and a request waits for the slowest of all 64 homes, so any CPU that the hypervisor withholds delays every request. Random writes level off at about 175,000/s in every variant. The cache array's thread, at about 5 us per write, is the likely cause.

@@ -59,3 +59,16 @@ The locks were a wrong guess. With 845 enclaves on 2 cores, about 90 restarting 
 | and nice -15 for the control listener and status requests | 0 of 10 |
 
 The nice value needs a privilege, so an unprivileged host can still be silent.
+
+## Two restart limits
+
+The turns, 40 ms apart, came after the locks, so they might have made the locks redundant. They did not. With 845 enclaves on 2 cores, `status` ran in a loop from 195 kills until the cluster was healthy.
+The two builds alternated, with 6 rounds each:
+
+| variant | rounds with a silent host | silent answers | slowest `status` | healthy after |
+|---|---|---|---|---|
+| turns and locks | 0 | 0 of 50 | 1.3 to 1.5 s | 7.0 to 9.2 s |
+| turns only | 5 | 8 of 57 | 1.4 to 1.8 s | 7.3 to 11.3 s |
+
+On saturated CPUs a start outlasts its turn, so the starts pile up again. The locks alone were [the state in which commits stalled](latency-during-faults.md): on idle CPUs they delay nothing.
+One limits the rate and the other the concurrency, so both stay, in one `RestartLimiter`. A single queue whose turn lasts until its starts have finished could do both. It was not built, because it needs more code to keep an array's members together.
