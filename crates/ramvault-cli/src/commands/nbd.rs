@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::path::PathBuf;
 
-use ramvault::Options;
+use ramvault::{Options, SparePolicy};
 use ramvault_host::{Cluster, Layout};
 use tokio::net::UnixListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -47,6 +47,8 @@ fn create_options(layout: &Layout) -> Options {
     let mut options = layout.signer_cpus.create_options();
     options.home_thread_cpus.retain(|cpu| !member_cpus.contains(cpu));
     options.sender_thread_count = options.sender_thread_count.min(MAX_SENDER_THREADS);
+    // Without spares a commit waits for all 13 members, and a long request for the slowest of all homes.
+    options.home_writer.spare_policy = SparePolicy::Always;
     options
 }
 
