@@ -103,3 +103,22 @@ Those two were about a tenth of the server's samples, and were not timed by them
 
 **What limits it now.** Sequential writes cost the members about 50 us per sector, so their 15 CPUs allow about 1.25 GB/s. One connection's 16 MiB in flight make batches of about 32 sectors,
 and a request waits for the slowest of all 64 homes, so any CPU that the hypervisor withholds delays every request. Random writes level off at about 175,000/s in every variant. The cache array's thread, at about 5 us per write, is the likely cause.
+
+**Old against new,** alternating, with `scripts/benchmark-nbd` on a VM whose hypervisor withheld 1.1 to 2.1 cores from the old build's runs and 0.4 to 1.6 from the new one's. Every verification passed.
+
+| workload | old | new |
+|---|---|---|
+| random writes, 4 x 256, thousands/s | 159, 118, 114 | 132, 152, 141 |
+| the same, verified | 127, 127, 111 | 119, 146, 146 |
+| random writes, 1 x 128 | 56, 53, 39 | 88, 108, 91 |
+| sequential writes, 4 x 8, MB/s | 1,018, 977, 1,145 | 1,113, 1,217, 938 |
+| the same, verified | 731, 791, 779 | 904, 1,123, 1,099 |
+| sequential writes, 1 x 16 | 633, 629, 537 | 616, 899, 724 |
+| the same, verified | 663, 600, 555 | 855, 948, 743 |
+| `bench`, 20,000 updates/s: p99, ms | 3.2, 3.5, 2.8 | 9.4, 8.5, 3.2 |
+
+The last row was repeated on a shared VM. In its quiet minutes, the old signer gave 1.70, 1.52, 1.79 and 1.62 ms and the new one 1.46, 1.73, 1.92 and 2.06 ms on the same clusters. Two pairs with their own clusters gave 1.48 and 1.43 against 4.5 and 1.37 ms.
+The slower runs of either build have single seconds with stalls of about 8 ms. They were more frequent with the new build, and their cause was not found.
+
+**Spares.** The homes' default has since become [spares on demand](omitting-spares.md). The server keeps sending them. In five alternating pairs on a shared VM, random writes were
+78, 121, 99, 84 and 119 thousand/s on demand, and 109, 145, 107, 114 and 147 with spares. One connection wrote 536, 1,110, 448, 453 and 587 MB/s, against 718, 1,107, 539, 461 and 755.
