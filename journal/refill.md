@@ -59,7 +59,7 @@ no longer fit its CPU's cache, and the copies and the code then waited for memor
 arrives almost at once, so the window then stayed at 2. Two joiners at the same position also yielded to each other. On 13 machines they refilled at a tenth of the rate.
 The base latency is now measured again whenever the window is smallest, and a joiner yields only to one that is more than a window ahead.
 
-## What limits it now
+## What limited it then
 
 The decoders. Each of the 12 is one thread, about 80% busy. 0.8 GB/s allows them 6 us per sector. The best run took 10.5 us:
 
@@ -78,6 +78,102 @@ each range needs 10 of the 12 voters anyway.
 
 A sender thread per member would take about 4 us off the main thread, for an estimated 0.75 GB/s. It was not built: a host that starves that thread would keep
 plaintext shards in its queue after the member had reported their erasure. A thread that only makes the system calls is safe, and would give about 0.65 GB/s.
+
+## A third attempt
+
+**The rate has nearly doubled, and 0.8 GB/s is met in 2 of 6 runs.** Old (`a7b8da4`) and new (`98041ca`) alternately, three clusters each, with 3.14 GB per member, no pacing and no
+client load. The 32-vCPU VM also ran builds and tests, so the cluster had a raised scheduling priority. Time is from SIGKILL to 13 voters.
+
+| | before | after |
+|---|---|---|
+| 1 joiner, GB/s | 0.42, 0.27; 0.28, 0.26; 0.37, 0.33 | 0.77, 0.78; 0.83, 0.81; 0.79, 0.73 |
+| CPU of the decoders per sector | 9.0 to 10.2 us | 6.3 to 7.2 us |
+| 3 joiners | 11.0, 15.2, 10.9 s | 5.9, 5.7, 6.8 s: 1.46, 1.47 and 1.65 times one |
+
+The old decoders waited for a CPU for 8 to 40% of the time in these runs. Undisturbed, they reach 0.41 to 0.43 GB/s, which is the fair baseline.
+On another VM of the same type that ran nothing else, a prototype with these changes reached only 0.47 to 0.58 GB/s, against 0.37 to 0.41 before, with 1.34 GB per member.
+The final code was not run there, and nothing explains the difference yet.
+
+Update p99 at 20,000 updates/s, with 8 homes of 0.34 GB per member, of which one refills. Each figure is the worst second of the refill against the median second before it, in ms.
+The cluster had no raised priority, and a healthy figure above 2 ms shows other work on the VM.
+
+| | refill rate, GB/s | p99 |
+|---|---|---|
+| 1 joiner, default pacing | 0.11 each | 2.0 against 1.4; 4.3 against 2.9; 3.3 against 1.7 |
+| 3 joiners, default pacing | 0.11 each | 2.6 against 1.6; 14.7 against 7.5; 8.0 against 2.5 |
+| 1 joiner, no pacing | 0.57, 0.24, 0.59 | 1.7 against 1.5; 29 against 17; 2.3 against 1.8 |
+| 3 joiners, no pacing | 0.39, 0.19, 0.35 | 2.2 against 1.3; 27 against 18; 21 against 9.5 |
+
+An unpaced refill of this size takes less than a second, which dilutes its p99. No run shows 0.8 GB/s and the p99 together: eight homes of 3 GB per member need 330 GB.
+
+Normal traffic on 1 million sectors, three runs each on the same busy VM, shows no change beyond its noise:
+
+| | before | after |
+|---|---|---|
+| Peak writes, thousands/s | 256, 262, 251 | 285, 244, 233 |
+| Random reads, thousands/s | 250, 239, 204 | 244, 242, 230 |
+| Idle cores | 0.038, 0.043, 0.049 | 0.045, 0.045, 0.051 |
+| Mean resident memory of an enclave at rest | 165.5 to 165.6 MB | 165.7 MB |
+| Cores for 20,000 writes/s | 4.0, 4.1, 4.2 | 6.0, 6.7, 6.5 |
+
+The last row looked like a regression, but both builds have both levels. Three more new clusters each took 6.3, 5.1 and 5.8 cores before, and 4.0, 6.5 and 5.6 after.
+Five alternating runs on two standing clusters took 3.8 to 4.0 cores with either build.
+
+### The changes by themselves
+
+Most were switched at run time in one cluster of 0.67 GB per member, in rotation, 3 to 5 times. "Shared" is a VM that also ran builds, where equal settings differ by 7%,
+so a smaller gain there is not proven. "Idle" is the VM that ran nothing else, with 1.34 GB. CPU time is of all decoders, per sector. Only figures in one row are comparable.
+
+| change | without | with | kept |
+|---|---|---|---|
+| Items and sector lists at a fixed width, not varints | shared: 10.0, 10.2, 10.6 us | 9.0, 9.2, 9.6 us | yes |
+| A decoder prefetches the next sector's ten shards | shared: 0.41 to 0.59 GB/s. Idle: no difference | 0.62 to 0.69 GB/s | yes |
+| Sources are the voters that owe the fewest answers | idle: 0.46, 0.42, 0.43 GB/s | 0.53, 0.47, 0.51 GB/s | yes |
+| Poll above 500 MB/s of traffic | shared: 0.58 to 0.69 GB/s. Idle: 0.48, 0.44, 0.49 | 0.69 to 0.73. Idle: 0.53, 0.47, 0.51 | yes |
+| Ranges of 256 sectors, not 128 | shared: 0.59 to 0.65 GB/s. Idle: no difference | 0.62 to 0.69 GB/s | yes |
+| Ranges of 512 | | no better than 256 on either | no |
+| Leave the wipe of a freed buffer to the enclave's allocator | shared: 7.2, 7.4, 8.0, 7.5 us | 7.0, 7.0, 7.2, 7.1 us | yes |
+| AEGIS-128X4 for tags, with 512-bit AES | a loop over 432 bytes: 72 ns | 50 ns | yes |
+| A nonce that is one load, not stored in pieces | the same loop, computing tags: 89 ns | 68 ns | yes |
+| Reuse the stripe's buffer | | within the noise; it takes an allocation and two passes off each sector | yes |
+| Encrypt a reply's shards from where they are, into a buffer that is not wiped | | not timed alone; it takes a copy and a wipe off each message | yes |
+| Prefetch cells for reading, not for writing | | not timed alone | yes |
+| Read a large frame into its own buffer, which the message keeps | idle: 0.53, 0.49, 0.53 GB/s | 0.53, 0.47, 0.51 GB/s. Shared: no difference | no |
+| The same into memory that is not zeroed first | shared: 7.0 to 7.2 us | 7.1 to 7.3 us | no |
+| Hold a fetch until a reply to that peer carries it | idle: 0.53, 0.47, 0.51 GB/s | 0.50, 0.47, 0.47 GB/s | no |
+| Reno instead of BBR, which paces with timers | idle: 0.53, 0.47, 0.51 GB/s | 0.47, 0.42, 0.50 GB/s | no |
+| Polling without a yield | idle: 0.53, 0.47, 0.51 GB/s | 0.49, 0.45, 0.51 GB/s | no |
+| A fixed window of 24, 48 or 72 ranges | | no better than the adaptive one | no |
+| AEGIS-256X4 instead of AES-GCM for sessions | shared, 1.34 GB: 0.67 to 0.78 GB/s, median 0.70; three joiners 0.46 to 0.50 | 0.71 to 0.76, median 0.73; three joiners 0.49 to 0.56 | no: too little to leave Noise's cipher |
+
+Small arrays keep ranges of 128 sectors. After a machine fails, 195 joiners start at once, and their smallest windows together already hold 0.2 GB.
+
+**Why the decoders were 80% busy.** Each range needs 10 of the 12 voters, so with fixed sources the slowest vCPU set everyone's rate. They also slept between
+messages, and each wakeup cost the sender an interrupt, which is expensive in a VM. The time from SIGKILL to the first request is only 0.06 to 0.09 s.
+
+**Wrong guesses.**
+
+- That copies were the cost of receiving. Without the copy, the next pass over the bytes took the cache misses instead.
+- That the kernel's time was per message. With four times the range it kept its share: it is per 64 KB packet and per byte.
+- That CPU time saved on one VM is saved on another. The same build took 7 us per sector on one and 10 us on the other; the old code took 10 and 12.
+- That Reed-Solomon needed one call per range. Once its inputs are prefetched it takes 0.15 us.
+
+### What limits it now
+
+On the shared VM, at 0.70 GB/s:
+
+| per decoded sector | us |
+|---|--:|
+| Kernel: loopback TCP for 4.4 KB | 2.2 |
+| Ten tag checks, with the table's cache misses | 1.2 |
+| Session encryption and decryption | 1.0 |
+| Decoding, the checksum, and the inputs' cache misses | 0.9 |
+| Copies and wipes | 0.6 |
+| Polling | 0.4 |
+| The rest | 0.8 |
+
+Two options were not built. A thread for a member's system calls needs more CPUs: a local cluster gives its homes 14, and the 13 members already fill them.
+A joiner that decodes a share would have to stop sharing those ranges with other joiners, and it is itself 55% busy without polling.
 
 ## On 13 machines
 
