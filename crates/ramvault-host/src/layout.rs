@@ -71,9 +71,17 @@ pub struct MemberLayout {
     /// Set only in a local cluster on a large machine.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cpu_affinity: Option<CpuAffinity>,
+    /// Set when `host` or `certificate` changes: see [`Layout::get_leave_margin`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leave_margin: Option<u8>,
 }
 
 impl ArrayLayout {
+    /// Returns the margin that remains when one member leaves and all others vote.
+    pub(crate) fn get_max_leave_margin(&self) -> u8 {
+        self.genesis.geometry.parity_count().saturating_sub(1) as u8
+    }
+
     pub fn get_addresses(&self) -> Vec<Address> {
         self.members.iter().map(|member| member.address.into()).collect()
     }
@@ -102,6 +110,12 @@ impl Layout {
             homes: select_arrays(ArrayRole::Home).collect(),
             relays: deployment.hosts.iter().filter_map(find_relay).collect(),
         }
+    }
+
+    /// Returns how many further losses the array must survive once the slot's previous enclave has left.
+    pub fn get_leave_margin(&self, id: SlotId) -> u8 {
+        let array = &self.arrays[id.array];
+        array.members[usize::from(id.slot)].leave_margin.unwrap_or(array.get_max_leave_margin())
     }
 
     pub(crate) fn get_member_mut(&mut self, id: SlotId) -> &mut MemberLayout {

@@ -182,6 +182,7 @@ impl HostSet {
                 address: founder.address,
                 certificate: build.certificate().clone(),
                 cpu_affinity: cpu_plan.as_ref().map(|plan| plan.get_affinity(founder.slot, genesis.geometry)),
+                leave_margin: None,
             });
             let (member_config, polling_us) = match role {
                 ArrayRole::Home => (options.member_config.clone(), 0),
