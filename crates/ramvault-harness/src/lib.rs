@@ -1,6 +1,7 @@
 //! Untrusted tools that test and measure ramvault.
 
 pub mod chaos;
+pub mod fleet;
 pub mod history;
 pub mod load;
 pub mod memory;

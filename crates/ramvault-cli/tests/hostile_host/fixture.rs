@@ -18,6 +18,8 @@ use ramvault_host::VolumeOptions;
 use ramvault_protocol::{MemberConfig, MemberStatus};
 use tempfile::TempDir;
 
+use crate::support::privileges::skip_test;
+
 pub const HOME: usize = 0;
 pub const CACHE: usize = 1;
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -32,9 +34,7 @@ pub fn lock_cluster() -> MutexGuard<'static, ()> {
 }
 
 pub fn report_missing_memory_access() {
-    // `eprintln!` would be captured, and hidden because the test passes.
-    let message = b"SKIPPED: access to the memory of enclaves needs root or CAP_SYS_PTRACE\n";
-    std::io::Write::write_all(&mut std::io::stderr(), message).unwrap();
+    skip_test("access to the memory of enclaves needs root or CAP_SYS_PTRACE");
 }
 
 pub struct Fixture {

@@ -5,6 +5,7 @@
 
 pub mod deployment;
 pub mod enclave;
+pub mod privileges;
 pub mod updates;
 
 use std::io::Write;
