@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use ramvault::Addresses;
 use ramvault_channel::ReleaseCertificate;
 use ramvault_enclave::control::CpuAffinity;
-use ramvault_protocol::{ArrayId, Genesis, MemberConfig};
+use ramvault_protocol::{ArrayId, Genesis, MemberConfig, NodeKey};
 use ramvault_transport::Address;
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,9 @@ pub struct MemberLayout {
     /// Set when `host` or `certificate` changes: see [`Layout::get_leave_margin`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leave_margin: Option<u8>,
+    /// The member that `move --dead` last gave up in this slot. It may be alive behind a partition.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub abandoned_member: Option<NodeKey>,
 }
 
 impl ArrayLayout {
@@ -132,6 +135,13 @@ impl Layout {
                 .collect()
         };
         list_members(self) == list_members(other)
+    }
+
+    /// Returns what the operator signs.
+    pub fn encode_signed_bytes(&self) -> Vec<u8> {
+        let Self { volume_id, generation, capacity, arrays, signer_cpus } = self;
+        serde_json::to_vec(&(volume_id, generation, capacity, arrays, signer_cpus))
+            .expect("a layout has no map")
     }
 
     /// Checks what indexing relies on.

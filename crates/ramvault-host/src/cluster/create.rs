@@ -183,6 +183,7 @@ impl HostSet {
                 certificate: build.certificate().clone(),
                 cpu_affinity: cpu_plan.as_ref().map(|plan| plan.get_affinity(founder.slot, genesis.geometry)),
                 leave_margin: None,
+                abandoned_member: None,
             });
             let (member_config, polling_us) = match role {
                 ArrayRole::Home => (options.member_config.clone(), 0),
