@@ -1,12 +1,14 @@
 //! A storage enclave: one thread that runs a `Member` between its sockets and its table memory.
 //! The host starts the `ramvault-enclave` binary and drives it through [`control`].
 
+mod available_memory;
 pub mod control;
 mod event_loop;
 mod memory;
 mod scheduling;
 mod service;
 
+pub use available_memory::read_available_bytes;
 pub use event_loop::run_enclave;
 pub use memory::{MAX_TABLE_BYTES, disable_core_dumps};
 pub use ramvault_codec::rely_on_zeroing_allocator;

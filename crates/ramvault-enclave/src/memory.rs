@@ -1,12 +1,12 @@
 //! Maps the table, and keeps the process's memory out of core dumps and swap.
 
-use std::path::Path;
-use std::{fs, io};
+use std::io;
 
 use memmap2::{Advice, MmapMut, MmapOptions};
 use rustix::mm::{MlockAllFlags, madvise, mlockall};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 
+use crate::available_memory::read_available_bytes;
 use crate::control::{MemoryLock, RequestError};
 
 /// The largest table: 32 GiB, about 76 million cells of the standard geometry.
@@ -114,24 +114,6 @@ impl TableRange {
             });
         }
     }
-}
-
-/// Returns the least of the machine's available memory and the limits of this process's cgroups (v2).
-fn read_available_bytes() -> Option<u64> {
-    let meminfo = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-    let machine_bytes = meminfo.lines().find_map(|line| {
-        Some(line.strip_prefix("MemAvailable:")?.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1024)
-    });
-    let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let cgroup = cgroups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
-    let cgroup_limits = Path::new(cgroup).ancestors().filter_map(|cgroup| {
-        fs::read_to_string(Path::new("/sys/fs/cgroup").join(cgroup).join("memory.max"))
-            .ok()?
-            .trim()
-            .parse()
-            .ok()
-    });
-    cgroup_limits.chain(machine_bytes).min()
 }
 
 /// Locks all current and future pages as they are touched, if the limit allows the heap to grow by

@@ -90,12 +90,9 @@ pub(crate) fn set_nice_offset(offset: i32) {
     }
 }
 
-/// Returns the memory that new processes can use without swapping, within the control group's limit.
+/// Returns the memory that new processes can use without swapping, within the limits of the host's cgroups.
 pub(crate) fn get_available_memory() -> u64 {
-    let Ok(mut system) = sysinfo::System::new() else { return 0 };
-    system.refresh_memory();
-    let cgroup_bytes = system.cgroup_limits().map(|limits| limits.total_memory.saturating_sub(limits.rss));
-    system.available_memory().min(cgroup_bytes.unwrap_or(u64::MAX))
+    ramvault_enclave::read_available_bytes().unwrap_or(0)
 }
 
 pub(crate) fn get_resident_bytes(pid: u32) -> Option<u64> {
