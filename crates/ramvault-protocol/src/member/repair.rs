@@ -45,6 +45,11 @@ impl Repair {
 }
 
 impl Member {
+    /// Returns true while any sector lacks intact shards or waits for repair. Such a member counts as down.
+    pub fn is_damaged(&self) -> bool {
+        self.repair.damaged_count() > 0
+    }
+
     /// Returns true if `sector` is now queued and was not before.
     pub(super) fn mark_damaged(&mut self, sector: SectorIndex) -> bool {
         let is_new = self.repair.damaged.len() < MAX_DAMAGED_SECTORS && self.repair.damaged.insert(sector);
