@@ -22,7 +22,9 @@ struct CommandLine {
 }
 
 fn main() -> ExitCode {
-    match CommandLine::parse().command.run() {
+    let result = CommandLine::parse().command.run();
+    ramvault_host::close_log();
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

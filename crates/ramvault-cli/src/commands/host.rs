@@ -33,6 +33,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let name = Deployment::load(&directory.get_deployment_path())?.get_host(&arguments.name)?.name.clone();
     let log_path = directory.get_log_path(&name);
     initialize_logging((!arguments.log_to_stderr).then_some(&log_path))?;
+    // The default hook blocks while standard error is a full pipe.
+    std::panic::set_hook(Box::new(|panic| tracing::error!(%panic, "a thread panicked")));
     let start_proxy = |rates| Proxy::start(ProxyConfig { rates, ..ProxyConfig::default() });
     let proxy = arguments.hostile.map(start_proxy).transpose()?;
     let host = Host::start(&directory, &name, proxy.map(|proxy| Arc::new(proxy) as _))?;

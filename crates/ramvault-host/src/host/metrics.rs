@@ -8,7 +8,6 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
-use tiny_http::{Header, Response, Server};
 
 use super::service::Service;
 use crate::{Layout, MemberState, SlotStatus};
@@ -49,19 +48,7 @@ const MEMBER_METRICS: [MemberMetric; 13] = [
 const TAMPER_COUNTERS: [(&str, &str); 3] =
     [("shard", "bad_tags"), ("stale_shard", "repair_hints"), ("frame", "tampered_count")];
 
-pub(super) fn serve_requests(server: &Server, service: &Service) {
-    let content_type =
-        Header::from_bytes("Content-Type", "text/plain; version=0.0.4").expect("the header is ASCII");
-    for request in server.incoming_requests() {
-        let response = match request.url() {
-            "/metrics" => Response::from_string(encode_metrics(service)).with_header(content_type.clone()),
-            _ => Response::from_string("expected GET /metrics\n").with_status_code(404),
-        };
-        request.respond(response).ok();
-    }
-}
-
-fn encode_metrics(service: &Service) -> String {
+pub(super) fn encode_metrics(service: &Service) -> String {
     let mut registry = Registry::with_prefix("ramvault");
     registry.register_collector(Box::new(Snapshot {
         layout: service.get_layout(),

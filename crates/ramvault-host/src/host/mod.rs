@@ -2,6 +2,7 @@
 
 mod listener;
 mod metrics;
+mod metrics_server;
 mod service;
 
 use std::fs::File;
@@ -11,8 +12,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use listener::accept_connections;
+use metrics_server::MetricsServer;
 use ramvault_transport::serve_relay_connection;
 use service::Service;
 
@@ -33,7 +35,6 @@ const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Host {
     service: Arc<Service>,
     listeners: Vec<Arc<TcpListener>>,
-    metrics_server: Option<Arc<tiny_http::Server>>,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
     _lock: File,
@@ -60,19 +61,16 @@ impl Host {
         let listener = bind_listener(address)?;
         let relay = config.get_relay(address.ip());
         let relay_listener = relay.as_ref().map(|relay| bind_listener(relay.address)).transpose()?;
-        let start_server = |address: &String| {
-            tiny_http::Server::http(address).map_err(|error| anyhow!("cannot listen on {address}: {error}"))
-        };
-        let metrics_server = config.metrics_address.as_ref().map(start_server).transpose()?.map(Arc::new);
+        let metrics_server = config.metrics_address.as_deref().map(MetricsServer::bind).transpose()?;
         let supervisor = Supervisor::new(directory, &config, address.ip(), translator)?;
         let service = Arc::new(Service::new(directory.clone(), deployment, config, supervisor)?);
         service.resume_slots()?;
         tracing::info!(name, %address, "host started");
 
         let is_stopping = Arc::new(AtomicBool::new(false));
-        let listeners = relay_listener.iter().chain([&listener]).cloned().collect();
-        let mut host =
-            Self { service, listeners, metrics_server, is_stopping, threads: Vec::new(), _lock: lock };
+        let metrics_listener = metrics_server.as_ref().map(MetricsServer::get_listener);
+        let listeners = relay_listener.iter().chain([&listener]).cloned().chain(metrics_listener).collect();
+        let mut host = Self { service, listeners, is_stopping, threads: Vec::new(), _lock: lock };
         host.spawn_task(move |service, is_stopping| {
             set_nice_offset(STATUS_NICE_OFFSET);
             let service = service.clone();
@@ -98,8 +96,11 @@ impl Host {
                 service.synchronize_layout();
             }
         });
-        if let Some(server) = host.metrics_server.clone() {
-            host.spawn_task(move |service, _| metrics::serve_requests(&server, service));
+        if let Some(server) = metrics_server {
+            host.spawn_task(move |service, is_stopping| {
+                let service = service.clone();
+                server.serve_requests(is_stopping, move || metrics::encode_metrics(&service));
+            });
         }
         Ok(host)
     }
@@ -123,7 +124,6 @@ impl Drop for Host {
     fn drop(&mut self) {
         self.is_stopping.store(true, Ordering::Relaxed);
         self.listeners.iter().for_each(|listener| shut_down_listener(listener));
-        self.metrics_server.iter().for_each(|server| server.unblock());
         for thread in self.threads.drain(..) {
             thread.thread().unpark();
             thread.join().ok();

@@ -2,6 +2,7 @@
 
 mod enclave;
 mod launcher;
+mod leave;
 mod refill_pacing;
 mod restart_limiter;
 mod slot;
@@ -15,6 +16,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 pub use enclave::Enclave;
 use launcher::Launcher;
+pub use leave::{LeaveCause, PendingLeave};
 use parking_lot::Mutex;
 use ramvault_channel::{MinReleaseOrder, PlatformKey, ReleaseCertificate};
 use ramvault_enclave::control::Request;

@@ -1,0 +1,37 @@
+//! What a slot's status says while its enclave is asked to leave.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LeaveCause {
+    /// The layout gives the slot to another host.
+    Moved,
+    /// The layout gives the slot another build or address on this host.
+    Replaced,
+    Drain,
+}
+
+/// A leave that the host requests until the enclave exits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingLeave {
+    pub cause: LeaveCause,
+    /// How many more voters the array must still be able to lose afterwards.
+    pub margin: u8,
+    /// Why the enclave has not left, if that is known.
+    pub obstacle: Option<String>,
+}
+
+impl fmt::Display for PendingLeave {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cause = match self.cause {
+            LeaveCause::Moved => "a move",
+            LeaveCause::Replaced => "a replacement",
+            LeaveCause::Drain => "a drain",
+        };
+        write!(formatter, "waits to leave for {cause}, with margin {}", self.margin)?;
+        self.obstacle.iter().try_for_each(|obstacle| write!(formatter, ": {obstacle}"))
+    }
+}
