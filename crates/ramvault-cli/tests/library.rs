@@ -205,7 +205,7 @@ fn attach_names_blank_members() {
     cluster.kill_members(&(0..13).map(|slot| (last_array, slot)).collect::<Vec<_>>());
     wait_until("attach reports 13 blank members", || {
         let error = cluster.attach_with_options(create_short_timeouts()).unwrap_err();
-        matches!(error, Error::Unavailable { cause: UnavailableCause::Array { cause, .. }, .. } if cause.blank_count == 13)
+        matches!(error, Error::Lost { cause: UnavailableCause::Array { cause, .. } } if cause.members.blank.len() == 13)
     });
 }
 

@@ -33,6 +33,9 @@ pub struct HostConfig {
     pub domain: String,
     /// `HOSTNAME:PORT` of the control listener. Enclaves listen on the same IP address.
     pub address: String,
+    /// Behind NAT, the `HOSTNAME:PORT` at which other machines reach `address`. They reach the enclaves and
+    /// the relay at its IP address, on unchanged ports.
+    pub advertised_address: Option<String>,
     /// The first and last port for enclaves. The kernel picks ports if this is absent.
     pub ports: Option<[u16; 2]>,
     /// The port of a relay, through which signers reach this host's members over one connection. On a network
@@ -52,6 +55,7 @@ impl Deployment {
             name: crate::local::LOCAL_HOST_NAME.to_owned(),
             domain: crate::local::LOCAL_HOST_NAME.to_owned(),
             address: address.to_string(),
+            advertised_address: None,
             ports: None,
             relay_port: None,
             metrics_address: Some(metrics_address.to_string()),
@@ -97,7 +101,8 @@ impl Deployment {
         for host in &self.hosts {
             host.validate().with_context(|| format!("host {:?}", host.name))?;
             ensure!(names.insert(&host.name), "host name {:?} is listed twice", host.name);
-            ensure!(addresses.insert(&host.address), "address {:?} is listed twice", host.address);
+            let address = host.get_public_address();
+            ensure!(addresses.insert(address), "address {address:?} is listed twice");
         }
         Ok(())
     }
@@ -106,6 +111,18 @@ impl Deployment {
 impl HostConfig {
     pub fn get_port_range(&self) -> Option<RangeInclusive<u16>> {
         self.ports.map(|[first, last]| first..=last)
+    }
+
+    /// Returns the `HOSTNAME:PORT` that commands and other hosts connect to.
+    pub fn get_public_address(&self) -> &str {
+        self.advertised_address.as_ref().unwrap_or(&self.address)
+    }
+
+    /// Returns the IP address at which others reach this host's enclaves, if it differs from the bound one.
+    pub fn resolve_advertised_ip(&self) -> Result<Option<IpAddr>> {
+        let Some(address) = &self.advertised_address else { return Ok(None) };
+        let context = || format!("cannot resolve advertised_address {address:?}");
+        Ok(Some(address.to_socket_addrs().with_context(context)?.next().with_context(context)?.ip()))
     }
 
     /// `ip` is the address of this host's members.
@@ -121,12 +138,14 @@ impl HostConfig {
     fn validate(&self) -> Result<()> {
         validate_name("name", &self.name)?;
         validate_name("domain", &self.domain)?;
-        validate_address("address", &self.address)?;
-        ensure!(
-            !self.address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()),
-            "address {:?} is a wildcard; expected the address that other machines connect to",
-            self.address
-        );
+        let advertised = self.advertised_address.iter().map(|address| ("advertised_address", address));
+        for (field, address) in advertised.chain([("address", &self.address)]) {
+            validate_address(field, address)?;
+            ensure!(
+                !address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()),
+                "{field} is {address:?}, a wildcard; expected one specific address"
+            );
+        }
         if let Some(metrics_address) = &self.metrics_address {
             validate_address("metrics_address", metrics_address)?;
         }
@@ -203,6 +222,11 @@ ports = [7401, 7600]
             (SAMPLE.replace("7600", "7000"), "ports is [7401, 7000]"),
             (format!("{SAMPLE}relay_port = 7500"), "relay_port is 7500"),
             (SAMPLE.replace("ports = [7401, 7600]", "relay_port = 7399"), "relay_port needs ports"),
+            (
+                format!("{SAMPLE}advertised_address = \"203.0.113.5\""),
+                "advertised_address is \"203.0.113.5\"",
+            ),
+            (format!("{SAMPLE}advertised_address = \"0.0.0.0:7400\""), "wildcard"),
             (duplicate, "\"a1\" is listed twice"),
         ] {
             let message = format!("{:#}", Deployment::parse(&text).unwrap_err());

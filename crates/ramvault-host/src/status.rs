@@ -154,6 +154,12 @@ impl SlotStatus {
     pub fn is_voter(&self) -> bool {
         self.report.state == MemberState::Voter
     }
+
+    /// Returns whether the member counts toward its array's `loss_tolerance`: it is a voter that its peers
+    /// reach, and has no damaged sector. Its host may be down.
+    pub fn is_healthy(&self) -> bool {
+        self.is_voter() && self.report.damaged_count == 0
+    }
 }
 
 impl ArrayStatus {
@@ -171,12 +177,24 @@ impl ArrayStatus {
             }
         }
         let voter_count = members.iter().filter(|member| member.is_voter()).count();
+        let healthy_count = members.iter().filter(|member| member.is_healthy()).count();
         let state = match voter_count {
-            count if count == members.len() => ArrayState::Healthy,
+            _ if healthy_count == members.len() => ArrayState::Healthy,
             count if count >= data_count => ArrayState::Degraded,
             _ => ArrayState::Unavailable,
         };
-        Self { role, state, loss_tolerance: voter_count as i32 - data_count as i32, members }
+        Self { role, state, loss_tolerance: healthy_count as i32 - data_count as i32, members }
+    }
+
+    pub fn count_healthy(&self) -> usize {
+        self.members.iter().filter(|member| member.is_healthy()).count()
+    }
+
+    /// Returns the segment in which the occupant of `slot` joined, by the newest record that a member reports.
+    pub fn find_join_segment(&self, slot: u8) -> Option<u64> {
+        let newest =
+            self.members.iter().max_by_key(|member| (member.report.segment, !member.report.is_blank))?;
+        *newest.report.join_segments.get(usize::from(slot))?
     }
 
     pub fn count_voters(&self) -> usize {
@@ -185,7 +203,7 @@ impl ArrayStatus {
 
     /// Returns the `loss_tolerance` that remains without the hosts for which `is_lost` is true.
     pub fn get_tolerance_without(&self, is_lost: impl Fn(&str) -> bool) -> i32 {
-        let lost_voters = self.members.iter().filter(|member| member.is_voter() && is_lost(&member.host));
+        let lost_voters = self.members.iter().filter(|member| member.is_healthy() && is_lost(&member.host));
         self.loss_tolerance - lost_voters.count() as i32
     }
 }
@@ -238,7 +256,7 @@ impl ClusterStatus {
     pub fn can_rule_out_signer(&self) -> bool {
         let cache = self.arrays.iter().find(|array| array.role == ArrayRole::Cache);
         cache.or(self.arrays.first()).is_some_and(|array| {
-            let read_quorum = array.count_voters() as i32 - array.loss_tolerance;
+            let read_quorum = array.count_healthy() as i32 - array.loss_tolerance;
             let silent =
                 array.members.iter().filter(|member| member.report.state == MemberState::Unreachable);
             (silent.count() as i32) < read_quorum

@@ -1,11 +1,12 @@
 //! What the volume asks of an array's writer, and what the writer reports back.
 
+use std::fmt;
 use std::sync::Arc;
 
 use ramvault_codec::SecretBytes;
 use smallvec::SmallVec;
 
-use crate::{Epoch, SectorIndex};
+use crate::{Epoch, SectorIndex, Slot, SlotSet};
 
 /// The content of one array sector before encryption.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +61,8 @@ pub enum ArrayEvent {
     },
     /// Reported on each change, also while attaching. An array starts as available.
     Availability(Result<(), Unavailability>),
+    /// Reported on each change, also while the array is available. It only explains a timeout.
+    Members(MemberStates),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,17 +80,70 @@ pub enum ReadError {
     Corrupt,
 }
 
+/// What the writer knows of each slot. A slot that is in none of the first four sets is unreachable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MemberStates {
+    pub voters: SlotSet,
+    pub refilling: SlotSet,
+    /// An enclave that no record lists answers instead of the member.
+    pub blank: SlotSet,
+    pub vacant: SlotSet,
+    /// Voters that have left a message unanswered, or a committed write unapplied, for `stall_timeout`.
+    pub late: SlotSet,
+    pub slot_count: u8,
+}
+
+impl MemberStates {
+    pub fn get_unreachable_slots(&self) -> SlotSet {
+        let known = self.voters.union(self.refilling).union(self.blank).union(self.vacant);
+        (0..self.slot_count).map(Slot).filter(|&slot| !known.contains(slot)).collect()
+    }
+
+    /// Returns whether every slot has a voter that is not late.
+    pub fn is_healthy(&self) -> bool {
+        self.voters.difference(self.late).len() == usize::from(self.slot_count)
+    }
+}
+
+/// Names each slot that is not a punctual voter, with the cause.
+impl fmt::Display for MemberStates {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_healthy() {
+            return formatter.write_str("no member is known to be late");
+        }
+        let causes = [
+            (self.blank, "restarted blank"),
+            (self.refilling, "refilling"),
+            (self.vacant, "vacant"),
+            (self.get_unreachable_slots(), "unreachable"),
+            (self.late, "late"),
+        ];
+        for (index, (slots, cause)) in causes.iter().filter(|(slots, _)| !slots.is_empty()).enumerate() {
+            let slots: Vec<_> = slots.iter().map(Slot::index).collect();
+            write!(formatter, "{}slots {slots:?} {cause}", if index == 0 { "" } else { ", " })?;
+        }
+        Ok(())
+    }
+}
+
 /// Why an array cannot prove freshness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "{voter_count} of {slot_count} members answer as voters and {required_count} must answer in time \
-     ({blank_count} restarted blank, {refilling_count} refilling, {unreachable_count} unreachable)"
+    "{} of {} members answer as voters and {required_count} must answer in time ({members})",
+    members.voters.len(),
+    members.slot_count
 )]
 pub struct Unavailability {
-    pub slot_count: u8,
+    pub members: MemberStates,
     pub required_count: u8,
-    pub voter_count: u8,
-    pub blank_count: u8,
-    pub refilling_count: u8,
-    pub unreachable_count: u8,
+    /// The slots that cannot vote again without a refill. A silent member is never one of them.
+    pub lost_slots: SlotSet,
+}
+
+impl Unavailability {
+    /// Returns whether too few voters remain for a refill, so that the array can never serve again. A
+    /// hostile host can fake this, so nothing that destroys data may depend on it.
+    pub fn is_lost(&self) -> bool {
+        self.lost_slots.len() + usize::from(self.required_count) > usize::from(self.members.slot_count)
+    }
 }

@@ -15,7 +15,9 @@ mod shard_batch;
 pub mod volume;
 mod writer;
 
-pub use array_interface::{ArrayCommand, ArrayEvent, Plaintext, ReadError, StoredValue, Unavailability};
+pub use array_interface::{
+    ArrayCommand, ArrayEvent, MemberStates, Plaintext, ReadError, StoredValue, Unavailability,
+};
 pub use identifiers::{
     ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,
     Timestamp, Version,

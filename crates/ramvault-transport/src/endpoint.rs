@@ -252,6 +252,11 @@ impl Endpoint {
         self.routes.iter().any(|route| route.key == key)
     }
 
+    /// Returns the slot that `key` was assigned, if it is an enclave with an established session.
+    pub fn find_assigned_slot(&self, key: NodeKey) -> Option<Slot> {
+        self.routes.iter().find(|route| route.key == key)?.remote.slot
+    }
+
     /// Returns whether an enclave that was assigned `slot` has an established session.
     pub fn is_connected(&self, slot: Slot) -> bool {
         self.get_slot_routes(slot).next().is_some()

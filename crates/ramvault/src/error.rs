@@ -29,10 +29,17 @@ pub enum Error {
     /// An array cannot prove freshness, or did not answer in time. Retry later.
     #[error("unavailable: {cause}{connection_failures}")]
     Unavailable {
-        /// The array and its voter count, or the timeout.
+        /// The array, and each of its members that does not answer as a voter.
         cause: UnavailableCause,
         /// Why members of that array have no session with this signer.
         connection_failures: ConnectionFailures,
+    },
+    /// So many members of an array have lost their shards that it can never serve again. Do not retry.
+    /// A hostile host can fake this, so destroy nothing because of it.
+    #[error("lost, and permanently unavailable: {cause}")]
+    Lost {
+        /// The array, and each of its members that does not answer as a voter.
+        cause: UnavailableCause,
     },
     /// A limit on open operations is reached. Retry after some have finished.
     #[error("overloaded: {cause}")]
@@ -94,6 +101,7 @@ impl From<VolumeError> for Error {
         match error {
             VolumeError::Conflict { sector, expected, actual } => Self::Conflict { sector, expected, actual },
             VolumeError::Fenced { epoch } => Self::Fenced { epoch },
+            VolumeError::Unavailable(cause) if cause.is_lost() => Self::Lost { cause },
             VolumeError::Unavailable(cause) => {
                 Self::Unavailable { cause, connection_failures: ConnectionFailures::default() }
             }

@@ -51,7 +51,9 @@ pub use ramvault_protocol::volume::{
     ArrayName, Corruption, InvalidArgument, MAX_BATCH_SECTORS, Overload, UnavailableCause, UnknownCause,
     VolumeVersion as Version, WriteRouting,
 };
-pub use ramvault_protocol::{Genesis, NodeKey, Release, SparePolicy, WriterConfig};
+pub use ramvault_protocol::{
+    Genesis, MemberStates, NodeKey, Release, SlotSet, SparePolicy, Unavailability, WriterConfig,
+};
 pub use ramvault_transport::{Address, Relay};
 
 pub use addresses::Addresses;

@@ -30,6 +30,8 @@ pub struct MetricsSnapshot {
     pub fenced_count: u64,
     /// Operations that failed with [`Error::Unavailable`].
     pub unavailable_count: u64,
+    /// Operations that failed with [`Error::Lost`].
+    pub lost_count: u64,
     /// Operations that failed with [`Error::Overloaded`].
     pub overloaded_count: u64,
     /// Operations that failed with [`Error::OutcomeUnknown`].
@@ -111,6 +113,7 @@ impl Metrics {
             Error::Conflict { .. } => &mut counters.conflict_count,
             Error::Fenced { .. } => &mut counters.fenced_count,
             Error::Unavailable { .. } => &mut counters.unavailable_count,
+            Error::Lost { .. } => &mut counters.lost_count,
             Error::Overloaded { .. } => &mut counters.overloaded_count,
             Error::OutcomeUnknown { .. } => &mut counters.outcome_unknown_count,
             Error::Corrupt { .. } => &mut counters.corrupt_count,

@@ -62,7 +62,7 @@ fn classify_error(error: &Error) -> Outcome {
         Error::OutcomeUnknown { .. } => return Outcome::Unknown,
         Error::Conflict { .. } => Refusal::Conflict,
         Error::Fenced { .. } => Refusal::Fenced,
-        Error::Unavailable { .. } => Refusal::Unavailable,
+        Error::Unavailable { .. } | Error::Lost { .. } => Refusal::Unavailable,
         Error::Overloaded { .. } => Refusal::Overloaded,
         Error::Corrupt { .. } => Refusal::Corrupt,
         Error::InvalidArgument(_) => Refusal::InvalidArgument,

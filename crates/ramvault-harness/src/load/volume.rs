@@ -191,6 +191,7 @@ fn get_error_kind(error: &Error) -> &'static str {
         Error::Conflict { .. } => "conflict",
         Error::Fenced { .. } => "fenced",
         Error::Unavailable { .. } => "unavailable",
+        Error::Lost { .. } => "lost",
         Error::Overloaded { .. } => "overloaded",
         Error::OutcomeUnknown { .. } => "outcome_unknown",
         Error::Corrupt { .. } => "corrupt",

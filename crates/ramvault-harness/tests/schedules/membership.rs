@@ -78,7 +78,7 @@ fn thirteen_blank_enclaves_refuse_instead_of_serving_empty_sectors() {
         assert!(!script.is_attached(successor));
         assert!(blanks.iter().all(|&blank| script.get_status(blank).role == Role::Blank));
         assert!(script.iter_events(successor).any(|event| {
-            matches!(event, ArrayEvent::Availability(Err(cause)) if (cause.voter_count, cause.blank_count) == (0, 13))
+            matches!(event, ArrayEvent::Availability(Err(cause)) if cause.is_lost() && (cause.members.voters.len(), cause.members.blank.len()) == (0, 13))
         }));
 
         // A second creation gives a working array, but with another id, to which its sessions are bound.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::scheduler::{Step, Target};
 use super::{
     Body, HomeLocation, InvalidArgument, MAX_BATCH_SECTORS, Operation, OperationId, Overload, SectorWrite,
-    UnavailableCause, UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus,
+    UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus,
 };
 use crate::Timestamp;
 
@@ -65,9 +65,7 @@ impl<C> VolumeState<C> {
         if !self.scheduler.is_open(id) || !matches!(self.scheduler[id].step, Step::AwaitDecision) {
             let error = match &self.status {
                 VolumeStatus::Failed(error) => error.clone(),
-                _ => VolumeError::Unavailable(UnavailableCause::Timeout {
-                    timeout: self.config.operation_timeout,
-                }),
+                _ => VolumeError::Unavailable(self.describe_timeout(self.layout.deciding_array())),
             };
             return self.push_completion(context, Err(error));
         }

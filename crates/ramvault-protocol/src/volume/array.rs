@@ -6,7 +6,7 @@ use super::barrier::Barrier;
 use super::sectors::{EntryKey, WritePosition};
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
 pub(super) use crate::array_interface::ArrayWrites;
-use crate::{ArrayCommand, Timestamp, Unavailability};
+use crate::{ArrayCommand, MemberStates, Timestamp, Unavailability};
 
 pub(super) enum WriteKind {
     /// A caller's write to a line.
@@ -32,6 +32,8 @@ pub(super) struct ArrayState {
     pub unavailability: Option<Unavailability>,
     /// Whether that report came after the attach. An earlier one may only mean "still connecting".
     pub is_refusing: bool,
+    /// The writer's last report, which explains a timeout.
+    pub members: MemberStates,
     /// Operations that wait until this home and the volume are attached.
     pub attach_waiters: Vec<OperationId>,
     pub commits: Barrier,

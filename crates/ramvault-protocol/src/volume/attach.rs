@@ -133,10 +133,8 @@ impl<C> VolumeState<C> {
 
     /// Why `array` refuses operations: the cause that its writer reported, or else a missed attach.
     pub(super) fn explain_unavailability(&self, array: usize) -> UnavailableCause {
-        self.get_reported_cause(array).unwrap_or(UnavailableCause::AttachTimeout {
-            array: self.layout.get_array_name(array),
-            timeout: self.config.attach_timeout,
-        })
+        self.get_reported_cause(array)
+            .unwrap_or_else(|| self.describe_attach_timeout(array, self.config.attach_timeout))
     }
 
     pub(super) fn expire_attach(&mut self) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use thiserror::Error;
 
 use super::{ArrayName, VolumeVersion};
-use crate::{Epoch, Unavailability};
+use crate::{Epoch, MemberStates, Unavailability};
 
 /// After every variant but `OutcomeUnknown`, the operation had no effect and never will.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -33,10 +33,23 @@ pub enum VolumeError {
 pub enum UnavailableCause {
     #[error("{array}: {cause}")]
     Array { array: ArrayName, cause: Unavailability },
-    #[error("{array} did not attach within {timeout:?}")]
-    AttachTimeout { array: ArrayName, timeout: Duration },
-    #[error("the operation did not finish within {timeout:?}")]
-    Timeout { timeout: Duration },
+    #[error("{array} did not attach within {timeout:?} ({members})")]
+    AttachTimeout { array: ArrayName, timeout: Duration, members: MemberStates },
+    #[error("{array}: the operation did not finish within {timeout:?} ({members})")]
+    Timeout { array: ArrayName, timeout: Duration, members: MemberStates },
+}
+
+impl UnavailableCause {
+    pub fn get_array(&self) -> ArrayName {
+        let (Self::Array { array, .. } | Self::AttachTimeout { array, .. } | Self::Timeout { array, .. }) =
+            self;
+        *array
+    }
+
+    /// See [`Unavailability::is_lost`].
+    pub fn is_lost(&self) -> bool {
+        matches!(self, Self::Array { cause, .. } if cause.is_lost())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]

@@ -160,6 +160,7 @@ impl<C> VolumeState<C> {
                 self.handle_line_read(array, token, result);
             }
             ArrayEvent::Read { token, result } => self.handle_home_read(token, result),
+            ArrayEvent::Members(members) => self.arrays[array].members = members,
             ArrayEvent::Availability(availability) => {
                 let state = &mut self.arrays[array];
                 state.is_refusing = state.is_attached && availability.is_err();

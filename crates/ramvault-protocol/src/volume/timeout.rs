@@ -1,7 +1,9 @@
 //! Timers. A timeout ends an operation but not its write, which stays open until the array commits it.
 
-use super::scheduler::OpenOperation;
-use super::{Overload, UnavailableCause, UnknownCause, VolumeError, VolumeState, VolumeStatus};
+use std::time::Duration;
+
+use super::scheduler::{OpenOperation, Step};
+use super::{Outcome, Overload, UnavailableCause, UnknownCause, VolumeError, VolumeState, VolumeStatus};
 use crate::Timestamp;
 use crate::backoff::{find_earliest, is_due};
 
@@ -70,22 +72,39 @@ impl<C> VolumeState<C> {
     fn explain_timeout(&self, operation: &OpenOperation<C>) -> VolumeError {
         let timeout = self.config.operation_timeout;
         let homes = operation.targets.iter().map(|target| self.sectors[target.entry].location.home);
-        let cause = [self.layout.deciding_array()].into_iter().chain(homes).find_map(|array| {
+        let arrays = [self.layout.deciding_array()].into_iter().chain(homes);
+        let cause = arrays.clone().find_map(|array| {
             self.get_reported_cause(array).or_else(|| {
-                let name = self.layout.get_array_name(array);
-                (!self.arrays[array].is_attached)
-                    .then_some(UnavailableCause::AttachTimeout { array: name, timeout })
+                (!self.arrays[array].is_attached).then(|| self.describe_attach_timeout(array, timeout))
             })
         });
         if cause.is_none() && operation.is_waiting_for_lines && !operation.is_sent {
             return VolumeError::Overloaded(Overload::CacheLines { timeout });
         }
-        let cause = cause.unwrap_or(UnavailableCause::Timeout { timeout });
+        let cause = cause.unwrap_or_else(|| {
+            let is_erasure = matches!(operation.step, Step::Complete(Ok(Outcome::Erased)));
+            // An array with a late member comes first, and a `wait_erased` waits only for open stable waits.
+            let slowest = arrays.min_by_key(|&array| {
+                let state = &self.arrays[array];
+                (is_erasure && state.stable_waits.get_open_count() == 0, state.members.is_healthy())
+            });
+            self.describe_timeout(slowest.unwrap_or(self.layout.deciding_array()))
+        });
         if operation.is_sent {
             VolumeError::OutcomeUnknown(UnknownCause::Timeout(cause))
         } else {
             VolumeError::Unavailable(cause)
         }
+    }
+
+    pub(super) fn describe_timeout(&self, array: usize) -> UnavailableCause {
+        let (timeout, members) = (self.config.operation_timeout, self.arrays[array].members);
+        UnavailableCause::Timeout { array: self.layout.get_array_name(array), timeout, members }
+    }
+
+    pub(super) fn describe_attach_timeout(&self, array: usize, timeout: Duration) -> UnavailableCause {
+        let members = self.arrays[array].members;
+        UnavailableCause::AttachTimeout { array: self.layout.get_array_name(array), timeout, members }
     }
 
     pub(super) fn get_reported_cause(&self, array: usize) -> Option<UnavailableCause> {

@@ -139,7 +139,12 @@ mod tests {
             let body = Body::Record(Arc::new(Record { start: Version(start), ..record.clone() }));
             writer.handle_message(now, sender, Message { segment, body });
             writer.flush(now);
-            assert_eq!(writer.poll_event(), expected, "start {start}");
+            let mut events = std::iter::from_fn(|| writer.poll_event());
+            assert_eq!(
+                events.find(|event| !matches!(event, ArrayEvent::Members(_))),
+                expected,
+                "start {start}"
+            );
         }
     }
 }

@@ -1,28 +1,45 @@
 //! Tells whether enough voters answer, and if not, why.
 
 use super::ArrayWriter;
-use crate::{ArrayEvent, NodeKey, SlotSet, Timestamp, Unavailability};
+use crate::{ArrayEvent, MemberStates, NodeKey, Segment, Slot, SlotSet, Timestamp, Unavailability, Version};
+
+/// The last enclave of a slot that answered that no record lists it.
+struct BlankAnswer {
+    slot: Slot,
+    key: NodeKey,
+    /// When it answered, and the segment that both sides knew then.
+    received: Option<(Timestamp, Segment)>,
+}
 
 #[derive(Default)]
 pub(super) struct Availability {
-    /// Enclaves that answered that no record lists them, with the time of the last such answer.
-    blanks: Vec<(NodeKey, Timestamp)>,
+    /// At most one per slot.
+    blanks: Vec<BlankAnswer>,
     quorum_lost_since: Option<Timestamp>,
+    /// The version that the oldest `WaitStable` waits for, and since when.
+    stable_wait: Option<(Version, Timestamp)>,
     reported: Option<Unavailability>,
+    reported_members: MemberStates,
     pub deadline: Option<Timestamp>,
 }
 
 impl Availability {
-    pub fn record_blank(&mut self, key: NodeKey, now: Timestamp, slot_count: usize) {
-        self.blanks.retain(|&(blank, _)| blank != key);
-        if self.blanks.len() == slot_count {
-            self.blanks.remove(0);
+    pub fn record_blank(&mut self, key: NodeKey, now: Timestamp, segment: Segment) {
+        if let Some(blank) = self.blanks.iter_mut().find(|blank| blank.key == key) {
+            blank.received = Some((now, segment));
         }
-        self.blanks.push((key, now));
     }
 }
 
 impl ArrayWriter {
+    /// Call before a `Blank` message from `key`, with the slot that its session names. The message has none.
+    pub fn record_assigned_slot(&mut self, key: NodeKey, slot: Slot) {
+        if slot.index() < self.links.len() {
+            self.availability.blanks.retain(|blank| blank.slot != slot && blank.key != key);
+            self.availability.blanks.push(BlankAnswer { slot, key, received: None });
+        }
+    }
+
     fn find_reachable_slots(&self) -> SlotSet {
         self.select_slots(|link| {
             link.has_answered && !link.is_silent(self.now, self.config.unreachable_timeout)
@@ -38,28 +55,57 @@ impl ArrayWriter {
         self.count_reachable_voters() >= self.geometry.read_quorum()
     }
 
+    fn describe_members(&self) -> MemberStates {
+        let (config, slot_count) = (&self.config, self.links.len() as u8);
+        let reachable = self.find_reachable_slots();
+        let voters = reachable.intersection(self.select_slots(|link| link.is_voter));
+        let is_current = |(time, segment): (Timestamp, Segment)| {
+            self.now < time + config.unreachable_timeout && segment == self.record.segment
+        };
+        let blanks = self.availability.blanks.iter().filter(|blank| blank.received.is_some_and(is_current));
+        let blank = blanks.map(|blank| blank.slot).collect::<SlotSet>().difference(reachable);
+        let overdue_wait =
+            self.availability.stable_wait.filter(|(_, since)| *since + config.stall_timeout <= self.now);
+        let awaited_version = overdue_wait.map_or(Version(0), |(version, _)| version.min(self.log.commit));
+        let late = self.select_slots(|link| {
+            link.is_silent(self.now, config.stall_timeout) || link.tally.applied < awaited_version
+        });
+        let slots: SlotSet = (0..slot_count).map(Slot).collect();
+        MemberStates {
+            voters,
+            refilling: reachable.difference(voters),
+            blank,
+            vacant: slots.difference(self.record.get_occupied_slots()).difference(blank),
+            late: late.intersection(voters),
+            slot_count,
+        }
+    }
+
     pub(super) fn describe_unavailability(&self) -> Unavailability {
-        let (slot_count, reachable_count) = (self.links.len(), self.find_reachable_slots().len());
-        let voter_count = self.count_reachable_voters();
-        let is_recent =
-            |&&(_, time): &&(NodeKey, Timestamp)| self.now < time + self.config.unreachable_timeout;
-        let blank_count =
-            self.availability.blanks.iter().filter(is_recent).count().min(slot_count - reachable_count);
-        Unavailability {
-            slot_count: slot_count as u8,
-            required_count: self.geometry.read_quorum() as u8,
-            voter_count: voter_count as u8,
-            blank_count: blank_count as u8,
-            refilling_count: (reachable_count - voter_count) as u8,
-            unreachable_count: (slot_count - reachable_count - blank_count) as u8,
+        let members = self.describe_members();
+        // With fewer answers, a later record could have refilled the slot without this writer's knowledge.
+        let is_record_current = members.voters.len() >= self.geometry.confirm_quorum();
+        let lost_slots = if is_record_current { members.blank.union(members.vacant) } else { members.blank };
+        Unavailability { members, required_count: self.geometry.read_quorum() as u8, lost_slots }
+    }
+
+    fn report_members(&mut self) {
+        let awaited_version = self.waiters.stable.front().map(|(version, _)| *version);
+        if awaited_version != self.availability.stable_wait.map(|(version, _)| version) {
+            self.availability.stable_wait = awaited_version.map(|version| (version, self.now));
+        }
+        let members = self.describe_members();
+        if members != std::mem::replace(&mut self.availability.reported_members, members) {
+            self.events.push_back(ArrayEvent::Members(members));
         }
     }
 
     /// A lost read quorum is reported only after `unreachable_timeout`, so that a seal or a reconnection
     /// refuses no operation.
     pub(super) fn update_availability(&mut self) {
+        self.report_members();
         let (mut cause, mut deadline) = (None, None);
-        if self.has_read_quorum() {
+        if self.availability.reported_members.voters.len() >= self.geometry.read_quorum() {
             self.availability.quorum_lost_since = None;
         } else {
             let report_time = *self.availability.quorum_lost_since.get_or_insert(self.now)

@@ -168,7 +168,7 @@ impl ArrayWriter {
             (_, Body::Record(record)) => self.learn_record(record),
             _ if segment < self.record.segment => self.send(sender, Body::Record(self.record.clone())),
             _ if segment > self.record.segment => self.send(sender, Body::GetRecord),
-            (None, Body::Blank) => self.availability.record_blank(member.key, now, self.links.len()),
+            (None, Body::Blank) => self.availability.record_blank(member.key, now, segment),
             (None, _) => {}
             (Some(slot), body) => {
                 self.links[slot.index()].record_answer(body.get_progress());

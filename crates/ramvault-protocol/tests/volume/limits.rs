@@ -14,7 +14,7 @@ use crate::model::UNAVAILABILITY;
 use crate::world::{CACHE, SECOND, World, create_world};
 
 fn create_unavailable_error(array: ArrayName) -> VolumeError {
-    VolumeError::Unavailable(UnavailableCause::Array { array, cause: UNAVAILABILITY })
+    VolumeError::Unavailable(UnavailableCause::Array { array, cause: *UNAVAILABILITY })
 }
 
 #[test]
@@ -85,7 +85,7 @@ fn a_silent_home_cannot_fill_the_cache_array() {
 fn an_unavailable_home_refuses_only_its_own_sectors_with_the_cause() {
     let mut world = create_world(WriteRouting::Automatic);
     let signer = world.attach_signer();
-    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(UNAVAILABILITY)));
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
     let writes = [0, 1].map(|home| world.write(signer, world.find_sectors(home)[0]));
     assert_eq!(world.get_result(writes[1]), Some(&Err(create_unavailable_error(ArrayName::Home(1)))));
 
@@ -100,7 +100,7 @@ fn an_array_that_never_attaches_is_reported_with_the_cause() {
     let mut world = create_world(WriteRouting::Automatic);
     let (signer, sector) = (world.start_signer(), world.find_sectors(1)[0]);
     world.run_arrays(signer, &[0, CACHE]);
-    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(UNAVAILABILITY)));
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
     let waiting = world.write(signer, sector);
     assert_eq!(world.get_result(waiting), None);
     world.advance_time(signer, 9 * SECOND);
@@ -109,7 +109,7 @@ fn an_array_that_never_attaches_is_reported_with_the_cause() {
     }
 
     let successor = world.start_signer();
-    world.deliver_event(successor, CACHE, ArrayEvent::Availability(Err(UNAVAILABILITY)));
+    world.deliver_event(successor, CACHE, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
     world.advance_time(successor, 9 * SECOND);
     let expected = VolumeStatus::Failed(create_unavailable_error(ArrayName::Cache));
     assert_eq!(world.signers[successor].state.get_status(), &expected);

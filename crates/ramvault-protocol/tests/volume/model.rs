@@ -2,17 +2,18 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::LazyLock;
 
-use ramvault_protocol::{ArrayCommand, ArrayEvent, Epoch, Plaintext, ReadError, StoredValue, Unavailability};
-
-pub const UNAVAILABILITY: Unavailability = Unavailability {
-    slot_count: 13,
-    required_count: 10,
-    voter_count: 9,
-    blank_count: 4,
-    refilling_count: 0,
-    unreachable_count: 0,
+use ramvault_protocol::{
+    ArrayCommand, ArrayEvent, Epoch, MemberStates, Plaintext, ReadError, SlotSet, StoredValue, Unavailability,
 };
+
+/// An array of which no member answers.
+pub static UNAVAILABILITY: LazyLock<Unavailability> = LazyLock::new(|| Unavailability {
+    members: MemberStates { slot_count: 13, ..MemberStates::default() },
+    required_count: 10,
+    lost_slots: SlotSet::default(),
+});
 
 pub struct ModelArray {
     pub owner_epoch: Epoch,

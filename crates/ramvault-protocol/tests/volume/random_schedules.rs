@@ -113,10 +113,10 @@ impl Schedule {
                 self.world.updates.retain(|update| self.live_signers.contains(&update.signer));
                 self.live_signers.push(self.world.start_signer());
             }
-            4 => self.world.deliver_event(signer, array, ArrayEvent::Availability(Err(UNAVAILABILITY))),
+            4 => self.world.deliver_event(signer, array, ArrayEvent::Availability(Err(*UNAVAILABILITY))),
             5 => {
                 let index = self.random.random_range(0..self.world.arrays[array].cells.len() as u32);
-                let errors = [ReadError::Corrupt, ReadError::Unavailable(UNAVAILABILITY)];
+                let errors = [ReadError::Corrupt, ReadError::Unavailable(*UNAVAILABILITY)];
                 self.world.arrays[array].read_fault =
                     Some((index, *errors.choose(&mut self.random).unwrap()));
             }

@@ -1,6 +1,7 @@
 //! One array's writer, joined to its sockets.
 
-use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayWriter, Slot, Timestamp};
+use ramvault_protocol::message::Body;
+use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayWriter, Peer, Slot, Timestamp};
 use ramvault_transport::{Endpoint, EndpointEvent};
 
 use super::senders::{FinishedJob, Job, SenderPool};
@@ -74,7 +75,14 @@ impl ArrayConnection {
         while let Some(event) = self.endpoint.poll_event(now) {
             self.have_links_changed |= !matches!(event, EndpointEvent::Message { .. });
             match event {
-                EndpointEvent::Message { from, message } => self.writer.handle_message(now, from, message),
+                EndpointEvent::Message { from, message } => {
+                    if let (Peer::Member(enclave), Body::Blank) = (from, &message.body)
+                        && let Some(slot) = self.endpoint.find_assigned_slot(enclave.key)
+                    {
+                        self.writer.record_assigned_slot(enclave.key, slot);
+                    }
+                    self.writer.handle_message(now, from, message);
+                }
                 EndpointEvent::Connected(slot) => self.writer.handle_connect(now, slot),
                 EndpointEvent::Disconnected(slot) => self.writer.handle_disconnect(now, slot),
                 EndpointEvent::Refused { .. } => {}

@@ -11,7 +11,7 @@ use super::inputs::{Inputs, Request, Submission};
 use super::lifecycle::{CloseSender, Lifecycle};
 use super::results::{AttachSender, Results};
 use crate::metrics::Metrics;
-use crate::{ArrayName, ConnectionFailures, Error, UnavailableCause};
+use crate::{ArrayName, ConnectionFailures, Error};
 
 /// What one prefetch loads must stay in the first-level cache.
 const PREFETCH_CHUNK_LENGTH: usize = 32;
@@ -72,11 +72,8 @@ impl SharedState {
     /// Counts `error`, and adds what the transport knows about its cause.
     pub fn report_error(&mut self, error: VolumeError) -> Error {
         let mut error = Error::from(error);
-        if let Error::Unavailable { cause, connection_failures } = &mut error
-            && let UnavailableCause::Array { array, .. } | UnavailableCause::AttachTimeout { array, .. } =
-                cause
-        {
-            let index = match *array {
+        if let Error::Unavailable { cause, connection_failures } = &mut error {
+            let index = match cause.get_array() {
                 ArrayName::Home(index) => index,
                 ArrayName::Cache => self.links.len() - 1,
             };

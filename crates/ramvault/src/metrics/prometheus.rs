@@ -32,6 +32,7 @@ impl Metrics {
             ("conflict", counters.conflict_count),
             ("fenced", counters.fenced_count),
             ("unavailable", counters.unavailable_count),
+            ("lost", counters.lost_count),
             ("overloaded", counters.overloaded_count),
             ("outcome_unknown", counters.outcome_unknown_count),
             ("corrupt", counters.corrupt_count),

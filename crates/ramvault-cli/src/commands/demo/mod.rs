@@ -116,7 +116,7 @@ impl Demo {
         match self.attach_volume(REFUSAL_TIMEOUT).and_then(|volume| Ok(volume.read(0).wait()?)) {
             Ok(_) => bail!("a read succeeded after {lost_count} simultaneous losses"),
             Err(error) => match error.downcast::<Error>()? {
-                error @ Error::Unavailable { .. } => spinner.suspend(|| {
+                error @ (Error::Unavailable { .. } | Error::Lost { .. }) => spinner.suspend(|| {
                     let step = format!("Killed {lost_count} at once, above the limit");
                     println!("{step:40} reads refuse, and never return old data:\n    {error}");
                     Ok(())

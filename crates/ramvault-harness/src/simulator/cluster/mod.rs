@@ -272,7 +272,7 @@ impl Cluster {
             "{} -> {} @{} {:?}",
             self.nodes[from.0], self.nodes[to.0], message.segment, message.body
         ));
-        let peer = self.nodes[from.0].peer;
+        let (peer, sender_slot) = (self.nodes[from.0].peer, self.nodes[from.0].get_slot());
         let node = &mut self.nodes[to.0];
         let now = node.clock.get_time(self.now);
         node.may_store_shards |= match &message.body {
@@ -283,7 +283,12 @@ impl Cluster {
         };
         match &mut node.process {
             Process::Member { member, .. } => member.handle_message(now, peer, message),
-            Process::Writer(writer) => writer.handle_message(now, peer, message),
+            Process::Writer(writer) => {
+                if let (Body::Blank, Some(slot)) = (&message.body, sender_slot) {
+                    writer.record_assigned_slot(from.get_key(), slot);
+                }
+                writer.handle_message(now, peer, message);
+            }
         }
         self.finish_input(to);
     }

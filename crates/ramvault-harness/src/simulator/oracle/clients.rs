@@ -141,7 +141,7 @@ impl WriterHistory {
                     check_read(log, sector, submission.commit, value);
                 }
             }
-            ArrayEvent::Availability(_) => {}
+            ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}
         }
         None
     }
