@@ -54,7 +54,8 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// This build's versions. A release that adds a version keeps the previous one for one release.
-    pub const SUPPORTED: Self = Self { min: 1, max: 1 };
+    pub const SUPPORTED: Self =
+        Self { min: ramvault_protocol::MIN_PROTOCOL_VERSION, max: ramvault_protocol::PROTOCOL_VERSION };
 
     /// Returns the highest version in both ranges.
     pub fn negotiate_version(self, other: Self) -> Option<u16> {

@@ -11,7 +11,7 @@ use std::fmt;
 use std::time::Duration;
 
 use ramvault_channel::{Evidence, MinReleaseOrder, Refusal};
-use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemberStatus, NodeKey, Release, Slot};
+use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemberStatus, NodeKey, Release, Slot, SlotSet};
 use ramvault_transport::{Address, TransportStatus};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,9 @@ pub enum Request {
     GetStatus,
     /// Makes the member propose a record with a higher `min_release`. The status shows the outcome.
     RaiseMinRelease(MinReleaseOrder),
+    /// Asks the member to wipe itself and exit, if the array can then lose the slots `companions` and
+    /// `margin` more members. The request expires after 3 s. The status shows a refusal.
+    Leave { margin: u8, companions: SlotSet },
 }
 
 /// Everything that an enclave needs to serve one slot.

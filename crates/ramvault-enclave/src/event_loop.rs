@@ -101,6 +101,10 @@ impl Enclave {
             (Request::RaiseMinRelease(order), Some(service)) => {
                 service.raise_min_release(now, &order).map(|()| Response::Done)
             }
+            (Request::Leave { margin, companions }, Some(service)) => {
+                service.request_leave(now, margin, companions);
+                Ok(Response::Done)
+            }
         }
     }
 

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use mio::Registry;
 use ramvault_channel::{BootKey, EvidenceVerifier, LocalNode, MinReleaseOrder, generate_random_bytes};
+use ramvault_protocol::message::Body;
 use ramvault_protocol::{
-    ArrayId, CellLayout, Identity, Member, MemberSetup, NodeKey, Peer, Role, Segment, Slot, Timestamp,
+    ArrayId, CellLayout, Identity, Member, MemberSetup, NodeKey, Peer, Role, Segment, Slot, SlotSet,
+    Timestamp,
 };
 use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
@@ -184,6 +186,9 @@ impl Service {
                         self.table_range.populate_if_small();
                     }
                 }
+                if matches!(message.body, Body::Inquire { .. } | Body::Attach(_)) {
+                    self.member.set_owner_connected(self.is_owner_connected());
+                }
                 self.member.handle_message(now, from, message);
             }
             EndpointEvent::Connected(_) if now < self.timers_held_until => {
@@ -237,6 +242,14 @@ impl Service {
         Ok(())
     }
 
+    pub(crate) fn request_leave(&mut self, now: Timestamp, margin: u8, companions: SlotSet) {
+        self.member.request_leave(now, margin, companions);
+    }
+
+    fn is_owner_connected(&self) -> bool {
+        self.member.record().owner.is_some_and(|owner| self.endpoint.has_session(owner.key))
+    }
+
     pub(crate) fn get_status(&self, wakeup_count: u64) -> EnclaveStatus {
         EnclaveStatus {
             key: self.identity.key,
@@ -245,11 +258,7 @@ impl Service {
             slot: self.slot,
             member: self.member.get_status(),
             transport: self.endpoint.get_status(),
-            is_owner_connected: self
-                .member
-                .record()
-                .owner
-                .is_some_and(|owner| self.endpoint.has_session(owner.key)),
+            is_owner_connected: self.is_owner_connected(),
             table_bytes: self.table_bytes,
             memory_lock: self.memory_lock.clone(),
             wakeup_count,

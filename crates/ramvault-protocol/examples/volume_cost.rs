@@ -11,7 +11,7 @@ use ramvault_protocol::volume::{
     Body, Operation, OperationId, Outcome, SectorWrite, UpdateDecision, VolumeConfig, VolumeLayout,
     VolumeState, compute_default_line_count,
 };
-use ramvault_protocol::{ArrayCommand, ArrayEvent, StoredValue};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayProbe, StoredValue};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -73,7 +73,12 @@ impl Driver {
     fn run_round_trip(&mut self) {
         while let Some((array, command)) = self.state.poll_command() {
             let event = match command {
-                ArrayCommand::Attach { .. } => ArrayEvent::Attached { epoch: 1 },
+                ArrayCommand::Probe => {
+                    ArrayEvent::Probed(ArrayProbe { is_reachable: true, ..Default::default() })
+                }
+                ArrayCommand::Attach { .. } | ArrayCommand::AttachFirst { .. } => {
+                    ArrayEvent::Attached { epoch: 1 }
+                }
                 ArrayCommand::Write { token, .. } => {
                     self.home_entry_count += u64::from(array < HOME_COUNT);
                     ArrayEvent::Committed { token }

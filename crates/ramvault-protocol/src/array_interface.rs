@@ -22,8 +22,13 @@ pub(crate) type ArrayWrites = SmallVec<[(SectorIndex, Option<Plaintext>); 1]>;
 /// The tokens of `Write`, `Confirm` and `WaitStable` must each increase per array.
 #[derive(Clone, Debug)]
 pub enum ArrayCommand {
+    /// Asks the members for their state, until an attach starts. It never fences the owner.
+    Probe,
     /// Takes ownership with `epoch`. `None` uses the owner's epoch + 1 and retries until it wins.
     Attach { epoch: Option<Epoch> },
+    /// Like `Attach` without an epoch, but takes at least `min_epoch`. With `spares_version_1_owner` it
+    /// waits while the owner may be a signer of protocol version 1.
+    AttachFirst { min_epoch: Epoch, spares_version_1_owner: bool },
     /// Writes up to [`MAX_ENTRY_WRITES`](crate::MAX_ENTRY_WRITES) sectors atomically; `None` discards.
     /// Writes commit in submission order and never time out, so the caller bounds the open ones.
     Write { token: u64, writes: ArrayWrites },
@@ -39,6 +44,8 @@ pub enum ArrayCommand {
 /// `Committed`, `Confirmed` and `Stable` are cumulative: they cover all lower tokens of their command.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ArrayEvent {
+    /// Reported on each change.
+    Probed(ArrayProbe),
     Attached {
         epoch: Epoch,
     },
@@ -63,6 +70,19 @@ pub enum ArrayEvent {
     Availability(Result<(), Unavailability>),
     /// Reported on each change, also while the array is available. It only explains a timeout.
     Members(MemberStates),
+}
+
+/// What the members say of their array. It may be out of date, so it can only hold an attach back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ArrayProbe {
+    pub epoch: Epoch,
+    /// Whether a read quorum of voters answers.
+    pub is_reachable: bool,
+    /// Whether the members lack a quorum among themselves, so that no signer can attach.
+    pub is_partitioned: bool,
+    /// False if there is no owner, or it has no session with a read quorum.
+    pub is_owner_connected: bool,
+    pub has_version_1_member: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

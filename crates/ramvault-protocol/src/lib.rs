@@ -16,19 +16,21 @@ pub mod volume;
 mod writer;
 
 pub use array_interface::{
-    ArrayCommand, ArrayEvent, MemberStates, Plaintext, ReadError, StoredValue, Unavailability,
+    ArrayCommand, ArrayEvent, ArrayProbe, MemberStates, Plaintext, ReadError, StoredValue, Unavailability,
 };
 pub use identifiers::{
     ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,
     Timestamp, Version,
 };
 pub use member::{
-    CellLayout, Counters, Member, MemberConfig, MemberSetup, MemberStatus, RefillMode, Role, SetupError,
-    TableMemory,
+    CellLayout, Counters, LeaveRefusal, Member, MemberConfig, MemberSetup, MemberStatus, RefillMode, Role,
+    SetupError, TableMemory,
 };
 #[cfg(feature = "inspection")]
 pub use member::{HeldShard, ShardLocation};
-pub use message::{MAX_MESSAGE_BYTES, Message, MessageError, Transmit};
+pub use message::{
+    MAX_MESSAGE_BYTES, MIN_PROTOCOL_VERSION, Message, MessageError, PROTOCOL_VERSION, Transmit,
+};
 pub use record::{Genesis, GenesisError, Occupancy, Owner, Record};
 pub use shard_batch::{Content, SectorShards, ShardBatch};
 pub use writer::{ArrayWriter, EncodeJob, EncodedEntry, SparePolicy, WriterConfig, WriterSetup};

@@ -1,15 +1,20 @@
-//! The messages of the array protocol and their encoding. The session binds them to an array id.
+//! The messages of the array protocol. The session binds them to an array id.
 //!
-//! Adjacent releases must understand each other, so a variant's position and fields never change:
-//! a new release appends variants (`docs/compatibility.md`).
+//! Adjacent releases must understand each other, so a released message never changes: its version
+//! moves to a module of its own, with conversions (`docs/compatibility.md`).
+
+mod encoding;
+mod version1;
 
 use std::sync::Arc;
 
-use ramvault_codec::SecretBytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::encoding::{MIN_PROTOCOL_VERSION, MessageError, PROTOCOL_VERSION};
 use crate::shard_batch::without_shards;
-use crate::{Destination, Epoch, Record, SectorIndex, Segment, ShardBatch, Slot, SlotSet, Version};
+use crate::{
+    Destination, Epoch, Record, SectorIndex, Segment, ShardBatch, Slot, SlotSet, Timestamp, Version,
+};
 
 /// The largest encoded message.
 pub const MAX_MESSAGE_BYTES: usize = 256 << 10;
@@ -53,10 +58,12 @@ pub enum Body {
     Record(Arc<Record>),
     /// Tells a signer that this enclave is not in the record that it knows.
     Blank,
-    /// A signer asks to become the owner.
-    Attach {
-        epoch: Epoch,
+    /// A signer asks for a `Presence`. With `should_check_peers`, the member tests its links for the next one.
+    Inquire {
+        should_check_peers: bool,
     },
+    Presence(Presence),
+    Attach(Attach),
     /// A blank enclave asks to end the occupancy of `slot` that began in segment `replaces`.
     Join {
         slot: Slot,
@@ -88,6 +95,7 @@ pub enum Body {
         progress: Progress,
         is_writer_silent: bool,
         silent_slots: SlotSet,
+        is_damaged: bool,
     },
     Prepare {
         ballot: Ballot,
@@ -97,6 +105,7 @@ pub enum Body {
         last: Version,
         protected: Version,
         accepted: Option<(Ballot, Arc<Record>)>,
+        is_damaged: bool,
     },
     /// Asks a voter to catch up through `start`. With `is_forced` it may store an undecodable write without shards.
     Level {
@@ -157,6 +166,7 @@ impl Body {
     pub(crate) fn get_progress(&self) -> Option<Progress> {
         match *self {
             Self::Ack(Ack { progress, .. })
+            | Self::Presence(Presence { progress, .. })
             | Self::FetchReply { progress, .. }
             | Self::Status { progress, .. }
             | Self::ProbeReply { progress, .. }
@@ -165,6 +175,27 @@ impl Body {
             _ => None,
         }
     }
+}
+
+/// A member's answer to `Inquire` and `Attach`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presence {
+    pub progress: Progress,
+    /// The member's clock.
+    pub challenge: Timestamp,
+    pub is_owner_connected: bool,
+    /// Whether fewer than a read quorum answer this member.
+    pub lacks_quorum: bool,
+}
+
+/// A signer asks to become the owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attach {
+    pub epoch: Epoch,
+    /// That of the receiver's last `Presence`. A signer of protocol version 1 has none.
+    pub challenge: Option<Timestamp>,
+    /// Whether the request is void while the owner may be a signer of protocol version 1.
+    pub spares_version_1_owner: bool,
 }
 
 /// One slot's part of an entry.
@@ -243,75 +274,4 @@ pub struct Progress {
 pub struct Ballot {
     pub round: u64,
     pub proposer: Slot,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum MessageError {
-    #[error("message has {byte_count} bytes, the limit is {MAX_MESSAGE_BYTES}")]
-    TooLarge { byte_count: usize },
-    #[error("malformed message: {cause}")]
-    Malformed { cause: String },
-}
-
-/// Matches the variants whose shards follow the rest of the message.
-macro_rules! reply_with {
-    ($shards:pat) => {
-        Body::FetchReply { shards: $shards, .. }
-            | Body::CatchUpReply { shards: $shards, .. }
-            | Body::RefillReply { shards: $shards, .. }
-    };
-}
-
-impl Message {
-    /// Appends the encoding to `output`.
-    pub fn encode(&self, output: &mut SecretBytes) {
-        let shard_bytes = self.encode_head(output);
-        output.extend_from_slice(shard_bytes);
-    }
-
-    /// Appends the start of the encoding to `output`, and returns the rest: a reply's shards, which a
-    /// transport can encrypt from where they are.
-    pub fn encode_head(&self, output: &mut SecretBytes) -> &[u8] {
-        postcard::serialize_with_flavor(self, Appender(output))
-            .expect("a growable buffer accepts any message");
-        match &self.body {
-            reply_with!(shards) => shards.get_shard_bytes(),
-            _ => &[],
-        }
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
-        if bytes.len() > MAX_MESSAGE_BYTES {
-            return Err(MessageError::TooLarge { byte_count: bytes.len() });
-        }
-        let (mut message, tail): (Self, _) = postcard::take_from_bytes(bytes)
-            .map_err(|error| MessageError::Malformed { cause: error.to_string() })?;
-        match &mut message.body {
-            reply_with!(shards) => shards.set_shard_bytes(tail),
-            _ if tail.is_empty() => {}
-            _ => return Err(MessageError::Malformed { cause: format!("{} trailing bytes", tail.len()) }),
-        }
-        Ok(message)
-    }
-}
-
-struct Appender<'a>(&'a mut SecretBytes);
-
-impl postcard::ser_flavors::Flavor for Appender<'_> {
-    type Output = ();
-    type PushError = std::convert::Infallible;
-    type FinalizeError = std::convert::Infallible;
-
-    fn try_extend(&mut self, bytes: &[u8]) -> Result<(), Self::PushError> {
-        self.0.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn try_push(&mut self, byte: u8) -> Result<(), Self::PushError> {
-        self.try_extend(&[byte])
-    }
-
-    fn finalize(self) -> Result<(), Self::FinalizeError> {
-        Ok(())
-    }
 }

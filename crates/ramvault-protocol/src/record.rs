@@ -100,6 +100,9 @@ pub struct Occupancy {
 pub struct Owner {
     pub key: NodeKey,
     pub epoch: Epoch,
+    /// False if the signer, or a member that passed the record on, has protocol version 1.
+    #[serde(default)]
+    pub is_version_2: bool,
 }
 
 /// Describes one segment. The voters of the previous segment decide it by Paxos.

@@ -1,17 +1,17 @@
-//! Pins the bytes of protocol version 1. Releases that run side by side depend on them, so a failure
+//! Pins the bytes of each protocol version. Releases that run side by side depend on them, so a failure
 //! here is fixed in the code, never in the fixture (`docs/compatibility.md`).
 
 use std::sync::Arc;
 
 use ramvault_codec::SecretBytes;
-use ramvault_protocol::message::{Ack, Ballot, Body, Entry, Fetch, Progress, Write};
+use ramvault_protocol::message::{Ack, Attach, Ballot, Body, Entry, Fetch, Progress, Write};
 use ramvault_protocol::{
     Content, Identity, Message, MessageError, NodeKey, Occupancy, Owner, Record, SectorIndex, SectorShards,
     Segment, ShardBatch, Slot, Version,
 };
 
 /// One line per message, in variant order: the variant's name and the hexadecimal encoding.
-const FIXTURE: &str = include_str!("fixtures/messages-1.txt");
+const FIXTURE_1: &str = include_str!("fixtures/messages-1.txt");
 
 fn create_shard_batch() -> ShardBatch {
     let contents = [
@@ -36,13 +36,13 @@ fn create_record() -> Arc<Record> {
             Occupancy { member, join_segment: Segment(5), join_start: Version(6) },
             Occupancy { member: None, join_segment: Segment(7), join_start: Version(8) },
         ],
-        owner: Some(Owner { key: NodeKey([0x22; 32]), epoch: 9 }),
+        owner: Some(Owner { key: NodeKey([0x22; 32]), epoch: 9, is_version_2: false }),
         min_release: 10,
     })
 }
 
-/// Returns one message of each variant. Fields of one type differ in value, so that a swap shows.
-fn create_messages() -> Vec<Message> {
+/// Returns one message of each variant of version 1. Fields of one type differ in value, so that a swap shows.
+fn create_version_1_messages() -> Vec<Message> {
     let progress = Progress {
         is_voter: true,
         last: Version(25),
@@ -59,7 +59,7 @@ fn create_messages() -> Vec<Message> {
         Body::GetRecord,
         Body::Record(create_record()),
         Body::Blank,
-        Body::Attach { epoch: 2 },
+        Body::Attach(Attach { epoch: 2, challenge: None, spares_version_1_owner: false }),
         Body::Join { slot: Slot(12), replaces: Segment(3) },
         Body::Write(Write { stamp: 51, commit: second, stable: first, sent_through: Version(43), entries }),
         Body::Ack(Ack { stamp: 51, progress, gap: Some((first, second)), is_spare_memory_full: true }),
@@ -73,9 +73,16 @@ fn create_messages() -> Vec<Message> {
             progress,
             is_writer_silent: false,
             silent_slots: [Slot(0), Slot(12)].into_iter().collect(),
+            is_damaged: false,
         },
         Body::Prepare { ballot },
-        Body::Promise { ballot, last: second, protected: first, accepted: Some((ballot, create_record())) },
+        Body::Promise {
+            ballot,
+            last: second,
+            protected: first,
+            accepted: Some((ballot, create_record())),
+            is_damaged: false,
+        },
         Body::Level { ballot, start: first, is_forced: true },
         Body::Leveled { ballot },
         Body::Accept { ballot, record: create_record() },
@@ -90,27 +97,28 @@ fn create_messages() -> Vec<Message> {
     bodies.into_iter().map(|body| Message { segment: Segment(7), body }).collect()
 }
 
-fn format_line(message: &Message) -> String {
+fn format_line(version: u16, message: &Message) -> String {
     let mut bytes = SecretBytes::default();
-    message.encode(&mut bytes);
-    assert_eq!(Message::decode(&bytes).as_ref(), Ok(message));
+    let shard_bytes = message.encode_head(version, &mut bytes).unwrap();
+    bytes.extend_from_slice(shard_bytes);
+    assert_eq!(Message::decode_version(version, &bytes).as_ref(), Ok(message));
     let name: String = format!("{:?}", message.body).chars().take_while(char::is_ascii_alphabetic).collect();
     format!("{name} {}\n", hex::encode(&*bytes))
 }
 
 #[test]
 fn every_message_keeps_its_encoding() {
-    let actual: String = create_messages().iter().map(format_line).collect();
-    assert!(actual == FIXTURE, "the encodings differ from the fixture; actual:\n{actual}");
+    let actual: String = create_version_1_messages().iter().map(|message| format_line(1, message)).collect();
+    assert!(actual == FIXTURE_1, "the encodings differ from the fixture; actual:\n{actual}");
 }
 
 #[test]
 fn the_fixture_lists_every_variant() {
     // Segment 7, the first variant index beyond the fixture, and zeros for any fields.
-    let next_variant = u8::try_from(FIXTURE.lines().count()).unwrap();
+    let next_variant = u8::try_from(FIXTURE_1.lines().count()).unwrap();
     for field_bytes in 0..256 {
         let bytes = [&[7, next_variant], &vec![0; field_bytes][..]].concat();
-        let result = Message::decode(&bytes);
+        let result = Message::decode_version(1, &bytes);
         assert!(matches!(result, Err(MessageError::Malformed { .. })), "the fixture lacks {result:?}");
     }
 }

@@ -8,7 +8,6 @@ use ramvault_channel::{
     ArrayPolicy, FrameKind, HandshakeError, Initiator, LocalNode, MAX_FRAME_BYTES, MAX_HANDSHAKE_FRAME_BYTES,
     OpenError, Opener, Refusal, Session, accept_hello, decode_refusal, encode_refusal,
 };
-use ramvault_codec::SecretBytes;
 use ramvault_protocol::{Message, NodeKey, Peer, Slot, Timestamp};
 
 use crate::dialer::AddressHint;
@@ -33,15 +32,9 @@ const MAX_CORRUPT_HELLOS: u32 = 8;
 const BUFFER_RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 // The first byte of a sealed payload. A `CONTENT_HINTS` frame answers each probe.
-const CONTENT_MESSAGE: u8 = 0;
+pub(crate) const CONTENT_MESSAGE: u8 = 0;
 const CONTENT_PROBE: u8 = 1;
 const CONTENT_HINTS: u8 = 2;
-
-/// Appends the head of the payload to `output`, and returns its tail.
-pub(crate) fn encode_message<'a>(message: &'a Message, output: &mut SecretBytes) -> &'a [u8] {
-    output.extend_from_slice(&[CONTENT_MESSAGE]);
-    message.encode_head(output)
-}
 
 /// The state that all connections of an endpoint share.
 pub(crate) struct Context {
@@ -68,6 +61,7 @@ pub(crate) struct Effects {
 pub(crate) struct Remote {
     pub(crate) peer: Peer,
     pub(crate) slot: Option<Slot>,
+    version: u16,
     pub(crate) advertised_address: Option<Address>,
 }
 
@@ -149,7 +143,7 @@ impl Connection {
     /// Returns what [`SendHalf::queue_sealed`] does.
     pub(crate) fn queue_message(&mut self, now: Timestamp, message: &Message) -> Option<usize> {
         self.record_send(now);
-        self.sender.queue_sealed(|output| encode_message(message, output))
+        self.sender.queue_message(message)
     }
 
     pub(crate) fn record_send(&mut self, now: Timestamp) {
@@ -161,7 +155,7 @@ impl Connection {
 
     pub(crate) fn queue_hints(&mut self, hints: &[AddressHint]) {
         let payload = postcard::to_vec(&(CONTENT_HINTS, hints)).expect("hints are serializable");
-        self.sender.queue_sealed(|_| &payload);
+        self.sender.queue_sealed(|_| Some(&payload));
     }
 
     pub(crate) fn get_deadline(&self) -> Timestamp {
@@ -197,7 +191,7 @@ impl Connection {
                 self.sender.queue_cleartext(initiator.get_hello())
             }
             Phase::Established => {
-                self.sender.queue_sealed(|_| &[CONTENT_PROBE]);
+                self.sender.queue_sealed(|_| Some(&[CONTENT_PROBE]));
             }
             _ => {}
         }
@@ -274,9 +268,11 @@ impl Connection {
     fn install_session(&mut self, session: Session) {
         let advertised_address =
             str::from_utf8(&session.application_data).ok().and_then(|text| text.parse().ok());
-        self.sender.set_sealer(session.sealer);
-        self.session =
-            Some((Remote { peer: session.peer, slot: session.slot, advertised_address }, session.opener));
+        self.sender.set_sealer(session.sealer, session.version);
+        self.session = Some((
+            Remote { peer: session.peer, slot: session.slot, version: session.version, advertised_address },
+            session.opener,
+        ));
     }
 
     fn handle_sealed(
@@ -305,7 +301,7 @@ impl Connection {
         (self.retry_count, self.retry_at) = (0, now + self.keepalive_interval);
         self.last_received_at = now;
         match &*payload {
-            [CONTENT_MESSAGE, bytes @ ..] => match Message::decode(bytes) {
+            [CONTENT_MESSAGE, bytes @ ..] => match Message::decode_version(remote.version, bytes) {
                 Ok(message) => {
                     counters.received_message_count += 1;
                     context.events.push_back(EndpointEvent::Message { from: remote.peer, message });

@@ -6,7 +6,10 @@ use std::sync::Arc;
 
 use ramvault_channel::{LENGTH_BYTES, MAX_FRAME_BYTES, Sealer};
 use ramvault_codec::SecretBytes;
+use ramvault_protocol::{Message, PROTOCOL_VERSION};
 use socket2::Socket;
+
+use crate::connection::CONTENT_MESSAGE;
 
 /// Messages are dropped while this much waits for the socket. It holds 16 messages of the largest size.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -33,6 +36,8 @@ thread_local! {
 pub(crate) struct SendHalf {
     socket: Arc<Socket>,
     sealer: Option<Sealer>,
+    /// The session's protocol version.
+    version: u16,
     /// Frames that the socket has taken up to `written_bytes`. A second buffer avoids moving them.
     draining: SecretBytes,
     written_bytes: usize,
@@ -44,6 +49,7 @@ impl SendHalf {
         Self {
             socket,
             sealer: None,
+            version: PROTOCOL_VERSION,
             draining: SecretBytes::default(),
             written_bytes: 0,
             filling: SecretBytes::default(),
@@ -59,8 +65,8 @@ impl SendHalf {
         Arc::ptr_eq(&self.socket, &other.socket)
     }
 
-    pub(crate) fn set_sealer(&mut self, sealer: Sealer) {
-        self.sealer = Some(sealer);
+    pub(crate) fn set_sealer(&mut self, sealer: Sealer, version: u16) {
+        (self.sealer, self.version) = (Some(sealer), version);
     }
 
     pub(crate) fn get_queued_bytes(&self) -> usize {
@@ -78,16 +84,28 @@ impl SendHalf {
         }
     }
 
+    /// Drops a message that the session's version cannot express. Returns what `queue_sealed` does.
+    pub(crate) fn queue_message(&mut self, message: &Message) -> Option<usize> {
+        let version = self.version;
+        self.queue_sealed(|output| {
+            output.extend_from_slice(&[CONTENT_MESSAGE]);
+            message.encode_head(version, output)
+        })
+    }
+
     /// `write_payload` appends the head of the payload and returns its tail. Returns the number of bytes that
     /// the socket has taken already, or `None` if the frame was dropped.
     pub(crate) fn queue_sealed<'a>(
         &mut self,
-        write_payload: impl FnOnce(&mut SecretBytes) -> &'a [u8],
+        write_payload: impl FnOnce(&mut SecretBytes) -> Option<&'a [u8]>,
     ) -> Option<usize> {
         let (is_full, is_empty) = (self.is_full(), self.get_queued_bytes() == 0);
         let sealer = self.sealer.as_mut().filter(|_| !is_full)?;
         SEAL_BUFFERS.with_borrow_mut(|SealBuffers { head, frame }| {
-            let tail = write_payload(head);
+            let Some(tail) = write_payload(head) else {
+                head.clear();
+                return None;
+            };
             let frame_bytes = Sealer::OVERHEAD_BYTES + head.len() + tail.len();
             // The receiver would close the connection on an oversized frame.
             let result = (frame_bytes <= LENGTH_BYTES + MAX_FRAME_BYTES).then(|| {

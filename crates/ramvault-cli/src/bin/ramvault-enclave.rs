@@ -7,6 +7,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
 
+use ramvault_protocol::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};
 use zeroizing_alloc::ZeroAlloc;
 
 /// Freed memory may have held shards of deleted keys, or session keys.
@@ -14,8 +15,13 @@ use zeroizing_alloc::ZeroAlloc;
 static ALLOCATOR: ZeroAlloc<System> = ZeroAlloc(System);
 
 fn main() -> ExitCode {
-    if std::env::args_os().nth(1).is_some_and(|argument| argument == "--version") {
-        println!("ramvault-enclave {}", env!("CARGO_PKG_VERSION"));
+    let answer = match std::env::args_os().nth(1).as_ref().and_then(|argument| argument.to_str()) {
+        Some("--version") => Some(format!("ramvault-enclave {}", env!("CARGO_PKG_VERSION"))),
+        Some("--protocol-versions") => Some(format!("{MIN_PROTOCOL_VERSION} {PROTOCOL_VERSION}")),
+        _ => None,
+    };
+    if let Some(answer) = answer {
+        println!("{answer}");
         return ExitCode::SUCCESS;
     }
     // Reporting a failed log write would panic, and so erase the enclave.

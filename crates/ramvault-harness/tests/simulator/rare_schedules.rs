@@ -19,7 +19,9 @@ fn a_voter_that_accepted_a_ballot_refuses_a_lower_one() {
 
     // Ballot 1 stops just before its accepts.
     let loser = cluster.begin_attach(0);
-    cluster.drop_messages(move |sent| sent.from == loser && sent.to != first_proposer);
+    cluster.drop_messages(move |sent| {
+        sent.get_kind() == Attach && sent.from == loser && sent.to != first_proposer
+    });
     let leveled = cluster.hold_messages(move |sent| sent.get_kind() == Leveled && sent.to == first_proposer);
     cluster.wait_until("ballot 1 has leveled", |cluster| cluster.iter_held().count() == 5);
     cluster.set_clock_frozen(first_proposer, true);
@@ -142,7 +144,9 @@ fn a_proposer_prefers_the_highest_accepted_ballot_to_its_own() {
 
     // Only its proposer accepts ballot 1.
     let loser = cluster.begin_attach(0);
-    cluster.drop_messages(move |sent| sent.from == loser && sent.to != first_proposer);
+    cluster.drop_messages(move |sent| {
+        sent.get_kind() == Attach && sent.from == loser && sent.to != first_proposer
+    });
     let accepts = cluster.hold_messages(|sent| sent.get_kind() == Accept);
     cluster.wait_until("ballot 1 sends its accepts", |cluster| cluster.iter_held().count() == 5);
     cluster.remove_rule(accepts);

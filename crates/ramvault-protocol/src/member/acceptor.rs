@@ -55,9 +55,9 @@ impl Member {
 
     pub(super) fn handle_prepare(&mut self, from: Slot, ballot: Ballot) {
         if self.promise(from, ballot) {
-            let accepted = self.acceptor.accepted.clone();
+            let (accepted, is_damaged) = (self.acceptor.accepted.clone(), self.is_damaged());
             let (last, protected) = (self.sequence.last(), self.sequence.protected());
-            self.send_to_slot(from, Body::Promise { ballot, last, protected, accepted });
+            self.send_to_slot(from, Body::Promise { ballot, last, protected, accepted, is_damaged });
         }
     }
 

@@ -73,12 +73,13 @@ impl Member {
         }
     }
 
-    fn retire(&mut self) {
+    pub(super) fn retire(&mut self) {
         self.role = Role::Retired;
         self.storage.wipe();
         self.catch_up.restart();
         self.gathers.clear();
         self.loopback.clear();
+        self.announcer = Announcer::default();
     }
 
     fn iter_slots(&self) -> impl Iterator<Item = Slot> + use<> {

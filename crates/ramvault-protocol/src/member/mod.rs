@@ -9,6 +9,8 @@ mod fetch;
 #[cfg(feature = "inspection")]
 mod inspection;
 mod install;
+mod leave;
+mod owner_request;
 mod peers;
 mod proposal_reasons;
 mod proposer;
@@ -37,6 +39,7 @@ pub use self::cell::CellLayout;
 pub use self::config::{MemberConfig, RefillMode};
 #[cfg(feature = "inspection")]
 pub use self::inspection::{HeldShard, ShardLocation};
+pub use self::leave::LeaveRefusal;
 pub use self::status::{Counters, MemberStatus, Role};
 pub use self::table::TableMemory;
 use crate::backoff::find_earliest;
@@ -91,6 +94,7 @@ pub struct Member {
 
     peers: peers::Peers,
     writer: replication::WriterLink,
+    is_owner_connected: bool,
     acceptor: acceptor::Acceptor,
     proposer: proposer::Proposer,
     reasons: proposal_reasons::Reasons,
@@ -153,6 +157,7 @@ impl Member {
             peers: peers::Peers::new(&record),
             record,
             writer: replication::WriterLink::new(now),
+            is_owner_connected: true,
             acceptor: acceptor::Acceptor::default(),
             proposer: proposer::Proposer::default(),
             reasons: proposal_reasons::Reasons::default(),
@@ -279,7 +284,8 @@ impl Member {
 
     fn handle_client_message(&mut self, key: crate::NodeKey, body: Body) {
         match body {
-            Body::Attach { epoch } => self.handle_attach(key, epoch),
+            Body::Inquire { should_check_peers } => self.handle_inquiry(key, should_check_peers),
+            Body::Attach(attach) => self.handle_attach(key, attach),
             Body::GetRecord => {}
             _ if !self.record.is_owner(key) => self.counters.refused_messages += 1,
             Body::Write(write) => self.handle_write(write),

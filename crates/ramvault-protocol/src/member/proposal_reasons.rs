@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Member;
+use super::leave::LeaveRequest;
+use super::owner_request::OwnerRequest;
 use crate::backoff::find_earliest;
 use crate::message::Body;
-use crate::{
-    Destination, Epoch, Identity, NodeKey, Occupancy, Owner, Record, Release, Segment, Slot, SlotSet,
-    Timestamp, Version,
-};
+use crate::{Identity, Occupancy, Record, Release, Segment, Slot, SlotSet, Timestamp, Version};
 
 /// A joiner repeats its request at least once a second, so an older request is from a dead one.
 const JOIN_LIFETIME: Duration = Duration::from_secs(3);
@@ -23,7 +22,8 @@ struct JoinRequest {
 /// Authenticated requests that wait for a record.
 #[derive(Default)]
 pub(super) struct Reasons {
-    owner: Option<Owner>,
+    pub owner: Option<OwnerRequest>,
+    pub leave: Option<LeaveRequest>,
     joins: BTreeMap<Slot, JoinRequest>,
     min_release: Option<Release>,
     /// When the oldest of them arrived.
@@ -33,15 +33,16 @@ pub(super) struct Reasons {
 impl Reasons {
     /// Keeps the requests that `record` neither grants nor outdates.
     pub fn install(&mut self, record: &Record, now: Timestamp) {
-        self.owner.take_if(|owner| owner.epoch <= record.get_epoch());
+        self.owner.take_if(|request| !request.is_valid(record, now));
         self.min_release.take_if(|release| *release <= record.min_release);
         self.joins.retain(|slot, join| {
             join.replaces == record.slots[slot.index()].join_segment
                 && join.joiner.release >= record.min_release
         });
-        self.since = self.has_request().then_some(now);
+        self.since = (self.has_request() || self.leave.is_some()).then_some(now);
     }
 
+    /// A request to leave does not count, because the probe may refuse it and yet it stays.
     fn has_request(&self) -> bool {
         self.owner.is_some() || self.min_release.is_some() || !self.joins.is_empty()
     }
@@ -53,6 +54,7 @@ pub(super) struct ProbeResult {
     /// Every member that answered, voter or not. None of them is replaced.
     pub answered: SlotSet,
     pub voters: SlotSet,
+    pub undamaged_voters: SlotSet,
     pub writer_silent_voters: SlotSet,
     /// For each voter, the slots that it finds silent.
     pub silent_slots: Vec<SlotSet>,
@@ -67,15 +69,6 @@ impl ProbeResult {
 }
 
 impl Member {
-    pub(super) fn handle_attach(&mut self, key: NodeKey, epoch: Epoch) {
-        // The answer lets the signer name the cause if the attach fails.
-        self.send(Destination::Node(key), Body::Status { progress: self.get_progress(), is_request: false });
-        if epoch > self.reasons.owner.map_or(self.record.get_epoch(), |owner| owner.epoch) {
-            self.reasons.owner = Some(Owner { key, epoch });
-            self.add_request();
-        }
-    }
-
     pub(super) fn handle_join(&mut self, joiner: Identity, slot: Slot, replaces: Segment) {
         // `replaces` ties the request to one occupancy, so a delayed one cannot replace a later member.
         if self.record.slots.get(slot.index()).is_none_or(|occupancy| occupancy.join_segment != replaces) {
@@ -101,7 +94,7 @@ impl Member {
         }
     }
 
-    fn add_request(&mut self) {
+    pub(super) fn add_request(&mut self) {
         self.reasons.since.get_or_insert(self.now);
         if !self.is_sealed() {
             // The backoff of probes that found no reason must not delay a new one.
@@ -116,6 +109,7 @@ impl Member {
             // Half the timeout, because the proposer may have heard the writer a little earlier.
             is_writer_silent: self.writer.last_message_time + self.config.orphan_timeout / 2 <= self.now,
             silent_slots: self.find_silent_slots(self.config.vacancy_timeout),
+            is_damaged: self.is_damaged(),
         };
         self.send_to_slot(from, reply);
     }
@@ -148,6 +142,8 @@ impl Member {
     /// Drops the requests that the probe refutes, and returns true if a reason to seal remains.
     pub(super) fn confirm_reasons(&mut self, probe: &ProbeResult) -> bool {
         let now = self.now;
+        self.expire_owner_request();
+        self.expire_leave_request();
         self.reasons
             .joins
             .retain(|&slot, join| !probe.answered.contains(slot) && now < join.last_received + JOIN_LIFETIME);
@@ -155,12 +151,13 @@ impl Member {
         self.reasons
             .min_release
             .take_if(|release| record.iter_members().any(|(_, member)| member.release < *release));
-        if !self.reasons.has_request() {
+        if !self.reasons.has_request() && self.reasons.leave.is_none() {
             self.reasons.since = None;
         }
         let has_orphans = self.storage.provisional_count() > 0
             && probe.writer_silent_voters.len() >= self.geometry.read_quorum();
-        self.is_sealed()
+        self.check_leave(probe.undamaged_voters)
+            || self.is_sealed()
             || has_orphans
             || self.reasons.has_request()
             || self.record.iter_members().any(|(slot, _)| self.is_vacancy_justified(probe, slot))
@@ -177,10 +174,17 @@ impl Member {
         self.has_spare_pressure() && probe.is_absent(slot) && witness_count >= self.geometry.read_quorum()
     }
 
-    /// No slot that promised is removed, so the record keeps at least a read quorum of voters.
-    pub(super) fn create_next_record(&mut self, start: Version, probe: &ProbeResult) -> Record {
+    /// No other slot that promised is removed, so the record keeps at least a read quorum of voters.
+    pub(super) fn create_next_record(
+        &mut self,
+        start: Version,
+        probe: &ProbeResult,
+        undamaged_promises: SlotSet,
+    ) -> Record {
+        self.expire_owner_request();
+        self.expire_leave_request();
         let segment = self.record.segment.next();
-        let owner = self.reasons.owner.or(self.record.owner);
+        let owner = self.reasons.owner.map(|request| request.owner).or(self.record.owner);
         let mut record = Record { segment, start, owner, ..Record::clone(&self.record) };
         for index in 0..record.slots.len() {
             let (slot, is_vacant) = (Slot(index as u8), record.slots[index].member.is_none());
@@ -192,6 +196,12 @@ impl Member {
                 self.counters.vacancies += 1;
                 record.slots[index] = Occupancy { member: None, join_segment: segment, join_start: start };
             }
+        }
+        // Only one record follows this segment, so two members cannot both leave on the same promises.
+        if self.check_leave(undamaged_promises) {
+            self.counters.leaves += 1;
+            record.slots[self.slot.index()] =
+                Occupancy { member: None, join_segment: segment, join_start: start };
         }
         let is_satisfied =
             |release: &Release| record.iter_members().all(|(_, member)| member.release >= *release);

@@ -29,6 +29,7 @@ enum Phase {
         ballot: Ballot,
         probe: ProbeResult,
         holdings: Vec<Holding>,
+        undamaged_promises: SlotSet,
         adopted: Option<(Ballot, Arc<Record>)>,
     },
     /// Brings a write quorum up to the record's `start`, so that it survives before anything depends on it.
@@ -49,6 +50,8 @@ struct Proposal {
     started: Timestamp,
     deadline: Timestamp,
     retry_count: u32,
+    /// Whether a timeout has followed the answers of a read quorum.
+    has_waited_for_rest: bool,
 }
 
 impl Proposal {
@@ -94,18 +97,32 @@ impl Member {
         if let Phase::Probe { result, .. } = &mut proposal.phase {
             result.has_waited = proposal.started + self.config.probe_timeout <= self.now;
         }
+        proposal.has_waited_for_rest = proposal.answered.len() >= self.geometry.read_quorum();
         proposal.retry_count += 1;
         let is_exhausted = proposal.retry_count > MAX_PHASE_RETRIES;
         if self.advance_phase() {
             return;
         }
-        if is_exhausted { self.abandon_proposal() } else { self.send_phase_requests() }
+        if !is_exhausted {
+            return self.send_phase_requests();
+        }
+        if let Some(Proposal { phase: Phase::Probe { result, .. }, .. }) = &self.proposer.proposal {
+            // The host must see why its member stays, also without a quorum.
+            self.check_leave(result.undamaged_voters);
+        }
+        self.abandon_proposal();
     }
 
     fn start_phase(&mut self, phase: Phase) {
         let (started, deadline) = (self.now, self.now);
-        self.proposer.proposal =
-            Some(Proposal { phase, answered: SlotSet::default(), started, deadline, retry_count: 0 });
+        self.proposer.proposal = Some(Proposal {
+            phase,
+            answered: SlotSet::default(),
+            started,
+            deadline,
+            retry_count: 0,
+            has_waited_for_rest: false,
+        });
         self.send_phase_requests();
     }
 
@@ -164,23 +181,29 @@ impl Member {
         match (&mut proposal.phase, reply) {
             (
                 Phase::Probe { probe_id: expected, result },
-                Body::ProbeReply { probe_id, progress, is_writer_silent, silent_slots },
+                Body::ProbeReply { probe_id, progress, is_writer_silent, silent_slots, is_damaged },
             ) if probe_id == *expected => {
                 result.answered.insert(from);
                 if progress.is_voter {
                     result.voters.insert(from);
                     result.silent_slots.push(silent_slots);
+                    if !is_damaged {
+                        result.undamaged_voters.insert(from);
+                    }
                     if is_writer_silent {
                         result.writer_silent_voters.insert(from);
                     }
                 }
             }
             (
-                Phase::Prepare { probe, holdings, adopted, .. },
-                Body::Promise { ballot, last, protected, accepted },
+                Phase::Prepare { probe, holdings, undamaged_promises, adopted, .. },
+                Body::Promise { ballot, last, protected, accepted, is_damaged },
             ) if Some(ballot) == own_ballot => {
                 probe.answered.insert(from);
                 holdings.push(Holding { last, protected });
+                if !is_damaged {
+                    undamaged_promises.insert(from);
+                }
                 let get_ballot =
                     |accepted: &Option<(Ballot, _)>| accepted.as_ref().map(|&(ballot, _)| ballot);
                 if get_ballot(&accepted) > get_ballot(adopted) {
@@ -217,6 +240,7 @@ impl Member {
                     ballot,
                     probe: result,
                     holdings: Vec::new(),
+                    undamaged_promises: SlotSet::default(),
                     adopted: None,
                 });
             }
@@ -228,8 +252,9 @@ impl Member {
                 self.counters.adopted_records += 1;
                 self.start_level(ballot, record, proposal.answered);
             }
-            Phase::Prepare { ballot, probe, holdings, adopted: None } => {
-                let record = Arc::new(self.create_next_record(self.choose_start(holdings), &probe));
+            Phase::Prepare { ballot, probe, holdings, undamaged_promises, adopted: None } => {
+                let start = self.choose_start(holdings);
+                let record = Arc::new(self.create_next_record(start, &probe, undamaged_promises));
                 self.start_level(ballot, record, proposal.answered);
             }
             Phase::Level { ballot, record, .. } => self.start_phase(Phase::Accept { ballot, record }),
@@ -248,7 +273,16 @@ impl Member {
 
     fn is_phase_complete(&self, proposal: &Proposal) -> bool {
         let answer_count = proposal.answered.len();
+        let may_get_answers =
+            !proposal.has_waited_for_rest && answer_count < self.record.get_occupied_slots().len();
         match &proposal.phase {
+            // A leave needs more answers than a quorum.
+            Phase::Probe { result: ProbeResult { undamaged_voters: voters, .. }, .. }
+            | Phase::Prepare { undamaged_promises: voters, .. }
+                if may_get_answers && self.find_leave_refusal(*voters).is_some() =>
+            {
+                false
+            }
             Phase::Probe { result, .. } => {
                 result.voters.len() >= self.geometry.read_quorum() && !self.must_wait_for_probe(result)
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::Member;
+use super::{LeaveRefusal, Member};
 use crate::{Record, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct MemberStatus {
     pub damaged_count: u64,
     pub refilled_range_count: u32,
     pub range_count: u32,
+    /// Set while the member asks to leave and the array lacks the margin.
+    #[serde(default)]
+    pub leave_refusal: Option<LeaveRefusal>,
     pub counters: Counters,
 }
 
@@ -68,6 +71,8 @@ define_counters! {
     adopted_records,
     /// Slots declared vacant by this member's proposals.
     vacancies,
+    /// Proposals in which this member gave up its slot.
+    leaves,
     /// Entries that arrived again.
     duplicate_entries,
     /// Messages from an older segment, or from a sender that the record does not allow.
@@ -117,6 +122,7 @@ impl Member {
                 (_, refill) => refill.as_ref().map_or(0, |refill| refill.done_count()),
             },
             range_count,
+            leave_refusal: self.get_leave_refusal(),
             counters: self.counters,
         }
     }

@@ -149,6 +149,7 @@ impl<C> VolumeState<C> {
         }
         self.advance_clock(now);
         match event {
+            ArrayEvent::Probed(_) => {}
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
             ArrayEvent::Fenced { epoch } => self.fail_volume(VolumeError::Fenced { epoch }),
             ArrayEvent::Committed { token } => self.handle_commit(array, token),

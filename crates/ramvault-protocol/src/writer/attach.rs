@@ -5,48 +5,82 @@ use std::sync::Arc;
 use super::ArrayWriter;
 use super::link::{Link, Tally};
 use crate::backoff::{compute_backoff, find_earliest};
-use crate::message::Body;
+use crate::message::{Attach, Body};
 use crate::{ArrayEvent, Destination, Epoch, Record, Slot};
+
+/// About 300 ms. Until then a missing quorum is usually still connecting, and members need not test their links.
+const PEER_CHECK_RETRY_COUNT: u32 = 4;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Request {
+    /// Without it, the writer asks for the epoch after that of the newest record it knows, or `min_epoch`.
+    pub fixed_epoch: Option<Epoch>,
+    pub min_epoch: Epoch,
+    pub spares_version_1_owner: bool,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum State {
     Idle,
-    /// Without `fixed_epoch`, the writer asks for the epoch after that of the newest record it knows.
-    Attaching {
-        fixed_epoch: Option<Epoch>,
-    },
+    Probing,
+    Attaching(Request),
     Attached,
     Fenced,
 }
 
 impl ArrayWriter {
-    pub(super) fn start_attach(&mut self, fixed_epoch: Option<Epoch>) {
+    pub(super) fn start_probe(&mut self) {
         if self.state == State::Idle {
-            self.state = State::Attaching { fixed_epoch };
+            self.state = State::Probing;
             self.links.iter_mut().for_each(|link| link.retry_now(self.now));
+        }
+    }
+
+    pub(super) fn start_attach(&mut self, request: Request) {
+        self.start_probe();
+        if self.state == State::Probing {
+            self.state = State::Attaching(request);
             self.lag.restart();
             self.check_owner();
         }
     }
 
+    /// Returns `None` while this writer could not use the array, so that it fences nobody in vain.
+    fn create_attach_request(&self) -> Option<Attach> {
+        let State::Attaching(Request { fixed_epoch, min_epoch, spares_version_1_owner }) = self.state else {
+            return None;
+        };
+        let epoch = fixed_epoch.unwrap_or(self.record.get_epoch().saturating_add(1).max(min_epoch));
+        self.has_read_quorum().then_some(Attach { epoch, challenge: None, spares_version_1_owner })
+    }
+
+    /// Sends each slot an `Attach` if it has given a challenge, and otherwise an `Inquire`.
     pub(super) fn send_attach_requests(&mut self) {
-        let State::Attaching { fixed_epoch } = self.state else { return };
-        let epoch = fixed_epoch.unwrap_or(self.record.get_epoch().saturating_add(1));
+        let (request, has_quorum) = (self.create_attach_request(), self.has_read_quorum());
         let timeout = self.get_retry_timeout() * 2;
         let get_retry_time = |link: &Link| {
             link.early_retry_time.unwrap_or(link.last_send_time + compute_backoff(timeout, link.retry_count))
         };
         for index in 0..self.links.len() {
             let link = &mut self.links[index];
+            let challenge = link.presence.map(|presence| presence.challenge);
+            let request = request.filter(|_| challenge.is_some() || link.is_version_1);
+            if request.is_some() && link.is_inquiring {
+                link.retry_now(self.now);
+            }
             if get_retry_time(link) <= self.now {
                 link.retry_count = if link.early_retry_time.take().is_some() {
                     0
                 } else {
                     link.retry_count.saturating_add(1)
                 };
-                link.last_send_time = self.now;
+                (link.last_send_time, link.is_inquiring) = (self.now, request.is_none());
                 link.record_request(self.now);
-                self.send(Destination::Address(Slot(index as u8)), Body::Attach { epoch });
+                let should_check_peers = !has_quorum && link.retry_count >= PEER_CHECK_RETRY_COUNT;
+                let body = request.map_or(Body::Inquire { should_check_peers }, |request| {
+                    Body::Attach(Attach { challenge, ..request })
+                });
+                self.send(Destination::Address(Slot(index as u8)), body);
             }
         }
         self.send_deadline = find_earliest(self.links.iter().map(|link| Some(get_retry_time(link))));
@@ -69,6 +103,10 @@ impl ArrayWriter {
             // Members have erased the entries above `start`, so those are sent again.
             link.tally = Tally { sent_through: self.record.start, ..Tally::default() };
             link.retry_now(self.now);
+            // The challenge stays valid, but the rest described another owner.
+            if let Some(presence) = link.presence.as_mut().filter(|_| old_record.owner != self.record.owner) {
+                presence.is_owner_connected = true;
+            }
         }
         self.lag.restart();
         self.check_owner();
@@ -85,12 +123,14 @@ impl ArrayWriter {
     fn check_owner(&mut self) {
         let (epoch, is_owner) = (self.record.get_epoch(), self.record.is_owner(self.key));
         match self.state {
-            State::Attaching { .. } if is_owner => {
+            State::Attaching(_) if is_owner => {
                 self.state = State::Attached;
                 self.log.start_at(self.record.start);
                 self.events.push_back(ArrayEvent::Attached { epoch });
             }
-            State::Attaching { fixed_epoch: Some(own_epoch) } if own_epoch <= epoch => self.fence(epoch),
+            State::Attaching(Request { fixed_epoch: Some(own_epoch), .. }) if own_epoch <= epoch => {
+                self.fence(epoch)
+            }
             State::Attached if !is_owner => self.fence(epoch),
             _ => {}
         }
@@ -128,7 +168,7 @@ mod tests {
             founders: (0..5).map(|index| Identity { key: NodeKey([index; 32]), release: 1 }).collect(),
         };
         let (now, key, sender) = (Timestamp::ZERO, NodeKey([9; 32]), Peer::Member(genesis.founders[0]));
-        let (segment, owner) = (Segment(1), Some(Owner { key, epoch: 1 }));
+        let (segment, owner) = (Segment(1), Some(Owner { key, epoch: 1, is_version_2: true }));
         let record = Record { segment, owner, ..genesis.create_first_record() };
         let (data_key, config) = (DataKey::from_bytes([1; 32]), WriterConfig::default());
         let mut writer = ArrayWriter::new(WriterSetup { genesis, key, data_key, seed: [2; 32], config }, now);

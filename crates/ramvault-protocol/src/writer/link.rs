@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::ArrayWriter;
-use crate::message::Progress;
+use crate::message::{Presence, Progress};
 use crate::{Slot, SlotSet, Timestamp, Version};
 
 /// Keeps every timeout that derives from the round trip in range, whatever the clock does.
@@ -40,6 +40,11 @@ pub(super) struct Link {
     pub has_answered: bool,
     /// Never reverts for one member, so it outlives a segment.
     pub is_voter: bool,
+    pub presence: Option<Presence>,
+    /// Whether the member answered as one of protocol version 1, which sends no `Presence`.
+    pub is_version_1: bool,
+    /// Whether the last message was an `Inquire`.
+    pub is_inquiring: bool,
     is_disconnected: bool,
     /// Since when an answer has been outstanding.
     pub awaiting_since: Option<Timestamp>,

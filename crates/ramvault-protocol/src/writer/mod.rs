@@ -7,6 +7,7 @@ mod config;
 mod encoder;
 mod link;
 mod log;
+mod probe;
 mod read;
 mod send;
 mod spares;
@@ -23,8 +24,8 @@ pub use self::encoder::{EncodeJob, EncodedEntry};
 use crate::backoff::find_earliest;
 use crate::message::Body;
 use crate::{
-    ArrayCommand, ArrayEvent, Destination, Genesis, MAX_ENTRY_WRITES, MAX_WINDOW, Message, NodeKey, Peer,
-    Record, Slot, Timestamp, Transmit, Version,
+    ArrayCommand, ArrayEvent, ArrayProbe, Destination, Genesis, MAX_ENTRY_WRITES, MAX_WINDOW, Message,
+    NodeKey, Peer, Record, Slot, Timestamp, Transmit, Version,
 };
 
 /// The host controls the clock, and confirmations need stamps that only increase. The clock therefore
@@ -61,6 +62,7 @@ pub struct ArrayWriter {
     round_trip: link::RoundTrip,
     lag: spares::LagMeter,
     availability: availability::Availability,
+    reported_probe: Option<ArrayProbe>,
     log: log::Log,
     waiters: commit::Waiters,
     reads: read::Reads,
@@ -100,6 +102,7 @@ impl ArrayWriter {
             round_trip: link::RoundTrip::default(),
             lag: spares::LagMeter::default(),
             availability: availability::Availability::default(),
+            reported_probe: None,
             log: log::Log::default(),
             waiters: commit::Waiters::default(),
             reads: read::Reads::default(),
@@ -123,7 +126,7 @@ impl ArrayWriter {
         self.reads.count_open_batches() > 0
     }
 
-    /// Commands other than `Attach` wait until the array is attached.
+    /// Commands other than a probe or an attach wait until the array is attached.
     ///
     /// # Panics
     /// If a sector is out of range, a body has the wrong length or a write has too many sectors. The
@@ -132,7 +135,13 @@ impl ArrayWriter {
         self.now = now;
         match command {
             _ if self.state == attach::State::Fenced => {}
-            ArrayCommand::Attach { epoch } => self.start_attach(epoch),
+            ArrayCommand::Probe => self.start_probe(),
+            ArrayCommand::Attach { epoch } => {
+                self.start_attach(attach::Request { fixed_epoch: epoch, ..Default::default() });
+            }
+            ArrayCommand::AttachFirst { min_epoch, spares_version_1_owner } => {
+                self.start_attach(attach::Request { fixed_epoch: None, min_epoch, spares_version_1_owner });
+            }
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= MAX_ENTRY_WRITES, "an entry cannot hold {} writes", writes.len());
                 for (sector, value) in &writes {
@@ -177,6 +186,8 @@ impl ArrayWriter {
                     Body::FetchReply { request_id, shards, .. } => {
                         self.handle_read_reply(slot, request_id, shards)
                     }
+                    Body::Presence(presence) => self.links[slot.index()].presence = Some(presence),
+                    Body::Status { .. } => self.links[slot.index()].is_version_1 = true,
                     _ => {}
                 }
             }
@@ -223,7 +234,11 @@ impl ArrayWriter {
         self.now = now;
         match self.state {
             attach::State::Idle | attach::State::Fenced => return,
-            attach::State::Attaching { .. } => self.send_attach_requests(),
+            attach::State::Probing => {
+                self.send_attach_requests();
+                self.update_probe();
+            }
+            attach::State::Attaching(_) => self.send_attach_requests(),
             attach::State::Attached => {
                 self.update_lag();
                 self.create_entries(encode);

@@ -5,7 +5,8 @@ use std::mem;
 use std::sync::LazyLock;
 
 use ramvault_protocol::{
-    ArrayCommand, ArrayEvent, Epoch, MemberStates, Plaintext, ReadError, SlotSet, StoredValue, Unavailability,
+    ArrayCommand, ArrayEvent, ArrayProbe, Epoch, MemberStates, Plaintext, ReadError, SlotSet, StoredValue,
+    Unavailability,
 };
 
 /// An array of which no member answers.
@@ -17,6 +18,8 @@ pub static UNAVAILABILITY: LazyLock<Unavailability> = LazyLock::new(|| Unavailab
 
 pub struct ModelArray {
     pub owner_epoch: Epoch,
+    /// What a probe reports.
+    pub is_owner_connected: bool,
     pub cells: Vec<StoredValue>,
     /// Replaced values, which members may hold until a `WaitStable` finishes.
     pub superseded: Vec<Plaintext>,
@@ -48,7 +51,7 @@ impl Connection {
 impl ModelArray {
     pub fn new(sector_count: u32) -> Self {
         let cells = vec![StoredValue::Unwritten; sector_count as usize];
-        Self { owner_epoch: 0, cells, superseded: Vec::new(), read_fault: None }
+        Self { owner_epoch: 0, is_owner_connected: false, cells, superseded: Vec::new(), read_fault: None }
     }
 
     pub fn execute(&mut self, connection: &mut Connection, command: ArrayCommand) {
@@ -57,16 +60,20 @@ impl ModelArray {
         }
         let is_owner = match command {
             ArrayCommand::Attach { epoch } => epoch.is_none_or(|epoch| epoch > self.owner_epoch),
+            ArrayCommand::Probe | ArrayCommand::AttachFirst { .. } => true,
             _ => connection.epoch.expect("a command was sent before its array attached") == self.owner_epoch,
         };
         connection.is_fenced = !is_owner;
         let event = match command {
             _ if !is_owner => ArrayEvent::Fenced { epoch: self.owner_epoch },
-            ArrayCommand::Attach { epoch } => {
-                self.owner_epoch = epoch.unwrap_or(self.owner_epoch + 1);
-                connection.epoch = Some(self.owner_epoch);
-                ArrayEvent::Attached { epoch: self.owner_epoch }
-            }
+            ArrayCommand::Probe => ArrayEvent::Probed(ArrayProbe {
+                epoch: self.owner_epoch,
+                is_reachable: true,
+                is_owner_connected: self.is_owner_connected,
+                ..ArrayProbe::default()
+            }),
+            ArrayCommand::Attach { epoch } => self.attach(connection, epoch.unwrap_or_default()),
+            ArrayCommand::AttachFirst { min_epoch, .. } => self.attach(connection, min_epoch),
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= ramvault_protocol::MAX_ENTRY_WRITES);
                 for (index, plaintext) in writes {
@@ -89,6 +96,12 @@ impl ModelArray {
             }
         };
         connection.events.push(event);
+    }
+
+    fn attach(&mut self, connection: &mut Connection, min_epoch: Epoch) -> ArrayEvent {
+        self.owner_epoch = min_epoch.max(self.owner_epoch + 1);
+        connection.epoch = Some(self.owner_epoch);
+        ArrayEvent::Attached { epoch: self.owner_epoch }
     }
 
     pub fn iter_plaintexts(&self) -> impl Iterator<Item = &Plaintext> {

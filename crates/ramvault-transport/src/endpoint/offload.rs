@@ -5,7 +5,6 @@ use std::io;
 use ramvault_protocol::{Message, Timestamp, Transmit};
 
 use super::Endpoint;
-use crate::connection::encode_message;
 use crate::sender::SendHalf;
 
 /// Messages are dropped while this many wait for a link's sending half.
@@ -26,7 +25,7 @@ impl SendJob {
     /// Encrypts the messages and writes them.
     pub fn run(&mut self) {
         for message in self.messages.drain(..) {
-            self.send_results.push(self.sender.queue_sealed(|output| encode_message(&message, output)));
+            self.send_results.push(self.sender.queue_message(&message));
         }
         self.result = self.sender.write_queued();
     }

@@ -98,7 +98,11 @@ impl Inbox {
         batch.sector_count += match &command {
             ArrayCommand::Write { writes, .. } => writes.len(),
             ArrayCommand::Confirm { .. } => 0,
-            ArrayCommand::Attach { .. } | ArrayCommand::Read { .. } | ArrayCommand::WaitStable { .. } => 1,
+            ArrayCommand::Probe
+            | ArrayCommand::Attach { .. }
+            | ArrayCommand::AttachFirst { .. }
+            | ArrayCommand::Read { .. }
+            | ArrayCommand::WaitStable { .. } => 1,
         };
         batch.commands.push(command);
         batch.get_due_time(policy) < self.deadline

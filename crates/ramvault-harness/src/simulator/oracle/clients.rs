@@ -47,7 +47,7 @@ impl WriterHistory {
     pub fn observe_command(&mut self, command: &ArrayCommand, log: &ReferenceLog, record: &Record) {
         let submission = Submission { commit: log.get_commit(), epoch: record.get_epoch() };
         match *command {
-            ArrayCommand::Attach { .. } => {}
+            ArrayCommand::Probe | ArrayCommand::Attach { .. } | ArrayCommand::AttachFirst { .. } => {}
             ArrayCommand::Write { token, ref writes } => {
                 self.last_write_token = Some(token);
                 self.write_submissions.insert(token, submission);
@@ -141,7 +141,7 @@ impl WriterHistory {
                     check_read(log, sector, submission.commit, value);
                 }
             }
-            ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}
+            ArrayEvent::Probed(_) | ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}
         }
         None
     }

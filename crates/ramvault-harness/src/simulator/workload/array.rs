@@ -117,7 +117,7 @@ impl ArrayWorkload {
                 );
                 self.coverage.add(if result.is_ok() { "array_reads" } else { "refused_array_reads" }, 1);
             }
-            ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}
+            ArrayEvent::Probed(_) | ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}
         }
     }
 }

@@ -1,0 +1,71 @@
+//! A planned exit. The host may ask, but only a seal lets a voter give up its shards.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Member, Role};
+use crate::{SlotSet, Timestamp};
+
+/// A host repeats its request every second, and withdraws it by stopping.
+const LEAVE_LIFETIME: Duration = Duration::from_secs(3);
+
+/// Why a voter has not left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{voter_count} undamaged voters would remain, and the margin requires {required_count}")]
+pub struct LeaveRefusal {
+    pub voter_count: usize,
+    pub required_count: usize,
+}
+
+pub(super) struct LeaveRequest {
+    required_count: usize,
+    /// This member's slot, and those that leave with it.
+    leaving_slots: SlotSet,
+    expiry_time: Timestamp,
+    refusal: Option<LeaveRefusal>,
+}
+
+impl Member {
+    /// Asks the member to wipe itself, if the array can then lose `companions` and `margin` more members.
+    pub fn request_leave(&mut self, now: Timestamp, margin: u8, companions: SlotSet) {
+        self.now = now;
+        if self.role != Role::Voter {
+            // No quorum has counted it. Only the member can know that at the moment of the exit.
+            return self.retire();
+        }
+        let previous = self.reasons.leave.take();
+        self.reasons.leave = Some(LeaveRequest {
+            required_count: self.geometry.read_quorum() + usize::from(margin),
+            leaving_slots: companions.union([self.slot].into_iter().collect()),
+            expiry_time: now + LEAVE_LIFETIME,
+            refusal: previous.as_ref().and_then(|request| request.refusal),
+        });
+        if previous.is_none() {
+            self.add_request();
+        }
+    }
+
+    pub(super) fn get_leave_refusal(&self) -> Option<LeaveRefusal> {
+        self.reasons.leave.as_ref()?.refusal
+    }
+
+    pub(super) fn expire_leave_request(&mut self) {
+        self.reasons.leave.take_if(|request| request.expiry_time <= self.now);
+    }
+
+    /// Returns a refusal if this member asks to leave, and `undamaged_voters` lack the margin.
+    pub(super) fn find_leave_refusal(&self, undamaged_voters: SlotSet) -> Option<LeaveRefusal> {
+        let &LeaveRequest { required_count, leaving_slots, .. } = self.reasons.leave.as_ref()?;
+        let voter_count = undamaged_voters.difference(leaving_slots).len();
+        (voter_count < required_count).then_some(LeaveRefusal { voter_count, required_count })
+    }
+
+    /// Returns true if this member asks to leave, and `undamaged_voters` have the margin.
+    pub(super) fn check_leave(&mut self, undamaged_voters: SlotSet) -> bool {
+        let refusal = self.find_leave_refusal(undamaged_voters);
+        let Some(request) = &mut self.reasons.leave else { return false };
+        request.refusal = refusal;
+        refusal.is_none()
+    }
+}

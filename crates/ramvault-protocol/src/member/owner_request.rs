@@ -1,0 +1,90 @@
+//! A member's side of a signer's probe and attach.
+
+use std::time::Duration;
+
+use super::Member;
+use crate::message::{Attach, Body, Presence};
+use crate::{Destination, NodeKey, Owner, Record, Timestamp};
+
+/// How long after its challenge a request may still fence the owner. A signer repeats its request, with
+/// a newer challenge, at least once a second, so an older request is from one that has given up.
+const ATTACH_LIFETIME: Duration = Duration::from_secs(3);
+
+/// A signer's request to become the owner.
+#[derive(Clone, Copy)]
+pub(super) struct OwnerRequest {
+    pub owner: Owner,
+    spares_version_1_owner: bool,
+    expiry_time: Timestamp,
+}
+
+impl OwnerRequest {
+    /// Returns true if the record after `record` may grant the request.
+    pub fn is_valid(&self, record: &Record, now: Timestamp) -> bool {
+        let has_version_1_owner = record.owner.is_some_and(|owner| !owner.is_version_2);
+        now < self.expiry_time
+            && self.owner.epoch > record.get_epoch()
+            && !(self.spares_version_1_owner && has_version_1_owner)
+    }
+}
+
+impl Member {
+    /// Tells the member whether the owner in its record has a session. Members only report it to signers.
+    pub fn set_owner_connected(&mut self, is_connected: bool) {
+        self.is_owner_connected = is_connected;
+    }
+
+    pub(super) fn handle_inquiry(&mut self, key: NodeKey, should_check_peers: bool) {
+        let is_owner_idle = self.writer.last_message_time + self.config.orphan_timeout <= self.now;
+        if let Some(owner) = self.record.owner.filter(|_| is_owner_idle && self.is_owner_connected) {
+            // An unanswered message makes the transport find out whether the owner's machine is still there.
+            self.send(Destination::Node(owner.key), Body::GetRecord);
+        }
+        if should_check_peers {
+            let request = Body::Status { progress: self.get_progress(), is_request: true };
+            self.send_request(self.get_other_slots(), &request);
+        }
+        self.send_presence(key);
+    }
+
+    pub(super) fn handle_attach(&mut self, key: NodeKey, attach: Attach) {
+        self.send_presence(key);
+        // The challenge also dates a request that waited in a socket while this member was paused.
+        let sent_after = attach.challenge.map_or(self.now, |challenge| challenge.min(self.now));
+        let request = OwnerRequest {
+            owner: Owner { key, epoch: attach.epoch, is_version_2: attach.challenge.is_some() },
+            spares_version_1_owner: attach.spares_version_1_owner,
+            expiry_time: sent_after + ATTACH_LIFETIME,
+        };
+        if !request.is_valid(&self.record, self.now) {
+            return;
+        }
+        self.expire_owner_request();
+        match &mut self.reasons.owner {
+            Some(pending) if pending.owner == request.owner => {
+                pending.expiry_time = pending.expiry_time.max(request.expiry_time);
+            }
+            Some(pending) if pending.owner.epoch >= request.owner.epoch => {}
+            pending => {
+                *pending = Some(request);
+                self.add_request();
+            }
+        }
+    }
+
+    pub(super) fn expire_owner_request(&mut self) {
+        self.reasons.owner.take_if(|request| !request.is_valid(&self.record, self.now));
+    }
+
+    fn send_presence(&mut self, key: NodeKey) {
+        let silent_slots = self.find_silent_slots(self.config.vacancy_timeout);
+        let answering_count = self.record.get_occupied_slots().difference(silent_slots).len();
+        let presence = Presence {
+            progress: self.get_progress(),
+            challenge: self.now,
+            is_owner_connected: self.record.owner.is_some() && self.is_owner_connected,
+            lacks_quorum: answering_count < self.geometry.read_quorum(),
+        };
+        self.send(Destination::Node(key), Body::Presence(presence));
+    }
+}

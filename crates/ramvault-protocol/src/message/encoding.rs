@@ -1,0 +1,99 @@
+//! The bytes of a message in each protocol version.
+
+use ramvault_codec::SecretBytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Body, MAX_MESSAGE_BYTES, Message, version1};
+
+/// The version of [`Message`].
+pub const PROTOCOL_VERSION: u16 = 2;
+/// The oldest version that a session may have.
+pub const MIN_PROTOCOL_VERSION: u16 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MessageError {
+    #[error("message has {byte_count} bytes, the limit is {MAX_MESSAGE_BYTES}")]
+    TooLarge { byte_count: usize },
+    #[error("malformed message: {cause}")]
+    Malformed { cause: String },
+}
+
+/// Matches the variants whose shards follow the rest of the message.
+macro_rules! reply_with {
+    ($shards:pat) => {
+        Body::FetchReply { shards: $shards, .. }
+            | Body::CatchUpReply { shards: $shards, .. }
+            | Body::RefillReply { shards: $shards, .. }
+    };
+}
+
+impl Message {
+    /// Appends the encoding in [`PROTOCOL_VERSION`] to `output`.
+    pub fn encode(&self, output: &mut SecretBytes) {
+        let shard_bytes = self.encode_head(PROTOCOL_VERSION, output).unwrap_or_default();
+        output.extend_from_slice(shard_bytes);
+    }
+
+    /// Appends the start of the encoding to `output`, and returns the rest: a reply's shards, which a
+    /// transport can encrypt from where they are. Returns `None` if `version` cannot express the message.
+    pub fn encode_head(&self, version: u16, output: &mut SecretBytes) -> Option<&[u8]> {
+        match version {
+            1 => append_value(&version1::Message::downgrade(self.clone())?, output),
+            _ => append_value(self, output),
+        }
+        Some(match &self.body {
+            reply_with!(shards) => shards.get_shard_bytes(),
+            _ => &[],
+        })
+    }
+
+    /// Decodes a message of [`PROTOCOL_VERSION`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
+        Self::decode_version(PROTOCOL_VERSION, bytes)
+    }
+
+    pub fn decode_version(version: u16, bytes: &[u8]) -> Result<Self, MessageError> {
+        if bytes.len() > MAX_MESSAGE_BYTES {
+            return Err(MessageError::TooLarge { byte_count: bytes.len() });
+        }
+        let (mut message, tail) = match version {
+            1 => take_value(bytes).map(|(message, tail)| (version1::Message::upgrade(message), tail))?,
+            _ => take_value::<Self>(bytes)?,
+        };
+        match &mut message.body {
+            reply_with!(shards) => shards.set_shard_bytes(tail),
+            _ if tail.is_empty() => {}
+            _ => return Err(MessageError::Malformed { cause: format!("{} trailing bytes", tail.len()) }),
+        }
+        Ok(message)
+    }
+}
+
+fn append_value(value: &impl Serialize, output: &mut SecretBytes) {
+    postcard::serialize_with_flavor(value, Appender(output)).expect("a growable buffer accepts any message");
+}
+
+fn take_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), MessageError> {
+    postcard::take_from_bytes(bytes).map_err(|error| MessageError::Malformed { cause: error.to_string() })
+}
+
+struct Appender<'a>(&'a mut SecretBytes);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+    type PushError = std::convert::Infallible;
+    type FinalizeError = std::convert::Infallible;
+
+    fn try_extend(&mut self, bytes: &[u8]) -> Result<(), Self::PushError> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn try_push(&mut self, byte: u8) -> Result<(), Self::PushError> {
+        self.try_extend(&[byte])
+    }
+
+    fn finalize(self) -> Result<(), Self::FinalizeError> {
+        Ok(())
+    }
+}

@@ -1,0 +1,198 @@
+//! The messages of protocol version 1, which a rolling upgrade from release 0.1.0 still needs.
+//!
+//! These types never change. A type that is shared with the current version gets a copy here before it does.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ack, Ballot, Fetch, Progress, Write};
+use crate::shard_batch::without_shards;
+use crate::{Epoch, NodeKey, Occupancy, Release, SectorIndex, Segment, ShardBatch, Slot, SlotSet, Version};
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Message {
+    segment: Segment,
+    body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Body {
+    GetRecord,
+    Record(Record),
+    Blank,
+    Attach {
+        epoch: Epoch,
+    },
+    Join {
+        slot: Slot,
+        replaces: Segment,
+    },
+    Write(Write),
+    Ack(Ack),
+    Sealed,
+    Fetch(Fetch),
+    FetchReply {
+        request_id: u64,
+        progress: Progress,
+        #[serde(with = "without_shards")]
+        shards: ShardBatch,
+    },
+    Status {
+        progress: Progress,
+        is_request: bool,
+    },
+    Probe {
+        probe_id: u64,
+    },
+    ProbeReply {
+        probe_id: u64,
+        progress: Progress,
+        is_writer_silent: bool,
+        silent_slots: SlotSet,
+    },
+    Prepare {
+        ballot: Ballot,
+    },
+    Promise {
+        ballot: Ballot,
+        last: Version,
+        protected: Version,
+        accepted: Option<(Ballot, Record)>,
+    },
+    Level {
+        ballot: Ballot,
+        start: Version,
+        is_forced: bool,
+    },
+    Leveled {
+        ballot: Ballot,
+    },
+    Accept {
+        ballot: Ballot,
+        record: Record,
+    },
+    Accepted {
+        ballot: Ballot,
+    },
+    Rejected {
+        promised: Ballot,
+    },
+    CatchUp {
+        request_id: u64,
+        after: Version,
+        until: Version,
+    },
+    CatchUpReply {
+        request_id: u64,
+        progress: Progress,
+        through: Version,
+        #[serde(with = "without_shards")]
+        shards: ShardBatch,
+    },
+    Refill {
+        range: u32,
+        first_needed_range: u32,
+    },
+    RefillReply {
+        range: u32,
+        progress: Progress,
+        #[serde(with = "without_shards")]
+        shards: ShardBatch,
+    },
+    RepairHint {
+        sectors: Vec<SectorIndex>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    segment: Segment,
+    start: Version,
+    slots: Vec<Occupancy>,
+    owner: Option<(NodeKey, Epoch)>,
+    min_release: Release,
+}
+
+/// Converts the variants that both versions share, and leaves the others to `$arms`.
+macro_rules! convert_body {
+    ($body:expr, $from:ident => $to:ident, $($arms:tt)*) => {
+        convert_body!(@ $body, $from, $to, [
+            GetRecord, Blank, Sealed, Join { slot, replaces }, Write(write), Ack(ack), Fetch(fetch),
+            FetchReply { request_id, progress, shards }, Status { progress, is_request }, Probe { probe_id },
+            Prepare { ballot }, Level { ballot, start, is_forced }, Leveled { ballot }, Accepted { ballot },
+            Rejected { promised }, CatchUp { request_id, after, until },
+            CatchUpReply { request_id, progress, through, shards }, Refill { range, first_needed_range },
+            RefillReply { range, progress, shards }, RepairHint { sectors }
+        ], $($arms)*)
+    };
+    (@ $body:expr, $from:ident, $to:ident,
+     [$($variant:ident $(($value:ident))? $({ $($field:ident),* })?),*], $($arms:tt)*) => {
+        match $body {
+            $($from::$variant $(($value))? $({ $($field),* })? => $to::$variant $(($value))? $({ $($field),* })?,)*
+            $($arms)*
+        }
+    };
+}
+
+type CurrentBody = super::Body;
+
+impl Record {
+    /// Returns `None` if version 1 cannot express `record`.
+    fn downgrade(record: &crate::Record) -> Option<Self> {
+        let crate::Record { segment, start, slots, owner, min_release } = record.clone();
+        // Without `is_version_2` the owner looks like one of version 1, which only restricts its successor.
+        let owner = owner.map(|owner| (owner.key, owner.epoch));
+        Some(Self { segment, start, slots, owner, min_release })
+    }
+
+    fn upgrade(self) -> Arc<crate::Record> {
+        let Self { segment, start, slots, owner, min_release } = self;
+        let owner = owner.map(|(key, epoch)| crate::Owner { key, epoch, is_version_2: false });
+        Arc::new(crate::Record { segment, start, slots, owner, min_release })
+    }
+}
+
+impl Message {
+    /// Returns `None` if version 1 cannot express `message`. Dropping it is as safe as losing it.
+    pub fn downgrade(super::Message { segment, body }: super::Message) -> Option<Self> {
+        let body = convert_body!(body, CurrentBody => Body,
+            CurrentBody::Record(record) => Body::Record(Record::downgrade(&record)?),
+            CurrentBody::Accept { ballot, record } => Body::Accept { ballot, record: Record::downgrade(&record)? },
+            CurrentBody::Promise { ballot, last, protected, accepted, is_damaged: _ } => {
+                let accepted = match accepted {
+                    Some((ballot, record)) => Some((ballot, Record::downgrade(&record)?)),
+                    None => None,
+                };
+                Body::Promise { ballot, last, protected, accepted }
+            }
+            CurrentBody::ProbeReply { probe_id, progress, is_writer_silent, silent_slots, is_damaged: _ } => {
+                Body::ProbeReply { probe_id, progress, is_writer_silent, silent_slots }
+            }
+            CurrentBody::Attach(attach) if attach.spares_version_1_owner => return None,
+            CurrentBody::Attach(attach) => Body::Attach { epoch: attach.epoch },
+            // No owner's epoch is below 0, so a member only answers with its status.
+            CurrentBody::Inquire { .. } => Body::Attach { epoch: 0 },
+            CurrentBody::Presence(presence) => Body::Status { progress: presence.progress, is_request: false },
+        );
+        Some(Self { segment, body })
+    }
+
+    pub fn upgrade(self) -> super::Message {
+        let body = convert_body!(self.body, Body => CurrentBody,
+            Body::Record(record) => CurrentBody::Record(record.upgrade()),
+            Body::Accept { ballot, record } => CurrentBody::Accept { ballot, record: record.upgrade() },
+            Body::Promise { ballot, last, protected, accepted } => {
+                let accepted = accepted.map(|(ballot, record)| (ballot, record.upgrade()));
+                CurrentBody::Promise { ballot, last, protected, accepted, is_damaged: false }
+            }
+            Body::ProbeReply { probe_id, progress, is_writer_silent, silent_slots } => {
+                CurrentBody::ProbeReply { probe_id, progress, is_writer_silent, silent_slots, is_damaged: false }
+            }
+            Body::Attach { epoch } => {
+                CurrentBody::Attach(super::Attach { epoch, challenge: None, spares_version_1_owner: false })
+            }
+        );
+        super::Message { segment: self.segment, body }
+    }
+}

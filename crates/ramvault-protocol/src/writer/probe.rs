@@ -1,0 +1,28 @@
+//! What members tell a signer before it asks for anything. None of it fences the owner.
+
+use super::ArrayWriter;
+use super::link::Link;
+use crate::{ArrayEvent, ArrayProbe};
+
+impl ArrayWriter {
+    /// Reports each change of the probe's result, once there is one.
+    pub(super) fn update_probe(&mut self) {
+        let count_links = |predicate: fn(&Link) -> bool| self.select_slots(predicate).len();
+        // No read quorum avoids this many members.
+        let veto_count = self.geometry.parity_count() + 1;
+        let probe = ArrayProbe {
+            epoch: self.record.get_epoch(),
+            is_reachable: self.has_read_quorum(),
+            is_partitioned: count_links(|link| link.presence.is_some_and(|presence| presence.lacks_quorum))
+                >= veto_count,
+            is_owner_connected: self.record.owner.is_some()
+                && count_links(|link| link.presence.is_some_and(|presence| !presence.is_owner_connected))
+                    < veto_count,
+            has_version_1_member: count_links(|link| link.is_version_1) > 0,
+        };
+        let has_result = probe.is_reachable || probe.is_partitioned || self.reported_probe.is_some();
+        if has_result && self.reported_probe.replace(probe) != Some(probe) {
+            self.events.push_back(ArrayEvent::Probed(probe));
+        }
+    }
+}
