@@ -5,5 +5,6 @@ pub mod fleet;
 pub mod history;
 pub mod load;
 pub mod memory;
+pub mod operations;
 pub mod proxy;
 pub mod simulator;

@@ -1,7 +1,7 @@
 //! `ramvault chaos`: seeded faults on real processes under load, with a check of every answer.
 
 use std::fs::File;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -14,6 +14,8 @@ use ramvault::Geometry;
 use ramvault_harness::chaos::{
     BLOCK_SECTORS, ChaosOptions, ChaosReport, FaultKind, LoadPlan, Target, Testbed, run_chaos,
 };
+use ramvault_harness::fleet::{check_isolation, create_isolated_command, is_isolated};
+use ramvault_harness::operations::{OperationsTestbed, StepKind};
 use ramvault_host::{
     ClusterDirectory, LOCAL_HOST_NAME, VolumeOptions, find_enclave_binary, initialize_logging,
 };
@@ -23,6 +25,8 @@ use crate::arguments::{AttachArguments, ClusterArguments};
 use crate::progress::create_progress_bar;
 
 const DEFAULT_SECTOR_COUNT: u64 = 16_384;
+/// In the private `/run` of `--operations`, so it ends with the run.
+const PRIVATE_DIRECTORY: &str = "/run/chaos";
 /// Short, so that the scrub is at work during the faults of even a short run.
 const SCRUB_PERIOD: Duration = Duration::from_secs(120);
 
@@ -52,6 +56,10 @@ pub struct Arguments {
     /// The faults to inject [default: all]
     #[arg(long, value_delimiter = ',', ignore_case = true, conflicts_with = "existing")]
     faults: Vec<FaultKind>,
+    /// Run operator commands on 16 simulated hosts under faults, in private namespaces [default: all steps]
+    #[arg(long, value_name = "STEP,...", num_args = 0..=1, value_delimiter = ',', ignore_case = true)]
+    #[arg(conflicts_with_all = ["existing", "faults"])]
+    operations: Option<Vec<StepKind>>,
     /// The cluster's directory, which keeps the logs [default: a temporary one]
     #[arg(long = "dir", value_name = "DIR")]
     directory: Option<PathBuf>,
@@ -76,6 +84,13 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    if arguments.operations.is_some() && !is_isolated() {
+        check_isolation()?;
+        // This process stays, because `unshare` ignores SIGTERM. Its exit ends the namespaces.
+        let status =
+            create_isolated_command(std::env::current_exe()?).args(std::env::args_os().skip(1)).status()?;
+        std::process::exit(status.code().unwrap_or(1));
+    }
     let report_path = &arguments.report;
     let describe_failure = || format!("cannot write {}", report_path.display());
     // A path that cannot be written should fail now, not after the run. A failed run keeps an earlier report.
@@ -84,8 +99,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if is_new_file {
         std::fs::remove_file(report_path)?;
     }
-    let report =
-        if arguments.existing { check_existing_cluster(&arguments)? } else { run_on_testbed(&arguments)? };
+    let report = match &arguments.operations {
+        Some(kinds) => run_operations(&arguments, kinds)?,
+        None if arguments.existing => check_existing_cluster(&arguments)?,
+        None => run_on_testbed(&arguments)?,
+    };
 
     let is_image = report_path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("svg"));
     let markup = if is_image { report.render_svg() } else { report.render_html() };
@@ -107,6 +125,23 @@ fn check_existing_cluster(arguments: &Arguments) -> Result<ChaosReport> {
     attach_arguments.check_signer(&cluster)?;
     let sector_count = arguments.sectors.unwrap_or(cluster.get_layout().capacity);
     run_with_progress(Target::Existing(&cluster), arguments, sector_count)
+}
+
+fn run_operations(arguments: &Arguments, kinds: &[StepKind]) -> Result<ChaosReport> {
+    let directory =
+        std::path::absolute(arguments.directory.as_deref().unwrap_or(Path::new(PRIVATE_DIRECTORY)))?;
+    let is_empty = directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_empty, "--operations needs an empty directory, and {} is not empty", directory.display());
+    let sector_count = arguments.sectors.unwrap_or(DEFAULT_SECTOR_COUNT);
+    let mut create_arguments =
+        vec![format!("--arrays={}", arguments.arrays), format!("--sectors={sector_count}")];
+    create_arguments.extend(arguments.no_cache.then(|| "--no-cache".to_owned()));
+    let kinds = if kinds.is_empty() { StepKind::value_variants() } else { kinds };
+    let progress_bar = create_progress_bar("starting the hosts", 1);
+    let (executable, enclave_path) = (std::env::current_exe()?, find_enclave_binary()?);
+    let testbed = OperationsTestbed::start(&executable, &enclave_path, &directory, &create_arguments, kinds)?;
+    drop(progress_bar);
+    run_with_progress(Target::Operations(&testbed), arguments, sector_count)
 }
 
 fn run_on_testbed(arguments: &Arguments) -> Result<ChaosReport> {
@@ -142,7 +177,7 @@ fn run_with_progress(target: Target, arguments: &Arguments, sector_count: u64) -
         },
         executable: std::env::current_exe()?,
         sector_count,
-        fill: arguments.fill || arguments.existing,
+        fill: arguments.fill || arguments.existing || arguments.operations.is_some(),
         history_path: arguments.history.clone(),
     };
     // Exiting at once would leave paused enclaves behind, so a signal first ends the current faults.

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use super::{FaultKind, LoadSummary};
+use super::LoadSummary;
 use crate::history::Violation;
 use crate::proxy::ProxyCounters;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct FaultRecord {
-    pub kind: FaultKind,
+    /// Its name on the command line.
+    pub kind: String,
     pub array: Option<usize>,
     pub start_s: f64,
     /// When the fault was lifted and its arrays were healthy.

@@ -17,6 +17,7 @@ use super::schedule::{Fault, FaultKind, Schedule};
 use super::testbed::Testbed;
 use super::workload::BLOCK_SECTORS;
 use crate::history::{ACCOUNT_GROUP_SIZE, ViolationKind};
+use crate::operations::OperationsTestbed;
 
 /// Fault-free time before each round, so that the report shows the baseline.
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,6 +39,7 @@ pub struct ChaosOptions {
 #[derive(Clone, Copy)]
 pub enum Target<'a> {
     Testbed(&'a Testbed, &'a [FaultKind]),
+    Operations(&'a OperationsTestbed),
     /// The run injects nothing, and records what faults from outside do.
     Existing(&'a Cluster),
 }
@@ -60,6 +62,7 @@ struct Run<'a> {
 pub fn run_chaos(target: Target, options: &ChaosOptions, progress: ProgressCallback) -> Result<ChaosReport> {
     let (cluster, testbed) = match target {
         Target::Testbed(testbed, _) => (testbed.cluster(), Some(testbed)),
+        Target::Operations(testbed) => (testbed.cluster(), None),
         Target::Existing(cluster) => (cluster, None),
     };
     let layout = cluster.get_layout();
@@ -132,6 +135,7 @@ impl Run<'_> {
                 Target::Testbed(testbed, kinds) => {
                     Some(scope.spawn(move || self.run_rounds(testbed, kinds, plan)))
                 }
+                Target::Operations(testbed) => Some(scope.spawn(move || self.run_operations(testbed, plan))),
                 Target::Existing(_) => None,
             };
             while self.start_time.elapsed() < plan.duration
@@ -171,6 +175,14 @@ impl Run<'_> {
         }
     }
 
+    fn run_operations(&self, testbed: &OperationsTestbed, plan: LoadPlan) -> Vec<FaultRecord> {
+        let mut records = Vec::new();
+        if let Err(error) = testbed.run_rounds(plan.seed, self.start_time, &self.is_ending, &mut records) {
+            self.report_no_progress(format!("{error:#}"));
+        }
+        records
+    }
+
     fn run_fault(&self, testbed: &Testbed, fault: &Fault) -> FaultRecord {
         thread::sleep(fault.delay);
         let start_s = self.start_time.elapsed().as_secs_f64();
@@ -180,7 +192,13 @@ impl Run<'_> {
             self.report_no_progress(format!("after {name} at {start_s:.1} s ({description}): {error:#}"));
         }
         let end_s = self.start_time.elapsed().as_secs_f64();
-        FaultRecord { kind: fault.kind, array: fault.array, start_s, end_s, description: script.description }
+        FaultRecord {
+            kind: fault.kind.get_name(),
+            array: fault.array,
+            start_s,
+            end_s,
+            description: script.description,
+        }
     }
 
     fn sample_redundancy(&self) -> Vec<RedundancySample> {

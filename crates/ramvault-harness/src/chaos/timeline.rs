@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Write;
 
-use super::{ChaosReport, FaultKind, FaultRecord, LatencySample};
+use super::{ChaosReport, FaultRecord, LatencySample};
 
 const WIDTH: f64 = 1200.0;
 const PLOT_LEFT: f64 = 130.0;
@@ -24,7 +24,7 @@ impl ChaosReport {
     pub fn render_html(&self) -> String {
         let render_row = |fault: &FaultRecord| {
             let array = fault.array.map(|array| array.to_string()).unwrap_or_default();
-            let (name, description) = (fault.kind.get_name(), escape_markup(&fault.description));
+            let (name, description) = (&fault.kind, escape_markup(&fault.description));
             format!(
                 "<tr><td>{:.1}<td>{:.1}<td>{name}<td>{array}<td>{description}\n",
                 fault.start_s, fault.end_s
@@ -96,14 +96,14 @@ impl ChaosReport {
     }
 
     fn draw_faults(&self, chart: &mut Chart) {
-        let kinds: BTreeSet<FaultKind> = self.faults.iter().map(|fault| fault.kind).collect();
+        let kinds: BTreeSet<_> = self.faults.iter().map(|fault| &fault.kind).collect();
         if kinds.is_empty() {
             return;
         }
         chart.start_panel("Faults, from injection to full redundancy", kinds.len() as f64 * LANE_HEIGHT);
         for kind in kinds {
-            chart.add_row_label(chart.top + LANE_HEIGHT / 2.0, &kind.get_name());
-            for fault in self.faults.iter().filter(|fault| fault.kind == kind) {
+            chart.add_row_label(chart.top + LANE_HEIGHT / 2.0, kind);
+            for fault in self.faults.iter().filter(|fault| fault.kind == *kind) {
                 let (x, y) = (chart.get_x(fault.start_s), chart.top + 3.0);
                 let width = (chart.get_x(fault.end_s) - x).max(1.5);
                 let array = fault.array.map(|array| format!("array {array}: ")).unwrap_or_default();

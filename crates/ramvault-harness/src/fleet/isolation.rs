@@ -14,7 +14,9 @@ const INIT_SCRIPT: &str = r#"mount -t tmpfs tmpfs /run && ip link set lo up && "
 
 /// Returns a command that runs `program` in new namespaces, with a loopback interface and an empty `/run`.
 pub fn create_isolated_command(program: impl AsRef<OsStr>) -> Command {
-    let mut command = Command::new("unshare");
+    let mut command = Command::new("setpriv");
+    // Nothing is left behind when the caller is killed.
+    command.args(["--pdeathsig", "KILL", "unshare"]);
     command.args(["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]);
     command.args(["bash", "-c", INIT_SCRIPT, "init"]).arg(program).env(ISOLATION_VARIABLE, "1");
     command

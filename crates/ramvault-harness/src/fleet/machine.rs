@@ -17,6 +17,8 @@ use crate::chaos::retry_until_ok;
 
 /// Holds several builds of the enclave with debug information. A tmpfs uses memory only for its contents.
 const DISK_BYTES: u64 = 256 << 20;
+/// Gives the daemon the boot id in the file `$0`, by which it tells a reboot from its own restart.
+const DAEMON_SCRIPT: &str = r#"mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@""#;
 const FILLER_NAME: &str = "filler";
 /// Generous enough for two loaded cores.
 const PROCESS_TIMEOUT: Duration = Duration::from_secs(120);
@@ -30,6 +32,7 @@ pub struct Machine {
     pub directory: PathBuf,
     /// The daemon's standard error, which is not on that file system.
     pub log_path: PathBuf,
+    boot_id_path: PathBuf,
     executable: PathBuf,
     daemon: Mutex<Option<Child>>,
 }
@@ -50,7 +53,10 @@ impl Machine {
         run_ip(&format!("-n {name} link set lo up"))?;
         let directory = parent_directory.join(&name);
         mount_tmpfs(&directory, DISK_BYTES)?;
+        let boot_id_path = parent_directory.join(format!("{name}.boot_id"));
+        write_boot_id(&boot_id_path)?;
         Ok(Self {
+            boot_id_path,
             log_path: parent_directory.join(format!("{name}.log")),
             name,
             domain: domain.to_owned(),
@@ -75,7 +81,8 @@ impl Machine {
             return Ok(false);
         }
         let log = File::options().create(true).append(true).open(&self.log_path)?;
-        let mut command = self.create_command(&self.executable);
+        let mut command = self.create_command("unshare");
+        command.args(["--mount", "sh", "-c", DAEMON_SCRIPT]).arg(&self.boot_id_path).arg(&self.executable);
         command.args(["host", "--name", &self.name, "--dir"]).arg(&self.directory);
         *daemon = Some(command.stdout(Stdio::null()).stderr(log).spawn()?);
         Ok(true)
@@ -109,18 +116,34 @@ impl Machine {
         Ok(())
     }
 
-    /// Kills the daemon, its enclaves and every other process in the network namespace.
+    /// Kills the daemon, its enclaves and every other process in the network namespace. The next daemon
+    /// sees a new boot id.
     pub fn power_off(&self) -> Result<()> {
         self.kill_daemon()?;
+        write_boot_id(&self.boot_id_path)?;
         retry_until_ok(PROCESS_TIMEOUT, || {
-            let pids = run_ip(&format!("netns pids {}", self.name))?;
-            for pid in pids.lines().filter_map(|line| Pid::from_raw(line.parse().ok()?)) {
+            let pids = self.list_pids()?;
+            for &pid in &pids {
                 // It may have exited since the listing.
                 kill_process(pid, Signal::KILL).ok();
             }
-            ensure!(pids.is_empty(), "processes of {} still run: {pids}", self.name);
+            ensure!(pids.is_empty(), "processes of {} still run: {pids:?}", self.name);
             Ok(())
         })
+    }
+
+    pub fn count_enclaves(&self) -> Result<usize> {
+        // The kernel truncates a process's name to 15 bytes.
+        let is_enclave = |pid: &Pid| {
+            let name = fs::read_to_string(format!("/proc/{}/comm", pid.as_raw_nonzero()));
+            name.is_ok_and(|name| name == "ramvault-enclav\n")
+        };
+        Ok(self.list_pids()?.into_iter().filter(is_enclave).count())
+    }
+
+    fn list_pids(&self) -> Result<Vec<Pid>> {
+        let pids = run_ip(&format!("netns pids {}", self.name))?;
+        Ok(pids.lines().filter_map(|line| Pid::from_raw(line.parse().ok()?)).collect())
     }
 
     /// Adds an nftables rule, such as `tcp dport 27401-27500 drop`, for the packets that arrive from the bridge.
@@ -149,4 +172,8 @@ impl Machine {
     pub fn free_disk(&self) -> Result<()> {
         Ok(fs::remove_file(self.directory.join(FILLER_NAME))?)
     }
+}
+
+fn write_boot_id(path: &Path) -> io::Result<()> {
+    fs::write(path, fs::read("/proc/sys/kernel/random/uuid")?)
 }

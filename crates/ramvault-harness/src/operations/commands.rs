@@ -1,0 +1,152 @@
+//! Runs the real operator commands, and interrupts them.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{Read, Seek, Write};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::atomic::Ordering;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use ramvault_host::Layout;
+
+use super::OperationsTestbed;
+use super::schedule::{Step, StepKind};
+use crate::fleet::run_program;
+
+/// For a command under faults, so that some time out: the longest fault is longer.
+const STEP_TIMEOUT_SECONDS: u32 = 10;
+/// For a command without faults. Generous enough for two loaded cores.
+const FINAL_STEP_TIMEOUT_SECONDS: u32 = 120;
+/// A command that runs longer hangs.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Releases share this many different binaries, which bounds the memory of the hosts' disks.
+const BINARY_COUNT: u32 = 3;
+/// Drained machines stay up for this long, so that other steps meet a drained host.
+const REBOOT_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum CommandOutcome {
+    Succeeded,
+    Interrupted,
+    Failed { message: String },
+}
+
+impl fmt::Display for CommandOutcome {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Succeeded => formatter.write_str("succeeded"),
+            Self::Interrupted => formatter.write_str("was killed"),
+            Self::Failed { message } => write!(formatter, "failed: {message}"),
+        }
+    }
+}
+
+impl OperationsTestbed {
+    /// Returns the command line and its outcome. An error is a command that crashed or hung.
+    pub(super) fn run_command(&self, step: &Step, is_final: bool) -> Result<(String, CommandOutcome)> {
+        let (layout, host) = (self.cluster().get_layout(), &self.fleet.machines[step.host_index].name);
+        let crowded_host = find_crowded_host(&layout);
+        let mut command_line = match step.kind {
+            StepKind::Upgrade => format!("upgrade {}", self.sign_next_release()?),
+            // The default margin refuses most work until that host has been emptied.
+            StepKind::Move => format!("move --from {}", crowded_host.unwrap_or(host)),
+            StepKind::MoveDead => format!("move --from {host} --dead"),
+            StepKind::RestartHost => format!("restart-host {host}"),
+            StepKind::Drain => format!("restart-host {host} --drain"),
+            StepKind::RotateKey => "rotate-key".to_owned(),
+            kind => bail!("{kind:?} is not a command"),
+        };
+        if !matches!(step.kind, StepKind::RestartHost | StepKind::RotateKey) {
+            let seconds = if is_final { FINAL_STEP_TIMEOUT_SECONDS } else { STEP_TIMEOUT_SECONDS };
+            command_line += &format!(" --timeout-seconds {seconds}");
+            // Nothing fails during a final command, and it must succeed on any layout.
+            if is_final && crowded_host.is_some() {
+                command_line += " --margin 0";
+            }
+        }
+        let shutdown_count = self.power_states[step.host_index].lock().shutdown_count;
+        let outcome = self.run_operator_command(step.operator_index, &command_line, step.duration)?;
+        if step.kind == StepKind::Drain && outcome == CommandOutcome::Succeeded {
+            thread::sleep(REBOOT_DELAY);
+            self.reboot_machine(step.host_index, shutdown_count)?;
+        }
+        Ok((command_line, outcome))
+    }
+
+    /// Runs `command_line`, whose arguments are separated by spaces. It gets SIGKILL after `kill_delay`.
+    pub(super) fn run_operator_command(
+        &self,
+        operator_index: usize,
+        command_line: &str,
+        kill_delay: Option<Duration>,
+    ) -> Result<CommandOutcome> {
+        let (subcommand, arguments) = command_line.split_once(' ').unwrap_or((command_line, ""));
+        let mut command = self.fleet.create_command(subcommand);
+        command
+            .args(arguments.split_whitespace())
+            .env("RAMVAULT_DIR", &self.operator_directories[operator_index]);
+        let mut error_file = tempfile::tempfile()?;
+        command.current_dir(&self.directory).stdout(Stdio::null()).stderr(error_file.try_clone()?);
+        let (mut process, start_time) = (command.spawn()?, Instant::now());
+        let exit_status = loop {
+            if let Some(exit_status) = process.try_wait()? {
+                break exit_status;
+            }
+            if start_time.elapsed() > kill_delay.unwrap_or(COMMAND_TIMEOUT) {
+                process.kill()?;
+                process.wait()?;
+                ensure!(kill_delay.is_some(), "`{command_line}` did not end within {COMMAND_TIMEOUT:?}");
+                return Ok(CommandOutcome::Interrupted);
+            }
+            thread::sleep(POLL_INTERVAL);
+        };
+        let mut message = String::new();
+        error_file.rewind()?;
+        error_file.read_to_string(&mut message)?;
+        let message = message.trim_end().replace('\n', "; ");
+        match exit_status.code() {
+            Some(0) => Ok(CommandOutcome::Succeeded),
+            Some(1) => Ok(CommandOutcome::Failed { message }),
+            _ => bail!("`{command_line}` ended with {exit_status}: {message}"),
+        }
+    }
+
+    /// Returns the file name of the signed binary, in the run's directory.
+    fn sign_next_release(&self) -> Result<String> {
+        let release = self.last_release.fetch_add(1, Ordering::Relaxed) + 1;
+        let binary_path = self.create_binary(release % BINARY_COUNT)?;
+        let name = format!("release-{release}");
+        fs::hard_link(binary_path, self.directory.join(&name))?;
+        let mut command = self.fleet.create_command("sign");
+        run_program(command.arg(self.directory.join(&name)).args(["--release", &release.to_string()]))?;
+        Ok(name)
+    }
+
+    /// Returns the enclave with `index` appended: it behaves the same, and has another measurement.
+    fn create_binary(&self, index: u32) -> Result<PathBuf> {
+        let path = self.directory.join(format!("enclave-{index}"));
+        if !path.exists() {
+            let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+            std::io::copy(&mut File::open(&self.enclave_path)?, &mut file)?;
+            file.write_all(&index.to_le_bytes())?;
+            file.persist(&path)?;
+        }
+        Ok(path)
+    }
+
+    pub(super) fn share_control_key(&self) -> Result<()> {
+        Ok(())
+    }
+}
+
+/// Returns a host that holds several members of one array. A move leaves one when no free host is reachable.
+fn find_crowded_host(layout: &Layout) -> Option<&String> {
+    layout.arrays.iter().find_map(|array| {
+        let hosts = || array.members.iter().map(|member| &member.host);
+        hosts().find(|host| hosts().filter(|other| other == host).count() > 1)
+    })
+}

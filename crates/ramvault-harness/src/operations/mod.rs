@@ -1,0 +1,11 @@
+//! Seeded operator commands, interrupted and concurrent, on a [`Fleet`](crate::fleet::Fleet) under faults
+//! (docs/chaos.md). [`run_chaos`](crate::chaos::run_chaos) supplies the load and checks its history.
+
+mod commands;
+mod convergence;
+mod faults;
+mod schedule;
+mod testbed;
+
+pub use schedule::StepKind;
+pub use testbed::OperationsTestbed;

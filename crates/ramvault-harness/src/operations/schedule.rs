@@ -1,0 +1,196 @@
+//! Draws the rounds of a run. It reads nothing from the cluster, so a seed fixes them.
+
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::testbed::{DOMAIN_HOST_COUNT, HOST_COUNT, OPERATOR_COUNT};
+
+const MAX_COMMAND_COUNT: usize = 3;
+const MAX_DAEMON_FAULT_COUNT: usize = 4;
+/// About the time of an upgrade, so that steps start in all phases of each other.
+const MAX_DELAY: Duration = Duration::from_secs(4);
+/// Most commands need less than a second to reach their first change, so short durations are drawn more often.
+/// The longest outlasts a leave request, the timeout of a control request and that of an unconfirmed drain.
+const MAX_DURATIONS: [Duration; 4] =
+    [Duration::from_millis(200), Duration::from_secs(2), Duration::from_secs(4), Duration::from_secs(15)];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum StepKind {
+    /// `upgrade` to the next release
+    Upgrade,
+    /// `move --from`
+    Move,
+    /// `move --dead`, also for a host of which only the daemon is silent
+    MoveDead,
+    /// `restart-host`
+    RestartHost,
+    /// `restart-host --drain`, then a reboot if it succeeds
+    Drain,
+    /// `rotate-key`
+    RotateKey,
+    /// SIGSTOP a daemon
+    DaemonPause,
+    /// SIGKILL a daemon, and start it again later
+    DaemonKill,
+    /// Drop a daemon's control traffic, from everyone, from the operators or from the other hosts
+    DaemonPartition,
+    /// Fill a host's disk
+    DiskFull,
+    /// Kill the daemons and enclaves of one failure domain, and boot its machines later
+    DomainPowerLoss,
+    /// Drop all traffic to one failure domain
+    DomainPartition,
+}
+
+impl StepKind {
+    pub(super) const COMMANDS: [Self; 6] =
+        [Self::Upgrade, Self::Move, Self::MoveDead, Self::RestartHost, Self::Drain, Self::RotateKey];
+    const DAEMON_FAULTS: [Self; 4] =
+        [Self::DaemonPause, Self::DaemonKill, Self::DaemonPartition, Self::DiskFull];
+    const DOMAIN_FAULTS: [Self; 2] = [Self::DomainPowerLoss, Self::DomainPartition];
+
+    pub fn get_name(self) -> String {
+        clap::ValueEnum::to_possible_value(&self).expect("no variant is skipped").get_name().to_owned()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Step {
+    pub kind: StepKind,
+    pub host_index: usize,
+    /// The cluster directory that a command uses, or the variant of a fault.
+    pub operator_index: usize,
+    /// From the start of the round.
+    pub delay: Duration,
+    /// The length of a fault, or the time after which a command gets SIGKILL.
+    pub duration: Option<Duration>,
+}
+
+pub(super) struct Schedule {
+    random: ChaCha8Rng,
+    kinds: Vec<StepKind>,
+    /// Commands are drawn without replacement, so that a short run has every kind.
+    unused_commands: Vec<StepKind>,
+}
+
+impl Schedule {
+    pub fn new(seed: u64, kinds: &[StepKind]) -> Self {
+        Self { random: ChaCha8Rng::seed_from_u64(!seed), kinds: kinds.to_vec(), unused_commands: Vec::new() }
+    }
+
+    /// Only the round's one domain fault takes enclaves down without the array's permission, so every
+    /// promise must hold.
+    pub fn draw_round(&mut self) -> Vec<Step> {
+        let mut faults = Vec::new();
+        if self.random.random_ratio(3, 4) {
+            faults.extend(self.draw_fault(&StepKind::DOMAIN_FAULTS));
+        }
+        for _ in 0..self.random.random_range(0..=MAX_DAEMON_FAULT_COUNT) {
+            let is_new = |new: &Step| {
+                !faults.iter().any(|old| (old.kind, old.host_index) == (new.kind, new.host_index))
+            };
+            let fault = self.draw_fault(&StepKind::DAEMON_FAULTS).filter(is_new);
+            faults.extend(fault);
+        }
+        let mut commands: Vec<Step> = Vec::new();
+        for _ in 0..self.random.random_range(1..=MAX_COMMAND_COUNT) {
+            // Two operators often react to the same event with the same command.
+            let repeated = commands.last().filter(|_| self.random.random_ratio(1, 4)).cloned();
+            let Some(kind) = repeated.as_ref().map(|step| step.kind).or_else(|| self.draw_command_kind())
+            else {
+                break;
+            };
+            let mut step = self.draw_step(kind);
+            step.duration = step.duration.filter(|_| self.random.random_ratio(1, 3));
+            let fault = faults.choose(&mut self.random);
+            if let Some(fault) =
+                fault.filter(|_| kind == StepKind::MoveDead || self.random.random_ratio(1, 3))
+            {
+                step.host_index = fault.host_index;
+                if kind == StepKind::MoveDead {
+                    step.delay = fault.delay + step.delay / 8;
+                }
+            }
+            if let Some(repeated) = repeated.filter(|_| self.random.random()) {
+                step.delay = repeated.delay;
+            }
+            commands.push(step);
+        }
+        [commands, faults].concat()
+    }
+
+    fn draw_command_kind(&mut self) -> Option<StepKind> {
+        if self.unused_commands.is_empty() {
+            self.unused_commands = self.filter_kinds(&StepKind::COMMANDS);
+            self.unused_commands.shuffle(&mut self.random);
+        }
+        self.unused_commands.pop()
+    }
+
+    fn draw_fault(&mut self, candidates: &[StepKind]) -> Option<Step> {
+        let kind = *self.filter_kinds(candidates).choose(&mut self.random)?;
+        Some(self.draw_step(kind))
+    }
+
+    fn draw_step(&mut self, kind: StepKind) -> Step {
+        let max_duration = *MAX_DURATIONS.choose(&mut self.random).expect("it is not empty");
+        Step {
+            kind,
+            host_index: self.random.random_range(0..HOST_COUNT),
+            operator_index: self.random.random_range(0..OPERATOR_COUNT),
+            delay: MAX_DELAY.mul_f64(self.random.random()),
+            duration: Some(max_duration.mul_f64(self.random.random())),
+        }
+    }
+
+    fn filter_kinds(&self, candidates: &[StepKind]) -> Vec<StepKind> {
+        candidates.iter().copied().filter(|kind| self.kinds.contains(kind)).collect()
+    }
+}
+
+impl Step {
+    /// Returns the hosts of the failure domain of `host_index`.
+    pub fn get_domain_hosts(&self) -> std::ops::Range<usize> {
+        let first_index = self.host_index - self.host_index % DOMAIN_HOST_COUNT;
+        first_index..first_index + DOMAIN_HOST_COUNT
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::ValueEnum;
+
+    use super::*;
+
+    fn draw_rounds(seed: u64, kinds: &[StepKind]) -> Vec<Vec<Step>> {
+        let mut schedule = Schedule::new(seed, kinds);
+        (0..100).map(|_| schedule.draw_round()).collect()
+    }
+
+    #[test]
+    fn a_seed_fixes_the_rounds() {
+        let kinds = StepKind::value_variants();
+        assert_eq!(draw_rounds(1, kinds), draw_rounds(1, kinds));
+        assert_ne!(draw_rounds(1, kinds), draw_rounds(2, kinds));
+    }
+
+    #[test]
+    fn a_round_fails_at_most_one_domain() {
+        for round in draw_rounds(1, StepKind::value_variants()) {
+            assert!(round.iter().filter(|step| StepKind::DOMAIN_FAULTS.contains(&step.kind)).count() <= 1);
+        }
+    }
+
+    #[test]
+    fn exactly_the_selected_kinds_are_drawn() {
+        for kinds in [StepKind::value_variants(), &[StepKind::Drain], &[StepKind::DiskFull]] {
+            let steps = draw_rounds(1, kinds).concat();
+            for kind in StepKind::value_variants() {
+                assert_eq!(steps.iter().any(|step| step.kind == *kind), kinds.contains(kind), "{kind:?}");
+            }
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! The deployment of a run, and its rounds.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use ramvault_host::Cluster;
+
+use super::commands::CommandOutcome;
+use super::faults::PowerState;
+use super::schedule::{Schedule, Step, StepKind};
+use crate::chaos::FaultRecord;
+use crate::fleet::{Fleet, run_program};
+
+/// Each host holds at most one member of an array and each domain two, so the default margins allow an
+/// upgrade, a move and a drain. Three hosts per array are left as the targets of moves.
+pub(super) const HOST_COUNT: usize = 16;
+pub(super) const DOMAIN_HOST_COUNT: usize = 2;
+pub(super) const OPERATOR_COUNT: usize = 3;
+
+pub struct OperationsTestbed {
+    pub(super) fleet: Fleet,
+    /// Copies of the cluster directory. Only their own commands update their layouts.
+    pub(super) operator_directories: Vec<PathBuf>,
+    pub(super) power_states: Vec<Mutex<PowerState>>,
+    pub(super) enclave_path: PathBuf,
+    pub(super) last_release: AtomicU32,
+    pub(super) directory: PathBuf,
+    /// Reads the status, and never sends a change.
+    cluster: Cluster,
+    kinds: Vec<StepKind>,
+    log: Mutex<File>,
+}
+
+impl OperationsTestbed {
+    /// Starts the hosts under `directory`, and runs `ramvault create` with `create_arguments`.
+    pub fn start(
+        executable: &Path,
+        enclave_path: &Path,
+        directory: &Path,
+        create_arguments: &[String],
+        kinds: &[StepKind],
+    ) -> Result<Self> {
+        let domains: Vec<_> =
+            (0..HOST_COUNT).map(|index| format!("d{}", index / DOMAIN_HOST_COUNT)).collect();
+        let fleet =
+            Fleet::create(executable, directory, &Vec::from_iter(domains.iter().map(String::as_str)))?;
+        fleet.start_daemons()?;
+        run_program(fleet.create_command("create").args(create_arguments))?;
+        let operator_directories: Vec<_> =
+            (0..OPERATOR_COUNT).map(|index| directory.join(format!("operator{index}"))).collect();
+        for copy in &operator_directories {
+            run_program(Command::new("cp").arg("--archive").arg(&fleet.operator_directory).arg(copy))?;
+        }
+        Ok(Self {
+            cluster: Cluster::open(&fleet.operator_directory)?,
+            fleet,
+            operator_directories,
+            power_states: (0..HOST_COUNT).map(|_| Mutex::default()).collect(),
+            enclave_path: enclave_path.to_owned(),
+            last_release: AtomicU32::new(1),
+            directory: directory.to_owned(),
+            kinds: kinds.to_vec(),
+            log: Mutex::new(File::create(directory.join("steps.log"))?),
+        })
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Runs rounds until `is_ending`, then each command once without faults. Every step is added to `records`,
+    /// with times since `start_time`. An error describes a broken promise.
+    pub(crate) fn run_rounds(
+        &self,
+        seed: u64,
+        start_time: Instant,
+        is_ending: &AtomicBool,
+        records: &mut Vec<FaultRecord>,
+    ) -> Result<()> {
+        let mut schedule = Schedule::new(seed, &self.kinds);
+        while !is_ending.load(Ordering::Relaxed) {
+            self.run_round(&schedule.draw_round(), start_time, false, records)?;
+        }
+        // Under faults any command may refuse, so this is what shows that none is blocked for good.
+        let commands = StepKind::COMMANDS.into_iter().filter(|&kind| kind != StepKind::MoveDead);
+        for (index, kind) in commands.filter(|kind| self.kinds.contains(kind)).enumerate() {
+            let host_name = &self.cluster.get_layout().arrays[0].members[index].host;
+            let host_index = self.fleet.machines.iter().position(|machine| machine.name == *host_name);
+            let step = Step {
+                kind,
+                host_index: host_index.context("the layout names an unknown host")?,
+                operator_index: index % OPERATOR_COUNT,
+                delay: Duration::ZERO,
+                duration: None,
+            };
+            self.run_round(&[step], start_time, true, records)?;
+        }
+        Ok(())
+    }
+
+    /// Runs `steps` concurrently, then waits until the cluster has converged. With `is_final`, a command must succeed.
+    fn run_round(
+        &self,
+        steps: &[Step],
+        start_time: Instant,
+        is_final: bool,
+        records: &mut Vec<FaultRecord>,
+    ) -> Result<()> {
+        let round_start_s = start_time.elapsed().as_secs_f64();
+        self.write_log(&format!("round at {round_start_s:.1} s"));
+        let run_step = |step: &Step| {
+            thread::sleep(step.delay);
+            let start_s = start_time.elapsed().as_secs_f64();
+            let (kind, description) = (step.kind.get_name(), self.run_step(step, is_final)?);
+            let end_s = start_time.elapsed().as_secs_f64();
+            self.write_log(&format!("{start_s:.1} s to {end_s:.1} s: {kind}: {description}"));
+            Ok(FaultRecord { kind, array: None, start_s, end_s, description })
+        };
+        let results: Vec<Result<_>> = thread::scope(|scope| {
+            let threads: Vec<_> = steps.iter().map(|step| scope.spawn(|| run_step(step))).collect();
+            threads.into_iter().map(|thread| thread.join().expect("a step panicked")).collect()
+        });
+        records.extend(results.iter().flatten().cloned());
+        let result = results.into_iter().try_for_each(|result| result.map(drop));
+        let result = result.and_then(|()| self.check_daemons()).and_then(|()| self.wait_until_converged());
+        result
+            .and_then(|()| self.share_control_key())
+            .with_context(|| format!("in the round at {round_start_s:.1} s"))
+    }
+
+    fn run_step(&self, step: &Step, is_final: bool) -> Result<String> {
+        if !StepKind::COMMANDS.contains(&step.kind) {
+            return self.inject_fault(step);
+        }
+        let (command_line, outcome) = self.run_command(step, is_final)?;
+        if is_final && outcome != CommandOutcome::Succeeded {
+            bail!("without any fault, `{command_line}` {outcome}");
+        }
+        Ok(format!("operator {}: `{command_line}` {outcome}", step.operator_index))
+    }
+
+    fn check_daemons(&self) -> Result<()> {
+        for machine in &self.fleet.machines {
+            ensure!(!machine.start_daemon()?, "the daemon of {} exited by itself", machine.name);
+        }
+        Ok(())
+    }
+
+    /// The lines start with the time that the hosts' logs use.
+    pub(super) fn write_log(&self, line: &str) {
+        let time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64() % 86_400.0;
+        let (hours, minutes, seconds) = (time as u32 / 3600, time as u32 / 60 % 60, time % 60.0);
+        // The log only helps to explain a failure, and the report has the same text.
+        writeln!(self.log.lock(), "{hours:02}:{minutes:02}:{seconds:06.3} {line}").ok();
+    }
+}
+
+impl Drop for OperationsTestbed {
+    /// The hosts' disks end with the namespaces, so their logs are copied out.
+    fn drop(&mut self) {
+        for machine in &self.fleet.machines {
+            let log_path =
+                ramvault_host::ClusterDirectory::new(&machine.directory).get_log_path(&machine.name);
+            fs::copy(log_path, self.directory.join(format!("{}.host.log", machine.name))).ok();
+        }
+    }
+}
