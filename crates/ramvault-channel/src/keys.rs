@@ -26,6 +26,20 @@ pub(crate) enum Statement {
     Release,
     MinRelease,
     Credential,
+    Control(ControlStatement),
+}
+
+/// What a [`ControlKey`] signs.
+#[derive(Clone, Copy)]
+pub enum ControlStatement {
+    /// A host's name on one control connection.
+    Host,
+    /// A request on one control connection.
+    Request,
+    /// The keys that succeed the signing key.
+    KeySet,
+    /// A value that hosts pass on, such as a layout.
+    Value,
 }
 
 impl Statement {
@@ -35,12 +49,21 @@ impl Statement {
             Self::Release => b"ramvault release certificate\0",
             Self::MinRelease => b"ramvault minimum release\0",
             Self::Credential => b"ramvault credential proof\0",
+            Self::Control(ControlStatement::Host) => b"ramvault control host\0",
+            Self::Control(ControlStatement::Request) => b"ramvault control request\0",
+            Self::Control(ControlStatement::KeySet) => b"ramvault control key set\0",
+            Self::Control(ControlStatement::Value) => b"ramvault control value\0",
         };
         [prefix, &fields.concat()].concat()
     }
 }
 
 impl Signature {
+    /// Checks the output of [`ControlKey::sign_bytes`].
+    pub fn is_valid_control(&self, public_key: &[u8; 32], statement: ControlStatement, bytes: &[u8]) -> bool {
+        self.is_valid(public_key, Statement::Control(statement), &[bytes])
+    }
+
     pub(crate) fn is_valid(&self, public_key: &[u8; 32], statement: Statement, fields: &[&[u8]]) -> bool {
         UnparsedPublicKey::new(&ED25519, public_key).verify(&statement.encode_fields(fields), &self.0).is_ok()
     }
@@ -103,6 +126,17 @@ define_signing_key! {
 define_signing_key! {
     /// The part of a volume's credential that admits a client to its arrays.
     CredentialKey
+}
+define_signing_key! {
+    /// Identifies an operator, a monitor or a host on a host's control port.
+    ControlKey
+}
+
+impl ControlKey {
+    /// Signs `bytes` for one purpose.
+    pub fn sign_bytes(&self, statement: ControlStatement, bytes: &[u8]) -> Signature {
+        self.sign_statement(Statement::Control(statement), &[bytes])
+    }
 }
 
 /// The X25519 key that a process generates at start. It has no accessor for its secret and dies with

@@ -26,7 +26,10 @@ pub use frame::{
     decode_refusal, encode_refusal,
 };
 pub use handshake::{HandshakeError, Initiator, accept_hello};
-pub use keys::{BootKey, CredentialKey, PlatformKey, ReleaseKey, Signature, generate_random_bytes};
+pub use keys::{
+    BootKey, ControlKey, ControlStatement, CredentialKey, PlatformKey, ReleaseKey, Signature,
+    generate_random_bytes,
+};
 pub use policy::{ArrayPolicy, LocalNode};
 pub use refusal::Refusal;
 pub use session::{OpenError, Opener, Sealer, Session};

@@ -1,7 +1,7 @@
 //! The deployment file, `hosts.toml`: the hosts of a cluster and their failure domains.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -130,9 +130,19 @@ impl HostConfig {
         Some(Relay { address: SocketAddr::new(ip, self.relay_port?), member_ports: self.get_port_range()? })
     }
 
-    pub fn resolve_address(&self) -> Result<SocketAddr> {
-        let context = || format!("cannot resolve address {:?}", self.address);
-        self.address.to_socket_addrs().with_context(context)?.next().with_context(context)
+    /// Returns every address at which this host may be reachable.
+    pub fn resolve_public_addresses(&self) -> Result<Vec<SocketAddr>> {
+        resolve_addresses(self.get_public_address())
+    }
+
+    /// Returns the address to listen on: one of `address` that belongs to this machine. `enclave_ip`, where the
+    /// host's enclaves already are, comes first, so that a new DNS record does not move them.
+    pub fn resolve_address(&self, enclave_ip: Option<IpAddr>) -> Result<SocketAddr> {
+        let mut addresses = resolve_addresses(&self.address)?;
+        addresses.sort_by_key(|address| (Some(address.ip()) != enclave_ip, address.ip().is_loopback()));
+        let is_local = |address: &&SocketAddr| UdpSocket::bind((address.ip(), 0)).is_ok();
+        // Without a local address, binding the first one reports the cause.
+        Ok(*addresses.iter().find(is_local).unwrap_or(&addresses[0]))
     }
 
     fn validate(&self) -> Result<()> {
@@ -163,6 +173,14 @@ impl HostConfig {
         }
         Ok(())
     }
+}
+
+/// Returns at least one address, in the resolver's order of preference.
+fn resolve_addresses(address: &str) -> Result<Vec<SocketAddr>> {
+    let context = || format!("cannot resolve address {address:?}");
+    let addresses: Vec<_> = address.to_socket_addrs().with_context(context)?.collect();
+    ensure!(!addresses.is_empty(), context());
+    Ok(addresses)
 }
 
 /// Names become directory names and metric labels.

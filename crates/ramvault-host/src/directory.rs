@@ -1,10 +1,12 @@
 //! The files of a cluster directory. `docs/reference.md` says which machine needs which.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
-use crate::files::{remove_path, try_lock_file};
+use crate::Layout;
+use crate::files::{load_json, remove_path, try_lock_file};
 
 #[derive(Clone, Debug)]
 pub struct ClusterDirectory(PathBuf);
@@ -45,6 +47,13 @@ impl ClusterDirectory {
 
     pub(crate) fn get_host_state_path(&self, host_name: &str) -> PathBuf {
         self.get_host_path(host_name).join("state.json")
+    }
+
+    /// Returns the IP address of the host's slots in its state file.
+    pub(crate) fn find_enclave_ip(&self, host_name: &str) -> Option<IpAddr> {
+        let layout: Layout = load_json(&self.get_host_state_path(host_name)).ok()?;
+        let mut members = layout.iter_members();
+        members.find(|(_, member)| member.host == host_name).map(|(_, member)| member.address.ip())
     }
 
     pub(crate) fn get_host_lock_path(&self, host_name: &str) -> PathBuf {

@@ -71,6 +71,20 @@ pub(crate) fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     load_file().with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Returns `None` if `path` does not exist.
+pub(crate) fn find_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    match load_json(path) {
+        Err(error)
+            if error
+                .downcast_ref::<std::io::Error>()
+                .is_some_and(|error| error.kind() == ErrorKind::NotFound) =>
+        {
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
 /// Removes a file or a directory tree. A missing `path` is not an error.
 pub(crate) fn remove_path(path: &Path) -> Result<()> {
     let result = if path.is_dir() { std::fs::remove_dir_all(path) } else { std::fs::remove_file(path) };

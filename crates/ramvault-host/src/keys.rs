@@ -3,13 +3,14 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use ramvault_channel::{PlatformKey, ReleaseKey, generate_random_bytes};
+use anyhow::{Context, Result, bail, ensure};
+use ramvault_channel::{ControlKey, PlatformKey, ReleaseKey, generate_random_bytes};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use crate::ClusterDirectory;
-use crate::files::{load_json, save_json};
+use crate::control::{KeyChain, KeySet, PublicKey};
+use crate::files::{find_json, load_json, save_json};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
@@ -18,11 +19,14 @@ pub enum KeyKind {
     Platform,
     /// Signs enclave builds; only the release manager has it
     Release,
-    /// Authenticates requests to hosts; operators and hosts have it
+    /// Signs requests to hosts; only operators have it. The read-only status key is generated with it
     Control,
+    #[value(skip)]
+    Status,
 }
 
 impl KeyKind {
+    /// The kinds that [`ClusterDirectory::generate_key`] takes.
     pub const ALL: [Self; 3] = [Self::Platform, Self::Release, Self::Control];
 
     fn get_name(self) -> &'static str {
@@ -30,15 +34,44 @@ impl KeyKind {
             Self::Platform => "platform",
             Self::Release => "release",
             Self::Control => "control",
+            Self::Status => "status",
         }
     }
 }
 
 #[derive(Serialize, Deserialize)]
-struct SecretKeyFile {
+pub(crate) struct SecretKeyFile {
     kind: KeyKind,
     #[serde(with = "hex")]
-    secret_key: [u8; 32],
+    pub secret_key: [u8; 32],
+    /// With these two, a control or status key and `hosts.toml` are all that a command needs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub platform_key: Option<PublicKey>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    key_chain: Option<KeyChain>,
+}
+
+impl SecretKeyFile {
+    /// A key of control protocol 1 has no chain, and starts one.
+    pub fn get_key_chain(&self) -> KeyChain {
+        let get_public_key = || PublicKey::from_secret(&ControlKey::from_bytes(self.secret_key));
+        self.key_chain.clone().unwrap_or_else(|| KeyChain::new(get_public_key(), None))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct KeyChainFile {
+    key_chain: KeyChain,
+}
+
+/// The content of `keys/rotation.json`, which is saved before any host hears of the new keys.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PendingRotation {
+    pub key_set: KeySet,
+    #[serde(with = "hex")]
+    pub control_key: [u8; 32],
+    /// Set if the status key is replaced.
+    pub status_key: Option<[u8; 32]>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,7 +85,7 @@ impl ClusterDirectory {
         self.path().join("keys").join(kind.get_name()).with_extension("key")
     }
 
-    fn get_public_key_path(&self, kind: KeyKind) -> PathBuf {
+    pub fn get_public_key_path(&self, kind: KeyKind) -> PathBuf {
         self.get_key_path(kind).with_extension("pub")
     }
 
@@ -62,14 +95,83 @@ impl ClusterDirectory {
             return Ok(false);
         }
         let secret_key = generate_random_bytes();
-        save_json(&self.get_key_path(kind), &SecretKeyFile { kind, secret_key }, 0o600)?;
         let public_key = match kind {
             KeyKind::Platform => PlatformKey::from_bytes(secret_key).get_public_key(),
             KeyKind::Release => ReleaseKey::from_bytes(secret_key).get_public_key(),
-            KeyKind::Control => return Ok(true),
+            KeyKind::Control => {
+                let (control_key, status_key) = (ControlKey::from_bytes(secret_key), ControlKey::generate());
+                let [control, status] = [&control_key, &status_key].map(PublicKey::from_secret);
+                let chain = KeyChain::new(control, Some(status));
+                self.save_control_keys(
+                    &control_key,
+                    Some(&status_key),
+                    chain,
+                    self.find_platform_public_key()?,
+                )?;
+                return Ok(true);
+            }
+            KeyKind::Status => bail!("the status key is generated with the control key"),
         };
+        let file = SecretKeyFile { kind, secret_key, platform_key: None, key_chain: None };
+        save_json(&self.get_key_path(kind), &file, 0o600)?;
         save_json(&self.get_public_key_path(kind), &PublicKeyFile { public_key }, 0o644)?;
         Ok(true)
+    }
+
+    /// Writes `status.key`, `control.key` and `control.pub`, in that order.
+    pub(crate) fn save_control_keys(
+        &self,
+        control_key: &ControlKey,
+        status_key: Option<&ControlKey>,
+        key_chain: KeyChain,
+        platform_key: Option<PublicKey>,
+    ) -> Result<()> {
+        for (kind, key) in [(KeyKind::Status, status_key), (KeyKind::Control, Some(control_key))] {
+            let Some(key) = key else { continue };
+            let (secret_key, key_chain) = (*key.expose_bytes(), Some(key_chain.clone()));
+            save_json(
+                &self.get_key_path(kind),
+                &SecretKeyFile { kind, secret_key, platform_key, key_chain },
+                0o600,
+            )?;
+        }
+        save_json(&self.get_public_key_path(KeyKind::Control), &KeyChainFile { key_chain }, 0o644)
+    }
+
+    pub(crate) fn get_rotation_path(&self) -> PathBuf {
+        self.path().join("keys/rotation.json")
+    }
+
+    pub(crate) fn find_pending_rotation(&self) -> Result<Option<PendingRotation>> {
+        find_json(&self.get_rotation_path())
+    }
+
+    /// Returns every control and status key in the directory, those of a pending rotation included.
+    pub(crate) fn load_operator_keys(&self) -> Result<Vec<ControlKey>> {
+        // A rotation removes its file last, so this order cannot miss its keys.
+        let pending = self.find_pending_rotation()?;
+        let mut keys: Vec<_> = pending.iter().map(|pending| pending.control_key).collect();
+        for kind in [KeyKind::Control, KeyKind::Status] {
+            if self.get_key_path(kind).exists() {
+                keys.push(self.load_key_file(kind)?.secret_key);
+            }
+        }
+        Ok(keys.into_iter().map(ControlKey::from_bytes).collect())
+    }
+
+    pub(crate) fn find_public_key_chain(&self) -> Result<Option<KeyChain>> {
+        let file: Option<KeyChainFile> = find_json(&self.get_public_key_path(KeyKind::Control))?;
+        Ok(file.map(|file| file.key_chain))
+    }
+
+    /// Reads `platform.pub`, or else derives it from `platform.key`.
+    pub(crate) fn find_platform_public_key(&self) -> Result<Option<PublicKey>> {
+        if let Some(PublicKeyFile { public_key }) = find_json(&self.get_public_key_path(KeyKind::Platform))? {
+            return Ok(Some(PublicKey(public_key)));
+        }
+        let has_secret_key = self.get_key_path(KeyKind::Platform).exists();
+        let secret_key = has_secret_key.then(|| self.load_secret_key(KeyKind::Platform)).transpose()?;
+        Ok(secret_key.map(|key| PublicKey(PlatformKey::from_bytes(*key).get_public_key())))
     }
 
     pub fn load_release_key(&self) -> Result<ReleaseKey> {
@@ -77,6 +179,10 @@ impl ClusterDirectory {
     }
 
     pub(crate) fn load_secret_key(&self, kind: KeyKind) -> Result<Zeroizing<[u8; 32]>> {
+        Ok(Zeroizing::new(self.load_key_file(kind)?.secret_key))
+    }
+
+    pub(crate) fn load_key_file(&self, kind: KeyKind) -> Result<SecretKeyFile> {
         let (path, name) = (self.get_key_path(kind), kind.get_name());
         let shown_path = path.display();
         let metadata = path.metadata().with_context(|| {
@@ -90,7 +196,7 @@ impl ClusterDirectory {
             "{shown_path} holds a {} key; expected a {name} key",
             file.kind.get_name()
         );
-        Ok(Zeroizing::new(file.secret_key))
+        Ok(file)
     }
 
     pub(crate) fn load_public_key(&self, kind: KeyKind) -> Result<[u8; 32]> {

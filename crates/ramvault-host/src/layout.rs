@@ -49,6 +49,9 @@ pub struct Layout {
     pub arrays: Vec<ArrayLayout>,
     #[serde(default)]
     pub signer_cpus: crate::SignerCpus,
+    /// The operator's signature on the other fields, so that no host can forge a layout.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signature: Option<crate::ValueSignature>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,13 +138,6 @@ impl Layout {
                 .collect()
         };
         list_members(self) == list_members(other)
-    }
-
-    /// Returns what the operator signs.
-    pub fn encode_signed_bytes(&self) -> Vec<u8> {
-        let Self { volume_id, generation, capacity, arrays, signer_cpus } = self;
-        serde_json::to_vec(&(volume_id, generation, capacity, arrays, signer_cpus))
-            .expect("a layout has no map")
     }
 
     /// Checks what indexing relies on.

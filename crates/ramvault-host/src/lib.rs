@@ -26,7 +26,8 @@ mod system;
 
 pub use affinity::SignerCpus;
 pub use builds::{Build, find_enclave_binary};
-pub use cluster::{Cluster, MoveOptions, Progress, UpgradeOptions, VolumeOptions};
+pub use cluster::{Cluster, MoveOptions, Progress, RotationReport, UpgradeOptions, VolumeOptions};
+pub use control::ValueSignature;
 pub use deployment::{Deployment, HostConfig};
 pub use directory::ClusterDirectory;
 pub use host::Host;

@@ -17,8 +17,12 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let directory = arguments.cluster.get_directory();
     for &kind in if arguments.kinds.is_empty() { &KeyKind::ALL[..] } else { &arguments.kinds } {
-        let outcome = if directory.generate_key(kind)? { "created" } else { "kept" };
+        let is_created = directory.generate_key(kind)?;
+        let outcome = if is_created { "created" } else { "kept" };
         println!("{outcome} {}", directory.get_key_path(kind).display());
+        if kind == KeyKind::Control && is_created {
+            println!("{outcome} {}", directory.get_key_path(KeyKind::Status).display());
+        }
     }
     Ok(())
 }

@@ -12,6 +12,7 @@ mod host;
 mod keygen;
 mod move_slots;
 mod nbd;
+mod rotate_key;
 mod sector;
 mod sign;
 mod simulate;
@@ -39,8 +40,10 @@ pub enum Command {
     Bench(bench::Arguments),
     /// Serve the volume as a Network Block Device on a Unix socket
     Nbd(nbd::Arguments),
-    /// Generate the platform, release and control keys
+    /// Generate the platform, release, control and status keys
     Keygen(keygen::Arguments),
+    /// Replace the control or status key on running hosts
+    RotateKey(rotate_key::Arguments),
     /// Sign an enclave binary with the release key
     Sign(sign::Arguments),
     /// Run this machine's enclaves for a deployment
@@ -78,6 +81,7 @@ impl Command {
             Self::Bench(arguments) => bench::run(arguments),
             Self::Nbd(arguments) => nbd::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),
+            Self::RotateKey(arguments) => rotate_key::run(arguments),
             Self::Sign(arguments) => sign::run(arguments),
             Self::Host(arguments) => host::run(arguments),
             Self::Create(arguments) => create::run(arguments),

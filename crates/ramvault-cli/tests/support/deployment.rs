@@ -87,7 +87,7 @@ impl TestDeployment {
         std::fs::write(directory.path().join("hosts.toml"), text).unwrap();
         for host in &mut hosts {
             std::fs::create_dir(host.directory.path().join("keys")).unwrap();
-            for file in ["hosts.toml", "keys/platform.key", "keys/control.key"] {
+            for file in ["hosts.toml", "keys/platform.key", "keys/control.pub"] {
                 std::fs::copy(directory.path().join(file), host.directory.path().join(file)).unwrap();
             }
             host.start();

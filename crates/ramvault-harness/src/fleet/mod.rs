@@ -24,7 +24,7 @@ pub const METRICS_PORT: u16 = 27399;
 pub const CONTROL_PORT: u16 = 27400;
 pub const ENCLAVE_PORTS: [u16; 2] = [27401, 27500];
 /// What an operator copies to each host.
-const HOST_FILES: [&str; 3] = ["hosts.toml", "keys/platform.key", "keys/control.key"];
+const HOST_FILES: [&str; 3] = ["hosts.toml", "keys/platform.key", "keys/control.pub"];
 
 pub struct Fleet {
     pub operator_directory: PathBuf,

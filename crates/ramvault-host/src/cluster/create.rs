@@ -200,13 +200,15 @@ impl HostSet {
                 members: members.collect(),
             }
         };
-        let layout = Layout {
+        let mut layout = Layout {
             volume_id,
             generation: 1,
             signer_cpus: cpu_plan.as_ref().map(CpuPlan::get_signer_cpus).unwrap_or_default(),
             capacity: options.sector_count,
             arrays: arrays.enumerate().map(create_array).collect(),
+            signature: None,
         };
+        self.keyring.sign_layout(&mut layout)?;
         credential.save(self.directory.get_credential_path())?;
         save_layout(self, &layout)?;
         Ok(Arc::new(layout))

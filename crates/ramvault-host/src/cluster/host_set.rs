@@ -6,29 +6,28 @@ use anyhow::{Context, Result};
 use ramvault::Geometry;
 use ramvault_channel::Measurement;
 use ramvault_protocol::ArrayId;
-use zeroize::Zeroizing;
 
 use super::{STATUS_TIMEOUT, save_layout};
-use crate::control::{HostClient, REQUEST_TIMEOUT, Request, query_hosts};
-use crate::{ClusterDirectory, Deployment, HostConfig, KeyKind, Layout};
+use crate::control::{HostClient, Keyring, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::{ClusterDirectory, Deployment, HostConfig, Layout};
 
 /// The hosts of a cluster directory, with or without a volume.
 pub(super) struct HostSet {
     pub directory: ClusterDirectory,
     pub deployment: Deployment,
-    control_key: Zeroizing<[u8; 32]>,
+    pub keyring: Arc<Keyring>,
     pub volume_id: Option<ArrayId>,
 }
 
 impl HostSet {
     pub fn load(directory: &ClusterDirectory, volume_id: Option<ArrayId>) -> Result<Self> {
         let deployment = Deployment::load(&directory.get_deployment_path())?;
-        let control_key = directory.load_secret_key(KeyKind::Control)?;
-        Ok(Self { directory: directory.clone(), deployment, control_key, volume_id })
+        let keyring = Keyring::load_for_operator(directory)?;
+        Ok(Self { directory: directory.clone(), deployment, keyring, volume_id })
     }
 
     pub fn create_client(&self, host: &HostConfig) -> HostClient {
-        HostClient { host: host.clone(), control_key: self.control_key.clone(), volume_id: self.volume_id }
+        HostClient { host: host.clone(), keyring: self.keyring.clone(), volume_id: self.volume_id }
     }
 
     pub fn create_clients(&self, filter: impl Fn(&HostConfig) -> bool) -> Vec<HostClient> {
@@ -62,7 +61,10 @@ impl HostSet {
             query_hosts(self.create_clients(|_| !self.deployment.local), STATUS_TIMEOUT, |client| {
                 client.send_request::<Option<Layout>>(Request::GetLayout { known_generation: 0 })
             });
-        let newest = results.into_iter().flatten().flatten().max_by_key(|layout| layout.generation);
+        let layouts = results.into_iter().flatten().flatten();
+        let newest = layouts
+            .filter(|layout| self.keyring.verify_layout(layout).is_ok())
+            .max_by_key(|layout| layout.generation);
         newest.map_or(Ok(()), |layout| save_layout(self, &layout))
     }
 

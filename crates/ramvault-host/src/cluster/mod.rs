@@ -5,6 +5,7 @@ mod erase;
 mod host_set;
 mod relocate;
 mod replace;
+mod rotate;
 mod upgrade;
 
 use std::path::Path;
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use ramvault::{Addresses, Credential, Geometry};
 use ramvault_protocol::CellLayout;
 pub use relocate::MoveOptions;
+pub use rotate::RotationReport;
 pub use upgrade::UpgradeOptions;
 
 use crate::control::{HostReport, Request, query_hosts};
@@ -101,7 +103,10 @@ impl Cluster {
             });
             if let Ok(report) = result {
                 slots.extend(report.slots);
-                if let Some(layout) = report.newer_layout.filter(|layout| layout.validate().is_ok()) {
+                if let Some(layout) = report.newer_layout
+                    && layout.validate().is_ok()
+                    && self.hosts.keyring.verify_layout(&layout).is_ok()
+                {
                     // The files are a cache here, and a read-only directory must not fail `status`.
                     self.adopt_layout(layout).ok();
                 }
@@ -156,6 +161,7 @@ impl Cluster {
     /// Makes `layout` the next generation. It is saved first, so that running a command again completes it.
     fn commit_layout(&self, mut layout: Layout, status: &ClusterStatus) -> Result<()> {
         layout.generation += 1;
+        self.hosts.keyring.sign_layout(&mut layout)?;
         self.adopt_layout(Arc::new(layout))?;
         self.publish_layout(status)
     }

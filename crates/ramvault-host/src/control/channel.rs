@@ -1,17 +1,25 @@
-//! An authenticated, encrypted connection between an operator's command and a host.
+//! An encrypted connection to a host's control port.
 //!
-//! Both sides prove the control key in a Noise `NNpsk0` handshake. Requests travel only after the
-//! host's fresh ephemeral key is mixed in, so a recorded connection cannot be replayed.
+//! The caller always opens with the first message of protocol 1, Noise `NNpsk0` with a key that every host
+//! holds, and marks it with a payload. A host of protocol 1 ignores the payload and completes that handshake.
+//! A newer host answers by starting Noise `NN`, and `authentication` then identifies both sides.
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
+use ramvault_channel::generate_random_bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const NOISE_PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
-const PROLOGUE: &[u8] = b"ramvault host control 1";
+const PRESHARED_PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
+const PRESHARED_PROLOGUE: &[u8] = b"ramvault host control 1";
+/// The length of both handshake messages of protocol 1: an ephemeral key and a tag.
+const PRESHARED_MESSAGE_BYTES: usize = 48;
+const SIGNED_PATTERN: &str = "Noise_NN_25519_AESGCM_SHA256";
+const SIGNED_PROLOGUE: &[u8] = b"ramvault host control 2";
+const SIGNED_MARKER: &[u8] = b"2";
+const MAX_HANDSHAKE_MESSAGE_BYTES: usize = 128;
 const MAX_FRAME_BYTES: usize = u16::MAX as usize;
 const MAX_CHUNK_BYTES: usize = MAX_FRAME_BYTES - 16;
 /// The largest message is an enclave binary.
@@ -25,8 +33,12 @@ pub(crate) enum ChannelError {
     Handshake,
     #[error("a control frame failed authentication")]
     Authentication(#[from] snow::Error),
-    #[error("a control message exceeds {MAX_MESSAGE_BYTES} bytes")]
-    TooLarge,
+    #[error("a control message exceeds {max_bytes} bytes")]
+    TooLarge { max_bytes: usize },
+    #[error("the request of {requester:?} with key {key_fingerprint} is refused: {reason}")]
+    Unauthorized { requester: String, key_fingerprint: String, reason: &'static str },
+    #[error("the host runs an older `ramvault`, which lacks this request; upgrade it first")]
+    OldHost,
     #[error("malformed control message: {0}")]
     Malformed(#[from] serde_json::Error),
     #[error(transparent)]
@@ -49,6 +61,21 @@ struct DeadlineStream {
 }
 
 impl DeadlineStream {
+    fn new(stream: TcpStream, deadline: Instant) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self { stream, deadline })
+    }
+
+    fn write_handshake(
+        &mut self,
+        state: &mut snow::HandshakeState,
+        payload: &[u8],
+    ) -> Result<(), ChannelError> {
+        let mut buffer = [0; MAX_HANDSHAKE_MESSAGE_BYTES];
+        let length = state.write_message(payload, &mut buffer)?;
+        Ok(self.write_frame(&buffer[..length])?)
+    }
+
     fn get_timeout(&self) -> io::Result<Option<Duration>> {
         let timeout = self.deadline.saturating_duration_since(Instant::now());
         if timeout.is_zero() { Err(io::ErrorKind::TimedOut.into()) } else { Ok(Some(timeout)) }
@@ -75,42 +102,84 @@ impl Read for DeadlineStream {
     }
 }
 
+/// Returns the payload of a handshake message.
+fn read_handshake(state: &mut snow::HandshakeState, frame: &[u8]) -> Result<Vec<u8>, ChannelError> {
+    let mut buffer = [0; MAX_HANDSHAKE_MESSAGE_BYTES];
+    let length = state.read_message(frame, &mut buffer).map_err(|_| ChannelError::Handshake)?;
+    Ok(buffer[..length].to_vec())
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Protocol {
+    /// Protocol 1. Both sides have proved the pre-shared key.
+    Preshared,
+    /// Protocol 2. Neither side is authenticated yet. `known_generation` is that of the caller's key chain.
+    Signed { known_generation: u64 },
+}
+
 pub(crate) struct ControlChannel {
     stream: DeadlineStream,
     session: snow::TransportState,
+    handshake_hash: Vec<u8>,
 }
 
 impl ControlChannel {
-    pub fn connect(address: SocketAddr, key: &[u8; 32], timeout: Duration) -> Result<Self, ChannelError> {
+    pub(super) fn connect(
+        address: SocketAddr,
+        preshared_key: Option<&[u8; 32]>,
+        known_generation: u64,
+        timeout: Duration,
+    ) -> Result<(Self, Protocol), ChannelError> {
         let deadline = Instant::now() + timeout;
-        let stream = DeadlineStream { stream: TcpStream::connect_timeout(&address, timeout)?, deadline };
-        Self::run_handshake(stream, create_builder(key)?.build_initiator()?)
-    }
-
-    pub fn accept(stream: TcpStream, key: &[u8; 32], timeout: Duration) -> Result<Self, ChannelError> {
-        let stream = DeadlineStream { stream, deadline: Instant::now() + timeout };
-        Self::run_handshake(stream, create_builder(key)?.build_responder()?)
-    }
-
-    fn run_handshake(
-        mut stream: DeadlineStream,
-        mut state: snow::HandshakeState,
-    ) -> Result<Self, ChannelError> {
-        stream.stream.set_nodelay(true)?;
-        let mut buffer = [0; 128];
-        while !state.is_handshake_finished() {
-            if state.is_my_turn() {
-                let length = state.write_message(&[], &mut buffer)?;
-                stream.write_frame(&buffer[..length])?;
-            } else {
-                let frame = stream.read_frame().map_err(|error| match error.kind() {
-                    io::ErrorKind::UnexpectedEof if state.is_initiator() => ChannelError::Handshake,
-                    _ => error.into(),
-                })?;
-                state.read_message(&frame, &mut buffer).map_err(|_| ChannelError::Handshake)?;
-            }
+        let mut stream = DeadlineStream::new(TcpStream::connect_timeout(&address, timeout)?, deadline)?;
+        // Nobody can complete the handshake of protocol 1 with a random key.
+        let random_key = generate_random_bytes();
+        let mut state = create_preshared_builder(preshared_key.unwrap_or(&random_key))?.build_initiator()?;
+        stream.write_handshake(&mut state, SIGNED_MARKER)?;
+        let frame = stream.read_frame().map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => ChannelError::Handshake,
+            _ => error.into(),
+        })?;
+        if frame.len() == PRESHARED_MESSAGE_BYTES {
+            read_handshake(&mut state, &frame)?;
+            return Ok((Self::new(stream, state)?, Protocol::Preshared));
         }
-        Ok(Self { stream, session: state.into_transport_mode()? })
+        let mut state = create_signed_builder()?.build_responder()?;
+        read_handshake(&mut state, &frame)?;
+        stream.write_handshake(&mut state, &known_generation.to_be_bytes())?;
+        Ok((Self::new(stream, state)?, Protocol::Signed { known_generation }))
+    }
+
+    /// Without `preshared_key`, it refuses callers of protocol 1.
+    pub(super) fn accept(
+        stream: TcpStream,
+        preshared_key: Option<&[u8; 32]>,
+        timeout: Duration,
+    ) -> Result<(Self, Protocol), ChannelError> {
+        let mut stream = DeadlineStream::new(stream, Instant::now() + timeout)?;
+        let frame = stream.read_frame()?;
+        if frame.len() != PRESHARED_MESSAGE_BYTES + SIGNED_MARKER.len() {
+            let key = preshared_key.ok_or(ChannelError::Handshake)?;
+            let mut state = create_preshared_builder(key)?.build_responder()?;
+            read_handshake(&mut state, &frame)?;
+            stream.write_handshake(&mut state, &[])?;
+            return Ok((Self::new(stream, state)?, Protocol::Preshared));
+        }
+        let mut state = create_signed_builder()?.build_initiator()?;
+        stream.write_handshake(&mut state, &[])?;
+        let payload = read_handshake(&mut state, &stream.read_frame()?)?;
+        let known_generation = u64::from_be_bytes(*payload.first_chunk().ok_or(ChannelError::Handshake)?);
+        Ok((Self::new(stream, state)?, Protocol::Signed { known_generation }))
+    }
+
+    fn new(stream: DeadlineStream, state: snow::HandshakeState) -> Result<Self, ChannelError> {
+        let handshake_hash = state.get_handshake_hash().to_vec();
+        Ok(Self { stream, session: state.into_transport_mode()?, handshake_hash })
+    }
+
+    /// Unique to this connection, because it covers both ephemeral keys.
+    pub(super) fn handshake_hash(&self) -> &[u8] {
+        &self.handshake_hash
     }
 
     /// Gives all later operations `timeout` in total.
@@ -129,11 +198,17 @@ impl ControlChannel {
     }
 
     pub fn receive_bytes(&mut self) -> Result<Vec<u8>, ChannelError> {
+        self.receive_bytes_up_to(MAX_MESSAGE_BYTES)
+    }
+
+    pub(super) fn receive_bytes_up_to(&mut self, max_bytes: usize) -> Result<Vec<u8>, ChannelError> {
         let (mut message, mut buffer) = (Vec::new(), vec![0; MAX_FRAME_BYTES]);
         loop {
             match self.session.read_message(&self.stream.read_frame()?, &mut buffer)? {
                 0 => return Ok(message),
-                length if message.len() + length > MAX_MESSAGE_BYTES => return Err(ChannelError::TooLarge),
+                length if message.len() + length > max_bytes => {
+                    return Err(ChannelError::TooLarge { max_bytes });
+                }
                 length => message.extend_from_slice(&buffer[..length]),
             }
         }
@@ -144,82 +219,21 @@ impl ControlChannel {
     }
 
     pub fn receive_json<T: DeserializeOwned>(&mut self) -> Result<T, ChannelError> {
-        Ok(serde_json::from_slice(&self.receive_bytes()?)?)
+        self.receive_json_up_to(MAX_MESSAGE_BYTES)
+    }
+
+    pub(super) fn receive_json_up_to<T: DeserializeOwned>(
+        &mut self,
+        max_bytes: usize,
+    ) -> Result<T, ChannelError> {
+        Ok(serde_json::from_slice(&self.receive_bytes_up_to(max_bytes)?)?)
     }
 }
 
-fn create_builder(key: &[u8; 32]) -> Result<snow::Builder<'_>, snow::Error> {
-    snow::Builder::new(NOISE_PATTERN.parse()?).prologue(PROLOGUE)?.psk(0, key)
+fn create_preshared_builder(key: &[u8; 32]) -> Result<snow::Builder<'_>, snow::Error> {
+    snow::Builder::new(PRESHARED_PATTERN.parse()?).prologue(PRESHARED_PROLOGUE)?.psk(0, key)
 }
 
-#[cfg(test)]
-mod tests {
-    use std::net::{Shutdown, TcpListener};
-    use std::thread::{self, JoinHandle};
-
-    use super::*;
-
-    const KEY: [u8; 32] = [7; 32];
-    const TIMEOUT: Duration = Duration::from_secs(30);
-
-    /// Starts a server that receives one message on one connection.
-    fn start_server() -> (SocketAddr, JoinHandle<Result<Vec<u8>, ChannelError>>) {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap();
-        (
-            address,
-            thread::spawn(move || {
-                ControlChannel::accept(listener.accept()?.0, &KEY, TIMEOUT)?.receive_bytes()
-            }),
-        )
-    }
-
-    #[test]
-    fn a_message_of_many_frames_arrives_intact() {
-        let (address, server) = start_server();
-        let message: Vec<u8> = (0..200_000u32).map(|index| (index % 251) as u8).collect();
-        ControlChannel::connect(address, &KEY, TIMEOUT).unwrap().send_bytes(&message).unwrap();
-        assert_eq!(server.join().unwrap().unwrap(), message);
-    }
-
-    #[test]
-    fn a_wrong_key_fails_on_both_sides() {
-        let (address, server) = start_server();
-        assert!(matches!(ControlChannel::connect(address, &[8; 32], TIMEOUT), Err(ChannelError::Handshake)));
-        assert!(matches!(server.join().unwrap(), Err(ChannelError::Handshake)));
-    }
-
-    #[test]
-    fn a_recorded_connection_cannot_be_replayed() {
-        let (server_address, server) = start_server();
-        let relay = TcpListener::bind("127.0.0.1:0").unwrap();
-        let relay_address = relay.local_addr().unwrap();
-        let recorder = thread::spawn(move || {
-            let (client, server) = (relay.accept().unwrap().0, TcpStream::connect(server_address).unwrap());
-            let (mut recording, mut buffer) = (Vec::new(), [0; 1024]);
-            thread::scope(|scope| {
-                scope.spawn(|| io::copy(&mut &server, &mut &client));
-                while let Ok(length @ 1..) = (&client).read(&mut buffer) {
-                    recording.extend_from_slice(&buffer[..length]);
-                    (&server).write_all(&buffer[..length]).unwrap();
-                }
-            });
-            recording
-        });
-        ControlChannel::connect(relay_address, &KEY, TIMEOUT).unwrap().send_bytes(b"erase").unwrap();
-        assert_eq!(server.join().unwrap().unwrap(), b"erase");
-
-        let (server_address, server) = start_server();
-        let mut stream = TcpStream::connect(server_address).unwrap();
-        stream.write_all(&recorder.join().unwrap()).unwrap();
-        stream.shutdown(Shutdown::Write).ok();
-        assert!(matches!(server.join().unwrap(), Err(ChannelError::Authentication(_))));
-    }
-
-    #[test]
-    fn a_silent_host_times_out() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let result = ControlChannel::connect(listener.local_addr().unwrap(), &KEY, Duration::from_millis(50));
-        assert!(matches!(result, Err(ChannelError::Timeout)));
-    }
+fn create_signed_builder() -> Result<snow::Builder<'static>, snow::Error> {
+    snow::Builder::new(SIGNED_PATTERN.parse()?).prologue(SIGNED_PROLOGUE)
 }

@@ -1,22 +1,27 @@
 //! Requests to a host. A connection carries one request and one response, as JSON, so that hosts and
 //! commands of adjacent versions ignore each other's new fields.
 
+mod authentication;
 mod channel;
+mod client;
+mod key_chain;
+mod keyring;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::mpsc::channel;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+pub(crate) use authentication::{Caller, accept_request, get_requester};
 pub(crate) use channel::{ChannelError, ControlChannel};
+pub(crate) use client::{HostClient, query_hosts};
+pub(crate) use key_chain::{Digest, KeyChain, KeySet, PublicKey};
+pub use keyring::ValueSignature;
+pub(crate) use keyring::{Claim, Keyring};
 use ramvault_channel::{Evidence, Measurement, MinReleaseOrder, ReleaseCertificate};
 use ramvault_protocol::{ArrayId, NodeKey};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
 
-use crate::{HostConfig, Layout, SlotId, SlotStatus};
+use crate::{Layout, SlotId, SlotStatus};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Covers the slowest requests: an upload, or starting or stopping a thousand processes.
@@ -53,6 +58,64 @@ pub(crate) enum Request {
     RaiseMinRelease { slots: Vec<SlotId>, order: MinReleaseOrder },
     /// `()`, once every enclave has exited.
     EraseVolume,
+    /// `Option<Claim>`: the claim on the next key generation.
+    GetRotationClaim,
+    /// [`Claim`].
+    ClaimRotation { key_set: KeySet, ballot: u64 },
+    /// `()`, once the host has saved the keys that it last promised.
+    CommitRotation { key_set: KeySet },
+}
+
+/// What a key permits. Each level includes the ones before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Access {
+    /// The status key.
+    Read,
+    /// The platform key, with which a host asks another one. It changes nothing.
+    Peer,
+    /// The control key.
+    Change,
+}
+
+impl Request {
+    /// Returns the least access that permits this request.
+    pub fn get_access(&self) -> Access {
+        match self {
+            Self::GetStatus { .. } | Self::GetLayout { .. } => Access::Read,
+            Self::HasBuild { .. } | Self::GetBuild { .. } => Access::Peer,
+            _ => Access::Change,
+        }
+    }
+
+    /// Keys belong to the hosts, not to a volume, and their rotation starts and stops no enclave.
+    pub fn is_rotation(&self) -> bool {
+        matches!(self, Self::GetRotationClaim | Self::ClaimRotation { .. } | Self::CommitRotation { .. })
+    }
+
+    /// Returns the name of the variant.
+    pub fn get_name(&self) -> String {
+        match serde_json::to_value(self) {
+            Ok(serde_json::Value::String(name)) => name,
+            Ok(serde_json::Value::Object(fields)) => fields.keys().map(String::as_str).collect(),
+            _ => String::new(),
+        }
+    }
+
+    fn is_in_protocol_1(&self) -> bool {
+        matches!(
+            self,
+            Self::GetStatus { .. }
+                | Self::GetLayout { .. }
+                | Self::HasBuild { .. }
+                | Self::InstallBuild
+                | Self::GetBuild { .. }
+                | Self::StartFounders { .. }
+                | Self::ReserveSlot { .. }
+                | Self::ApplyLayout { .. }
+                | Self::RaiseMinRelease { .. }
+                | Self::EraseVolume
+        )
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,83 +133,4 @@ pub(crate) struct HostReport {
     pub cpu_seconds: f64,
     pub newer_layout: Option<Arc<Layout>>,
     pub slots: Vec<SlotStatus>,
-}
-
-#[derive(Clone)]
-pub(crate) struct HostClient {
-    pub host: HostConfig,
-    pub control_key: Zeroizing<[u8; 32]>,
-    pub volume_id: Option<ArrayId>,
-}
-
-impl HostClient {
-    pub fn send_request<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        self.run_exchange(request, receive_response)
-    }
-
-    pub fn upload_build(&self, executable: &[u8]) -> Result<()> {
-        self.run_exchange(Request::InstallBuild, |channel| {
-            channel.send_bytes(executable)?;
-            receive_response(channel)
-        })
-    }
-
-    pub fn download_build(&self, measurement: Measurement) -> Result<Vec<u8>> {
-        self.run_exchange(Request::GetBuild { measurement }, |channel| {
-            receive_response::<()>(channel)?;
-            Ok(channel.receive_bytes()?)
-        })
-    }
-
-    fn run_exchange<T>(
-        &self,
-        request: Request,
-        finish: impl FnOnce(&mut ControlChannel) -> Result<T>,
-    ) -> Result<T> {
-        let exchange = || -> Result<T> {
-            let address = self.host.resolve_address()?;
-            let mut channel = ControlChannel::connect(address, &self.control_key, HANDSHAKE_TIMEOUT)?;
-            channel.reset_timeout(REQUEST_TIMEOUT);
-            channel.send_json(&Envelope {
-                host_name: self.host.name.clone(),
-                volume_id: self.volume_id,
-                request,
-            })?;
-            finish(&mut channel)
-        };
-        exchange().with_context(|| self.describe_host())
-    }
-
-    fn describe_host(&self) -> String {
-        format!("host {} at {}", self.host.name, self.host.address)
-    }
-}
-
-fn receive_response<T: DeserializeOwned>(channel: &mut ControlChannel) -> Result<T> {
-    channel.receive_json::<Result<T, String>>()?.map_err(|message| anyhow!(message))
-}
-
-/// Calls `task` for all hosts at once, and returns the results in their order.
-///
-/// A task that outlasts `timeout` is left to finish alone, because name resolution cannot be interrupted.
-pub(crate) fn query_hosts<T: Send + 'static>(
-    clients: Vec<HostClient>,
-    timeout: Duration,
-    task: impl Fn(&HostClient) -> Result<T> + Send + Sync + 'static,
-) -> Vec<Result<T>> {
-    let deadline = Instant::now() + timeout;
-    let create_timeout_error =
-        |client: &HostClient| Err(ChannelError::Timeout).context(client.describe_host());
-    let mut results: Vec<Result<T>> = clients.iter().map(create_timeout_error).collect();
-    let (task, (sender, receiver)) = (Arc::new(task), channel());
-    for (index, client) in clients.into_iter().enumerate() {
-        let (task, sender) = (task.clone(), sender.clone());
-        std::thread::spawn(move || sender.send((index, task(&client))).ok());
-    }
-    drop(sender);
-    while let Ok((index, result)) = receiver.recv_timeout(deadline.saturating_duration_since(Instant::now()))
-    {
-        results[index] = result;
-    }
-    results
 }

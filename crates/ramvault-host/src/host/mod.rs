@@ -54,7 +54,7 @@ impl Host {
         let lock = try_lock_file(&directory.get_host_lock_path(&config.name))?
             .with_context(|| format!("host {name} is already running in {}", directory.path().display()))?;
 
-        let address = config.resolve_address()?;
+        let address = config.resolve_address(directory.find_enclave_ip(&config.name))?;
         let bind_listener = |address| {
             TcpListener::bind(address).map(Arc::new).with_context(|| format!("cannot listen on {address}"))
         };

@@ -10,14 +10,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use anyhow::{Result, bail, ensure};
 use parking_lot::Mutex;
 use serde_json::{Value, to_value};
-use zeroize::Zeroizing;
 
 use crate::control::{
-    ChannelError, ControlChannel, Envelope, HANDSHAKE_TIMEOUT, HostReport, REQUEST_TIMEOUT, Request,
+    Access, Caller, ChannelError, Envelope, HostReport, Keyring, REQUEST_TIMEOUT, Request, accept_request,
 };
 use crate::files::{remove_path, save_json};
 use crate::system::{get_available_memory, set_nice_offset};
-use crate::{ClusterDirectory, Deployment, HostConfig, KeyKind, Layout, Supervisor};
+use crate::{ClusterDirectory, Deployment, HostConfig, Layout, Supervisor};
 
 pub(super) struct Service {
     pub config: HostConfig,
@@ -25,7 +24,7 @@ pub(super) struct Service {
     pub refused_connection_count: AtomicU64,
     directory: ClusterDirectory,
     deployment: Deployment,
-    control_key: Zeroizing<[u8; 32]>,
+    keyring: Arc<Keyring>,
     layout: Mutex<Option<Arc<Layout>>>,
     /// Serializes everything that starts or stops enclaves. Status requests do not take it.
     change_lock: Mutex<()>,
@@ -43,7 +42,7 @@ impl Service {
         supervisor: Supervisor,
     ) -> Result<Self> {
         Ok(Self {
-            control_key: directory.load_secret_key(KeyKind::Control)?,
+            keyring: Keyring::load_for_host(&directory, &config.name)?,
             config,
             supervisor,
             refused_connection_count: AtomicU64::new(0),
@@ -67,7 +66,7 @@ impl Service {
 
     pub fn serve_connection(&self, stream: TcpStream) {
         let peer = stream.peer_addr().map(|address| address.to_string()).unwrap_or_default();
-        match self.answer_request(stream) {
+        match self.answer_request(stream, &peer) {
             // A port probe, or a command that gave up waiting.
             Ok(()) | Err(ChannelError::Io(_)) => {}
             Err(error) => {
@@ -77,10 +76,12 @@ impl Service {
         }
     }
 
-    fn answer_request(&self, stream: TcpStream) -> Result<(), ChannelError> {
-        let mut channel = ControlChannel::accept(stream, &self.control_key, HANDSHAKE_TIMEOUT)?;
-        // A replayed first handshake message gets this far, so the short timeout still applies.
-        let envelope: Envelope = channel.receive_json()?;
+    fn answer_request(&self, stream: TcpStream, peer: &str) -> Result<(), ChannelError> {
+        let (mut channel, caller, envelope) = accept_request(stream, &self.config.name, &self.keyring)?;
+        let Caller { requester, key_fingerprint: key } = caller;
+        if envelope.request.get_access() == Access::Change {
+            tracing::info!(request = envelope.request.get_name(), requester, key, peer, "control request");
+        }
         channel.reset_timeout(REQUEST_TIMEOUT);
         if !matches!(envelope.request, Request::GetStatus { .. }) {
             // The enclaves that this thread starts must not inherit the listener's priority.
@@ -94,7 +95,7 @@ impl Service {
         let is_erasure = matches!(envelope.request, Request::EraseVolume);
         let result = self.handle_request(envelope, &mut executable).map_err(|error| format!("{error:#}"));
         if let Err(error) = &result {
-            tracing::warn!(error, "control request refused");
+            tracing::warn!(error, requester, key, peer, "control request refused");
         }
         let sent = channel.send_json(&result);
         if is_erasure && result.is_ok() && self.deployment.local {
@@ -109,8 +110,9 @@ impl Service {
         let is_query = matches!(
             request,
             Request::GetStatus { .. } | Request::GetLayout { .. } | Request::GetBuild { .. }
-        );
-        let is_discovery = volume_id.is_none() && matches!(request, Request::GetLayout { .. });
+        ) || request.is_rotation();
+        let is_discovery =
+            volume_id.is_none() && (matches!(request, Request::GetLayout { .. }) || request.is_rotation());
         let _guard = (!is_query).then(|| self.change_lock.lock());
         let layout = self.get_layout();
         ensure!(host_name == self.config.name, "this address belongs to host {}", self.config.name);
@@ -149,6 +151,11 @@ impl Service {
                 Ok(Value::Null)
             }
             Request::EraseVolume => to_value(self.erase_volume()?),
+            Request::GetRotationClaim => to_value(self.keyring.get_claim()),
+            Request::ClaimRotation { key_set, ballot } => {
+                to_value(self.keyring.claim_rotation(&key_set, ballot)?)
+            }
+            Request::CommitRotation { key_set } => to_value(self.keyring.commit_rotation(&key_set)?),
         }?)
     }
 

@@ -55,13 +55,17 @@ impl Service {
         peers.rotate_left(first_index);
         let create_client = |host: &HostConfig| HostClient {
             host: host.clone(),
-            control_key: self.control_key.clone(),
+            keyring: self.keyring.clone(),
             volume_id: current.map(|layout| layout.volume_id),
         };
         let clients = peers.into_iter().take(peer_count).map(create_client).collect();
         let known_generation = current.map_or(0, |layout| layout.generation);
         let results = query_hosts(clients, PEER_TIMEOUT, move |client| {
             let layout: Option<Arc<Layout>> = client.send_request(Request::GetLayout { known_generation })?;
+            if let Some(Err(error)) = layout.as_ref().map(|layout| client.keyring.verify_layout(layout)) {
+                tracing::warn!(peer = client.host.name, error = format!("{error:#}"), "invalid layout");
+                return Err(error);
+            }
             Ok(layout
                 .map(|layout| (HostClient { volume_id: Some(layout.volume_id), ..client.clone() }, layout)))
         });

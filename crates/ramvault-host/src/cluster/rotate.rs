@@ -1,0 +1,259 @@
+//! Replaces the control and status keys on running hosts.
+//!
+//! The new secret keys are saved before any host hears of them, so the directory always holds a key that the
+//! hosts accept. Hosts accept only successors of their own key chain, so two rotations must never both commit
+//! one generation: each first claims the generation with a ballot (journal/control-keys.md).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use ramvault_channel::ControlKey;
+use serde::de::DeserializeOwned;
+
+use super::{Cluster, HostSet};
+use crate::control::{
+    Access, ChannelError, Claim, Digest, KeyChain, KeySet, PublicKey, Request, get_requester, query_hosts,
+};
+use crate::files::{remove_path, save_json, try_lock_file};
+use crate::keys::PendingRotation;
+use crate::{ClusterDirectory, KeyKind, Layout};
+
+/// Covers a handshake and one small synchronous write on the host.
+const ROTATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each further attempt follows a layout that another command signed with the old key meanwhile.
+const MAX_ENDORSEMENT_COUNT: usize = 4;
+/// Keeps a whole key chain within the limit of an unauthenticated message.
+const MAX_ENDORSED_DIGEST_COUNT: usize = 6;
+
+pub struct RotationReport {
+    pub generation: u64,
+    pub control_key_fingerprint: String,
+    /// The key files that were rewritten with a new secret.
+    pub replaced_keys: Vec<KeyKind>,
+    /// Why each host that may still accept the old keys could not be told.
+    pub host_errors: Vec<String>,
+}
+
+impl Cluster {
+    /// Replaces the keys of `kinds`, or completes an interrupted rotation that replaces them.
+    /// It works with or without a volume.
+    pub fn rotate_keys(directory: &ClusterDirectory, kinds: &[KeyKind]) -> Result<RotationReport> {
+        directory.load_key_file(KeyKind::Control)?;
+        let _lock =
+            try_lock_file(&directory.get_rotation_path().with_extension("lock"))?.with_context(|| {
+                format!("another `ramvault rotate-key` is running in {}", directory.path().display())
+            })?;
+        let hosts = HostSet::load(directory, None)?;
+        hosts.query_claims()?;
+        let mut replaced_keys = match directory.find_pending_rotation()? {
+            Some(pending) if hosts.can_complete(&pending) => hosts.complete_rotation(pending)?,
+            _ => Vec::new(),
+        };
+        let remaining_kinds: Vec<_> =
+            kinds.iter().copied().filter(|kind| !replaced_keys.contains(kind)).collect();
+        if !remaining_kinds.is_empty() {
+            let digests = hosts.get_layout_digests()?;
+            replaced_keys.extend(hosts.complete_rotation(hosts.begin_rotation(&remaining_kinds, digests)?)?);
+        }
+        let host_errors = hosts.query_claims()?.1;
+        let KeySet { generation, control_key, .. } = hosts.keyring.get_current_keys();
+        let control_key_fingerprint = control_key.get_fingerprint();
+        Ok(RotationReport { generation, control_key_fingerprint, replaced_keys, host_errors })
+    }
+}
+
+impl HostSet {
+    /// Returns the responses of all hosts that give one, and the errors of the others.
+    fn broadcast_request<T: DeserializeOwned + Send + 'static>(
+        &self,
+        create_request: impl Fn() -> Request + Send + Sync + 'static,
+    ) -> (Vec<T>, Vec<anyhow::Error>) {
+        let clients = self.create_clients(|_| true);
+        let results =
+            query_hosts(clients, ROTATION_TIMEOUT, move |client| client.send_request(create_request()));
+        let (mut responses, mut errors) = (Vec::new(), Vec::new());
+        for result in results {
+            match result {
+                Ok(response) => responses.push(response),
+                Err(error) => errors.push(error),
+            }
+        }
+        (responses, errors)
+    }
+
+    /// Returns the highest ballot, and the errors of hosts that do not answer. Like every request, it
+    /// exchanges the committed rotations with each host.
+    fn query_claims(&self) -> Result<(u64, Vec<String>)> {
+        let (claims, errors) = self.broadcast_request::<Option<Claim>>(|| Request::GetRotationClaim);
+        let is_old_host =
+            |error: &&anyhow::Error| matches!(error.downcast_ref(), Some(ChannelError::OldHost));
+        if let Some(error) = errors.iter().find(is_old_host) {
+            bail!("{error:#}");
+        }
+        self.keyring.select_key(Access::Change)?;
+        let errors = describe_errors(&errors);
+        ensure!(!claims.is_empty(), "no host answers: {}", errors.join("; "));
+        Ok((claims.iter().flatten().map(|claim| claim.ballot).max().unwrap_or(0), errors))
+    }
+
+    /// Returns false only for a rotation that no host has committed or ever can.
+    fn can_complete(&self, PendingRotation { key_set, .. }: &PendingRotation) -> bool {
+        let current = self.keyring.get_current_keys();
+        self.is_committed(key_set)
+            || key_set.is_successor_of(&current)
+            || key_set.generation > current.generation.saturating_add(1)
+    }
+
+    fn is_committed(&self, key_set: &KeySet) -> bool {
+        self.keyring.get_chain().key_sets().contains(key_set)
+    }
+
+    /// Returns the digests of the newest layout that is valid under the current keys.
+    fn get_layout_digests(&self) -> Result<Vec<Digest>> {
+        let mut layouts = self.query_layouts();
+        layouts.retain(|layout| self.keyring.verify_layout(layout).is_ok());
+        layouts.extend(super::load_layout(&self.directory)?);
+        collect_newest_digests(&layouts)
+    }
+
+    fn query_layouts(&self) -> Vec<Layout> {
+        let layouts: Vec<Option<_>> = self.broadcast_request(|| Request::GetLayout { known_generation: 0 }).0;
+        layouts.into_iter().flatten().collect()
+    }
+
+    /// Generates and saves the keys of `kinds`. A cluster without a status key gets one.
+    fn begin_rotation(&self, kinds: &[KeyKind], endorsed_digests: Vec<Digest>) -> Result<PendingRotation> {
+        let (current, current_key) =
+            (self.keyring.get_current_keys(), self.keyring.select_key(Access::Change)?);
+        let replaces_control = kinds.contains(&KeyKind::Control);
+        let control_key = if replaces_control { ControlKey::generate() } else { current_key.clone() };
+        let status_key =
+            (kinds.contains(&KeyKind::Status) || current.status_key.is_none()).then(ControlKey::generate);
+        let key_set = KeySet {
+            generation: current.generation.saturating_add(1),
+            control_key: PublicKey::from_secret(&control_key),
+            status_key: status_key.as_ref().map(PublicKey::from_secret).or(current.status_key),
+            is_shared: current.is_shared && !replaces_control,
+            endorsed_digests,
+            author: get_requester(),
+            signature: None,
+        };
+        let pending = PendingRotation {
+            key_set: key_set.sign_with(&current_key),
+            control_key: *control_key.expose_bytes(),
+            status_key: status_key.map(|key| *key.expose_bytes()),
+        };
+        save_json(&self.directory.get_rotation_path(), &pending, 0o600)?;
+        Ok(pending)
+    }
+
+    /// Commits `pending` on the hosts and then in the key files. Returns the keys that it replaces.
+    fn complete_rotation(&self, pending: PendingRotation) -> Result<Vec<KeyKind>> {
+        let old_key = self.directory.load_key_file(KeyKind::Control)?;
+        let mut replaced_keys = Vec::new();
+        replaced_keys.extend((old_key.secret_key != pending.control_key).then_some(KeyKind::Control));
+        replaced_keys.extend(pending.status_key.map(|_| KeyKind::Status));
+        let (old_chain, mut pending) = (old_key.get_key_chain(), pending);
+        for _ in 0..MAX_ENDORSEMENT_COUNT {
+            self.commit_rotation(&pending)?;
+            let digests = collect_newest_digests(&self.find_unendorsed_layouts(&old_chain)?)?;
+            if digests.is_empty() {
+                break;
+            }
+            pending = self.begin_rotation(&[], digests)?;
+        }
+        remove_path(&self.directory.get_rotation_path())?;
+        Ok(replaced_keys)
+    }
+
+    /// Returns the layouts that the old key signed while the rotation ran. One host could forge such a
+    /// layout with a leaked key, so it must be the directory's own or that of a majority.
+    fn find_unendorsed_layouts(&self, old_chain: &KeyChain) -> Result<Vec<Layout>> {
+        let reported = self.query_layouts();
+        let has_majority = |layout: &&Layout| {
+            let is_copy = |other: &&Layout| {
+                other.generation == layout.generation
+                    && other.signature == layout.signature
+                    && other.arrays == layout.arrays
+            };
+            reported.iter().filter(is_copy).count() > self.deployment.hosts.len() / 2
+        };
+        let mut layouts = Vec::from_iter(reported.iter().find(has_majority).cloned());
+        layouts.extend(super::load_layout(&self.directory)?);
+        layouts.retain(|layout| {
+            self.keyring.verify_layout(layout).is_err() && old_chain.verify_layout(layout).is_ok()
+        });
+        Ok(layouts)
+    }
+
+    fn commit_rotation(&self, pending: &PendingRotation) -> Result<()> {
+        // Until now the hosts may have proved themselves with the shared key.
+        let platform_key = self.keyring.get_verified_platform_key().context(
+            "keys/platform.pub is missing or is not the hosts' key; without it, no host could be authenticated \
+             after the rotation",
+        )?;
+        if !self.is_committed(&pending.key_set) {
+            self.commit_on_hosts(&pending.key_set).map_err(|error| {
+                // Tells the loser of a race what to do.
+                self.keyring.select_key(Access::Change).err().unwrap_or(error)
+            })?;
+        }
+        // Another directory may have rotated again since an interruption, so only current keys are saved.
+        let current_status_key = self.keyring.get_current_keys().status_key;
+        let status_key = pending.status_key.map(ControlKey::from_bytes);
+        let status_key = status_key.filter(|key| Some(PublicKey::from_secret(key)) == current_status_key);
+        let control_key = self.keyring.select_key(Access::Change)?;
+        self.directory.save_control_keys(
+            &control_key,
+            status_key.as_ref(),
+            self.keyring.get_chain(),
+            Some(platform_key),
+        )
+    }
+
+    fn commit_on_hosts(&self, key_set: &KeySet) -> Result<()> {
+        let (ballot, claimed_set) = (self.query_claims()?.0.saturating_add(1), key_set.clone());
+        let (claims, errors) = self.broadcast_request::<Claim>(move || Request::ClaimRotation {
+            key_set: claimed_set.clone(),
+            ballot,
+        });
+        let host_count = self.deployment.hosts.len();
+        let is_contested = claims.iter().any(|claim| claim.is_contested);
+        let required_count = if is_contested { host_count } else { host_count / 2 + 1 };
+        ensure!(
+            claims.len() >= required_count,
+            "only {} of {host_count} hosts agreed to the rotation, and it needs {required_count}{}; the keys are \
+             unchanged: {}",
+            claims.len(),
+            if is_contested { ", because another rotation has started" } else { "" },
+            describe_errors(&errors).join("; ")
+        );
+        let committed_set = key_set.clone();
+        let (commits, errors) =
+            self.broadcast_request::<()>(move || Request::CommitRotation { key_set: committed_set.clone() });
+        if !commits.is_empty() {
+            self.keyring.append_key_sets(std::slice::from_ref(key_set));
+        }
+        ensure!(
+            self.is_committed(key_set),
+            "no host confirmed the rotation; keep this directory, and run the command again: {}",
+            describe_errors(&errors).join("; ")
+        );
+        Ok(())
+    }
+}
+
+/// Copies of one generation can differ, because a host drops the fields that its release does not know.
+fn collect_newest_digests(layouts: &[Layout]) -> Result<Vec<Digest>> {
+    let generation = layouts.iter().map(|layout| layout.generation).max();
+    let mut digests = BTreeSet::new();
+    for layout in layouts.iter().filter(|layout| Some(layout.generation) == generation) {
+        digests.extend(layout.compute_digests()?);
+    }
+    Ok(digests.into_iter().take(MAX_ENDORSED_DIGEST_COUNT).collect())
+}
+
+fn describe_errors(errors: &[anyhow::Error]) -> Vec<String> {
+    errors.iter().map(|error| format!("{error:#}")).collect()
+}

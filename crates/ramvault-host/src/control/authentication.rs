@@ -1,0 +1,203 @@
+//! Who is at each end of a control channel.
+//!
+//! Each side signs the channel's handshake hash, which covers the other side's fresh ephemeral key, so
+//! a signature is valid on no other connection. The caller's also covers the [`Envelope`], and with it the
+//! host, the volume and the request. Both sides send the rotations that the other lacks.
+
+use std::net::{SocketAddr, TcpStream};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use ramvault_channel::{ControlStatement, Signature};
+use serde::{Deserialize, Serialize};
+
+use super::channel::Protocol;
+use super::{
+    Access, ChannelError, ControlChannel, Digest, Envelope, HANDSHAKE_TIMEOUT, KeySet, Keyring, PublicKey,
+};
+
+/// The most that an unauthenticated peer can make the other side buffer. It fits a whole key chain.
+pub(super) const MAX_HELLO_BYTES: usize = 256 << 10;
+/// Fits the layout of the largest volume, with its signature.
+const MAX_ENVELOPE_BYTES: usize = 64 << 20;
+const MAX_REQUESTER_CHARS: usize = 128;
+
+#[derive(Serialize, Deserialize)]
+struct HostHello {
+    host_name: String,
+    key_generation: u64,
+    key_sets: Vec<KeySet>,
+    /// By the platform key, and by the control key if the host holds it.
+    signatures: Vec<Signature>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CallerHello {
+    key_sets: Vec<KeySet>,
+    requester: String,
+    key: PublicKey,
+    envelope_digest: Digest,
+    signature: Signature,
+}
+
+/// The sender of a request.
+pub(crate) struct Caller {
+    /// `USER@HOSTNAME`, as the holder of the key states it.
+    pub requester: String,
+    pub key_fingerprint: String,
+}
+
+/// Returns `USER@HOSTNAME` of this process.
+pub(crate) fn get_requester() -> String {
+    let user = ["SUDO_USER", "USER"].into_iter().find_map(|name| std::env::var(name).ok());
+    let user = user.unwrap_or_else(|| format!("uid {}", rustix::process::getuid().as_raw()));
+    let requester = format!("{user}@{}", rustix::system::uname().nodename().to_string_lossy());
+    requester.chars().take(MAX_REQUESTER_CHARS).collect()
+}
+
+fn encode_request_fields(handshake_hash: &[u8], envelope_digest: Digest, requester: &str) -> Vec<u8> {
+    [handshake_hash, &envelope_digest.0, requester.as_bytes()].concat()
+}
+
+/// A channel to a host that has proved its identity.
+pub(super) struct HostConnection {
+    channel: ControlChannel,
+    /// `None` for a host of control protocol 1.
+    key_generation: Option<u64>,
+}
+
+impl HostConnection {
+    pub fn connect(
+        address: SocketAddr,
+        host_name: &str,
+        keyring: &Keyring,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let known_generation = keyring.get_current_keys().generation;
+        let preshared_key = keyring.get_preshared_key();
+        let (mut channel, protocol) = ControlChannel::connect(
+            address,
+            preshared_key.map(|key| key.expose_bytes()),
+            known_generation,
+            timeout,
+        )?;
+        if protocol == Protocol::Preshared {
+            return Ok(Self { channel, key_generation: None });
+        }
+        let hello: HostHello = channel.receive_json_up_to(MAX_HELLO_BYTES)?;
+        keyring.append_key_sets(&hello.key_sets);
+        let fields = [channel.handshake_hash(), hello.host_name.as_bytes()].concat();
+        keyring.verify_host(&hello.signatures, &fields)?;
+        ensure!(hello.host_name == host_name, "this address belongs to host {}", hello.host_name);
+        Ok(Self { channel, key_generation: Some(hello.key_generation) })
+    }
+
+    /// Sends the request, and returns the channel for its response. `timeout` covers both.
+    pub fn send_envelope(
+        self,
+        envelope: &Envelope,
+        keyring: &Keyring,
+        timeout: Duration,
+    ) -> Result<ControlChannel> {
+        let Self { mut channel, key_generation } = self;
+        channel.reset_timeout(timeout);
+        let bytes = serde_json::to_vec(envelope)?;
+        match key_generation {
+            None => ensure!(envelope.request.is_in_protocol_1(), ChannelError::OldHost),
+            Some(key_generation) => {
+                let key = keyring.select_key(envelope.request.get_access())?;
+                let (requester, envelope_digest) = (get_requester(), Digest::compute(&bytes));
+                let fields = encode_request_fields(channel.handshake_hash(), envelope_digest, &requester);
+                channel.send_json(&CallerHello {
+                    key_sets: keyring.get_key_sets_after(key_generation),
+                    requester,
+                    key: PublicKey::from_secret(&key),
+                    envelope_digest,
+                    signature: key.sign_bytes(ControlStatement::Request, &fields),
+                })?;
+            }
+        }
+        if let Err(error) = channel.send_bytes(&bytes) {
+            // A host that refuses the key answers without reading the envelope.
+            return Err(channel
+                .receive_json::<Result<(), String>>()
+                .ok()
+                .and_then(Result::err)
+                .map_or(error.into(), anyhow::Error::msg));
+        }
+        Ok(channel)
+    }
+}
+
+/// Reads one request, and returns it only if its signature grants the access that it needs.
+pub(crate) fn accept_request(
+    stream: TcpStream,
+    host_name: &str,
+    keyring: &Keyring,
+) -> Result<(ControlChannel, Caller, Envelope), ChannelError> {
+    let preshared_key = keyring.get_preshared_key().map(|key| key.expose_bytes());
+    let (mut channel, protocol) = ControlChannel::accept(stream, preshared_key, HANDSHAKE_TIMEOUT)?;
+    let result = match protocol {
+        Protocol::Preshared => receive_preshared_request(&mut channel, keyring),
+        Protocol::Signed { known_generation } => {
+            let fields = [channel.handshake_hash(), host_name.as_bytes()].concat();
+            let platform_key = keyring.select_key(Access::Peer).ok();
+            let keys = platform_key.iter().chain(keyring.get_preshared_key());
+            channel.send_json(&HostHello {
+                host_name: host_name.to_owned(),
+                key_generation: keyring.get_current_keys().generation,
+                key_sets: keyring.get_key_sets_after(known_generation),
+                signatures: keys.map(|key| key.sign_bytes(ControlStatement::Host, &fields)).collect(),
+            })?;
+            receive_signed_request(&mut channel, keyring)
+        }
+    };
+    if let Err(error @ (ChannelError::Unauthorized { .. } | ChannelError::Malformed(_))) = &result {
+        channel.send_json(&Err::<(), _>(error.to_string())).ok();
+    }
+    result.map(|(caller, envelope)| (channel, caller, envelope))
+}
+
+fn receive_preshared_request(
+    channel: &mut ControlChannel,
+    keyring: &Keyring,
+) -> Result<(Caller, Envelope), ChannelError> {
+    // A replayed first handshake message gets this far, so the handshake's timeout still applies.
+    let envelope = channel.receive_json_up_to(MAX_ENVELOPE_BYTES)?;
+    let key = PublicKey::from_secret(keyring.get_preshared_key().ok_or(ChannelError::Handshake)?);
+    let requester = "unknown (control protocol 1)".to_owned();
+    Ok((Caller { requester, key_fingerprint: key.get_fingerprint() }, envelope))
+}
+
+fn receive_signed_request(
+    channel: &mut ControlChannel,
+    keyring: &Keyring,
+) -> Result<(Caller, Envelope), ChannelError> {
+    let hello: CallerHello = channel.receive_json_up_to(MAX_HELLO_BYTES)?;
+    keyring.append_key_sets(&hello.key_sets);
+    let requester: String = hello.requester.chars().take(MAX_REQUESTER_CHARS).collect();
+    let key_fingerprint = hello.key.get_fingerprint();
+    let create_refusal = |reason| ChannelError::Unauthorized {
+        requester: requester.clone(),
+        key_fingerprint: key_fingerprint.clone(),
+        reason,
+    };
+    let fields = encode_request_fields(channel.handshake_hash(), hello.envelope_digest, &hello.requester);
+    if !hello.signature.is_valid_control(&hello.key.0, ControlStatement::Request, &fields) {
+        return Err(create_refusal("the signature is not for this connection"));
+    }
+    let access = keyring
+        .get_access(hello.key)
+        .ok_or_else(|| create_refusal("the two sides have different control keys"))?;
+    // Only the operator sends layouts, so the other keys cannot make the host buffer as much.
+    let max_bytes = if access == Access::Change { MAX_ENVELOPE_BYTES } else { MAX_HELLO_BYTES };
+    let bytes = channel.receive_bytes_up_to(max_bytes)?;
+    if Digest::compute(&bytes) != hello.envelope_digest {
+        return Err(create_refusal("the signature is for another request"));
+    }
+    let envelope: Envelope = serde_json::from_slice(&bytes)?;
+    if access < envelope.request.get_access() {
+        return Err(create_refusal("the key is read-only"));
+    }
+    Ok((Caller { requester, key_fingerprint }, envelope))
+}

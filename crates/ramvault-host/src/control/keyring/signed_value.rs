@@ -1,0 +1,96 @@
+//! The operator's signature on a value that hosts pass to each other.
+
+use anyhow::{Context, Result, ensure};
+use ramvault_channel::{ControlStatement, Signature};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Keyring;
+use crate::Layout;
+use crate::control::{Access, Digest, KeyChain};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValueSignature {
+    /// The value as it was signed. A release with other fields would serialize it differently.
+    json: String,
+    signature: Signature,
+}
+
+impl Keyring {
+    pub fn sign_value(&self, value: &impl Serialize) -> Result<ValueSignature> {
+        let json = serde_json::to_string(value)?;
+        let signature = self.select_key(Access::Change)?.sign_bytes(ControlStatement::Value, json.as_bytes());
+        Ok(ValueSignature { json, signature })
+    }
+
+    pub fn sign_layout(&self, layout: &mut Layout) -> Result<()> {
+        layout.signature = None;
+        layout.signature = Some(self.sign_value(layout)?);
+        Ok(())
+    }
+
+    /// Checks a layout that a host has sent.
+    pub fn verify_layout(&self, layout: &Layout) -> Result<()> {
+        self.get_chain().verify_layout(layout)
+    }
+}
+
+impl KeyChain {
+    /// Accepts a value that the current control key has signed, or that a rotation has endorsed.
+    /// A retired key's signature proves nothing, because the key may be what the rotation was for.
+    pub fn verify_value<T: Serialize + DeserializeOwned>(
+        &self,
+        value: &T,
+        signature: Option<&ValueSignature>,
+    ) -> Result<()> {
+        let current = self.get_current();
+        // Hosts of control protocol 1 drop signatures, and every host could make one with the shared key.
+        if current.is_shared {
+            return Ok(());
+        }
+        let is_signed = signature.is_some_and(|ValueSignature { json, signature }| {
+            signature.is_valid_control(&current.control_key.0, ControlStatement::Value, json.as_bytes())
+        });
+        let digest = compute_value_digest(value, signature)?;
+        ensure!(
+            is_signed || self.key_sets().iter().any(|key_set| key_set.endorsed_digests.contains(&digest)),
+            "it is not signed by control key {}",
+            current.control_key.get_fingerprint()
+        );
+        if let Some(signature) = signature {
+            let signed_value: T = serde_json::from_str(&signature.json)?;
+            ensure!(
+                serde_json::to_value(signed_value)? == serde_json::to_value(value)?,
+                "it differs from the value that was signed"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn verify_layout(&self, layout: &Layout) -> Result<()> {
+        self.verify_value(&Layout { signature: None, ..layout.clone() }, layout.signature.as_ref())
+            .with_context(|| format!("layout generation {} is refused", layout.generation))
+    }
+}
+
+fn compute_value_digest(value: &impl Serialize, signature: Option<&ValueSignature>) -> Result<Digest> {
+    Ok(match signature {
+        Some(signature) => Digest::compute(signature.json.as_bytes()),
+        None => Digest::compute(&serde_json::to_vec(value)?),
+    })
+}
+
+impl Layout {
+    /// Returns the digests that a rotation endorses: a host of control protocol 1 stores the layout
+    /// without its signature.
+    pub(crate) fn compute_digests(&self) -> Result<Vec<Digest>> {
+        let unsigned = Self { signature: None, ..self.clone() };
+        let signatures = [self.signature.as_ref(), None];
+        let mut digests: Vec<_> = signatures
+            .into_iter()
+            .map(|signature| compute_value_digest(&unsigned, signature))
+            .collect::<Result<_>>()?;
+        digests.dedup();
+        Ok(digests)
+    }
+}
