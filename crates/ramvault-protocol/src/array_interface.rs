@@ -26,9 +26,10 @@ pub enum ArrayCommand {
     Probe,
     /// Takes ownership with `epoch`. `None` uses the owner's epoch + 1 and retries until it wins.
     Attach { epoch: Option<Epoch> },
-    /// Like `Attach` without an epoch, but takes at least `min_epoch`. With `spares_version_1_owner` it
-    /// waits while the owner may be a signer of protocol version 1.
-    AttachFirst { min_epoch: Epoch, spares_version_1_owner: bool },
+    /// Like `Attach` without an epoch, but takes at least `min_epoch`.
+    AttachFirst { min_epoch: Epoch },
+    /// Makes the attach wait while the owner may be a signer of protocol version 1.
+    SpareVersion1Owner,
     /// Writes up to [`MAX_ENTRY_WRITES`](crate::MAX_ENTRY_WRITES) sectors atomically; `None` discards.
     /// Writes commit in submission order and never time out, so the caller bounds the open ones.
     Write { token: u64, writes: ArrayWrites },

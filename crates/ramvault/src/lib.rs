@@ -48,8 +48,8 @@ pub use pollster::block_on;
 pub use ramvault_channel::{Evidence, Refusal};
 pub use ramvault_codec::Geometry;
 pub use ramvault_protocol::volume::{
-    ArrayName, Corruption, InvalidArgument, MAX_BATCH_SECTORS, Overload, UnavailableCause, UnknownCause,
-    VolumeVersion as Version, WriteRouting,
+    ArrayName, Corruption, InvalidArgument, MAX_BATCH_SECTORS, Overload, ProbeReport, UnavailableCause,
+    UnknownCause, VolumeVersion as Version, WriteRouting,
 };
 pub use ramvault_protocol::{
     Genesis, MemberStates, NodeKey, Release, SlotSet, SparePolicy, Unavailability, WriterConfig,

@@ -161,6 +161,8 @@ fn run_members(mut poll: Poll, mut members: Vec<(Member, Endpoint)>) {
         for (member, endpoint) in &mut members {
             while let Some(event) = endpoint.poll_event(now) {
                 if let EndpointEvent::Message { from, message } = event {
+                    let owner = member.record().owner;
+                    member.set_owner_connected(owner.is_some_and(|owner| endpoint.has_session(owner.key)));
                     member.handle_message(now, from, message);
                 }
             }

@@ -4,15 +4,17 @@ use std::fmt;
 use std::sync::Arc;
 
 use prometheus_client::registry::Registry;
-use ramvault_protocol::volume::{Operation as VolumeOperation, OperationId, Outcome, UpdateDecision};
+use ramvault_protocol::volume::{
+    Operation as VolumeOperation, OperationId, Outcome, UpdateDecision, VolumeState, VolumeStatus,
+};
 
-use crate::driver::{Driver, UpdateInput};
+use crate::driver::{Driver, StateConstructor, UpdateInput};
 use crate::metrics::{TextFormat, VolumeCollector};
 use crate::operation::{extract_sector, extract_version};
 use crate::sector::copy_to_body;
 use crate::{
     Addresses, BatchWrite, Credential, Error, InvalidArgument, MAX_BATCH_SECTORS, MetricsSnapshot, Operation,
-    Options, Sector, Version,
+    Options, ProbeReport, Sector, Version,
 };
 
 /// An attached volume: sectors `0..capacity`, with this process as their only writer.
@@ -28,6 +30,22 @@ pub struct Volume {
 
 struct Attachment(Arc<Driver>);
 
+impl Attachment {
+    /// Starts the I/O threads, and waits for the state that follows `VolumeStatus::Attaching`.
+    async fn start(
+        credential: &Credential,
+        addresses: &Addresses,
+        options: &Options,
+        create_state: StateConstructor,
+    ) -> Result<(Self, VolumeStatus), Error> {
+        options.validate()?;
+        addresses.validate(credential)?;
+        let (driver, status) = Driver::start(credential, addresses, options, create_state)?;
+        let attachment = Self(driver);
+        Ok((attachment, status.await.unwrap_or_else(|_| Err(Error::from_thread_failure()))?))
+    }
+}
+
 impl Drop for Attachment {
     fn drop(&mut self) {
         drop(self.0.start_close());
@@ -38,8 +56,8 @@ impl Volume {
     /// Becomes the volume's writer, with default [`Options`], and fences the previous one for good.
     ///
     /// It never creates a volume: it fails unless the arrays named in `credential` prove their state.
-    /// A home array that is unavailable fails only the operations on its own sectors. Without a cache
-    /// array, every home must be available to attach.
+    /// While the previous writer is connected, it fences that one only after the check of
+    /// [`probe`](Self::probe). Otherwise an unavailable home fails only the operations on its own sectors.
     pub async fn attach(credential: &Credential, addresses: &Addresses) -> Result<Self, Error> {
         Self::attach_with_options(credential, addresses, Options::default()).await
     }
@@ -51,12 +69,32 @@ impl Volume {
         addresses: &Addresses,
         options: Options,
     ) -> Result<Self, Error> {
-        options.validate()?;
-        addresses.validate(credential)?;
-        let (driver, attach_result) = Driver::start(credential, addresses, &options)?;
-        let attachment = Arc::new(Attachment(driver));
-        let epoch = attach_result.await.unwrap_or_else(|_| Err(Error::from_thread_failure()))?;
-        Ok(Self { attachment, epoch })
+        match Attachment::start(credential, addresses, &options, VolumeState::new).await? {
+            (attachment, VolumeStatus::Serving { epoch }) => {
+                Ok(Self { attachment: Arc::new(attachment), epoch })
+            }
+            (_, status) => unreachable!("an attach ended as {status:?}"),
+        }
+    }
+
+    /// Checks that this process reaches every array that can still serve. It never fences the writer, so a
+    /// standby can repeat it as a readiness check. A failure names the first array that it does not reach.
+    ///
+    /// ```
+    /// # let cluster = ramvault::testing::TestVolume::start(100);
+    /// # let (credential, addresses) = (&cluster.credential, &cluster.addresses);
+    /// # let volume = cluster.attach();
+    /// # ramvault::block_on(async {
+    /// let report = ramvault::Volume::probe(credential, addresses).await?;
+    /// assert!(report.is_signer_connected && report.epoch == volume.epoch());
+    /// volume.write(7, b"the writer is not fenced").await?;
+    /// # Ok::<(), ramvault::Error>(()) }).unwrap();
+    /// ```
+    pub async fn probe(credential: &Credential, addresses: &Addresses) -> Result<ProbeReport, Error> {
+        match Attachment::start(credential, addresses, &Options::default(), VolumeState::new_probe).await? {
+            (_, VolumeStatus::Probed(report)) => Ok(report),
+            (_, status) => unreachable!("a probe ended as {status:?}"),
+        }
     }
 
     fn get_driver(&self) -> &Arc<Driver> {

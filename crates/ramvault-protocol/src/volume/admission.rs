@@ -65,7 +65,7 @@ impl<C> VolumeState<C> {
         if !self.scheduler.is_open(id) || !matches!(self.scheduler[id].step, Step::AwaitDecision) {
             let error = match &self.status {
                 VolumeStatus::Failed(error) => error.clone(),
-                _ => VolumeError::Unavailable(self.describe_timeout(self.layout.deciding_array())),
+                _ => VolumeError::Unavailable(self.describe_timeout(self.layout.get_deciding_array(0))),
             };
             return self.push_completion(context, Err(error));
         }
@@ -182,7 +182,7 @@ impl<C> VolumeState<C> {
         if let VolumeStatus::Failed(error) = &self.status {
             return Err(error.clone());
         }
-        self.check_availability(self.layout.deciding_array())?;
+        self.check_availability(self.layout.get_deciding_array(locations[0].home))?;
         for location in locations {
             self.check_availability(location.home)?;
         }

@@ -6,7 +6,7 @@ use super::barrier::Barrier;
 use super::sectors::{EntryKey, WritePosition};
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
 pub(super) use crate::array_interface::ArrayWrites;
-use crate::{ArrayCommand, MemberStates, Timestamp, Unavailability};
+use crate::{ArrayCommand, ArrayProbe, MemberStates, Timestamp, Unavailability};
 
 pub(super) enum WriteKind {
     /// A caller's write to a line.
@@ -28,6 +28,8 @@ struct OpenWrite {
 #[derive(Default)]
 pub(super) struct ArrayState {
     pub is_attached: bool,
+    /// The last report before the attach.
+    pub probe: Option<ArrayProbe>,
     /// The last cause that the array writer reported, while it lasts.
     pub unavailability: Option<Unavailability>,
     /// Whether that report came after the attach. An earlier one may only mean "still connecting".
@@ -38,6 +40,7 @@ pub(super) struct ArrayState {
     pub attach_waiters: Vec<OperationId>,
     pub commits: Barrier,
     pub stable_waits: Barrier,
+    pub confirmations: Barrier,
     /// For a home: how many of its sectors have a line.
     pub line_count: usize,
     /// For a home: its sectors with a committed line, and when each is due. Oldest first.

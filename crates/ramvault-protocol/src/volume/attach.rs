@@ -13,13 +13,22 @@ use crate::{ArrayCommand, Epoch, ReadError, SectorIndex, StoredValue, Timestamp}
 
 pub(super) struct AttachProgress {
     pub deadline: Timestamp,
+    pub is_probe_only: bool,
+    /// The array that decides the epoch. `None` until the probe allows the attach.
+    pub first_array: Option<usize>,
     next_line: u32,
     unread_line_count: u32,
 }
 
 impl AttachProgress {
     pub fn new(layout: &VolumeLayout, deadline: Timestamp) -> Self {
-        Self { deadline, next_line: 0, unread_line_count: layout.line_count().unwrap_or(0) }
+        Self {
+            deadline,
+            is_probe_only: false,
+            first_array: None,
+            next_line: 0,
+            unread_line_count: layout.line_count().unwrap_or(0),
+        }
     }
 }
 
@@ -34,7 +43,7 @@ impl<C> VolumeState<C> {
         if mem::replace(&mut self.arrays[array].is_attached, true) {
             return;
         }
-        if array == self.layout.deciding_array() {
+        if Some(array) == self.attach.first_array {
             self.next_version.epoch = epoch;
             // With the decided epoch, never the home's own next one: a stale signer could
             // otherwise attach a home after its successor and write back an old value.
@@ -105,14 +114,22 @@ impl<C> VolumeState<C> {
 
     /// An array that must attach before the volume serves, and has not.
     fn find_blocking_array(&self) -> Option<usize> {
-        match self.layout.cache_array() {
-            Some(cache) => (self.attach.unread_line_count > 0).then_some(cache),
-            None => self.arrays.iter().position(|array| !array.is_attached),
+        match self.attach.first_array {
+            None => self.find_unreachable_array(),
+            Some(first) if !self.arrays[first].is_attached || self.attach.unread_line_count > 0 => {
+                Some(first)
+            }
+            Some(_) if self.layout.cache_array().is_some() || self.now >= self.attach.deadline => None,
+            // Each home fences the predecessor for its own sectors, so wait for all that may answer.
+            Some(_) => (0..self.arrays.len()).find(|&home| {
+                let state = &self.arrays[home];
+                !state.is_attached && state.unavailability.is_none() && !self.is_out_of_service(home)
+            }),
         }
     }
 
-    fn finish_attach_if_complete(&mut self) {
-        if self.find_blocking_array().is_none() {
+    pub(super) fn finish_attach_if_complete(&mut self) {
+        if self.status == VolumeStatus::Attaching && self.find_blocking_array().is_none() {
             self.status = VolumeStatus::Serving { epoch: self.next_version.epoch };
             // The loaded lines are overdue. Without this, all homes would take their turns at once.
             self.lines.next_turn = self.now;
@@ -138,11 +155,11 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn expire_attach(&mut self) {
-        if self.status == VolumeStatus::Attaching
-            && self.now >= self.attach.deadline
-            && let Some(array) = self.find_blocking_array()
-        {
-            self.fail_volume(VolumeError::Unavailable(self.explain_unavailability(array)));
+        if self.status == VolumeStatus::Attaching && self.now >= self.attach.deadline {
+            match self.find_blocking_array() {
+                Some(array) => self.fail_volume(VolumeError::Unavailable(self.explain_unavailability(array))),
+                None => self.finish_attach_if_complete(),
+            }
         }
     }
 
@@ -163,7 +180,7 @@ impl<C> VolumeState<C> {
         self.sectors = SectorTable::new(0, 0);
         self.lines = LinePool::new(&self.layout);
         self.commands.clear();
-        self.is_confirmation_requested = false;
+        self.requested_confirmations.clear();
         self.expiry_deadline = None;
     }
 }

@@ -39,7 +39,7 @@ impl<C> VolumeState<C> {
     /// deciding array's empty entry is also the operation's confirmation.
     pub(super) fn wait_for_stable(&mut self, id: OperationId) -> Result<(), VolumeError> {
         let key = self.scheduler[id].targets[0].entry;
-        let (home, deciding) = (self.sectors[key].location.home, self.layout.deciding_array());
+        let (home, deciding) = (self.sectors[key].location.home, self.get_deciding_array(id));
         self.check_write_limit(home)?;
         self.check_stable_wait_limit(home)?;
         self.check_stable_wait_limit(deciding)?;

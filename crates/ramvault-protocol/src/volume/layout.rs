@@ -96,9 +96,9 @@ impl VolumeLayout {
         self.line_count.map(|_| self.home_count())
     }
 
-    /// The array that decides the epoch and gives confirmations.
-    pub fn deciding_array(&self) -> usize {
-        self.cache_array().unwrap_or(0)
+    /// The array whose owner may serve the sectors of `home`, and which gives their confirmations.
+    pub fn get_deciding_array(&self, home: usize) -> usize {
+        self.cache_array().unwrap_or(home)
     }
 
     pub fn get_array_name(&self, array: usize) -> ArrayName {
@@ -124,6 +124,13 @@ impl VolumeLayout {
             1 => line_count,
             home_count => (2 * line_count).div_ceil(home_count.max(4)),
         }
+    }
+
+    /// The lines that only one home can take, so that no number of lost homes can pin all lines. The
+    /// others are at least half of the cache, and a whole batch.
+    pub(super) fn compute_reserved_line_count(&self) -> usize {
+        let line_count = self.line_count.unwrap_or(0) as usize;
+        (line_count / 2).min(line_count.saturating_sub(super::MAX_BATCH_SECTORS)) / self.home_count()
     }
 }
 

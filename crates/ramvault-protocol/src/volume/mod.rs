@@ -8,7 +8,7 @@
 //! 3. A sector stays in memory while it has a line, an uncommitted write or release, or a read in
 //!    flight. So the home copy of a sector that is not in memory is its newest value.
 //! 4. A result that reveals a sector's value or version waits for that value's commit, and for
-//!    proof that this writer owned the deciding array after the operation began.
+//!    proof that this writer owned the sector's deciding array after the operation began.
 
 mod admission;
 mod array;
@@ -25,6 +25,7 @@ mod lock;
 mod operation;
 mod pool;
 mod prefetch;
+mod probe;
 mod read;
 mod read_cache;
 mod routing;
@@ -45,4 +46,5 @@ pub use operation::{
     Body, Completion, MAX_BATCH_SECTORS, Operation, OperationId, Outcome, SectorContent, SectorValue,
     SectorWrite, UpdateDecision, UpdateStart, VolumeVersion,
 };
+pub use probe::ProbeReport;
 pub use state::{VolumeCounters, VolumeState, VolumeStatus};

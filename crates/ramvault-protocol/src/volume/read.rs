@@ -42,30 +42,35 @@ impl<C> VolumeState<C> {
         self.scheduler[id].step = Step::Complete(result);
     }
 
+    /// Without a cache array, the sectors of an operation share a home.
+    pub(super) fn get_deciding_array(&self, id: OperationId) -> usize {
+        self.layout.get_deciding_array(self.sectors[self.scheduler[id].targets[0].entry].location.home)
+    }
+
     /// The operation takes the *next* token: one already sent could have been answered before the
     /// operation began.
     fn request_confirmation(&mut self, id: OperationId) {
         if self.scheduler[id].confirmation_token == 0 {
-            self.scheduler[id].confirmation_token = self.confirmations.get_last_token() + 1;
-            self.is_confirmation_requested = true;
+            let array = self.get_deciding_array(id);
+            self.scheduler[id].confirmation_token = self.arrays[array].confirmations.get_last_token() + 1;
+            if !self.requested_confirmations.contains(&array) {
+                self.requested_confirmations.push(array);
+            }
         }
     }
 
     pub(super) fn wait_for_confirmation(&mut self, id: OperationId) {
         self.request_confirmation(id);
-        self.confirmations.wait_for(self.scheduler[id].confirmation_token, id, &mut self.scheduler);
+        let (array, token) = (self.get_deciding_array(id), self.scheduler[id].confirmation_token);
+        self.arrays[array].confirmations.wait_for(token, id, &mut self.scheduler);
     }
 
     pub(super) fn poll_confirmation(&mut self) -> Option<(usize, ArrayCommand)> {
         let limit = self.config.max_open_confirmations.max(1);
-        if !self.is_confirmation_requested || self.confirmations.get_open_count() >= limit {
-            return None;
-        }
-        self.is_confirmation_requested = false;
+        let has_capacity = |&array: &usize| self.arrays[array].confirmations.get_open_count() < limit;
+        let index = self.requested_confirmations.iter().position(has_capacity)?;
+        let array = self.requested_confirmations.swap_remove(index);
         self.counters.confirmation_count += 1;
-        Some((
-            self.layout.deciding_array(),
-            ArrayCommand::Confirm { token: self.confirmations.issue_token() },
-        ))
+        Some((array, ArrayCommand::Confirm { token: self.arrays[array].confirmations.issue_token() }))
     }
 }

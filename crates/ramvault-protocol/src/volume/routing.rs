@@ -75,7 +75,7 @@ impl<C> VolumeState<C> {
         self.scheduler[id].is_waiting_for_lines = false;
         let targets = &self.scheduler[id].targets;
         // The operation may have waited since its admission. A refusal now is still certain.
-        self.check_availability(self.layout.deciding_array())?;
+        self.check_availability(self.get_deciding_array(id))?;
         for target in targets {
             self.check_availability(self.sectors[target.entry].location.home)?;
         }
@@ -107,7 +107,8 @@ impl<C> VolumeState<C> {
     /// Open direct writes do not count. They wait for their batches, so a load that the cache array can
     /// carry would never return to it.
     fn has_cache_backlog(&self) -> bool {
-        self.arrays[self.layout.deciding_array()].get_open_write_count() >= self.config.direct_write_backlog
+        let get_backlog = |cache: usize| self.arrays[cache].get_open_write_count();
+        self.layout.cache_array().is_some_and(|cache| get_backlog(cache) >= self.config.direct_write_backlog)
     }
 
     fn has_high_write_rate(&self) -> bool {

@@ -8,19 +8,23 @@ use serde::{Deserialize, Serialize};
 
 use super::array::ArrayState;
 use super::attach::AttachProgress;
-use super::barrier::Barrier;
 use super::prefetch::PREFETCH_DISTANCE;
 use super::routing::{BacklogMeter, RateMeter};
 use super::scheduler::{OpenOperation, Scheduler, Step};
 use super::sectors::SectorTable;
 use super::write_back::LinePool;
-use super::{Body, Completion, OperationId, Outcome, VolumeConfig, VolumeError, VolumeLayout, VolumeVersion};
+use super::{
+    Body, Completion, OperationId, Outcome, ProbeReport, VolumeConfig, VolumeError, VolumeLayout,
+    VolumeVersion,
+};
 use crate::{ArrayCommand, ArrayEvent, Epoch, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VolumeStatus {
     /// Operations wait.
     Attaching,
+    /// The end of [`VolumeState::new_probe`].
+    Probed(ProbeReport),
     /// Some homes may still be attaching. Operations on their sectors wait.
     Serving { epoch: Epoch },
     /// Permanent: the writer is fenced, or its attach failed. Every operation fails with this error.
@@ -56,16 +60,15 @@ pub struct VolumeState<C> {
     pub(super) config: VolumeConfig,
     pub(super) status: VolumeStatus,
     pub(super) now: Timestamp,
-    /// The version of the next write. Its epoch is set when the deciding array attaches.
+    /// The version of the next write. Its epoch is set when the first array attaches.
     pub(super) next_version: VolumeVersion,
     pub(super) attach: AttachProgress,
     pub(super) arrays: Vec<ArrayState>,
     pub(super) sectors: SectorTable,
     pub(super) lines: LinePool,
     pub(super) scheduler: Scheduler<C>,
-    pub(super) confirmations: Barrier,
-    /// Whether an operation waits for a confirmation that has not been sent.
-    pub(super) is_confirmation_requested: bool,
+    /// The arrays from which an operation needs a confirmation that has not been sent.
+    pub(super) requested_confirmations: Vec<usize>,
     pub(super) open_load_count: usize,
     pub(super) write_rate: RateMeter,
     pub(super) backlog: BacklogMeter,
@@ -94,19 +97,25 @@ impl<C> VolumeState<C> {
             sectors: SectorTable::new(expected_entry_count, config.read_cache_sectors),
             lines: LinePool::new(&layout),
             scheduler: Scheduler::new(),
-            confirmations: Barrier::default(),
-            is_confirmation_requested: false,
+            requested_confirmations: Vec::new(),
             open_load_count: 0,
             write_rate: RateMeter::default(),
             backlog: BacklogMeter::default(),
             expiry_deadline: None,
             zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes())),
-            commands: VecDeque::from([(layout.deciding_array(), ArrayCommand::Attach { epoch: None })]),
+            commands: (0..layout.array_count()).rev().map(|array| (array, ArrayCommand::Probe)).collect(),
             completions: VecDeque::new(),
             counters: VolumeCounters::default(),
             layout,
             config,
         }
+    }
+
+    /// Runs only the check that precedes an attach, and so fences nobody.
+    pub fn new_probe(layout: VolumeLayout, config: VolumeConfig, now: Timestamp) -> Self {
+        let mut state = Self::new(layout, VolumeConfig { read_cache_sectors: 0, ..config }, now);
+        state.attach.is_probe_only = true;
+        state
     }
 
     pub fn get_status(&self) -> &VolumeStatus {
@@ -149,11 +158,13 @@ impl<C> VolumeState<C> {
         }
         self.advance_clock(now);
         match event {
-            ArrayEvent::Probed(_) => {}
+            ArrayEvent::Probed(probe) => self.handle_probe(array, probe),
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
             ArrayEvent::Fenced { epoch } => self.fail_volume(VolumeError::Fenced { epoch }),
             ArrayEvent::Committed { token } => self.handle_commit(array, token),
-            ArrayEvent::Confirmed { token } => self.confirmations.advance_to(token, &mut self.scheduler),
+            ArrayEvent::Confirmed { token } => {
+                self.arrays[array].confirmations.advance_to(token, &mut self.scheduler)
+            }
             ArrayEvent::Stable { token } => {
                 self.arrays[array].stable_waits.advance_to(token, &mut self.scheduler)
             }
@@ -167,6 +178,8 @@ impl<C> VolumeState<C> {
                 state.is_refusing = state.is_attached && availability.is_err();
                 state.unavailability = availability.err();
                 self.resume_write_back(array);
+                self.finish_probe_if_complete();
+                self.finish_attach_if_complete();
             }
         }
         self.run_woken_operations();

@@ -60,10 +60,10 @@ impl<C> VolumeState<C> {
     /// Without this, the wait lists of a silent array would grow with every retry.
     fn remove_closed_waiters(&mut self) {
         let scheduler = &self.scheduler;
-        self.confirmations.remove_closed_waiters(scheduler);
         self.lines.waiters.retain(|&id| scheduler.is_open(id));
         for array in &mut self.arrays {
             array.commits.remove_closed_waiters(scheduler);
+            array.confirmations.remove_closed_waiters(scheduler);
             array.stable_waits.remove_closed_waiters(scheduler);
             array.attach_waiters.retain(|&id| scheduler.is_open(id));
         }
@@ -72,7 +72,8 @@ impl<C> VolumeState<C> {
     fn explain_timeout(&self, operation: &OpenOperation<C>) -> VolumeError {
         let timeout = self.config.operation_timeout;
         let homes = operation.targets.iter().map(|target| self.sectors[target.entry].location.home);
-        let arrays = [self.layout.deciding_array()].into_iter().chain(homes);
+        let deciding = self.layout.get_deciding_array(self.sectors[operation.targets[0].entry].location.home);
+        let arrays = [deciding].into_iter().chain(homes);
         let cause = arrays.clone().find_map(|array| {
             self.get_reported_cause(array).or_else(|| {
                 (!self.arrays[array].is_attached).then(|| self.describe_attach_timeout(array, timeout))
@@ -88,7 +89,7 @@ impl<C> VolumeState<C> {
                 let state = &self.arrays[array];
                 (is_erasure && state.stable_waits.get_open_count() == 0, state.members.is_healthy())
             });
-            self.describe_timeout(slowest.unwrap_or(self.layout.deciding_array()))
+            self.describe_timeout(slowest.unwrap_or(deciding))
         });
         if operation.is_sent {
             VolumeError::OutcomeUnknown(UnknownCause::Timeout(cause))

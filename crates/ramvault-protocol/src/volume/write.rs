@@ -73,7 +73,7 @@ impl<C> VolumeState<C> {
         self.release_locks(id);
         self.wait_for_commit(position, id);
         // A commit on the deciding array is itself a confirmation.
-        if array != self.layout.deciding_array() {
+        if array != self.get_deciding_array(id) {
             self.wait_for_confirmation(id);
         }
         self.scheduler[id].step = if is_cached && has_discard {

@@ -27,6 +27,10 @@ pub(super) struct LinePool {
     /// The earliest start of the next timed write-back, which spreads the homes over time.
     pub next_turn: Timestamp,
     pub quota: usize,
+    /// How many lines are reserved for each home.
+    reserved_count: usize,
+    /// The free lines that are reserved for some home.
+    free_reserved_count: usize,
     /// A home whose queue is this long writes back without waiting: three quarters of its share.
     pressure_threshold: usize,
     /// Homes whose queue reached the threshold during the current commit event.
@@ -35,7 +39,7 @@ pub(super) struct LinePool {
 
 impl LinePool {
     pub fn new(layout: &VolumeLayout) -> Self {
-        let quota = layout.compute_line_quota();
+        let (quota, reserved_count) = (layout.compute_line_quota(), layout.compute_reserved_line_count());
         let share = layout.line_count().unwrap_or(0) as usize / layout.home_count();
         Self {
             free_lines: Vec::new(),
@@ -45,6 +49,8 @@ impl LinePool {
             write_back_deadline: None,
             next_turn: Timestamp::ZERO,
             quota,
+            reserved_count,
+            free_reserved_count: reserved_count * layout.home_count(),
             pressure_threshold: (share * 3 / 4).max(1),
             pressured_homes: Vec::new(),
         }
@@ -64,13 +70,25 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// A batch needs each home to be below its quota, and may then exceed it.
+    /// A batch needs each home to be below its quota, and may then exceed it. It never takes a line that is
+    /// reserved for another home.
     pub(super) fn has_lines_for(&self, id: OperationId) -> bool {
         let entries = self.scheduler[id].targets.iter().map(|target| &self.sectors[target.entry]);
-        entries.filter(|entry| entry.line.is_none()).enumerate().all(|(index, entry)| {
-            index < self.lines.free_lines.len()
-                && self.arrays[entry.location.home].line_count < self.lines.quota
-        })
+        let homes = entries.filter(|entry| entry.line.is_none()).map(|entry| entry.location.home);
+        let mut shared_count = self.lines.free_lines.len().saturating_sub(self.lines.free_reserved_count);
+        for (index, home) in homes.clone().enumerate() {
+            let line_count = self.arrays[home].line_count;
+            let earlier_count = homes.clone().take(index).filter(|&other| other == home).count();
+            let is_shared = line_count + earlier_count >= self.lines.reserved_count;
+            if index >= self.lines.free_lines.len()
+                || line_count >= self.lines.quota
+                || (is_shared && shared_count == 0)
+            {
+                return false;
+            }
+            shared_count -= usize::from(is_shared);
+        }
+        true
     }
 
     pub(super) fn wait_for_lines(&mut self, id: OperationId) {
@@ -99,7 +117,9 @@ impl<C> VolumeState<C> {
     pub(super) fn assign_line(&mut self, key: EntryKey, line: SectorIndex) {
         self.sectors.pin(key);
         self.sectors[key].line = Some(line);
-        self.arrays[self.sectors[key].location.home].line_count += 1;
+        let line_count = &mut self.arrays[self.sectors[key].location.home].line_count;
+        self.lines.free_reserved_count -= usize::from(*line_count < self.lines.reserved_count);
+        *line_count += 1;
         self.lines.used_count += 1;
     }
 
@@ -231,12 +251,15 @@ impl<C> VolumeState<C> {
         let Some(line) = entry.line.take_if(|_| is_clean) else {
             return;
         };
-        self.arrays[entry.location.home].line_count -= 1;
+        let home = entry.location.home;
+        self.arrays[home].line_count -= 1;
+        self.lines.free_reserved_count +=
+            usize::from(self.arrays[home].line_count < self.lines.reserved_count);
         self.lines.used_count -= 1;
         self.lines.free_lines.push(line);
         self.counters.release_count += 1;
 
-        let cache = self.layout.deciding_array();
+        let cache = self.layout.get_deciding_array(home);
         self.sectors[key].release_token = self.get_next_position(cache).token;
         self.add_open_write(cache, key, WriteKind::Release);
         self.sectors.unpin(key);
@@ -247,8 +270,8 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn send_releases(&mut self, releases: ArrayWrites) {
-        if !releases.is_empty() {
-            self.send_writes(self.layout.deciding_array(), releases);
+        if let Some(cache) = self.layout.cache_array().filter(|_| !releases.is_empty()) {
+            self.send_writes(cache, releases);
             self.wake_line_waiters();
         }
     }

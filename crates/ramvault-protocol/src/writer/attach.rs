@@ -11,12 +11,11 @@ use crate::{ArrayEvent, Destination, Epoch, Record, Slot};
 /// About 300 ms. Until then a missing quorum is usually still connecting, and members need not test their links.
 const PEER_CHECK_RETRY_COUNT: u32 = 4;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Request {
     /// Without it, the writer asks for the epoch after that of the newest record it knows, or `min_epoch`.
     pub fixed_epoch: Option<Epoch>,
     pub min_epoch: Epoch,
-    pub spares_version_1_owner: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,10 +46,11 @@ impl ArrayWriter {
 
     /// Returns `None` while this writer could not use the array, so that it fences nobody in vain.
     fn create_attach_request(&self) -> Option<Attach> {
-        let State::Attaching(Request { fixed_epoch, min_epoch, spares_version_1_owner }) = self.state else {
+        let State::Attaching(Request { fixed_epoch, min_epoch }) = self.state else {
             return None;
         };
         let epoch = fixed_epoch.unwrap_or(self.record.get_epoch().saturating_add(1).max(min_epoch));
+        let spares_version_1_owner = self.spares_version_1_owner;
         self.has_read_quorum().then_some(Attach { epoch, challenge: None, spares_version_1_owner })
     }
 

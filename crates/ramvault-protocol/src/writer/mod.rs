@@ -57,6 +57,7 @@ pub struct ArrayWriter {
     now: Timestamp,
 
     state: attach::State,
+    spares_version_1_owner: bool,
     record: Arc<Record>,
     links: Vec<link::Link>,
     round_trip: link::RoundTrip,
@@ -97,6 +98,7 @@ impl ArrayWriter {
             nonces: ChaCha20Rng::from_seed(seed),
             now,
             state: attach::State::Idle,
+            spares_version_1_owner: false,
             links: vec![link::Link::default(); record.slots.len()],
             record,
             round_trip: link::RoundTrip::default(),
@@ -137,11 +139,12 @@ impl ArrayWriter {
             _ if self.state == attach::State::Fenced => {}
             ArrayCommand::Probe => self.start_probe(),
             ArrayCommand::Attach { epoch } => {
-                self.start_attach(attach::Request { fixed_epoch: epoch, ..Default::default() });
+                self.start_attach(attach::Request { fixed_epoch: epoch, min_epoch: 0 })
             }
-            ArrayCommand::AttachFirst { min_epoch, spares_version_1_owner } => {
-                self.start_attach(attach::Request { fixed_epoch: None, min_epoch, spares_version_1_owner });
+            ArrayCommand::AttachFirst { min_epoch } => {
+                self.start_attach(attach::Request { fixed_epoch: None, min_epoch })
             }
+            ArrayCommand::SpareVersion1Owner => self.spares_version_1_owner = true,
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= MAX_ENTRY_WRITES, "an entry cannot hold {} writes", writes.len());
                 for (sector, value) in &writes {

@@ -1,5 +1,6 @@
 //! `VolumeState` over a model of arrays: linearizable, fenced, committing in order, arbitrarily delayed.
 
+mod attach;
 mod checker;
 mod limits;
 mod model;

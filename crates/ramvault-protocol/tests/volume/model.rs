@@ -31,6 +31,7 @@ pub struct ModelArray {
 pub struct Connection {
     epoch: Option<Epoch>,
     is_fenced: bool,
+    pub spares_version_1_owner: bool,
     /// `Attach`, `Write` and `WaitStable`, which execute in order.
     pub ordered_commands: VecDeque<ArrayCommand>,
     /// `Read` and `Confirm`, which execute in any order.
@@ -60,12 +61,13 @@ impl ModelArray {
         }
         let is_owner = match command {
             ArrayCommand::Attach { epoch } => epoch.is_none_or(|epoch| epoch > self.owner_epoch),
-            ArrayCommand::Probe | ArrayCommand::AttachFirst { .. } => true,
+            ArrayCommand::Probe | ArrayCommand::SpareVersion1Owner | ArrayCommand::AttachFirst { .. } => true,
             _ => connection.epoch.expect("a command was sent before its array attached") == self.owner_epoch,
         };
         connection.is_fenced = !is_owner;
         let event = match command {
             _ if !is_owner => ArrayEvent::Fenced { epoch: self.owner_epoch },
+            ArrayCommand::SpareVersion1Owner => return connection.spares_version_1_owner = true,
             ArrayCommand::Probe => ArrayEvent::Probed(ArrayProbe {
                 epoch: self.owner_epoch,
                 is_reachable: true,
@@ -73,7 +75,7 @@ impl ModelArray {
                 ..ArrayProbe::default()
             }),
             ArrayCommand::Attach { epoch } => self.attach(connection, epoch.unwrap_or_default()),
-            ArrayCommand::AttachFirst { min_epoch, .. } => self.attach(connection, min_epoch),
+            ArrayCommand::AttachFirst { min_epoch } => self.attach(connection, min_epoch),
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= ramvault_protocol::MAX_ENTRY_WRITES);
                 for (index, plaintext) in writes {

@@ -104,27 +104,24 @@ fn a_batch_waits_for_an_uncommitted_direct_write_of_its_sector() {
 
 #[test]
 fn a_signer_that_keeps_a_home_gets_no_result_from_it() {
-    for line_count in [None, Some(16)] {
-        let config = VolumeConfig { write_routing: WriteRouting::AlwaysDirect, ..VolumeConfig::default() };
-        let mut world = World::new(64, 2, line_count, config);
-        let stale = world.attach_signer();
-        let successor = world.start_signer();
-        world.run_arrays(successor, &[world.layout.deciding_array()]);
+    let mut world = create_world(WriteRouting::AlwaysDirect);
+    let stale = world.attach_signer();
+    let successor = world.start_signer();
+    world.run_arrays(successor, &[CACHE]);
 
-        let sectors = world.find_sectors(1);
-        let (read, write) = (world.read(stale, sectors[0]), world.write(stale, sectors[1]));
-        world.run_arrays(stale, &[1]);
-        world.run_all_arrays(stale);
-        let fenced = Some(&Err(VolumeError::Fenced { epoch: 2 }));
-        assert_eq!(world.get_result(read), fenced);
-        assert_eq!(
-            world.get_result(write),
-            Some(&Err(VolumeError::OutcomeUnknown(UnknownCause::Fenced { epoch: 2 })))
-        );
-        let later = world.write(stale, 0);
-        assert_eq!(world.get_result(later), fenced);
-        assert_eq!(world.signers[stale].state.get_resident_count(), 0);
-    }
+    let sectors = world.find_sectors(1);
+    let (read, write) = (world.read(stale, sectors[0]), world.write(stale, sectors[1]));
+    world.run_arrays(stale, &[1]);
+    world.run_all_arrays(stale);
+    let fenced = Some(&Err(VolumeError::Fenced { epoch: 2 }));
+    assert_eq!(world.get_result(read), fenced);
+    assert_eq!(
+        world.get_result(write),
+        Some(&Err(VolumeError::OutcomeUnknown(UnknownCause::Fenced { epoch: 2 })))
+    );
+    let later = world.write(stale, 0);
+    assert_eq!(world.get_result(later), fenced);
+    assert_eq!(world.signers[stale].state.get_resident_count(), 0);
 }
 
 #[test]

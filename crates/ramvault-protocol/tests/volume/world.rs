@@ -231,7 +231,12 @@ impl World {
     }
 
     fn add_record(&mut self, request: Request) -> usize {
-        let start_epoch = self.arrays[self.layout.deciding_array()].owner_epoch;
+        let sector = match &request {
+            &Request::Read(sector) | &Request::WaitErased(sector, _) => sector,
+            Request::Write(writes) => writes.first().map_or(0, |write| write.sector),
+        };
+        let home = self.layout.locate_sector(sector).map_or(0, |location| location.home);
+        let start_epoch = self.arrays[self.layout.get_deciding_array(home)].owner_epoch;
         self.records.push(OperationRecord {
             request,
             start_step: self.checker.step,

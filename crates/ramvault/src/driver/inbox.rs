@@ -99,6 +99,7 @@ impl Inbox {
             ArrayCommand::Write { writes, .. } => writes.len(),
             ArrayCommand::Confirm { .. } => 0,
             ArrayCommand::Probe
+            | ArrayCommand::SpareVersion1Owner
             | ArrayCommand::Attach { .. }
             | ArrayCommand::AttachFirst { .. }
             | ArrayCommand::Read { .. }

@@ -8,7 +8,7 @@ use crate::Error;
 use crate::operation::{OutcomeReceiver, OutcomeSender};
 
 /// The context of one operation in the `VolumeState`.
-pub(super) struct Request {
+pub(crate) struct Request {
     pub sender: OutcomeSender,
     pub submit_time: Timestamp,
 }

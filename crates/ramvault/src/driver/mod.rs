@@ -39,6 +39,7 @@ use self::inputs::Inputs;
 use self::results::Results;
 use self::shared_state::SharedState;
 use self::signal::WorkerSignal;
+pub(crate) use self::start::StateConstructor;
 
 /// The worker that runs the volume's timers. It serves home arrays, which keeps write-back off the
 /// cache array's thread.

@@ -3,20 +3,19 @@
 use std::sync::Arc;
 
 use futures_channel::oneshot;
-use ramvault_protocol::Epoch;
-use ramvault_protocol::volume::{Body, Outcome};
+use ramvault_protocol::volume::{Body, Outcome, VolumeStatus};
 
 use super::erasure_barrier::ErasureBarrier;
 use crate::Error;
 use crate::operation::OutcomeSender;
 
-pub(super) type AttachSender = oneshot::Sender<Result<Epoch, Error>>;
+pub(super) type AttachSender = oneshot::Sender<Result<VolumeStatus, Error>>;
 
 #[derive(Default)]
 pub(super) struct Results {
     pub released_bodies: Vec<Body>,
     pub completions: Vec<(OutcomeSender, Result<Outcome, Error>)>,
-    pub attach_completion: Option<(AttachSender, Result<Epoch, Error>)>,
+    pub attach_completion: Option<(AttachSender, Result<VolumeStatus, Error>)>,
     /// Last, so that it is dropped after the values.
     pub barriers: Vec<Arc<ErasureBarrier>>,
 }

@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use ramvault_protocol::volume::{Outcome, VolumeError, VolumeState, VolumeStatus};
-use ramvault_protocol::{ArrayCommand, Epoch, Timestamp};
+use ramvault_protocol::{ArrayCommand, Timestamp};
 
 use super::erasure_barrier::ErasureBarrier;
 use super::inputs::{Inputs, Request, Submission};
@@ -171,10 +171,10 @@ impl SharedState {
         }
     }
 
-    fn take_attach_completion(&mut self) -> Option<(AttachSender, Result<Epoch, Error>)> {
+    fn take_attach_completion(&mut self) -> Option<(AttachSender, Result<VolumeStatus, Error>)> {
         let result = match self.volume.as_ref().map(|volume| volume.get_status().clone()) {
             Some(VolumeStatus::Attaching) => return None,
-            Some(VolumeStatus::Serving { epoch }) => Ok(epoch),
+            Some(status @ (VolumeStatus::Serving { .. } | VolumeStatus::Probed(_))) => Ok(status),
             Some(VolumeStatus::Failed(error)) => Err(self.report_error(error)),
             None => Err(self.lifecycle.create_closed_error()),
         };

@@ -7,12 +7,13 @@ use std::time::{Duration, Instant};
 use futures_channel::oneshot;
 use mio::{Poll, Waker};
 use ramvault_channel::{LocalNode, generate_random_bytes};
-use ramvault_protocol::volume::VolumeState;
-use ramvault_protocol::{ArrayWriter, Epoch, Timestamp, WriterSetup};
+use ramvault_protocol::volume::{VolumeConfig, VolumeLayout, VolumeState, VolumeStatus};
+use ramvault_protocol::{ArrayWriter, Timestamp, WriterSetup};
 use ramvault_transport::{Endpoint, EndpointSetup, RelayDialer};
 
 use super::array::ArrayConnection;
 use super::inbox::Inbox;
+use super::inputs::Request;
 use super::senders::{SenderPool, SenderSetup};
 use super::shared_state::SharedState;
 use super::signal::WorkerSignal;
@@ -26,7 +27,9 @@ const DESCRIPTORS_PER_WORKER: usize = 3;
 /// How long a thread polls after its last command or job.
 const POLLING_DURATION: Duration = Duration::from_micros(500);
 
-type AttachReceiver = oneshot::Receiver<Result<Epoch, Error>>;
+type AttachReceiver = oneshot::Receiver<Result<VolumeStatus, Error>>;
+/// `VolumeState::new`, or one that does something other than attach.
+pub(crate) type StateConstructor = fn(VolumeLayout, VolumeConfig, Timestamp) -> VolumeState<Request>;
 
 impl Driver {
     /// Starts the attach, whose result arrives through the receiver. `addresses` must be validated.
@@ -34,6 +37,7 @@ impl Driver {
         credential: &Credential,
         addresses: &Addresses,
         options: &Options,
+        create_state: StateConstructor,
     ) -> Result<(Arc<Self>, AttachReceiver), Error> {
         let layout = credential.create_layout();
         let home_worker_count = options.get_home_thread_count(layout.home_count());
@@ -89,7 +93,7 @@ impl Driver {
         }
 
         let (attach_sender, attach_receiver) = oneshot::channel();
-        let volume = VolumeState::new(layout.clone(), options.create_volume_config(), Timestamp::ZERO);
+        let volume = create_state(layout.clone(), options.create_volume_config(), Timestamp::ZERO);
         let inboxes = (0..worker_count).map(|_| Mutex::new(Inbox::new(layout.array_count()))).collect();
         let state = Mutex::new(SharedState::new(volume, array_workers, attach_sender));
         let driver = Arc::new(Self {

@@ -47,7 +47,10 @@ impl WriterHistory {
     pub fn observe_command(&mut self, command: &ArrayCommand, log: &ReferenceLog, record: &Record) {
         let submission = Submission { commit: log.get_commit(), epoch: record.get_epoch() };
         match *command {
-            ArrayCommand::Probe | ArrayCommand::Attach { .. } | ArrayCommand::AttachFirst { .. } => {}
+            ArrayCommand::Probe
+            | ArrayCommand::SpareVersion1Owner
+            | ArrayCommand::Attach { .. }
+            | ArrayCommand::AttachFirst { .. } => {}
             ArrayCommand::Write { token, ref writes } => {
                 self.last_write_token = Some(token);
                 self.write_submissions.insert(token, submission);

@@ -85,15 +85,22 @@ impl VolumeWorkload {
         }
     }
 
-    fn record_start(&self, cluster: &Cluster) -> Start {
+    /// `sector` is any sector of the operation.
+    fn record_start(&self, cluster: &Cluster, sector: u64) -> Start {
+        let home = self.layout.locate_sector(sector).map_or(0, |location| location.home);
         Start {
             floors: self.history.get_floors(),
-            owner_epoch: cluster.get_record(self.layout.deciding_array()).get_epoch(),
+            owner_epoch: cluster.get_record(self.layout.get_deciding_array(home)).get_epoch(),
         }
     }
 
     fn submit(&mut self, cluster: &mut Cluster, index: usize, operation: Operation, request: Request) {
-        let start = self.record_start(cluster);
+        let sector = match &operation {
+            &Operation::Read { sector } | &Operation::WaitErased { sector, .. } => sector,
+            Operation::Write(write) => write.sector,
+            Operation::WriteBatch(writes) => writes.first().map_or(0, |write| write.sector),
+        };
+        let start = self.record_start(cluster, sector);
         let signer = &mut self.signers[index];
         cluster.trace(format_args!("signer {:?} submits {request:?} {operation:?}", signer.writers[0]));
         signer.volume.submit(signer.get_time(cluster), operation, (request, start));
@@ -176,7 +183,7 @@ impl VolumeWorkload {
     }
 
     fn begin_update(&mut self, cluster: &mut Cluster, index: usize, sector: u64) {
-        let (start, update_index) = (self.record_start(cluster), self.update_count);
+        let (start, update_index) = (self.record_start(cluster, sector), self.update_count);
         self.update_count += 1;
         let signer = &mut self.signers[index];
         let create_context = || (Request::BeginUpdate { update_index }, start.clone());
@@ -299,7 +306,8 @@ impl Workload for VolumeWorkload {
         {
             return Some("the signers' operations finish");
         }
-        let owner_epoch = cluster.get_record(self.layout.deciding_array()).get_epoch();
+        let epochs = (0..self.layout.array_count()).map(|array| cluster.get_record(array).get_epoch());
+        let owner_epoch = epochs.max().unwrap_or_default();
         let Some(index) = self.signers.iter().position(|signer| signer.epoch == Some(owner_epoch)) else {
             self.start_signer(cluster);
             return Some("a signer attaches");

@@ -1,0 +1,100 @@
+//! The check before an attach: a standby must not fence a signer that reaches more arrays than it does.
+
+use super::{ArrayName, VolumeState, VolumeStatus};
+use crate::{ArrayCommand, ArrayProbe, Epoch};
+
+/// What a signer can learn of a volume without fencing its owner.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct ProbeReport {
+    /// The epoch of the last signer that attached, or 0.
+    pub epoch: Epoch,
+    /// Whether that signer still has its sessions.
+    pub is_signer_connected: bool,
+    /// The homes that are lost, or whose members lack a quorum among themselves. No signer can attach them.
+    pub unavailable_arrays: Vec<ArrayName>,
+}
+
+impl<C> VolumeState<C> {
+    pub(super) fn handle_probe(&mut self, array: usize, probe: ArrayProbe) {
+        self.arrays[array].probe = Some(probe);
+        self.finish_probe_if_complete();
+    }
+
+    fn is_reachable(&self, array: usize) -> bool {
+        self.arrays[array].probe.is_some_and(|probe| probe.is_reachable)
+    }
+
+    /// Returns true if the members' answers show that no other signer can attach `array` either.
+    pub(super) fn is_out_of_service(&self, array: usize) -> bool {
+        let state = &self.arrays[array];
+        state.unavailability.is_some_and(|cause| cause.is_lost())
+            || state.probe.is_some_and(|probe| probe.is_partitioned && !probe.is_reachable)
+    }
+
+    /// Returns true while `array` has neither answered nor been silent for long.
+    fn is_connecting(&self, array: usize) -> bool {
+        !self.is_reachable(array)
+            && !self.is_out_of_service(array)
+            && self.arrays[array].unavailability.is_none()
+    }
+
+    /// Returns the array that decides the epoch: the cache array, or else the first home that may answer.
+    fn find_first_array(&self) -> usize {
+        let may_answer = |&home: &usize| self.is_reachable(home) || self.is_connecting(home);
+        self.layout.cache_array().or_else(|| (0..self.arrays.len()).find(may_answer)).unwrap_or(0)
+    }
+
+    fn iter_probes(&self) -> impl Iterator<Item = ArrayProbe> {
+        let deciding_arrays =
+            self.layout.cache_array().map_or(0..self.arrays.len(), |cache| cache..cache + 1);
+        self.arrays[deciding_arrays].iter().filter_map(|state| state.probe).filter(|probe| probe.is_reachable)
+    }
+
+    fn is_signer_connected(&self) -> bool {
+        self.iter_probes().any(|probe| probe.is_owner_connected)
+    }
+
+    /// Returns an array that holds the attach back.
+    pub(super) fn find_unreachable_array(&self) -> Option<usize> {
+        let first_array = self.find_first_array();
+        if !self.is_reachable(first_array) {
+            return Some(first_array);
+        }
+        let mut arrays = 0..self.arrays.len();
+        if self.attach.is_probe_only || self.is_signer_connected() {
+            return arrays.find(|&array| !self.is_reachable(array) && !self.is_out_of_service(array));
+        }
+        // No signer would be fenced. Without a cache array, any home may have the highest epoch.
+        let needs_all_epochs =
+            self.layout.cache_array().is_none() && self.iter_probes().any(|probe| probe.epoch > 0);
+        arrays.find(|&array| needs_all_epochs && self.is_connecting(array))
+    }
+
+    pub(super) fn finish_probe_if_complete(&mut self) {
+        let is_probing = self.status == VolumeStatus::Attaching && self.attach.first_array.is_none();
+        if !is_probing || self.find_unreachable_array().is_some() {
+            return;
+        }
+        let epoch = self.iter_probes().map(|probe| probe.epoch).max().unwrap_or_default();
+        if self.attach.is_probe_only {
+            let unavailable_arrays = (0..self.arrays.len()).filter(|&array| !self.is_reachable(array));
+            self.status = VolumeStatus::Probed(ProbeReport {
+                epoch,
+                is_signer_connected: self.is_signer_connected(),
+                unavailable_arrays: unavailable_arrays
+                    .map(|array| self.layout.get_array_name(array))
+                    .collect(),
+            });
+            return;
+        }
+        let first_array = self.find_first_array();
+        if self.layout.cache_array().is_none() && first_array != 0 {
+            // A signer of protocol version 1 confirms every read on home 0, so only home 0 can fence it.
+            self.commands.extend((1..self.arrays.len()).map(|home| (home, ArrayCommand::SpareVersion1Owner)));
+        }
+        self.attach.first_array = Some(first_array);
+        self.commands
+            .push_back((first_array, ArrayCommand::AttachFirst { min_epoch: epoch.saturating_add(1) }));
+    }
+}

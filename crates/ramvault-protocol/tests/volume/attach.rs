@@ -1,0 +1,169 @@
+//! The check before fencing, and attaching while homes are lost.
+
+use ramvault_protocol::volume::{
+    ArrayName, Outcome, UnavailableCause, VolumeConfig, VolumeError, VolumeState, VolumeStatus, WriteRouting,
+};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayProbe, Slot, Unavailability};
+
+use crate::model::UNAVAILABILITY;
+use crate::world::{CACHE, SECOND, World, create_world};
+
+fn create_loss_event() -> ArrayEvent {
+    ArrayEvent::Availability(Err(Unavailability {
+        lost_slots: (0..4).map(Slot).collect(),
+        ..*UNAVAILABILITY
+    }))
+}
+
+/// Returns the owner, which its members report as connected, and a standby that has sent only its probes.
+fn start_owner_and_standby(world: &mut World) -> (usize, usize) {
+    let owner = world.attach_signer();
+    world.arrays.iter_mut().for_each(|array| array.is_owner_connected = true);
+    (owner, world.start_signer())
+}
+
+#[track_caller]
+fn assert_write_commits(world: &mut World, signer: usize, home: usize, arrays: &[usize]) {
+    let write = world.write(signer, world.find_sectors(home)[0]);
+    world.run_arrays(signer, arrays);
+    world.get_written_version(write);
+}
+
+#[test]
+fn a_standby_that_misses_a_home_does_not_fence_a_connected_signer() {
+    for line_count in [None, Some(16)] {
+        let mut world = World::new(64, 2, line_count, VolumeConfig::default());
+        let (owner, standby) = start_owner_and_standby(&mut world);
+        let all_arrays = Vec::from_iter(0..world.arrays.len());
+        let reached = Vec::from_iter(all_arrays.iter().copied().filter(|&array| array != 1));
+        world.deliver_event(standby, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+        world.run_arrays(standby, &reached);
+        world.advance_time(standby, 9 * SECOND);
+        world.run_arrays(standby, &reached);
+
+        let cause = UnavailableCause::Array { array: ArrayName::Home(1), cause: *UNAVAILABILITY };
+        let expected = VolumeStatus::Failed(VolumeError::Unavailable(cause));
+        assert_eq!(world.signers[standby].state.get_status(), &expected);
+        assert!(world.arrays.iter().all(|array| array.owner_epoch == 1));
+        assert_write_commits(&mut world, owner, 1, &all_arrays);
+    }
+}
+
+#[test]
+fn a_home_that_no_signer_can_attach_does_not_hold_a_standby_back() {
+    let partition = ArrayEvent::Probed(ArrayProbe { is_partitioned: true, ..ArrayProbe::default() });
+    for event in [create_loss_event(), partition] {
+        let mut world = create_world(WriteRouting::Automatic);
+        let (_, standby) = start_owner_and_standby(&mut world);
+        world.run_arrays(standby, &[0, CACHE]);
+        assert_eq!(world.arrays[CACHE].owner_epoch, 1);
+        world.deliver_event(standby, 1, event);
+        assert_write_commits(&mut world, standby, 0, &[0, CACHE]);
+    }
+}
+
+#[test]
+fn a_silent_home_does_not_delay_the_successor_of_a_dead_signer() {
+    let mut world = create_world(WriteRouting::Automatic);
+    world.attach_signer();
+    let successor = world.start_signer();
+    assert_write_commits(&mut world, successor, 0, &[0, CACHE]);
+}
+
+#[test]
+fn a_probe_reports_the_owner_and_sends_nothing_else() {
+    let layout = create_world(WriteRouting::Automatic).layout;
+    let mut state = VolumeState::<()>::new_probe(layout, VolumeConfig::default(), SECOND);
+    let probe =
+        ArrayProbe { epoch: 7, is_reachable: true, is_owner_connected: true, ..ArrayProbe::default() };
+    state.handle_event(SECOND, CACHE, ArrayEvent::Probed(probe));
+    state.handle_event(SECOND, 0, ArrayEvent::Probed(probe));
+    assert_eq!(state.get_status(), &VolumeStatus::Attaching);
+    state.handle_event(SECOND, 1, create_loss_event());
+    let VolumeStatus::Probed(report) = state.get_status().clone() else { panic!("{:?}", state.get_status()) };
+    assert_eq!((report.epoch, report.is_signer_connected), (7, true));
+    assert_eq!(report.unavailable_arrays, [ArrayName::Home(1)]);
+    assert!(
+        std::iter::from_fn(|| state.poll_command())
+            .all(|(_, command)| matches!(command, ArrayCommand::Probe))
+    );
+}
+
+#[test]
+fn a_lost_home_does_not_block_an_attach_without_a_cache_array() {
+    let mut world = World::new(64, 2, None, VolumeConfig::default());
+    let signer = world.start_signer();
+    world.run_arrays(signer, &[0]);
+    world.advance_time(signer, 9 * SECOND);
+    let write = world.write(signer, world.find_sectors(0)[0]);
+    world.run_arrays(signer, &[0]);
+    assert!(matches!(world.get_result(write), Some(Ok(_))), "{:?}", world.get_result(write));
+}
+
+#[test]
+fn a_signer_that_keeps_home_0_gets_no_result_from_the_homes_of_its_successor() {
+    let mut world = World::new(64, 3, None, VolumeConfig::default());
+    let (stale, successor) = start_owner_and_standby(&mut world);
+    let sector = world.find_sectors(2)[0];
+    assert_write_commits(&mut world, stale, 2, &[2]);
+
+    // The host only pretends that home 0 is lost.
+    world.deliver_event(successor, 0, create_loss_event());
+    assert_write_commits(&mut world, successor, 2, &[1, 2]);
+    assert!(
+        world.signers[successor].connections[1..].iter().all(|connection| connection.spares_version_1_owner)
+    );
+    let read = world.read(successor, sector);
+    world.run_arrays(successor, &[2]);
+    assert!(matches!(world.get_result(read), Some(Ok(Outcome::Read(value))) if value.version.epoch == 2));
+
+    let read = world.read(stale, sector);
+    world.run_arrays(stale, &[0, 1]);
+    assert_eq!(world.get_result(read), None);
+    world.run_all_arrays(stale);
+    assert_eq!(world.get_result(read), Some(&Err(VolumeError::Fenced { epoch: 2 })));
+}
+
+#[test]
+fn an_attach_without_a_cache_array_ends_only_after_it_has_fenced_every_home_that_answers() {
+    let mut world = World::new(64, 2, None, VolumeConfig::default());
+    let (stale, successor) = start_owner_and_standby(&mut world);
+    world.run_round_trip(successor, 1);
+    world.run_arrays(successor, &[0]);
+    assert_eq!(world.arrays[0].owner_epoch, 2);
+    assert_eq!(world.signers[successor].state.get_status(), &VolumeStatus::Attaching);
+
+    world.run_arrays(successor, &[1]);
+    assert_eq!(world.signers[successor].state.get_status(), &VolumeStatus::Serving { epoch: 2 });
+    let sectors = world.find_sectors(1);
+    let (read, write) = (world.read(stale, sectors[0]), world.write(stale, sectors[1]));
+    world.run_all_arrays(stale);
+    assert_eq!(world.get_result(read), Some(&Err(VolumeError::Fenced { epoch: 2 })));
+    assert!(matches!(world.get_result(write), Some(Err(VolumeError::OutcomeUnknown(_)))));
+}
+
+#[test]
+fn a_home_that_missed_several_signers_does_not_lower_the_epoch() {
+    let mut world = World::new(64, 2, None, VolumeConfig::default());
+    (world.arrays[0].owner_epoch, world.arrays[1].owner_epoch) = (1, 5);
+    let signer = world.attach_signer();
+    assert_eq!(world.signers[signer].state.get_status(), &VolumeStatus::Serving { epoch: 6 });
+}
+
+#[test]
+fn lost_homes_cannot_pin_every_line() {
+    let config = VolumeConfig { write_routing: WriteRouting::AlwaysCache, ..VolumeConfig::default() };
+    let (mut world, cache) = (World::new(1024, 4, Some(256), config), 4);
+    let signer = world.attach_signer();
+    // Homes 0 to 2 fail silently, and their lines are never written back.
+    for sector in (0..3).flat_map(|home| world.find_sectors(home)).collect::<Vec<_>>() {
+        world.write(signer, sector);
+        world.run_arrays(signer, &[cache]);
+    }
+    assert_eq!(world.signers[signer].state.get_dirty_count(), 256 - 32);
+    for sectors in world.find_sectors(3).chunks(32) {
+        let batch = world.write_batch(signer, sectors);
+        world.run_arrays(signer, &[3, cache]);
+        world.get_written_version(batch);
+    }
+}
