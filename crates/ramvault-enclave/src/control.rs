@@ -16,6 +16,7 @@ use ramvault_transport::{Address, TransportStatus};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{ControlClient, ControlError};
+pub use crate::survey::{PeerAnswer, PeerView};
 
 /// The longest request or response line.
 pub const MAX_LINE_BYTES: usize = 128 * 1024;
@@ -41,6 +42,8 @@ pub enum Request {
     /// Asks the member to wipe itself and exit, if the array can then lose the slots `companions` and
     /// `margin` more members. The request expires after 3 s. The status shows a refusal.
     Leave { margin: u8, companions: SlotSet },
+    /// Asks these members for their role. The status shows their answers.
+    SurveyPeers(SlotSet),
 }
 
 /// Everything that an enclave needs to serve one slot.
@@ -66,6 +69,10 @@ pub struct Assignment {
     /// A limit on the table below [`MAX_TABLE_BYTES`](crate::MAX_TABLE_BYTES).
     #[serde(default)]
     pub table_budget_bytes: Option<u64>,
+    /// A member of this slot that joined in this segment or earlier may still run elsewhere. While the record
+    /// lists one, this enclave does not tell signers that it is blank, which they would take for a loss.
+    #[serde(default)]
+    pub incumbent_join_segment: Option<u64>,
 }
 
 /// The CPUs on which an enclave runs. One that it cannot use only disables affinity and polling.
@@ -91,6 +98,7 @@ impl Assignment {
             polling_time: Duration::ZERO,
             cpu_affinity: None,
             table_budget_bytes: None,
+            incumbent_join_segment: None,
         }
     }
 }
@@ -120,6 +128,12 @@ pub struct EnclaveStatus {
     pub memory_lock: MemoryLock,
     /// Iterations of the event loop that followed a sleep.
     pub wakeup_count: u64,
+    /// `None` from an enclave of release 0.1.0, which takes no `SurveyPeers`.
+    #[serde(default)]
+    pub peers: Option<PeerView>,
+    /// Whether the enclave is blank, and its record lists a member that `incumbent_join_segment` covers.
+    #[serde(default)]
+    pub may_have_incumbent: bool,
 }
 
 /// What is protected from being swapped to disk.

@@ -93,13 +93,17 @@ impl Enclave {
             }
             (_, None) => Err(RequestError::NotAssigned),
             (Request::GetStatus, Some(service)) => {
-                Ok(Response::Status(Box::new(service.get_status(self.wakeup_count))))
+                Ok(Response::Status(Box::new(service.get_status(now, self.wakeup_count))))
             }
             (Request::SetAddress { slot, address }, Some(service)) => {
                 service.set_address(slot, address).map(|()| Response::Done)
             }
             (Request::RaiseMinRelease(order), Some(service)) => {
                 service.raise_min_release(now, &order).map(|()| Response::Done)
+            }
+            (Request::SurveyPeers(slots), Some(service)) => {
+                service.survey_peers(now, slots);
+                Ok(Response::Done)
             }
             (Request::Leave { margin, companions }, Some(service)) => {
                 service.request_leave(now, margin, companions);
@@ -112,7 +116,7 @@ impl Enclave {
         if let Some(listener) = &self.listener {
             return Err(RequestError::AlreadyListening { address: listener.get_address().clone() });
         }
-        let listener = Listener::bind(&address)
+        let listener = crate::listener::bind_listener(&address)
             .map_err(|error| RequestError::CannotListen { address, cause: error.to_string() })?;
         Ok(Response::Listening(self.listener.insert(listener).get_address().clone()))
     }

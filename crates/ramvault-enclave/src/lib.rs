@@ -4,9 +4,11 @@
 mod available_memory;
 pub mod control;
 mod event_loop;
+mod listener;
 mod memory;
 mod scheduling;
 mod service;
+mod survey;
 
 pub use available_memory::read_available_bytes;
 pub use event_loop::run_enclave;

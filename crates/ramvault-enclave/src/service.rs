@@ -15,6 +15,7 @@ use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listen
 use crate::control::{Assignment, EnclaveStatus, MAX_POLLING_TIME, MemoryLock, RequestError};
 use crate::memory::{TableRange, lock_memory, map_table, trim_heap};
 use crate::scheduling::Scheduling;
+use crate::survey::Survey;
 
 /// The heap is trimmed once the next `TRIM_TRAFFIC_BYTES` have taken this long. It cannot wait for
 /// silence, because the scrub never stops. The delay exceeds the transport's buffer release delay.
@@ -86,12 +87,23 @@ pub(crate) struct Service {
     /// The bytes sent and received when `trim_at` was last set.
     traffic_bytes: u64,
     logged_state: (Role, Segment),
+    survey: Survey,
+    incumbent_join_segment: Option<u64>,
 }
 
 impl Service {
     pub(crate) fn start(
         PreparedMember { member, identity, table_range }: PreparedMember,
-        Assignment { genesis, slot, evidence, addresses, polling_time, cpu_affinity, .. }: Assignment,
+        Assignment {
+            genesis,
+            slot,
+            evidence,
+            addresses,
+            polling_time,
+            cpu_affinity,
+            incumbent_join_segment,
+            ..
+        }: Assignment,
         boot_key: BootKey,
         listener: Listener,
         registry: Arc<Registry>,
@@ -134,6 +146,8 @@ impl Service {
             read_quorum: genesis.geometry.read_quorum(),
             trim_at: None,
             traffic_bytes: 0,
+            survey: Survey::default(),
+            incumbent_join_segment,
         })
     }
 
@@ -189,6 +203,7 @@ impl Service {
                 if matches!(message.body, Body::Inquire { .. } | Body::Attach(_)) {
                     self.member.set_owner_connected(self.is_owner_connected());
                 }
+                self.survey.observe_message(now, from, &message, self.member.record());
                 self.member.handle_message(now, from, message);
             }
             EndpointEvent::Connected(_) if now < self.timers_held_until => {
@@ -217,7 +232,9 @@ impl Service {
             tracing::info!(array_id = %self.array_id, slot = %self.slot, ?role, segment, epoch, "role or segment changed");
         }
         while let Some(transmit) = self.member.poll_transmit() {
-            self.endpoint.send(now, &transmit);
+            if !(matches!(transmit.message.body, Body::Blank) && self.may_have_incumbent()) {
+                self.endpoint.send(now, &transmit);
+            }
         }
         self.endpoint.flush(now);
     }
@@ -250,7 +267,18 @@ impl Service {
         self.member.record().owner.is_some_and(|owner| self.endpoint.has_session(owner.key))
     }
 
-    pub(crate) fn get_status(&self, wakeup_count: u64) -> EnclaveStatus {
+    pub(crate) fn survey_peers(&mut self, now: Timestamp, slots: SlotSet) {
+        Survey::send_probes(now, slots, self.member.record(), &mut self.endpoint);
+    }
+
+    fn may_have_incumbent(&self) -> bool {
+        let occupancy = self.member.record().slots[self.slot.index()];
+        self.member.role() == Role::Blank
+            && occupancy.member.is_some()
+            && self.incumbent_join_segment.is_some_and(|segment| occupancy.join_segment.0 <= segment)
+    }
+
+    pub(crate) fn get_status(&self, now: Timestamp, wakeup_count: u64) -> EnclaveStatus {
         EnclaveStatus {
             key: self.identity.key,
             release: self.identity.release,
@@ -262,6 +290,8 @@ impl Service {
             table_bytes: self.table_bytes,
             memory_lock: self.memory_lock.clone(),
             wakeup_count,
+            peers: Some(self.survey.get_view(now, self.member.record(), &self.endpoint)),
+            may_have_incumbent: self.may_have_incumbent(),
         }
     }
 }

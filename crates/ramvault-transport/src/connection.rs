@@ -216,7 +216,7 @@ impl Connection {
             (Some(FrameKind::Refusal), Phase::AwaitingWelcome(_) | Phase::AwaitingConfirmation { .. }) => {
                 match decode_refusal(frame) {
                     // The listener got a corrupt copy of the `Hello` and waits for the next one.
-                    Some(Refusal::MalformedFrame) | None => context.counters.tampered_count += 1,
+                    Some(Refusal::MalformedFrame) | None => context.counters.junk_count += 1,
                     Some(refusal) => (effects.refusal, effects.must_close) = (Some(refusal), true),
                 }
             }
@@ -230,7 +230,7 @@ impl Connection {
                         // The probe confirms the session to the listener.
                         self.send_retry(now);
                     }
-                    Err(HandshakeError::Corrupt) => context.counters.tampered_count += 1,
+                    Err(HandshakeError::Corrupt) => context.counters.junk_count += 1,
                     Err(HandshakeError::Refused(refusal)) => self.refuse_peer(refusal, effects),
                 }
             }
@@ -239,7 +239,8 @@ impl Connection {
             }
             // Late copies of handshake frames.
             (Some(FrameKind::Hello | FrameKind::Welcome | FrameKind::Refusal), Phase::Established) => {}
-            _ => context.counters.tampered_count += 1,
+            (_, Phase::Established) => context.counters.tampered_count += 1,
+            _ => context.counters.junk_count += 1,
         }
     }
 
@@ -256,7 +257,7 @@ impl Connection {
                 self.phase = Phase::AwaitingConfirmation { hello: frame.to_vec(), welcome };
             }
             Err(HandshakeError::Corrupt) if self.retry_count < MAX_CORRUPT_HELLOS => {
-                context.counters.tampered_count += 1;
+                context.counters.junk_count += 1;
                 self.retry_count += 1;
                 self.sender.queue_cleartext(&encode_refusal(&Refusal::MalformedFrame));
             }
@@ -286,6 +287,7 @@ impl Connection {
         let counters = &mut context.counters;
         let payload = match opener.open_frame(frame) {
             Ok(payload) => payload,
+            Err(_) if !matches!(self.phase, Phase::Established) => return counters.junk_count += 1,
             Err(OpenError::Tampered) => return counters.tampered_count += 1,
             Err(OpenError::Replayed) => return counters.replayed_count += 1,
         };

@@ -15,11 +15,13 @@ pub struct TransportCounters {
     pub handshake_count: u64,
     /// Handshakes that either side refused.
     pub refusal_count: u64,
-    /// Frames that failed their checksum or authentication.
+    /// Frames of a session that failed their authentication.
     pub tampered_count: u64,
+    /// Invalid frames before a session, which anyone who can connect is able to send.
+    pub junk_count: u64,
     /// Frames that were already received, or below the replay window.
     pub replayed_count: u64,
-    /// Oversized frames, and authentic frames that did not decode.
+    /// Oversized frames of a session, and authentic frames that did not decode.
     pub malformed_count: u64,
     /// Outgoing messages dropped at a full queue.
     pub dropped_count: u64,

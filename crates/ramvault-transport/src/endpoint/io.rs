@@ -213,7 +213,11 @@ impl Endpoint {
             Ok(ReadOutcome::Short) if link.is_closing => self.schedule_read(index),
             Ok(ReadOutcome::Short | ReadOutcome::Empty) => {}
             Err(ReadError::Oversized { .. }) => {
-                self.context.counters.malformed_count += 1;
+                let counters = &mut self.context.counters;
+                match link.connection.get_remote() {
+                    Some(_) => counters.malformed_count += 1,
+                    None => counters.junk_count += 1,
+                }
                 link.connection.refuse_peer(Refusal::MalformedFrame, &mut effects);
             }
             Err(ReadError::Closed | ReadError::Io(_)) => effects.must_close = true,

@@ -253,6 +253,24 @@ fn limits_unauthenticated_connections() {
 }
 
 #[test]
+fn junk_without_a_session_is_not_counted_as_tampering() {
+    let mut network = Network::start();
+    network.advance_time(Duration::from_secs(1));
+    let address = network.get_tcp_address(0);
+    // One frame of each kind and of an unknown kind, then a length above the limit.
+    let frames = (1..=5).map(|kind| [&[40, 0, 0, 0, kind][..], &[7; 39]].concat());
+    let send_junk = |bytes: Vec<u8>| {
+        let mut stream = TcpStream::connect(address).unwrap();
+        std::io::Write::write_all(&mut stream, &bytes).unwrap();
+        stream
+    };
+    let _streams: Vec<_> = frames.chain([b"GET / HTTP/1.1\r\n\r\n".to_vec()]).map(send_junk).collect();
+    network.wait_until(|network| network.get_node(0).endpoint.get_counters().junk_count == 6);
+    let counters = network.get_node(0).endpoint.get_counters();
+    assert_eq!((counters.tampered_count, counters.malformed_count), (0, 0));
+}
+
+#[test]
 fn drops_whole_messages_at_a_full_queue() {
     let mut network = Network::start();
     let client = network.connect_client();
