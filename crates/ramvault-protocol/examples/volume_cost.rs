@@ -77,9 +77,10 @@ impl Driver {
                 ArrayCommand::Probe => {
                     ArrayEvent::Probed(ArrayProbe { is_reachable: true, ..Default::default() })
                 }
-                ArrayCommand::Attach { .. } | ArrayCommand::AttachFirst { .. } => {
-                    ArrayEvent::Attached { epoch: 1 }
-                }
+                ArrayCommand::Attach { .. }
+                | ArrayCommand::AttachFirst { .. }
+                | ArrayCommand::AttachInLifecycle { .. } => ArrayEvent::Attached { epoch: 1 },
+                ArrayCommand::ChangeLifecycle(_) => ArrayEvent::LifecycleChanged,
                 ArrayCommand::Write { token, .. } => {
                     self.home_entry_count += u64::from(array < HOME_COUNT);
                     ArrayEvent::Committed { token }

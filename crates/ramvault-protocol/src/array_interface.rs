@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ramvault_codec::SecretBytes;
 use smallvec::SmallVec;
 
-use crate::{Epoch, SectorIndex, Slot, SlotSet};
+use crate::{Epoch, Lifecycle, SectorIndex, Slot, SlotSet};
 
 /// The content of one array sector before encryption.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +30,10 @@ pub enum ArrayCommand {
     AttachFirst { min_epoch: Epoch },
     /// Makes the attach wait while the owner may be a signer of protocol version 1.
     SpareVersion1Owner,
+    /// Like `Attach` with an epoch, but the array must have `lifecycle` instead of `Active`.
+    AttachInLifecycle { epoch: Epoch, lifecycle: Lifecycle },
+    /// Asks for a record with this lifecycle. Members grant it only while this writer is the owner.
+    ChangeLifecycle(Lifecycle),
     /// Writes up to [`MAX_ENTRY_WRITES`](crate::MAX_ENTRY_WRITES) sectors atomically; `None` discards.
     /// Writes commit in submission order and never time out, so the caller bounds the open ones.
     Write { token: u64, writes: ArrayWrites },
@@ -54,6 +58,9 @@ pub enum ArrayEvent {
     Fenced {
         epoch: Epoch,
     },
+    /// The attach is refused, because the array has this lifecycle. No event follows.
+    WrongLifecycle(Lifecycle),
+    LifecycleChanged,
     Committed {
         token: u64,
     },
@@ -84,6 +91,8 @@ pub struct ArrayProbe {
     /// False if there is no owner, or it has no session with a read quorum.
     pub is_owner_connected: bool,
     pub has_version_1_member: bool,
+    pub lifecycle: Lifecycle,
+    pub has_committed_entry: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,6 +120,8 @@ pub struct MemberStates {
     pub vacant: SlotSet,
     /// Voters that have left a message unanswered, or a committed write unapplied, for `stall_timeout`.
     pub late: SlotSet,
+    /// Members that have answered in protocol version 1.
+    pub version_1: SlotSet,
     pub slot_count: u8,
 }
 

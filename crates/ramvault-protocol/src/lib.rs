@@ -7,6 +7,7 @@ mod array_interface;
 mod backoff;
 mod gather;
 mod identifiers;
+mod lifecycle;
 mod member;
 pub mod message;
 mod prefetch;
@@ -22,6 +23,7 @@ pub use identifiers::{
     ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,
     Timestamp, Version,
 };
+pub use lifecycle::{Lifecycle, VolumeId};
 pub use member::{
     CellLayout, Counters, LeaveRefusal, Member, MemberConfig, MemberSetup, MemberStatus, RefillMode, Role,
     SetupError, TableMemory,

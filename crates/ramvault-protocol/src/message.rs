@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 pub use self::encoding::{MIN_PROTOCOL_VERSION, MessageError, PROTOCOL_VERSION};
 use crate::shard_batch::without_shards;
 use crate::{
-    Destination, Epoch, Record, SectorIndex, Segment, ShardBatch, Slot, SlotSet, Timestamp, Version,
+    Destination, Epoch, Lifecycle, Record, SectorIndex, Segment, ShardBatch, Slot, SlotSet, Timestamp,
+    Version,
 };
 
 /// The largest encoded message.
@@ -64,6 +65,10 @@ pub enum Body {
     },
     Presence(Presence),
     Attach(Attach),
+    /// An unsealed voter's answer to an `Attach` that does not name the lifecycle of its record.
+    WrongLifecycle,
+    /// The owner asks for a record with this lifecycle.
+    ChangeLifecycle(Lifecycle),
     /// A blank enclave asks to end the occupancy of `slot` that began in segment `replaces`.
     Join {
         slot: Slot,
@@ -196,6 +201,8 @@ pub struct Attach {
     pub challenge: Option<Timestamp>,
     /// Whether the request is void while the owner may be a signer of protocol version 1.
     pub spares_version_1_owner: bool,
+    /// The request is void under any other lifecycle.
+    pub lifecycle: Lifecycle,
 }
 
 /// One slot's part of an entry.

@@ -4,7 +4,9 @@ use ramvault_codec::{Geometry, compute_digest};
 use serde::{Deserialize, Serialize};
 
 use crate::message::{MAX_MESSAGE_BYTES, estimate_largest_message_bytes};
-use crate::{ArrayId, Destination, Epoch, Identity, NodeKey, Release, Segment, Slot, SlotSet, Version};
+use crate::{
+    ArrayId, Destination, Epoch, Identity, Lifecycle, NodeKey, Release, Segment, Slot, SlotSet, Version,
+};
 
 /// No array reaches this. It leaves a writer 2^63 sequence numbers, so that a peer's record cannot overflow them.
 const MAX_START: Version = Version(1 << 63);
@@ -81,6 +83,7 @@ impl Genesis {
             slots: self.founders.iter().map(create_occupancy).collect(),
             owner: None,
             min_release: self.min_release,
+            lifecycle: Lifecycle::Active,
         }
     }
 }
@@ -114,6 +117,8 @@ pub struct Record {
     pub slots: Vec<Occupancy>,
     pub owner: Option<Owner>,
     pub min_release: Release,
+    #[serde(default)]
+    pub lifecycle: Lifecycle,
 }
 
 impl Record {
@@ -151,6 +156,7 @@ impl Record {
             && self.slots.len() == earlier.slots.len()
             && self.min_release >= earlier.min_release
             && self.get_epoch() >= earlier.get_epoch()
+            && (self.lifecycle == earlier.lifecycle || !earlier.lifecycle.is_retired())
             && self.slots.iter().all(|occupancy| occupancy.join_start <= self.start)
     }
 }

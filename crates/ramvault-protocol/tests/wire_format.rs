@@ -6,8 +6,8 @@ use std::sync::Arc;
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::message::{Ack, Attach, Ballot, Body, Entry, Fetch, Progress, Write};
 use ramvault_protocol::{
-    Content, Identity, Message, MessageError, NodeKey, Occupancy, Owner, Record, SectorIndex, SectorShards,
-    Segment, ShardBatch, Slot, Version,
+    Content, Identity, Lifecycle, Message, MessageError, NodeKey, Occupancy, Owner, Record, SectorIndex,
+    SectorShards, Segment, ShardBatch, Slot, Version,
 };
 
 /// One line per message, in variant order: the variant's name and the hexadecimal encoding.
@@ -38,6 +38,7 @@ fn create_record() -> Arc<Record> {
         ],
         owner: Some(Owner { key: NodeKey([0x22; 32]), epoch: 9, is_version_2: false }),
         min_release: 10,
+        lifecycle: Lifecycle::Active,
     })
 }
 
@@ -59,7 +60,12 @@ fn create_version_1_messages() -> Vec<Message> {
         Body::GetRecord,
         Body::Record(create_record()),
         Body::Blank,
-        Body::Attach(Attach { epoch: 2, challenge: None, spares_version_1_owner: false }),
+        Body::Attach(Attach {
+            epoch: 2,
+            challenge: None,
+            spares_version_1_owner: false,
+            lifecycle: Lifecycle::Active,
+        }),
         Body::Join { slot: Slot(12), replaces: Segment(3) },
         Body::Write(Write { stamp: 51, commit: second, stable: first, sent_through: Version(43), entries }),
         Body::Ack(Ack { stamp: 51, progress, gap: Some((first, second)), is_spare_memory_full: true }),

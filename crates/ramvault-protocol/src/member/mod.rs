@@ -10,6 +10,7 @@ mod fetch;
 mod inspection;
 mod install;
 mod leave;
+mod lifecycle_request;
 mod owner_request;
 mod peers;
 mod proposal_reasons;
@@ -288,6 +289,7 @@ impl Member {
             Body::Attach(attach) => self.handle_attach(key, attach),
             Body::GetRecord => {}
             _ if !self.record.is_owner(key) => self.counters.refused_messages += 1,
+            Body::ChangeLifecycle(lifecycle) => self.handle_lifecycle_request(lifecycle),
             Body::Write(write) => self.handle_write(write),
             Body::Fetch(fetch) => self.handle_read(key, &fetch),
             Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),

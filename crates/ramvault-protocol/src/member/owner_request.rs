@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Member;
 use crate::message::{Attach, Body, Presence};
-use crate::{Destination, NodeKey, Owner, Record, Timestamp};
+use crate::{Destination, Lifecycle, NodeKey, Owner, Record, Timestamp};
 
 /// How long after its challenge a request may still fence the owner. A signer repeats its request, with
 /// a newer challenge, at least once a second, so an older request is from one that has given up.
@@ -15,6 +15,7 @@ const ATTACH_LIFETIME: Duration = Duration::from_secs(3);
 pub(super) struct OwnerRequest {
     pub owner: Owner,
     spares_version_1_owner: bool,
+    lifecycle: Lifecycle,
     expiry_time: Timestamp,
 }
 
@@ -24,6 +25,7 @@ impl OwnerRequest {
         let has_version_1_owner = record.owner.is_some_and(|owner| !owner.is_version_2);
         now < self.expiry_time
             && self.owner.epoch > record.get_epoch()
+            && self.lifecycle == record.lifecycle
             && !(self.spares_version_1_owner && has_version_1_owner)
     }
 }
@@ -54,8 +56,12 @@ impl Member {
         let request = OwnerRequest {
             owner: Owner { key, epoch: attach.epoch, is_version_2: attach.challenge.is_some() },
             spares_version_1_owner: attach.spares_version_1_owner,
+            lifecycle: attach.lifecycle,
             expiry_time: sent_after + ATTACH_LIFETIME,
         };
+        if attach.lifecycle != self.record.lifecycle {
+            self.refuse_attach(key);
+        }
         if !request.is_valid(&self.record, self.now) {
             return;
         }

@@ -8,7 +8,7 @@ use super::leave::LeaveRequest;
 use super::owner_request::OwnerRequest;
 use crate::backoff::find_earliest;
 use crate::message::Body;
-use crate::{Identity, Occupancy, Record, Release, Segment, Slot, SlotSet, Timestamp, Version};
+use crate::{Identity, Lifecycle, Occupancy, Record, Release, Segment, Slot, SlotSet, Timestamp, Version};
 
 /// A joiner repeats its request at least once a second, so an older request is from a dead one.
 const JOIN_LIFETIME: Duration = Duration::from_secs(3);
@@ -24,6 +24,7 @@ struct JoinRequest {
 pub(super) struct Reasons {
     pub owner: Option<OwnerRequest>,
     pub leave: Option<LeaveRequest>,
+    pub lifecycle: Option<Lifecycle>,
     joins: BTreeMap<Slot, JoinRequest>,
     min_release: Option<Release>,
     /// When the oldest of them arrived.
@@ -34,6 +35,7 @@ impl Reasons {
     /// Keeps the requests that `record` neither grants nor outdates.
     pub fn install(&mut self, record: &Record, now: Timestamp) {
         self.owner.take_if(|request| !request.is_valid(record, now));
+        self.lifecycle = None;
         self.min_release.take_if(|release| *release <= record.min_release);
         self.joins.retain(|slot, join| {
             join.replaces == record.slots[slot.index()].join_segment
@@ -44,7 +46,10 @@ impl Reasons {
 
     /// A request to leave does not count, because the probe may refuse it and yet it stays.
     fn has_request(&self) -> bool {
-        self.owner.is_some() || self.min_release.is_some() || !self.joins.is_empty()
+        self.owner.is_some()
+            || self.lifecycle.is_some()
+            || self.min_release.is_some()
+            || !self.joins.is_empty()
     }
 }
 
@@ -186,6 +191,7 @@ impl Member {
         let segment = self.record.segment.next();
         let owner = self.reasons.owner.map(|request| request.owner).or(self.record.owner);
         let mut record = Record { segment, start, owner, ..Record::clone(&self.record) };
+        self.apply_lifecycle_request(&mut record);
         for index in 0..record.slots.len() {
             let (slot, is_vacant) = (Slot(index as u8), record.slots[index].member.is_none());
             let joiner = self.reasons.joins.get(&slot).map(|join| join.joiner);

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Ack, Ballot, Fetch, Progress, Write};
 use crate::shard_batch::without_shards;
-use crate::{Epoch, NodeKey, Occupancy, Release, SectorIndex, Segment, ShardBatch, Slot, SlotSet, Version};
+use crate::{
+    Epoch, Lifecycle, NodeKey, Occupancy, Release, SectorIndex, Segment, ShardBatch, Slot, SlotSet, Version,
+};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Message {
@@ -140,16 +142,16 @@ type CurrentBody = super::Body;
 impl Record {
     /// Returns `None` if version 1 cannot express `record`.
     fn downgrade(record: &crate::Record) -> Option<Self> {
-        let crate::Record { segment, start, slots, owner, min_release } = record.clone();
+        let crate::Record { segment, start, slots, owner, min_release, lifecycle } = record.clone();
         // Without `is_version_2` the owner looks like one of version 1, which only restricts its successor.
         let owner = owner.map(|owner| (owner.key, owner.epoch));
-        Some(Self { segment, start, slots, owner, min_release })
+        (lifecycle == Lifecycle::Active).then_some(Self { segment, start, slots, owner, min_release })
     }
 
     fn upgrade(self) -> Arc<crate::Record> {
         let Self { segment, start, slots, owner, min_release } = self;
         let owner = owner.map(|(key, epoch)| crate::Owner { key, epoch, is_version_2: false });
-        Arc::new(crate::Record { segment, start, slots, owner, min_release })
+        Arc::new(crate::Record { segment, start, slots, owner, min_release, lifecycle: Lifecycle::Active })
     }
 }
 
@@ -170,6 +172,8 @@ impl Message {
                 Body::ProbeReply { probe_id, progress, is_writer_silent, silent_slots }
             }
             CurrentBody::Attach(attach) if attach.spares_version_1_owner => return None,
+            CurrentBody::Attach(attach) if attach.lifecycle != Lifecycle::Active => return None,
+            CurrentBody::WrongLifecycle | CurrentBody::ChangeLifecycle(_) => return None,
             CurrentBody::Attach(attach) => Body::Attach { epoch: attach.epoch },
             // No owner's epoch is below 0, so a member only answers with its status.
             CurrentBody::Inquire { .. } => Body::Attach { epoch: 0 },
@@ -190,7 +194,8 @@ impl Message {
                 CurrentBody::ProbeReply { probe_id, progress, is_writer_silent, silent_slots, is_damaged: false }
             }
             Body::Attach { epoch } => {
-                CurrentBody::Attach(super::Attach { epoch, challenge: None, spares_version_1_owner: false })
+                let lifecycle = Lifecycle::Active;
+                CurrentBody::Attach(super::Attach { epoch, challenge: None, spares_version_1_owner: false, lifecycle })
             }
         );
         super::Message { segment: self.segment, body }

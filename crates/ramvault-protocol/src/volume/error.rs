@@ -5,7 +5,7 @@ use std::time::Duration;
 use thiserror::Error;
 
 use super::{ArrayName, VolumeVersion};
-use crate::{Epoch, MemberStates, Unavailability};
+use crate::{Epoch, Lifecycle, MemberStates, Unavailability};
 
 /// After every variant but `OutcomeUnknown`, the operation had no effect and never will.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -97,6 +97,18 @@ pub enum InvalidArgument {
     BatchAcrossHomes,
     #[error("sector {sector} has version {actual}, which is older than the requested version {requested}")]
     VersionNotWritten { sector: u64, requested: VolumeVersion, actual: VolumeVersion },
+    /// The credential is that of a volume that serves no signer.
+    #[error("the volume is {lifecycle}{}", get_advice(*lifecycle))]
+    InactiveVolume { lifecycle: Lifecycle },
+}
+
+fn get_advice(lifecycle: Lifecycle) -> &'static str {
+    match lifecycle {
+        Lifecycle::Active => ", which this migration did not expect",
+        Lifecycle::Importing { .. } => "; it serves once `ramvault migrate` has finished",
+        Lifecycle::Retired { successor: Some(_) } => "; attach with that volume's credential",
+        Lifecycle::Retired { successor: None } => ", and never serves again",
+    }
 }
 
 impl From<InvalidArgument> for VolumeError {

@@ -159,6 +159,10 @@ impl<C> VolumeState<C> {
         self.advance_clock(now);
         match event {
             ArrayEvent::Probed(probe) => self.handle_probe(array, probe),
+            ArrayEvent::LifecycleChanged => {}
+            ArrayEvent::WrongLifecycle(lifecycle) => {
+                self.fail_volume(super::InvalidArgument::InactiveVolume { lifecycle }.into())
+            }
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
             ArrayEvent::Fenced { epoch } => self.fail_volume(VolumeError::Fenced { epoch }),
             ArrayEvent::Committed { token } => self.handle_commit(array, token),

@@ -6,16 +6,17 @@ use super::ArrayWriter;
 use super::link::{Link, Tally};
 use crate::backoff::{compute_backoff, find_earliest};
 use crate::message::{Attach, Body};
-use crate::{ArrayEvent, Destination, Epoch, Record, Slot};
+use crate::{ArrayEvent, Destination, Epoch, Lifecycle, Record, Slot};
 
 /// About 300 ms. Until then a missing quorum is usually still connecting, and members need not test their links.
 const PEER_CHECK_RETRY_COUNT: u32 = 4;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Request {
     /// Without it, the writer asks for the epoch after that of the newest record it knows, or `min_epoch`.
     pub fixed_epoch: Option<Epoch>,
     pub min_epoch: Epoch,
+    pub lifecycle: Lifecycle,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,12 +47,12 @@ impl ArrayWriter {
 
     /// Returns `None` while this writer could not use the array, so that it fences nobody in vain.
     fn create_attach_request(&self) -> Option<Attach> {
-        let State::Attaching(Request { fixed_epoch, min_epoch }) = self.state else {
+        let State::Attaching(Request { fixed_epoch, min_epoch, lifecycle }) = self.state else {
             return None;
         };
         let epoch = fixed_epoch.unwrap_or(self.record.get_epoch().saturating_add(1).max(min_epoch));
         let spares_version_1_owner = self.spares_version_1_owner;
-        self.has_read_quorum().then_some(Attach { epoch, challenge: None, spares_version_1_owner })
+        self.has_read_quorum().then_some(Attach { epoch, challenge: None, spares_version_1_owner, lifecycle })
     }
 
     /// Sends each slot an `Attach` if it has given a challenge, and otherwise an `Inquire`.
@@ -121,6 +122,7 @@ impl ArrayWriter {
     }
 
     fn check_owner(&mut self) {
+        self.check_lifecycle();
         let (epoch, is_owner) = (self.record.get_epoch(), self.record.is_owner(self.key));
         match self.state {
             State::Attaching(_) if is_owner => {
@@ -129,20 +131,21 @@ impl ArrayWriter {
                 self.events.push_back(ArrayEvent::Attached { epoch });
             }
             State::Attaching(Request { fixed_epoch: Some(own_epoch), .. }) if own_epoch <= epoch => {
-                self.fence(epoch)
+                self.stop(ArrayEvent::Fenced { epoch })
             }
-            State::Attached if !is_owner => self.fence(epoch),
+            State::Attached if !is_owner => self.stop(ArrayEvent::Fenced { epoch }),
             _ => {}
         }
     }
 
-    fn fence(&mut self, epoch: Epoch) {
+    /// `event` is the last one.
+    pub(super) fn stop(&mut self, event: ArrayEvent) {
         self.state = State::Fenced;
         self.log = Default::default();
         self.reads = Default::default();
         self.waiters = Default::default();
         self.outbox.clear();
-        self.events.push_back(ArrayEvent::Fenced { epoch });
+        self.events.push_back(event);
     }
 }
 

@@ -77,6 +77,7 @@ impl ArrayWriter {
             blank,
             vacant: slots.difference(self.record.get_occupied_slots()).difference(blank),
             late: late.intersection(voters),
+            version_1: self.select_slots(|link| link.is_version_1),
             slot_count,
         }
     }

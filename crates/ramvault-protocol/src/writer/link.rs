@@ -16,6 +16,8 @@ const MIN_CONGESTED_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// What one member has been sent and has acknowledged, all in the current segment.
 #[derive(Clone, Default)]
 pub(super) struct Tally {
+    /// Whether the member has answered `WrongLifecycle`.
+    pub has_refused_attach: bool,
     pub last: Version,
     pub protected: Version,
     pub applied: Version,

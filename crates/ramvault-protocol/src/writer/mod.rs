@@ -5,6 +5,7 @@ mod availability;
 mod commit;
 mod config;
 mod encoder;
+mod lifecycle;
 mod link;
 mod log;
 mod probe;
@@ -64,6 +65,7 @@ pub struct ArrayWriter {
     lag: spares::LagMeter,
     availability: availability::Availability,
     reported_probe: Option<ArrayProbe>,
+    lifecycle_request: Option<lifecycle::LifecycleRequest>,
     log: log::Log,
     waiters: commit::Waiters,
     reads: read::Reads,
@@ -105,6 +107,7 @@ impl ArrayWriter {
             lag: spares::LagMeter::default(),
             availability: availability::Availability::default(),
             reported_probe: None,
+            lifecycle_request: None,
             log: log::Log::default(),
             waiters: commit::Waiters::default(),
             reads: read::Reads::default(),
@@ -139,11 +142,15 @@ impl ArrayWriter {
             _ if self.state == attach::State::Fenced => {}
             ArrayCommand::Probe => self.start_probe(),
             ArrayCommand::Attach { epoch } => {
-                self.start_attach(attach::Request { fixed_epoch: epoch, min_epoch: 0 })
+                self.start_attach(attach::Request { fixed_epoch: epoch, ..Default::default() })
             }
             ArrayCommand::AttachFirst { min_epoch } => {
-                self.start_attach(attach::Request { fixed_epoch: None, min_epoch })
+                self.start_attach(attach::Request { min_epoch, ..Default::default() })
             }
+            ArrayCommand::AttachInLifecycle { epoch, lifecycle } => {
+                self.start_attach(attach::Request { fixed_epoch: Some(epoch), min_epoch: 0, lifecycle })
+            }
+            ArrayCommand::ChangeLifecycle(lifecycle) => self.start_lifecycle_change(lifecycle),
             ArrayCommand::SpareVersion1Owner => self.spares_version_1_owner = true,
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= MAX_ENTRY_WRITES, "an entry cannot hold {} writes", writes.len());
@@ -190,6 +197,7 @@ impl ArrayWriter {
                         self.handle_read_reply(slot, request_id, shards)
                     }
                     Body::Presence(presence) => self.links[slot.index()].presence = Some(presence),
+                    Body::WrongLifecycle => self.handle_wrong_lifecycle(slot),
                     Body::Status { .. } => self.links[slot.index()].is_version_1 = true,
                     _ => {}
                 }
@@ -247,6 +255,7 @@ impl ArrayWriter {
                 self.create_entries(encode);
                 self.send_reads();
                 self.send_writes();
+                self.drive_lifecycle_change();
             }
         }
         self.expire_reads();

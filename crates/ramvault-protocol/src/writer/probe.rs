@@ -2,7 +2,7 @@
 
 use super::ArrayWriter;
 use super::link::Link;
-use crate::{ArrayEvent, ArrayProbe};
+use crate::{ArrayEvent, ArrayProbe, Version};
 
 impl ArrayWriter {
     /// Reports each change of the probe's result, once there is one.
@@ -19,6 +19,11 @@ impl ArrayWriter {
                 && count_links(|link| link.presence.is_some_and(|presence| !presence.is_owner_connected))
                     < veto_count,
             has_version_1_member: count_links(|link| link.is_version_1) > 0,
+            lifecycle: self.record.lifecycle,
+            has_committed_entry: self.record.start > Version(0)
+                || count_links(|link| {
+                    link.presence.is_some_and(|presence| presence.progress.commit > Version(0))
+                }) > 0,
         };
         let has_result = probe.is_reachable || probe.is_partitioned || self.reported_probe.is_some();
         if has_result && self.reported_probe.replace(probe) != Some(probe) {

@@ -76,6 +76,9 @@ impl ModelArray {
             }),
             ArrayCommand::Attach { epoch } => self.attach(connection, epoch.unwrap_or_default()),
             ArrayCommand::AttachFirst { min_epoch } => self.attach(connection, min_epoch),
+            ArrayCommand::AttachInLifecycle { .. } | ArrayCommand::ChangeLifecycle(_) => {
+                panic!("the model has no lifecycle, and got {command:?}")
+            }
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= ramvault_protocol::MAX_ENTRY_WRITES);
                 for (index, plaintext) in writes {

@@ -99,6 +99,8 @@ impl Inbox {
             ArrayCommand::Write { writes, .. } => writes.len(),
             ArrayCommand::Confirm { .. } => 0,
             ArrayCommand::Probe
+            | ArrayCommand::AttachInLifecycle { .. }
+            | ArrayCommand::ChangeLifecycle(_)
             | ArrayCommand::SpareVersion1Owner
             | ArrayCommand::Attach { .. }
             | ArrayCommand::AttachFirst { .. }

@@ -50,7 +50,9 @@ impl WriterHistory {
             ArrayCommand::Probe
             | ArrayCommand::SpareVersion1Owner
             | ArrayCommand::Attach { .. }
-            | ArrayCommand::AttachFirst { .. } => {}
+            | ArrayCommand::AttachFirst { .. }
+            | ArrayCommand::AttachInLifecycle { .. }
+            | ArrayCommand::ChangeLifecycle(_) => {}
             ArrayCommand::Write { token, ref writes } => {
                 self.last_write_token = Some(token);
                 self.write_submissions.insert(token, submission);
@@ -144,6 +146,12 @@ impl WriterHistory {
                     check_read(log, sector, submission.commit, value);
                 }
             }
+            ArrayEvent::WrongLifecycle(lifecycle) => {
+                let is_recorded = records.iter().any(|record| record.lifecycle == lifecycle);
+                assert!(is_recorded, "writer {key:?} was refused as {lifecycle}, which no record is");
+                self.is_fenced = true;
+            }
+            ArrayEvent::LifecycleChanged => {}
             ArrayEvent::Probed(_) | ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}
         }
         None

@@ -117,6 +117,9 @@ impl ArrayWorkload {
                 );
                 self.coverage.add(if result.is_ok() { "array_reads" } else { "refused_array_reads" }, 1);
             }
+            ArrayEvent::WrongLifecycle(_) | ArrayEvent::LifecycleChanged => {
+                panic!("{event:?} in a workload that changes no lifecycle")
+            }
             ArrayEvent::Probed(_) | ArrayEvent::Availability(_) | ArrayEvent::Members(_) => {}
         }
     }

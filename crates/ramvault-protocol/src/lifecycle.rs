@@ -1,0 +1,64 @@
+//! Whether an array serves signers. Every array of a volume carries the volume's lifecycle in its record.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ArrayId;
+
+/// The id of a volume's home array 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeId(pub ArrayId);
+
+/// Writes the first 8 bytes in hexadecimal.
+impl fmt::Display for VolumeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(&self.0.0[..8]))
+    }
+}
+
+/// Members grant an attach only if it names the lifecycle of their record, and a signer names `Active`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lifecycle {
+    /// Serves signers.
+    #[default]
+    Active,
+    /// Receives a copy, and serves no signer until `source` has retired.
+    Importing {
+        /// The volume that is being copied.
+        source: VolumeId,
+    },
+    /// Never serves a signer again.
+    Retired {
+        /// The only volume that a migration may activate with this volume's sectors.
+        successor: Option<VolumeId>,
+    },
+}
+
+impl Lifecycle {
+    pub(crate) fn is_retired(self) -> bool {
+        matches!(self, Self::Retired { .. })
+    }
+
+    /// Returns whether the next record may have the lifecycle `next`.
+    pub(crate) fn can_change_to(self, next: Self) -> bool {
+        matches!(
+            (self, next),
+            (Self::Active, Self::Importing { .. } | Self::Retired { .. })
+                | (Self::Importing { .. }, Self::Active)
+        )
+    }
+}
+
+impl fmt::Display for Lifecycle {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Active => formatter.write_str("active"),
+            Self::Importing { source } => write!(formatter, "importing from volume {source}"),
+            Self::Retired { successor: Some(successor) } => {
+                write!(formatter, "retired in favor of volume {successor}")
+            }
+            Self::Retired { successor: None } => formatter.write_str("retired"),
+        }
+    }
+}
