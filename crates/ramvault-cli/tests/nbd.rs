@@ -8,6 +8,9 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -21,6 +24,8 @@ const SIZE: usize = SECTOR_COUNT as usize * ramvault::SECTOR_BYTES;
 struct Export {
     server: Child,
     directory: tempfile::TempDir,
+    /// The server has logged that it holds a request.
+    is_holding: Arc<AtomicBool>,
 }
 
 impl Export {
@@ -32,8 +37,11 @@ impl Export {
         let log = BufReader::new(server.stderr.take().unwrap()).lines().map_while(Result::ok);
         let mut log = log.inspect(|line| eprintln!("nbd: {line}"));
         assert!(log.any(|line| line.starts_with("Serving")), "the server exited before it served");
-        std::thread::spawn(|| log.count());
-        Self { server, directory }
+        let is_holding = Arc::new(AtomicBool::new(false));
+        let flag = is_holding.clone();
+        let holds = log.filter(|line| line.contains("holding NBD requests"));
+        std::thread::spawn(move || holds.for_each(|_| flag.store(true, Ordering::Relaxed)));
+        Self { server, directory, is_holding }
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -162,6 +170,47 @@ fn a_lost_array_gives_io_errors_and_no_data() {
         let (succeeded, output) = export.run_qemu_io(&[command]);
         assert!(!succeeded && output.contains("failed: Input/output error"), "{command}: {output}");
     }
+}
+
+#[test]
+fn nbd_short_outage() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let export = Export::start(&cluster);
+    assert!(export.run_qemu_io(&["write -P 1 0 8k"]).0);
+    let pids: Vec<_> = (0..2).flat_map(|array| (0..6).map(move |slot| (array, slot))).collect();
+    let pids: Vec<_> = pids.into_iter().map(|(array, slot)| cluster.get_pid(array, slot)).collect();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    std::thread::scope(|scope| {
+        let export = &export;
+        let commands = ["write -P 2 0 4k", "write -P 3 4097 10", "read -P 0 1M 4k"];
+        let clients = commands.map(|command| scope.spawn(move || export.run_qemu_io(&[command])));
+        // Twice the library's `operation_timeout`, and more.
+        std::thread::sleep(Duration::from_secs(12));
+        pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+        for (succeeded, output) in clients.map(|client| client.join().unwrap()) {
+            assert!(succeeded, "{output}");
+        }
+    });
+    let (succeeded, output) =
+        export.run_qemu_io(&["read -P 2 0 4k", "read -P 1 4096 1", "read -P 3 4097 10"]);
+    assert!(succeeded, "{output}");
+}
+
+#[test]
+fn a_server_stops_during_an_outage() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let mut export = Export::start(&cluster);
+    let pids: Vec<_> = cluster.get_status().iter_members().filter_map(|member| member.pid).collect();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    let (succeeded, output) = std::thread::scope(|scope| {
+        let client = scope.spawn(|| export.run_qemu_io(&["write 0 4k"]));
+        support::wait_until("the write is held", || export.is_holding.load(Ordering::Relaxed));
+        send_signal(export.server.id(), Signal::TERM);
+        client.join().unwrap()
+    });
+    assert!(!succeeded && output.contains("after transport endpoint shutdown"), "{output}");
+    assert!(export.server.wait().unwrap().success());
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
 }
 
 #[test]

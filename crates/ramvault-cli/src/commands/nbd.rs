@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use ramvault::{Options, SparePolicy};
 use ramvault_host::{Cluster, Layout};
@@ -24,6 +25,10 @@ pub struct Arguments {
     /// The Unix socket to create, with mode 0600
     #[arg(long, value_name = "PATH")]
     socket: PathBuf,
+
+    /// How long to hold a request while the volume is unavailable, before answering EIO
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    timeout_seconds: u32,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -68,6 +73,7 @@ async fn export_volume(arguments: &Arguments, cluster: &Cluster) -> anyhow::Resu
     let volume = arguments.attach.attach(cluster, &credential, create_options(&cluster.get_layout())).await?;
     let size = indicatif::HumanBytes(volume.capacity() * ramvault::SECTOR_BYTES as u64);
     eprintln!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display());
-    nbd::serve(UnixListener::from_std(listener)?, volume.clone(), stop).await?;
+    let outage_timeout = Duration::from_secs(arguments.timeout_seconds.into());
+    nbd::serve(UnixListener::from_std(listener)?, volume.clone(), outage_timeout, stop).await?;
     Ok(volume.close().await?)
 }

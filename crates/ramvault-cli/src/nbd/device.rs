@@ -2,21 +2,28 @@
 
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use ramvault::{Error, SECTOR_BYTES, Volume};
+use ramvault::{Error, SECTOR_BYTES, UnknownCause, Volume};
 use tokio::sync::{Semaphore, SetOnce};
+
+use super::peer::Peer;
+use super::wire::ErrorCode;
+use super::write_order::WriteOrder;
 
 /// Sector operations open across all connections. It is below the library's own limit, so a burst waits
 /// here instead of being refused there.
 pub const MAX_OPEN_SECTORS: usize = 8192;
 /// Sector operations open for one request, so that a long trim leaves room for other requests.
 const MAX_REQUEST_SECTORS: usize = 2048;
-/// NBD has no error that asks for a retry, so an overloaded volume is retried for this long.
-const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(30);
-const OVERLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(5);
-/// An outage fails every request; the log gets one line per interval.
+/// An overload is no outage, so it is retried for this long even if `outage_timeout` is shorter.
+const MIN_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+/// The delay between attempts doubles from the first value to the second.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// An outage affects every request; the log gets one line per interval.
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the server needs from a volume. Tests substitute a store that stalls and refuses on demand.
@@ -76,18 +83,53 @@ impl SectorStore for Volume {
     }
 }
 
+/// Decides how long the sector operations of one request are retried.
+#[derive(Clone, Copy)]
+pub struct Origin<'a> {
+    pub peer: &'a Peer,
+    pub arrival_time: Instant,
+}
+
 /// The export that all connections share. Callers keep their ranges within `size`.
 pub struct Device<S> {
     store: S,
+    /// NBD has no error that asks for a retry, so a request is held for this long while the volume is unavailable.
+    outage_timeout: Duration,
     open_sectors: Semaphore,
+    write_order: WriteOrder,
     fenced: SetOnce<Error>,
-    last_logged: Mutex<Option<Instant>>,
+    stopping: SetOnce<()>,
+    /// The volume has refused an operation since the stop, so queued ones would each wait for their timeout.
+    is_abandoning: AtomicBool,
+    /// When a held request, and a failed one, was last logged.
+    log_times: Mutex<[Option<Instant>; 2]>,
 }
 
 impl<S: SectorStore> Device<S> {
-    pub fn new(store: S) -> Self {
-        let open_sectors = Semaphore::new(MAX_OPEN_SECTORS);
-        Self { store, open_sectors, fenced: SetOnce::new(), last_logged: Mutex::new(None) }
+    pub fn new(store: S, outage_timeout: Duration) -> Self {
+        Self {
+            store,
+            outage_timeout,
+            open_sectors: Semaphore::new(MAX_OPEN_SECTORS),
+            write_order: WriteOrder::default(),
+            fenced: SetOnce::new(),
+            stopping: SetOnce::new(),
+            is_abandoning: AtomicBool::new(false),
+            log_times: Mutex::default(),
+        }
+    }
+
+    /// Ends all retries, with `ESHUTDOWN`.
+    pub fn start_shutdown(&self) {
+        let _ = self.stopping.set(());
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stopping.initialized()
+    }
+
+    pub async fn wait_for_shutdown(&self) {
+        self.stopping.wait().await;
     }
 
     /// The size in bytes.
@@ -100,11 +142,16 @@ impl<S: SectorStore> Device<S> {
         self.fenced.wait().await.clone()
     }
 
-    pub async fn read_range(&self, offset: u64, mut output: &mut [u8]) -> Result<(), Error> {
+    pub async fn read_range(
+        &self,
+        origin: Origin<'_>,
+        offset: u64,
+        mut output: &mut [u8],
+    ) -> Result<(), ErrorCode> {
         run_concurrently(split_range(offset, output.len()).map(|(sector, range)| {
             let output = output.split_off_mut(..range.len()).expect("the ranges add up to the length");
             async move {
-                match self.run_operation(|| self.store.read_sector(sector)).await? {
+                match self.run_operation(origin, || self.store.read_sector(sector)).await? {
                     Some(data) => output.copy_from_slice(&data.as_ref()[range]),
                     None => output.fill(0),
                 }
@@ -114,53 +161,92 @@ impl<S: SectorStore> Device<S> {
         .await
     }
 
-    pub async fn write_range(&self, offset: u64, mut data: &[u8]) -> Result<(), Error> {
+    pub async fn write_range(
+        &self,
+        origin: Origin<'_>,
+        offset: u64,
+        mut data: &[u8],
+    ) -> Result<(), ErrorCode> {
         run_concurrently(split_range(offset, data.len()).map(|(sector, range)| {
             let data = data.split_off(..range.len()).expect("the ranges add up to the length");
-            self.run_operation(move || self.store.write_sector(sector, range.start, data))
+            async move {
+                let _guard = self.write_order.lock_range(sector, range.clone()).await;
+                self.run_operation(origin, || self.store.write_sector(sector, range.start, data)).await
+            }
         }))
         .await
     }
 
     /// Discards the whole sectors in a range, and writes zeros to its partial ones.
-    pub async fn zero_range(&self, offset: u64, length: usize) -> Result<(), Error> {
+    pub async fn zero_range(&self, origin: Origin<'_>, offset: u64, length: usize) -> Result<(), ErrorCode> {
         static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
         run_concurrently(split_range(offset, length).map(|(sector, range)| async move {
+            let _guard = self.write_order.lock_range(sector, range.clone()).await;
             if range.len() == SECTOR_BYTES {
-                self.run_operation(|| self.store.discard_sector(sector)).await
+                self.run_operation(origin, || self.store.discard_sector(sector)).await
             } else {
-                self.run_operation(|| self.store.write_sector(sector, range.start, &ZEROS[range.clone()]))
-                    .await
+                self.run_operation(origin, || {
+                    self.store.write_sector(sector, range.start, &ZEROS[range.clone()])
+                })
+                .await
             }
         }))
         .await
     }
 
-    /// Runs one sector operation, and repeats it while the volume is overloaded.
-    async fn run_operation<T, F>(&self, start_operation: impl Fn() -> F) -> Result<T, Error>
+    /// Runs one sector operation, and repeats it while the volume is overloaded or unavailable.
+    ///
+    /// A write with an unknown outcome is repeated too. The volume orders the repetition behind the first
+    /// attempt, and `write_order` keeps other writes to these bytes from coming between them.
+    async fn run_operation<T, F>(
+        &self,
+        origin: Origin<'_>,
+        start_operation: impl Fn() -> F,
+    ) -> Result<T, ErrorCode>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let _permit = self.open_sectors.acquire().await.expect("the semaphore is never closed");
-        let mut first_refusal = None;
-        loop {
-            match start_operation().await {
-                Err(Error::Overloaded { .. })
-                    if first_refusal.get_or_insert_with(Instant::now).elapsed() < OVERLOAD_TIMEOUT => {}
-                result => return result.inspect_err(|error| self.report_error(error)),
+        let mut retry_delay = MIN_RETRY_DELAY;
+        while !self.is_abandoning.load(Ordering::Relaxed) {
+            let error = match start_operation().await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            let timeout = match error {
+                Error::Overloaded { .. } => self.outage_timeout.max(MIN_OVERLOAD_TIMEOUT),
+                Error::Unavailable { .. } | Error::OutcomeUnknown { cause: UnknownCause::Timeout(_) } => {
+                    self.outage_timeout
+                }
+                _ => Duration::ZERO,
+            };
+            let is_final = origin.arrival_time.elapsed() >= timeout;
+            self.report_error(&error, is_final);
+            if is_final {
+                return Err(ErrorCode::Io);
             }
-            tokio::time::sleep(OVERLOAD_RETRY_INTERVAL).await;
+            tokio::time::sleep(retry_delay).await;
+            retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+            if self.is_stopping() {
+                self.is_abandoning.store(true, Ordering::Relaxed);
+            } else if origin.peer.has_hung_up() {
+                break;
+            }
         }
+        Err(ErrorCode::Shutdown)
     }
 
-    fn report_error(&self, error: &Error) {
+    fn report_error(&self, error: &Error, is_final: bool) {
         if error.is_fenced() {
             let _ = self.fenced.set(error.clone());
         }
-        let mut last_logged = self.last_logged.lock().expect("no holder panics");
-        if last_logged.is_none_or(|time| time.elapsed() >= LOG_INTERVAL) {
-            *last_logged = Some(Instant::now());
-            tracing::warn!(%error, "answering NBD requests with EIO");
+        let log_time = &mut self.log_times.lock().expect("no holder panics")[usize::from(is_final)];
+        if log_time.is_none_or(|time| time.elapsed() >= LOG_INTERVAL) {
+            *log_time = Some(Instant::now());
+            match is_final {
+                true => tracing::warn!(%error, "answering NBD requests with EIO"),
+                false => tracing::warn!(%error, "holding NBD requests"),
+            }
         }
     }
 }
@@ -179,8 +265,8 @@ fn split_range(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<u
 
 /// Runs up to `MAX_REQUEST_SECTORS` operations at a time, and stops at the first error.
 async fn run_concurrently(
-    mut operations: impl Iterator<Item = impl Future<Output = Result<(), Error>>>,
-) -> Result<(), Error> {
+    mut operations: impl Iterator<Item = impl Future<Output = Result<(), ErrorCode>>>,
+) -> Result<(), ErrorCode> {
     let Some(first) = operations.next() else { return Ok(()) };
     // A request within one sector needs none of the set's allocations.
     let Some(second) = operations.next() else { return first.await };

@@ -2,11 +2,13 @@
 
 mod device;
 mod handshake;
+mod peer;
 mod socket;
 #[cfg(test)]
 mod tests;
 mod transmission;
 mod wire;
+mod write_order;
 
 use std::io;
 use std::sync::Arc;
@@ -14,7 +16,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -32,10 +33,10 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 pub async fn serve<S: SectorStore>(
     listener: UnixListener,
     store: S,
+    outage_timeout: Duration,
     stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let device = Arc::new(Device::new(store));
-    let (stop_sender, stop_receiver) = watch::channel(());
+    let device = Arc::new(Device::new(store, outage_timeout));
     let mut connections = JoinSet::new();
     let mut stop = std::pin::pin!(stop);
     let result = loop {
@@ -50,7 +51,7 @@ pub async fn serve<S: SectorStore>(
                 tracing::warn!("refused an NBD connection: the limit is {MAX_CONNECTIONS}");
             }
             Ok((stream, _)) => {
-                let connection = serve_connection(stream, device.clone(), stop_receiver.clone());
+                let connection = serve_connection(stream, device.clone());
                 connections.spawn(async {
                     if let Err(error) = connection.await {
                         tracing::warn!(%error, "closed an NBD connection");
@@ -64,26 +65,23 @@ pub async fn serve<S: SectorStore>(
             }
         }
     };
-    drop((listener, stop_sender));
+    device.start_shutdown();
+    drop(listener);
     if timeout(DRAIN_TIMEOUT, connections.join_all()).await.is_err() {
         tracing::warn!("dropped NBD replies that were still unsent after {DRAIN_TIMEOUT:?}");
     }
     result
 }
 
-/// Runs both protocol phases. The server stops by dropping the sender of `stop`.
-async fn serve_connection<S: SectorStore>(
-    mut stream: UnixStream,
-    device: Arc<Device<S>>,
-    mut stop: watch::Receiver<()>,
-) -> io::Result<()> {
+/// Runs both protocol phases.
+async fn serve_connection<S: SectorStore>(mut stream: UnixStream, device: Arc<Device<S>>) -> io::Result<()> {
     let negotiation = timeout(HANDSHAKE_TIMEOUT, handshake::negotiate_export(&mut stream, device.size()));
     let outcome = tokio::select! {
         outcome = negotiation => outcome??,
-        _ = stop.changed() => return Ok(()),
+        () = device.wait_for_shutdown() => return Ok(()),
     };
     match outcome {
-        handshake::Outcome::Transmission => transmission::serve_requests(stream, device, stop).await,
+        handshake::Outcome::Transmission => transmission::serve_requests(stream, device).await,
         handshake::Outcome::Aborted => Ok(()),
     }
 }

@@ -1,6 +1,7 @@
 //! The server on a real socket, over a store in memory.
 
 mod client;
+mod outage;
 mod store;
 
 use std::os::unix::fs::PermissionsExt;
@@ -216,8 +217,8 @@ async fn a_stalled_volume_stops_the_server_from_reading() {
     let stall = server.store.pause_operations().await;
     let payload = vec![1; 1 << 20];
     let request_count = CONNECTION_BUDGET_BYTES >> 20;
-    for _ in 0..request_count {
-        client.send_request(command::WRITE, 0, 0, 1 << 20, &payload).await;
+    for index in 0..request_count {
+        client.send_request(command::WRITE, 0, u64::from(index) << 20, 1 << 20, &payload).await;
     }
     // Another connection still gets its requests in, but they queue for the volume.
     let mut other = server.connect().await;

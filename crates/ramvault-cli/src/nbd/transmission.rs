@@ -2,15 +2,17 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, StreamExt};
 use ramvault::SECTOR_BYTES;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::device::{Device, SectorStore};
+use super::device::{Device, Origin, SectorStore};
+use super::peer::Peer;
 use super::wire::{self, ErrorCode, MAX_PAYLOAD_BYTES, Request, command, command_flag};
 
 /// Payload that a connection may hold, from a request's header until its reply is sent. When it is used
@@ -22,6 +24,9 @@ const MIN_REQUEST_BYTES: u32 = SECTOR_BYTES as u32;
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
 /// A longer request runs in a task of its own, so that one connection can use several cores.
 const MAX_INLINE_BYTES: u32 = 64 << 10;
+/// How long a stopping server answers `ESHUTDOWN` to a client that has no open request and does not disconnect.
+const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(2);
+const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A request that has been received whole.
 struct OpenRequest {
@@ -42,11 +47,8 @@ struct Reply {
 ///
 /// Receiving, executing and sending share one task, so that a burst of completions costs one wakeup and
 /// one system call (journal/nbd.md). None of the three waits for another except through the budget.
-pub async fn serve_requests<S: SectorStore>(
-    stream: UnixStream,
-    device: Arc<Device<S>>,
-    mut stop: watch::Receiver<()>,
-) -> io::Result<()> {
+pub async fn serve_requests<S: SectorStore>(stream: UnixStream, device: Arc<Device<S>>) -> io::Result<()> {
+    let (device, peer) = (&device, &Arc::new(Peer::new(&stream)?));
     let (reader, writer) = stream.into_split();
     let budget = &Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES as usize));
     // The budget bounds this queue.
@@ -56,12 +58,12 @@ pub async fn serve_requests<S: SectorStore>(
         let reader = BufReader::with_capacity(STREAM_BUFFER_BYTES, reader);
         let mut received = Ok(());
         let requests = stream::try_unfold(reader, |mut reader| async move {
-            Ok(receive_request(&mut reader, size, budget).await?.map(|request| (request, reader)))
+            Ok(receive_request(&mut reader, size, budget, peer).await?.map(|request| (request, reader)))
         });
         requests
-            .take_until(stop.changed())
+            .take_until(wait_until_drained(device, budget))
             .filter_map(|request| std::future::ready(request.map_err(|error| received = Err(error)).ok()))
-            .for_each_concurrent(None, |request| answer_request(&device, request, &replies))
+            .for_each_concurrent(None, |request| answer_request(device, peer, request, &replies))
             .await;
         received
     };
@@ -69,11 +71,21 @@ pub async fn serve_requests<S: SectorStore>(
     received.and(sent)
 }
 
+/// Completes when the server stops, the grace period has passed, and no request holds any of `budget`.
+async fn wait_until_drained<S: SectorStore>(device: &Device<S>, budget: &Semaphore) {
+    device.wait_for_shutdown().await;
+    tokio::time::sleep(SHUTDOWN_GRACE_PERIOD).await;
+    while budget.available_permits() < CONNECTION_BUDGET_BYTES as usize {
+        tokio::time::sleep(SHUTDOWN_POLL_INTERVAL).await;
+    }
+}
+
 /// Returns `None` once the client has disconnected.
 async fn receive_request(
     reader: &mut BufReader<OwnedReadHalf>,
     size: u64,
     budget: &Arc<Semaphore>,
+    peer: &Peer,
 ) -> io::Result<Option<OpenRequest>> {
     if reader.fill_buf().await?.is_empty() {
         return Ok(None);
@@ -84,8 +96,13 @@ async fn receive_request(
     }
     let validation = validate_request(&request, size);
     let held_bytes = if validation.is_ok() && has_data(&request) { request.length } else { 0 };
-    let budget = budget.clone().acquire_many_owned(held_bytes.max(MIN_REQUEST_BYTES)).await;
-    let budget = budget.expect("the budget is never closed");
+    let budget_bytes = held_bytes.max(MIN_REQUEST_BYTES);
+    let is_delayed = budget.available_permits() < budget_bytes as usize;
+    let budget = budget.clone().acquire_many_owned(budget_bytes).await.expect("the budget is never closed");
+    // The wait can last as long as an outage, and a write from before it must not follow newer ones.
+    if is_delayed && peer.has_hung_up() {
+        return Ok(None);
+    }
 
     let mut payload = validation.map(|()| Vec::new());
     match (request.command, &mut payload) {
@@ -98,16 +115,18 @@ async fn receive_request(
 
 async fn answer_request<S: SectorStore>(
     device: &Arc<Device<S>>,
+    peer: &Arc<Peer>,
     OpenRequest { request, payload, budget }: OpenRequest,
     replies: &mpsc::UnboundedSender<Reply>,
 ) {
     let result = match payload {
+        _ if device.is_stopping() => Err(ErrorCode::Shutdown),
         Ok(payload) if request.length > MAX_INLINE_BYTES => {
-            let device = device.clone();
-            let task = tokio::spawn(async move { execute_request(&device, request, payload).await });
+            let (device, peer) = (device.clone(), peer.clone());
+            let task = tokio::spawn(async move { execute_request(&device, &peer, request, payload).await });
             task.await.unwrap_or(Err(ErrorCode::Io))
         }
-        Ok(payload) => execute_request(device, request, payload).await,
+        Ok(payload) => execute_request(device, peer, request, payload).await,
         Err(code) => Err(code),
     };
     // This fails only if the connection is broken.
@@ -138,20 +157,22 @@ fn validate_request(request: &Request, size: u64) -> Result<(), ErrorCode> {
 /// Runs a valid request. Returns the data of a read.
 async fn execute_request<S: SectorStore>(
     device: &Device<S>,
+    peer: &Peer,
     request: Request,
     payload: Vec<u8>,
 ) -> Result<Vec<u8>, ErrorCode> {
     let Request { offset, length, .. } = request;
+    let origin = Origin { peer, arrival_time: Instant::now() };
     let mut output = vec![0; if request.command == command::READ { length as usize } else { 0 }];
     let result = match request.command {
-        command::READ => device.read_range(offset, &mut output).await,
-        command::WRITE => device.write_range(offset, &payload).await,
+        command::READ => device.read_range(origin, offset, &mut output).await,
+        command::WRITE => device.write_range(origin, offset, &payload).await,
         // Enclaves reserve memory for every sector, so a discarded one still satisfies `NO_HOLE`.
-        command::TRIM | command::WRITE_ZEROES => device.zero_range(offset, length as usize).await,
+        command::TRIM | command::WRITE_ZEROES => device.zero_range(origin, offset, length as usize).await,
         // A flush: every write that was answered is already committed.
         _ => Ok(()),
     };
-    result.map(|()| output).map_err(|_| ErrorCode::Io)
+    result.map(|()| output)
 }
 
 async fn send_replies(writer: OwnedWriteHalf, mut replies: mpsc::UnboundedReceiver<Reply>) -> io::Result<()> {

@@ -71,6 +71,7 @@ pub enum ErrorCode {
     Io = 5,
     Invalid = 22,
     NoSpace = 28,
+    Shutdown = 108,
 }
 
 /// The header of a request. A write's `length` bytes follow it.

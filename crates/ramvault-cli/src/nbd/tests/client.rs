@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
@@ -21,12 +22,16 @@ pub struct TestServer {
 
 impl TestServer {
     pub fn start() -> Self {
+        Self::start_with(Duration::from_secs(600))
+    }
+
+    pub fn start_with(outage_timeout: Duration) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("socket");
         let (listener, socket_file) = bind_private_socket(&path).unwrap();
         let store = Arc::new(MemoryStore::default());
         let (stop, stopped) = oneshot::channel();
-        let server = serve(UnixListener::from_std(listener).unwrap(), store.clone(), async {
+        let server = serve(UnixListener::from_std(listener).unwrap(), store.clone(), outage_timeout, async {
             let _ = stopped.await;
         });
         let task = tokio::spawn(async move {

@@ -16,6 +16,8 @@ pub struct MemoryStore {
     pub started_count: AtomicUsize,
     sectors: Mutex<HashMap<u64, Vec<u8>>>,
     refusals: Mutex<VecDeque<Error>>,
+    /// The error of every operation.
+    outage: Mutex<Option<Error>>,
     stall: Arc<RwLock<()>>,
 }
 
@@ -23,6 +25,10 @@ impl MemoryStore {
     /// Makes each of the next operations fail with one of `errors`.
     pub fn refuse_next(&self, errors: impl IntoIterator<Item = Error>) {
         self.refusals.lock().unwrap().extend(errors);
+    }
+
+    pub fn set_outage(&self, error: Option<Error>) {
+        *self.outage.lock().unwrap() = error;
     }
 
     /// Keeps operations from finishing until the guard is dropped.
@@ -33,7 +39,8 @@ impl MemoryStore {
     async fn start_operation(&self) -> Result<(), Error> {
         self.started_count.fetch_add(1, Ordering::SeqCst);
         drop(self.stall.read().await);
-        self.refusals.lock().unwrap().pop_front().map_or(Ok(()), Err)
+        let refusal = self.refusals.lock().unwrap().pop_front();
+        refusal.or_else(|| self.outage.lock().unwrap().clone()).map_or(Ok(()), Err)
     }
 }
 

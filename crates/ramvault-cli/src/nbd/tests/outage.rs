@@ -1,0 +1,115 @@
+//! Requests during an outage, and when the server stops.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use ramvault::{ArrayName, Error, MemberStates, UnavailableCause, UnknownCause};
+use tokio::time::{sleep, timeout};
+
+use super::client::TestServer;
+use super::{OBSERVATION_PERIOD, wait_until};
+use crate::nbd::wire::{ErrorCode, MAX_PAYLOAD_BYTES, command};
+
+fn create_cause() -> UnavailableCause {
+    let (timeout, members) = (Duration::from_secs(5), MemberStates::default());
+    UnavailableCause::Timeout { array: ArrayName::Cache, timeout, members }
+}
+
+fn create_unavailable() -> Error {
+    Error::Unavailable { cause: create_cause(), connection_failures: Default::default() }
+}
+
+fn create_unknown_outcome() -> Error {
+    Error::OutcomeUnknown { cause: UnknownCause::Timeout(create_cause()) }
+}
+
+async fn wait_for_attempts(server: &TestServer, attempt_count: usize) {
+    wait_until(|| server.store.started_count.load(Ordering::SeqCst) >= attempt_count).await;
+}
+
+#[tokio::test]
+async fn every_command_outlasts_an_outage() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    let refuse_twice = || server.store.refuse_next([create_unknown_outcome(), create_unavailable()]);
+    refuse_twice();
+    client.write(0, &[7; 8192]).await.unwrap();
+    refuse_twice();
+    client.call(command::TRIM, 0, 0, 4096, &[]).await.unwrap();
+    refuse_twice();
+    client.call(command::WRITE_ZEROES, 0, 4097, 1, &[]).await.unwrap();
+    refuse_twice();
+    assert_eq!(client.read(4095, 4).await.unwrap(), [0, 7, 0, 7]);
+}
+
+#[tokio::test]
+async fn a_request_fails_after_the_timeout() {
+    let server = TestServer::start_with(Duration::from_millis(50));
+    let mut client = server.connect().await;
+    server.store.set_outage(Some(create_unavailable()));
+    assert_eq!(client.read(0, 1).await, Err(ErrorCode::Io as u32));
+    server.store.set_outage(None);
+    assert_eq!(client.read(0, 1).await.unwrap(), [0]);
+}
+
+#[tokio::test]
+async fn a_permanent_error_is_not_retried() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    let writer_failure = Error::OutcomeUnknown { cause: UnknownCause::WriterFailed };
+    for error in [Error::Lost { cause: create_cause() }, Error::Closed, writer_failure] {
+        server.store.refuse_next([error]);
+        assert_eq!(client.write(0, &[1]).await, Err(ErrorCode::Io as u32));
+    }
+    assert_eq!(server.store.started_count.load(Ordering::SeqCst), 3);
+}
+
+#[tokio::test]
+async fn a_retried_write_does_not_overwrite_a_later_one() {
+    let server = TestServer::start();
+    let (mut first, mut second) = (server.connect().await, server.connect().await);
+    server.store.set_outage(Some(create_unknown_outcome()));
+    first.send_request(command::WRITE, 0, 0, 3, &[1; 3]).await;
+    // By now the first write sleeps far longer between attempts than the second takes.
+    wait_for_attempts(&server, 7).await;
+    server.store.set_outage(None);
+    second.write(1, &[2]).await.unwrap();
+    assert_eq!(first.receive_reply().await, (0, 1));
+    assert_eq!(second.read(0, 3).await.unwrap(), [1, 2, 1]);
+}
+
+#[tokio::test]
+async fn the_held_and_unread_writes_of_a_client_that_hung_up_are_dropped() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    server.store.set_outage(Some(create_unavailable()));
+    // The read takes the rest of the connection's budget, so the second write stays in the socket.
+    client.send_request(command::WRITE, 0, 0, 1, &[1]).await;
+    client.send_request(command::READ, 0, 0, MAX_PAYLOAD_BYTES - 4096, &[]).await;
+    client.send_request(command::WRITE, 0, 1, 1, &[1]).await;
+    wait_for_attempts(&server, 2).await;
+    drop(client);
+    let mut successor = server.connect().await;
+    successor.send_request(command::WRITE, 0, 0, 1, &[2]).await;
+    sleep(OBSERVATION_PERIOD).await;
+    server.store.set_outage(None);
+    assert_eq!(successor.receive_reply().await, (0, 1));
+    sleep(2 * OBSERVATION_PERIOD).await;
+    assert_eq!(successor.read(0, 2).await.unwrap(), [2, 0]);
+}
+
+#[tokio::test]
+async fn a_stopping_server_answers_held_and_new_requests_with_eshutdown() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    server.store.set_outage(Some(create_unavailable()));
+    client.send_request(command::WRITE, 0, 0, 1, &[1]).await;
+    assert!(timeout(OBSERVATION_PERIOD, client.receive_reply()).await.is_err());
+    server.stop.send(()).unwrap();
+    assert_eq!(client.receive_reply().await, (ErrorCode::Shutdown as u32, 1));
+    server.store.set_outage(None);
+    assert_eq!(client.write(0, &[1]).await, Err(ErrorCode::Shutdown as u32));
+    assert_eq!(client.read(0, 1).await, Err(ErrorCode::Shutdown as u32));
+    client.expect_closed().await;
+    server.task.await.unwrap().unwrap();
+}

@@ -1,0 +1,59 @@
+//! Keeps overlapping writes in their order of arrival, so that a retry cannot overwrite a later write.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use tokio::sync::SetOnce;
+
+struct OpenWrite {
+    range: Range<usize>,
+    completion: SetOnce<()>,
+}
+
+/// The open writes of each sector, oldest first. The connections' budgets bound their number.
+#[derive(Default)]
+pub struct WriteOrder(Mutex<HashMap<u64, Vec<Arc<OpenWrite>>>>);
+
+/// Blocks later writes to the same bytes until it is dropped.
+pub struct WriteGuard<'a> {
+    order: &'a WriteOrder,
+    sector: u64,
+    write: Arc<OpenWrite>,
+}
+
+impl WriteOrder {
+    /// Waits for every earlier write that overlaps `range` of `sector`. Writes to other bytes stay concurrent.
+    pub async fn lock_range(&self, sector: u64, range: Range<usize>) -> WriteGuard<'_> {
+        let write = Arc::new(OpenWrite { range, completion: SetOnce::new() });
+        self.0.lock().expect("no holder panics").entry(sector).or_default().push(write.clone());
+        let guard = WriteGuard { order: self, sector, write };
+        // The predecessor may have been cancelled before its own predecessor finished, so search again.
+        while let Some(predecessor) = guard.find_predecessor() {
+            predecessor.completion.wait().await;
+        }
+        guard
+    }
+}
+
+impl WriteGuard<'_> {
+    fn find_predecessor(&self) -> Option<Arc<OpenWrite>> {
+        let sectors = self.order.0.lock().expect("no holder panics");
+        let earlier = sectors[&self.sector].iter().take_while(|write| !Arc::ptr_eq(write, &self.write));
+        let Range { start, end } = self.write.range;
+        earlier.filter(|write| write.range.start < end && start < write.range.end).last().cloned()
+    }
+}
+
+impl Drop for WriteGuard<'_> {
+    fn drop(&mut self) {
+        let mut sectors = self.order.0.lock().expect("no holder panics");
+        let writes = sectors.get_mut(&self.sector).expect("a guard's write is listed");
+        writes.retain(|write| !Arc::ptr_eq(write, &self.write));
+        if writes.is_empty() {
+            sectors.remove(&self.sector);
+        }
+        drop(sectors);
+        let _ = self.write.completion.set(());
+    }
+}
