@@ -13,7 +13,8 @@ use serde::de::DeserializeOwned;
 
 use super::{Cluster, HostSet};
 use crate::control::{
-    Access, ChannelError, Claim, Digest, KeyChain, KeySet, PublicKey, Request, get_requester, query_hosts,
+    Access, ChannelError, Claim, Digest, KeyChain, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey, Request,
+    get_requester, query_hosts,
 };
 use crate::files::{remove_path, save_json, try_lock_file};
 use crate::keys::PendingRotation;
@@ -23,8 +24,6 @@ use crate::{ClusterDirectory, KeyKind, Layout};
 const ROTATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each further attempt follows a layout that another command signed with the old key meanwhile.
 const MAX_ENDORSEMENT_COUNT: usize = 4;
-/// Keeps a whole key chain within the limit of an unauthenticated message.
-const MAX_ENDORSED_DIGEST_COUNT: usize = 6;
 
 pub struct RotationReport {
     pub generation: u64,

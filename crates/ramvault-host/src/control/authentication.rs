@@ -92,11 +92,12 @@ impl HostConnection {
         Ok(Self { channel, key_generation: Some(hello.key_generation) })
     }
 
-    /// Sends the request, and returns the channel for its response. `timeout` covers both.
+    /// Signs the request with a key that has `access`, and returns the channel for its response. `timeout` covers both.
     pub fn send_envelope(
         self,
         envelope: &Envelope,
         keyring: &Keyring,
+        access: Access,
         timeout: Duration,
     ) -> Result<ControlChannel> {
         let Self { mut channel, key_generation } = self;
@@ -105,7 +106,7 @@ impl HostConnection {
         match key_generation {
             None => ensure!(envelope.request.is_in_protocol_1(), ChannelError::OldHost),
             Some(key_generation) => {
-                let key = keyring.select_key(envelope.request.get_access())?;
+                let key = keyring.select_key(access)?;
                 let (requester, envelope_digest) = (get_requester(), Digest::compute(&bytes));
                 let fields = encode_request_fields(channel.handshake_hash(), envelope_digest, &requester);
                 channel.send_json(&CallerHello {
@@ -140,15 +141,7 @@ pub(crate) fn accept_request(
     let result = match protocol {
         Protocol::Preshared => receive_preshared_request(&mut channel, keyring),
         Protocol::Signed { known_generation } => {
-            let fields = [channel.handshake_hash(), host_name.as_bytes()].concat();
-            let platform_key = keyring.select_key(Access::Peer).ok();
-            let keys = platform_key.iter().chain(keyring.get_preshared_key());
-            channel.send_json(&HostHello {
-                host_name: host_name.to_owned(),
-                key_generation: keyring.get_current_keys().generation,
-                key_sets: keyring.get_key_sets_after(known_generation),
-                signatures: keys.map(|key| key.sign_bytes(ControlStatement::Host, &fields)).collect(),
-            })?;
+            send_host_hello(&mut channel, host_name, keyring, known_generation)?;
             receive_signed_request(&mut channel, keyring)
         }
     };
@@ -156,6 +149,23 @@ pub(crate) fn accept_request(
         channel.send_json(&Err::<(), _>(error.to_string())).ok();
     }
     result.map(|(caller, envelope)| (channel, caller, envelope))
+}
+
+pub(super) fn send_host_hello(
+    channel: &mut ControlChannel,
+    host_name: &str,
+    keyring: &Keyring,
+    known_generation: u64,
+) -> Result<(), ChannelError> {
+    let fields = [channel.handshake_hash(), host_name.as_bytes()].concat();
+    let platform_key = keyring.select_key(Access::Peer).ok();
+    let keys = platform_key.iter().chain(keyring.get_preshared_key());
+    channel.send_json(&HostHello {
+        host_name: host_name.to_owned(),
+        key_generation: keyring.get_current_keys().generation,
+        key_sets: keyring.get_key_sets_after(known_generation),
+        signatures: keys.map(|key| key.sign_bytes(ControlStatement::Host, &fields)).collect(),
+    })
 }
 
 fn receive_preshared_request(

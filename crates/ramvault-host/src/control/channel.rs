@@ -230,6 +230,28 @@ impl ControlChannel {
     }
 }
 
+#[cfg(test)]
+impl ControlChannel {
+    /// Acts as a command or a host that knows only protocol 1.
+    pub(super) fn run_preshared_handshake(
+        stream: TcpStream,
+        key: &ramvault_channel::ControlKey,
+        is_initiator: bool,
+    ) -> Result<Self, ChannelError> {
+        let mut stream = DeadlineStream::new(stream, Instant::now() + super::REQUEST_TIMEOUT)?;
+        let builder = create_preshared_builder(key.expose_bytes())?;
+        let mut state = if is_initiator { builder.build_initiator()? } else { builder.build_responder()? };
+        while !state.is_handshake_finished() {
+            if state.is_my_turn() {
+                stream.write_handshake(&mut state, &[])?;
+            } else {
+                read_handshake(&mut state, &stream.read_frame()?)?;
+            }
+        }
+        Self::new(stream, state)
+    }
+}
+
 fn create_preshared_builder(key: &[u8; 32]) -> Result<snow::Builder<'_>, snow::Error> {
     snow::Builder::new(PRESHARED_PATTERN.parse()?).prologue(PRESHARED_PROLOGUE)?.psk(0, key)
 }

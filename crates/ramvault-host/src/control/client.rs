@@ -52,8 +52,9 @@ impl HostClient {
     ) -> Result<T> {
         let exchange = || -> Result<T> {
             let connection = self.connect_to_any(self.host.resolve_public_addresses()?)?;
+            let access = request.get_access();
             let envelope = Envelope { host_name: self.host.name.clone(), volume_id: self.volume_id, request };
-            finish(&mut connection.send_envelope(&envelope, &self.keyring, REQUEST_TIMEOUT)?)
+            finish(&mut connection.send_envelope(&envelope, &self.keyring, access, REQUEST_TIMEOUT)?)
         };
         exchange().with_context(|| self.describe_host())
     }

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// Older key sets are dropped. A host that misses more rotations needs a new `control.pub`.
 pub(crate) const MAX_KEY_SET_COUNT: usize = 256;
+/// Keeps a whole key chain within the limit of an unauthenticated message.
+pub(crate) const MAX_ENDORSED_DIGEST_COUNT: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);

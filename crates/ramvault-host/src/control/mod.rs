@@ -6,6 +6,8 @@ mod channel;
 mod client;
 mod key_chain;
 mod keyring;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -14,7 +16,7 @@ use std::time::Duration;
 pub(crate) use authentication::{Caller, accept_request, get_requester};
 pub(crate) use channel::{ChannelError, ControlChannel};
 pub(crate) use client::{HostClient, query_hosts};
-pub(crate) use key_chain::{Digest, KeyChain, KeySet, PublicKey};
+pub(crate) use key_chain::{Digest, KeyChain, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey};
 pub use keyring::ValueSignature;
 pub(crate) use keyring::{Claim, Keyring};
 use ramvault_channel::{Evidence, Measurement, MinReleaseOrder, ReleaseCertificate};

@@ -1,0 +1,325 @@
+//! Both ends of a control connection, with keys from `keygen`.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use ramvault_channel::ControlKey;
+use tempfile::TempDir;
+
+use super::authentication::{HostConnection, MAX_HELLO_BYTES};
+use super::key_chain::MAX_KEY_SET_COUNT;
+use super::*;
+use crate::{ClusterDirectory, Deployment, KeyKind, LOCAL_HOST_NAME};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+type Server = JoinHandle<Result<(Caller, Envelope, Vec<u8>), ChannelError>>;
+
+struct Fixture {
+    operator: Arc<Keyring>,
+    host: Arc<Keyring>,
+    root: TempDir,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let root = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(root.path());
+        KeyKind::ALL.iter().for_each(|&kind| assert!(directory.generate_key(kind).unwrap()));
+        let operator = Keyring::load_for_operator(&directory).unwrap();
+        let host = load_host(&copy_keys(&root, "host", &["platform.key", "control.pub"]));
+        Self { operator, host, root }
+    }
+
+    /// Serves one request. The third result is the message that follows `InstallBuild`.
+    fn start_server(&self) -> (SocketAddr, Server) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let (address, keyring) = (listener.local_addr().unwrap(), self.host.clone());
+        let serve = move || {
+            let (mut channel, caller, envelope) =
+                accept_request(listener.accept()?.0, LOCAL_HOST_NAME, &keyring)?;
+            let has_payload = matches!(envelope.request, Request::InstallBuild);
+            let payload = if has_payload { channel.receive_bytes()? } else { Vec::new() };
+            channel.send_json(&Ok::<(), String>(()))?;
+            Ok((caller, envelope, payload))
+        };
+        (address, thread::spawn(serve))
+    }
+
+    /// Returns the successor of the host's keys that `signer` makes, with its secret.
+    fn create_key_set(&self, signer: &ControlKey) -> (KeySet, ControlKey) {
+        let (current, key) = (self.host.get_current_keys(), ControlKey::generate());
+        let key_set = KeySet {
+            generation: current.generation + 1,
+            control_key: PublicKey::from_secret(&key),
+            ..current
+        };
+        (key_set.sign_with(signer), key)
+    }
+
+    fn get_control_key(&self) -> ControlKey {
+        self.operator.select_key(Access::Change).unwrap()
+    }
+}
+
+fn copy_keys(root: &TempDir, name: &str, files: &[&str]) -> ClusterDirectory {
+    let keys_path = root.path().join(name).join("keys");
+    std::fs::create_dir_all(&keys_path).unwrap();
+    for file in files {
+        std::fs::copy(root.path().join("keys").join(file), keys_path.join(file)).unwrap();
+    }
+    ClusterDirectory::new(root.path().join(name))
+}
+
+fn load_host(directory: &ClusterDirectory) -> Arc<Keyring> {
+    Keyring::load_for_host(directory, LOCAL_HOST_NAME).unwrap()
+}
+
+fn create_client(address: SocketAddr, keyring: &Arc<Keyring>) -> HostClient {
+    let host = Deployment::new_local(address, address).hosts.remove(0);
+    HostClient { host, keyring: keyring.clone(), volume_id: None }
+}
+
+#[test]
+fn a_message_of_many_frames_arrives_intact_and_names_its_sender() {
+    let fixture = Fixture::new();
+    let (address, server) = fixture.start_server();
+    let message: Vec<u8> = (0..200_000u32).map(|index| (index % 251) as u8).collect();
+    create_client(address, &fixture.operator).upload_build(&message).unwrap();
+    let (caller, _, payload) = server.join().unwrap().unwrap();
+    assert_eq!(payload, message);
+    assert_eq!(caller.requester, get_requester());
+    assert_eq!(caller.key_fingerprint, fixture.host.get_current_keys().control_key.get_fingerprint());
+}
+
+#[test]
+fn a_wrong_key_fails_on_both_sides() {
+    let (fixture, other) = (Fixture::new(), Fixture::new());
+    // The other cluster's operator does not accept the host.
+    let (address, server) = fixture.start_server();
+    let error = create_client(address, &other.operator).send_request::<()>(Request::EraseVolume).unwrap_err();
+    assert!(matches!(error.downcast_ref(), Some(ChannelError::Handshake)), "{error:#}");
+    assert!(server.join().unwrap().is_err());
+
+    // With the right platform key it does, and the host refuses it.
+    std::fs::copy(fixture.root.path().join("keys/platform.pub"), other.root.path().join("keys/platform.pub"))
+        .unwrap();
+    let keyring = Keyring::load_for_operator(&ClusterDirectory::new(other.root.path())).unwrap();
+    let (address, server) = fixture.start_server();
+    create_client(address, &keyring).send_request::<()>(Request::EraseVolume).unwrap_err();
+    assert!(matches!(server.join().unwrap(), Err(ChannelError::Unauthorized { .. })));
+}
+
+#[test]
+fn the_status_key_and_a_hosts_keys_read_but_change_nothing() {
+    let fixture = Fixture::new();
+    let monitor = Keyring::load_for_operator(&copy_keys(&fixture.root, "monitor", &["status.key"])).unwrap();
+    for keyring in [&monitor, &fixture.host] {
+        let (address, server) = fixture.start_server();
+        create_client(address, keyring)
+            .send_request::<()>(Request::GetLayout { known_generation: 0 })
+            .unwrap();
+        server.join().unwrap().unwrap();
+
+        // This skips the caller's own check of its key.
+        let (address, server) = fixture.start_server();
+        let connection = HostConnection::connect(address, LOCAL_HOST_NAME, keyring, TIMEOUT).unwrap();
+        let envelope =
+            Envelope { host_name: LOCAL_HOST_NAME.into(), volume_id: None, request: Request::EraseVolume };
+        let _channel = connection.send_envelope(&envelope, keyring, Access::Read, TIMEOUT).unwrap();
+        let result = server.join().unwrap();
+        assert!(matches!(result, Err(ChannelError::Unauthorized { reason: "the key is read-only", .. })));
+    }
+}
+
+#[test]
+fn a_recorded_connection_cannot_be_replayed() {
+    let fixture = Fixture::new();
+    let (server_address, server) = fixture.start_server();
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let relay_address = relay.local_addr().unwrap();
+    let recorder = thread::spawn(move || {
+        let (client, server) = (relay.accept().unwrap().0, TcpStream::connect(server_address).unwrap());
+        let (mut recording, mut buffer) = (Vec::new(), [0; 1024]);
+        thread::scope(|scope| {
+            scope.spawn(|| io::copy(&mut &server, &mut &client));
+            while let Ok(length @ 1..) = (&client).read(&mut buffer) {
+                recording.extend_from_slice(&buffer[..length]);
+                (&server).write_all(&buffer[..length]).unwrap();
+            }
+        });
+        recording
+    });
+    create_client(relay_address, &fixture.operator).send_request::<()>(Request::EraseVolume).unwrap();
+    server.join().unwrap().unwrap();
+
+    let (server_address, server) = fixture.start_server();
+    let mut stream = TcpStream::connect(server_address).unwrap();
+    stream.write_all(&recorder.join().unwrap()).unwrap();
+    stream.shutdown(Shutdown::Write).ok();
+    assert!(matches!(server.join().unwrap(), Err(ChannelError::Handshake)));
+}
+
+#[test]
+fn a_host_cannot_forward_a_signed_request() {
+    let fixture = Fixture::new();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = create_client(listener.local_addr().unwrap(), &fixture.operator);
+    let operator = thread::spawn(move || client.send_request::<()>(Request::EraseVolume));
+    let (mut inbound, _) = ControlChannel::accept(listener.accept().unwrap().0, None, TIMEOUT).unwrap();
+    super::authentication::send_host_hello(&mut inbound, LOCAL_HOST_NAME, &fixture.host, 0).unwrap();
+
+    let (address, server) = fixture.start_server();
+    let (mut outbound, _) = ControlChannel::connect(address, None, 0, TIMEOUT).unwrap();
+    outbound.send_bytes(&inbound.receive_bytes().unwrap()).unwrap();
+    outbound.send_bytes(&inbound.receive_bytes().unwrap()).ok();
+    let result = server.join().unwrap();
+    assert!(matches!(
+        result,
+        Err(ChannelError::Unauthorized { reason: "the signature is not for this connection", .. })
+    ));
+    drop(inbound);
+    operator.join().unwrap().unwrap_err();
+}
+
+#[test]
+fn an_unauthenticated_message_is_bounded_and_fits_the_longest_key_chain() {
+    let fixture = Fixture::new();
+    let (address, server) = fixture.start_server();
+    let (mut channel, _) = ControlChannel::connect(address, None, 0, TIMEOUT).unwrap();
+    channel.send_bytes(&vec![b' '; MAX_HELLO_BYTES + 1]).ok();
+    assert!(matches!(server.join().unwrap(), Err(ChannelError::TooLarge { max_bytes: MAX_HELLO_BYTES })));
+
+    let (mut chain, mut key) = (fixture.host.get_chain(), fixture.get_control_key());
+    for generation in 1..=MAX_KEY_SET_COUNT as u64 + 1 {
+        let next_key = ControlKey::generate();
+        let key_set = KeySet {
+            generation,
+            control_key: PublicKey::from_secret(&next_key),
+            endorsed_digests: vec![Digest([0; 32]); MAX_ENDORSED_DIGEST_COUNT],
+            author: "x".repeat(128),
+            ..chain.get_current().clone()
+        };
+        assert!(chain.append_successors(&[key_set.sign_with(&std::mem::replace(&mut key, next_key))]));
+    }
+    assert_eq!(chain.key_sets().len(), MAX_KEY_SET_COUNT);
+    assert!(serde_json::to_vec(&chain).unwrap().len() + 1024 < MAX_HELLO_BYTES);
+}
+
+#[test]
+fn a_silent_host_times_out() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let result = ControlChannel::connect(listener.local_addr().unwrap(), None, 0, Duration::from_millis(50));
+    assert!(matches!(result, Err(ChannelError::Timeout)));
+}
+
+#[test]
+fn silent_closed_and_foreign_addresses_do_not_hide_the_host() {
+    let (fixture, other) = (Fixture::new(), Fixture::new());
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let closed = crate::PortReservation::reserve_address("127.0.0.1:0".parse().unwrap()).unwrap();
+    let ((foreign_address, _foreign_server), (address, _server)) =
+        (other.start_server(), fixture.start_server());
+    let client = create_client(address, &fixture.operator);
+    client
+        .connect_to_any(vec![silent.local_addr().unwrap(), closed.address(), foreign_address, address])
+        .unwrap();
+    let error = client.connect_to_any(vec![closed.address(); 2]).err().unwrap();
+    assert!(error.to_string().contains(&closed.address().to_string()), "{error}");
+}
+
+#[test]
+fn a_retired_key_can_neither_fork_the_chain_nor_sign_a_value() {
+    let fixture = Fixture::new();
+    let old_key = fixture.get_control_key();
+    let [endorsed, other] =
+        ["endorsed", "other"].map(|text| (text.to_owned(), fixture.operator.sign_value(&text).unwrap()));
+    let verify = |value: &String, signature| fixture.host.get_chain().verify_value(value, signature);
+    verify(&other.0, Some(&other.1)).unwrap();
+    verify(&other.0, Some(&endorsed.1)).unwrap_err();
+    verify(&other.0, None).unwrap_err();
+
+    let ((key_set, _), (fork, fork_key)) =
+        (fixture.create_key_set(&old_key), fixture.create_key_set(&old_key));
+    let key_set =
+        KeySet { endorsed_digests: vec![Digest::compute(b"\"endorsed\"")], ..key_set }.sign_with(&old_key);
+    fixture.host.append_key_sets(std::slice::from_ref(&key_set));
+    for signer in [&old_key, &fork_key] {
+        fixture.host.append_key_sets(&[fork.clone(), fixture.create_key_set(signer).0]);
+    }
+    assert_eq!(fixture.host.get_current_keys(), key_set);
+    verify(&endorsed.0, Some(&endorsed.1)).unwrap();
+    verify(&other.0, Some(&endorsed.1)).unwrap_err();
+    verify(&other.0, Some(&other.1)).unwrap_err();
+}
+
+#[test]
+fn a_host_commits_only_its_highest_claim_and_remembers_it() {
+    let fixture = Fixture::new();
+    let [first, second] = [(); 2].map(|()| fixture.create_key_set(&fixture.get_control_key()).0);
+    fixture.host.commit_rotation(&first).unwrap_err();
+    assert!(!fixture.host.claim_rotation(&first, 1).unwrap().is_contested);
+    assert!(!fixture.host.claim_rotation(&first, 2).unwrap().is_contested);
+    assert!(fixture.host.claim_rotation(&second, 3).unwrap().is_contested);
+
+    let directory = ClusterDirectory::new(fixture.root.path().join("host"));
+    let restarted = load_host(&directory);
+    restarted.claim_rotation(&first, 2).unwrap_err();
+    restarted.commit_rotation(&first).unwrap_err();
+    assert!(restarted.claim_rotation(&second, 4).unwrap().is_contested);
+    restarted.commit_rotation(&second).unwrap();
+    restarted.claim_rotation(&first, 5).unwrap_err();
+    assert_eq!(load_host(&directory).get_current_keys(), second, "control.pub is older than the rotation");
+}
+
+#[test]
+fn a_new_public_key_file_replaces_a_lost_key() {
+    let (fixture, other) = (Fixture::new(), Fixture::new());
+    fixture.host.append_key_sets(&[fixture.create_key_set(&fixture.get_control_key()).0]);
+    let directory = ClusterDirectory::new(fixture.root.path().join("host"));
+    std::fs::copy(
+        other.root.path().join("keys/control.pub"),
+        directory.get_public_key_path(KeyKind::Control),
+    )
+    .unwrap();
+    assert_eq!(load_host(&directory).get_chain(), other.operator.get_chain());
+}
+
+#[test]
+fn protocol_1_works_in_both_directions_until_the_key_is_rotated() {
+    let mut fixture = Fixture::new();
+    fixture.host = load_host(&copy_keys(&fixture.root, "shared", &["platform.key", "control.key"]));
+    let key = fixture.get_control_key();
+    let erase_as_old_command = || {
+        let (address, server) = fixture.start_server();
+        if let Ok(mut channel) =
+            ControlChannel::run_preshared_handshake(TcpStream::connect(address).unwrap(), &key, true)
+        {
+            channel.send_bytes(br#"{"host_name":"local","volume_id":null,"request":"EraseVolume"}"#).unwrap();
+            channel.receive_bytes().unwrap();
+        }
+        server.join().unwrap().map(drop)
+    };
+    erase_as_old_command().unwrap();
+
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = create_client(listener.local_addr().unwrap(), &fixture.operator);
+    let command = thread::spawn(move || {
+        [Request::GetRotationClaim, Request::EraseVolume].map(|request| client.send_request::<()>(request))
+    });
+    let accept =
+        || ControlChannel::run_preshared_handshake(listener.accept().unwrap().0, &key, false).unwrap();
+    accept().receive_bytes().unwrap_err();
+    let mut channel = accept();
+    assert!(matches!(channel.receive_json::<Envelope>().unwrap().request, Request::EraseVolume));
+    channel.send_bytes(br#"{"Ok":null}"#).unwrap();
+    let [new_request, old_request] = command.join().unwrap();
+    assert!(matches!(new_request.unwrap_err().downcast_ref(), Some(ChannelError::OldHost)));
+    old_request.unwrap();
+
+    fixture.host.append_key_sets(&[fixture.create_key_set(&key).0]);
+    assert!(matches!(erase_as_old_command(), Err(ChannelError::Handshake)));
+}
