@@ -84,6 +84,8 @@ pub(crate) struct Gather {
     geometry: Geometry,
     pub request: Fetch,
     pub asked: SlotSet,
+    /// The slots that answered this request while they were refilling.
+    pub declined: SlotSet,
     replies: Vec<(Slot, ShardBatch)>,
 }
 
@@ -94,8 +96,13 @@ impl Gather {
             geometry,
             request: Fetch { request_id, position, sectors },
             asked: SlotSet::default(),
+            declined: SlotSet::default(),
             replies: Vec::with_capacity(geometry.slot_count()),
         }
+    }
+
+    pub fn geometry(&self) -> Geometry {
+        self.geometry
     }
 
     pub fn find_index(&self, sector: SectorIndex) -> Option<usize> {
@@ -104,6 +111,11 @@ impl Gather {
 
     pub fn get_answered_slots(&self) -> SlotSet {
         self.replies.iter().map(|&(slot, _)| slot).collect()
+    }
+
+    /// Returns the slots that have answered or declined.
+    pub fn get_responding_slots(&self) -> SlotSet {
+        self.get_answered_slots().union(self.declined)
     }
 
     pub fn has_quorum(&self) -> bool {
@@ -120,7 +132,7 @@ impl Gather {
         is_usable
     }
 
-    fn iter_answers(&self, index: usize) -> impl Iterator<Item = (Slot, SectorShards<'_>)> {
+    pub fn iter_answers(&self, index: usize) -> impl Iterator<Item = (Slot, SectorShards<'_>)> {
         self.replies.iter().map(move |(slot, shards)| (*slot, shards.get(self.geometry, index)))
     }
 

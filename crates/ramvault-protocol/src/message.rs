@@ -86,6 +86,11 @@ pub enum Body {
         #[serde(with = "without_shards")]
         shards: ShardBatch,
     },
+    /// The sender was refilling when it got this request, which a `Status` could not prove.
+    FetchDeclined {
+        request_id: u64,
+        progress: Progress,
+    },
     /// Lets catch-up and spare removal proceed without a writer. It never counts toward a commit.
     Status {
         progress: Progress,
@@ -173,6 +178,7 @@ impl Body {
             Self::Ack(Ack { progress, .. })
             | Self::Presence(Presence { progress, .. })
             | Self::FetchReply { progress, .. }
+            | Self::FetchDeclined { progress, .. }
             | Self::Status { progress, .. }
             | Self::ProbeReply { progress, .. }
             | Self::CatchUpReply { progress, .. }

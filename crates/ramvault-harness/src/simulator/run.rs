@@ -178,10 +178,7 @@ fn find_unsettled_state(cluster: &Cluster) -> Option<&'static str> {
                 () if status.provisional_count > 0 => Some("no entry is provisional"),
                 () if status.spare_count > 0 => Some("every spare is removed"),
                 () if status.damaged_count > 0 && !has_lost_sector => Some("every known damage is repaired"),
-                // The scrub starts with the first commit.
-                () if cluster.get_oracle(array).has_damage() && status.commit.0 > 0 => {
-                    Some("the scrub has found all damage")
-                }
+                () if cluster.get_oracle(array).has_damage() => Some("the scrub has found all damage"),
                 () => None,
             }
         })

@@ -5,5 +5,6 @@ mod host_inputs;
 mod latency;
 mod rare_schedules;
 mod regressions;
+mod scrub;
 mod spares;
 mod sweep;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::Member;
+use super::forced_level::LogPosition;
 use crate::message::{Ballot, Body};
 use crate::{Record, Slot, Timestamp, Version};
 
@@ -56,7 +57,7 @@ impl Member {
     pub(super) fn handle_prepare(&mut self, from: Slot, ballot: Ballot) {
         if self.promise(from, ballot) {
             let (accepted, is_damaged) = (self.acceptor.accepted.clone(), self.is_damaged());
-            let (last, protected) = (self.sequence.last(), self.sequence.protected());
+            let LogPosition { last, protected } = self.get_unforced_position();
             self.send_to_slot(from, Body::Promise { ballot, last, protected, accepted, is_damaged });
         }
     }
@@ -70,7 +71,9 @@ impl Member {
     }
 
     pub(super) fn answer_level_request(&mut self) {
-        let protected = self.sequence.protected();
+        let is_forced = self.acceptor.level_request.is_some_and(|request| request.is_forced);
+        let protected =
+            if is_forced { self.sequence.protected() } else { self.get_unforced_position().protected };
         if let Some(LevelRequest { ballot, .. }) =
             self.acceptor.level_request.take_if(|request| protected >= request.start)
         {

@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Member;
+use super::evidence::{DamageProof, OmissionProof};
+use super::forced_level::LogPosition;
+use super::hints::Targets;
 use crate::backoff::{compute_backoff, find_earliest, is_due};
 use crate::gather::{Resolution, decode_version, encode_resolution};
 use crate::message::{Body, TARGET_MESSAGE_BYTES};
@@ -68,6 +71,8 @@ pub(super) struct CatchUp {
     spares_needed_through: Version,
     /// Refill could not tell the version of some sector, so this member's log is incomplete through here.
     pub incomplete_through: Version,
+    /// Set once a forced level of this segment has stored a write without shards.
+    pub position_before_force: Option<LogPosition>,
 }
 
 impl CatchUp {
@@ -163,38 +168,35 @@ impl Member {
         let request_id = self.create_request_id();
         let new_request =
             Request { request_id, started: self.now, asked: SlotSet::default(), replies: Vec::new() };
-        let request = self.catch_up.request.get_or_insert(new_request);
-        request.asked = request.asked.union(sources);
+        let mut request = self.catch_up.request.take().unwrap_or(new_request);
         let body = Body::CatchUp { request_id: request.request_id, after: need.after, until: need.until };
-        self.send_request(sources, &body);
+        request.asked = request.asked.union(self.ask_targets(sources, &body));
+        self.catch_up.request = Some(request);
     }
 
     /// Widens step by step, because a repeated request to a congested peer only adds to its queue
     /// (journal/bugs/catch-up-congestion-collapse.md).
-    fn choose_log_sources(&self, need: Need) -> SlotSet {
+    fn choose_log_sources(&self, need: Need) -> Targets {
         // Without spares, decoding takes a read quorum, which may have to include this member.
         let all = if need.is_for_spares { self.record.get_occupied_slots() } else { self.get_other_slots() };
         let Some(request) = &self.catch_up.request else {
+            if need.is_for_spares || self.is_sealed() {
+                return all.into();
+            }
             // One peer more than decoding needs hides a slow one.
             let count = self.geometry.decode_quorum() + 1;
-            let voters = self.find_responsive_voters().intersection(all);
-            let holders =
-                self.peers.select(|peer| peer.last > need.after).intersection(voters).take_last(count);
-            let sources = holders.union(voters.difference(holders).take_first(count - holders.len()));
-            return if need.is_for_spares || self.is_sealed() || sources.len() < count {
-                all
-            } else {
-                sources
-            };
+            let voters = self.guess_responsive_voters().intersection(all);
+            let holders = self.peers.hints.guess_holders(need.after);
+            return voters.take_preferring(count, holders).require_count(count, all);
         };
         let (unasked, unanswered) =
             (all.difference(request.asked), all.difference(request.get_answered_slots()));
         if !unasked.is_empty() {
-            unasked
+            unasked.into()
         } else if !unanswered.is_empty() && self.catch_up.attempt_count < UNDECODABLE_ATTEMPTS {
-            unanswered
+            unanswered.into()
         } else {
-            all
+            all.into()
         }
     }
 
@@ -302,11 +304,11 @@ impl Member {
             }
         }
         for (version, writes) in entries {
-            let holder_count = replies.iter().filter(|reply| reply.through >= version).count();
             let mut entry = ShardBatch::default();
             for (sector, answers) in writes {
                 // Only a peer's word or a newer version in the table permits a skip. Silence never does.
-                if answers.len() < holder_count || self.storage.find_newer_version(sector, version).is_some()
+                if OmissionProof::find(replies, version, answers.len()).is_some()
+                    || self.storage.find_newer_version(sector, version).is_some()
                 {
                     self.counters.catch_up_skips += 1;
                     continue;
@@ -314,7 +316,10 @@ impl Member {
                 let resolution =
                     decode_version(self.geometry, &mut self.code, sector, version, answers.into_iter());
                 if matches!(resolution, Resolution::Undecodable(_))
-                    && !(self.is_damage_evident(version, replies) && self.may_store_undecodable(version))
+                    && !DamageProof::find(self.geometry, self.slot, replies, version).is_some_and(|proof| {
+                        self.catch_up.attempt_count >= UNDECODABLE_ATTEMPTS
+                            && self.admit_undecodable_write(&proof)
+                    })
                 {
                     return version.previous();
                 }
@@ -335,25 +340,5 @@ impl Member {
             }
         }
         through
-    }
-
-    /// Returns true if the holders that have answered would decode `version` were they intact.
-    /// A missing spare alone is no damage.
-    fn is_damage_evident(&self, version: Version, replies: &[Reply]) -> bool {
-        let answered: SlotSet = replies.iter().map(|reply| reply.from).chain([self.slot]).collect();
-        let holders = replies.iter().filter(|reply| reply.through >= version);
-        let has_enough_holders = holders.clone().count() >= self.geometry.read_quorum()
-            || holders.filter(|reply| reply.protected >= version).count() >= self.geometry.decode_quorum();
-        has_enough_holders
-            && self.catch_up.attempt_count >= UNDECODABLE_ATTEMPTS
-            && answered.len() >= self.geometry.read_quorum()
-    }
-
-    /// An uncommitted write is stored without shards only for a seal that cannot otherwise finish, so
-    /// the writer never counts such a member toward a commit.
-    fn may_store_undecodable(&self, version: Version) -> bool {
-        let is_forced =
-            self.acceptor.level_request.is_some_and(|request| request.is_forced && version <= request.start);
-        version <= self.sequence.commit() || is_forced
     }
 }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use ramvault_codec::ErasureCode;
 
 use super::Member;
+use super::hints::Targets;
 use crate::backoff::compute_backoff;
 use crate::gather::{Gather, Resolution};
 use crate::message::{Body, Fetch};
-use crate::{Destination, NodeKey, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::{Destination, NodeKey, SectorIndex, ShardBatch, Slot, Timestamp, Version};
 
 /// A gather with a quorum stops waiting for the other voters after this many timeouts.
 const FINAL_ATTEMPT: u32 = 3;
@@ -66,6 +67,10 @@ impl Member {
     }
 
     pub(super) fn handle_peer_fetch(&mut self, from: Slot, fetch: &Fetch) {
+        if !self.is_voter() {
+            let (request_id, progress) = (fetch.request_id, self.get_progress());
+            return self.send_to_slot(from, Body::FetchDeclined { request_id, progress });
+        }
         match self.create_fetch_reply(fetch) {
             Some(reply) => self.send_to_slot(from, reply),
             None => self.send_status(from),
@@ -105,7 +110,7 @@ impl Member {
         purpose: Purpose,
         position: Version,
         sectors: Arc<[SectorIndex]>,
-        sources: SlotSet,
+        sources: Targets,
     ) {
         let gather = Gather::new(self.geometry, self.create_request_id(), position, sectors);
         let mut task = GatherTask {
@@ -119,9 +124,8 @@ impl Member {
         self.gathers.push(task);
     }
 
-    fn ask_sources(&mut self, gather: &mut Gather, sources: SlotSet) {
-        gather.asked = gather.asked.union(sources);
-        self.send_request(sources, &Body::Fetch(gather.request.clone()));
+    fn ask_sources(&mut self, gather: &mut Gather, sources: Targets) {
+        gather.asked = gather.asked.union(self.ask_targets(sources, &Body::Fetch(gather.request.clone())));
     }
 
     /// A gather may outlive a write, and must not keep the shards that the write erases.
@@ -133,12 +137,20 @@ impl Member {
         }
     }
 
+    fn find_gather(&self, request_id: u64) -> Option<usize> {
+        self.gathers.iter().position(|task| task.gather.request.request_id == request_id)
+    }
+
+    pub(super) fn handle_fetch_declined(&mut self, from: Slot, request_id: u64) {
+        if let Some(task_index) = self.find_gather(request_id) {
+            let mut task = self.gathers.swap_remove(task_index);
+            task.gather.declined.insert(from);
+            self.advance_gather(task);
+        }
+    }
+
     pub(super) fn handle_fetch_reply(&mut self, from: Slot, request_id: u64, mut shards: ShardBatch) {
-        let Some(task_index) =
-            self.gathers.iter().position(|task| task.gather.request.request_id == request_id)
-        else {
-            return;
-        };
+        let Some(task_index) = self.find_gather(request_id) else { return };
         let gather = &mut self.gathers[task_index].gather;
         // The reply may have been delayed past a write that this member has applied since.
         self.storage.supersede_answer(&gather.request, &mut shards);
@@ -165,25 +177,25 @@ impl Member {
     }
 
     fn ask_remaining_sources(&mut self, gather: &mut Gather) {
-        self.ask_sources(gather, self.record.get_occupied_slots().difference(gather.asked));
+        self.ask_sources(gather, self.record.get_occupied_slots().difference(gather.asked).into());
     }
 
     /// Finishes `task` if its answers suffice or no more are expected, and otherwise keeps it.
     fn advance_gather(&mut self, mut task: GatherTask) {
-        let unanswered = self.peers.select(|peer| peer.is_voter).difference(task.gather.get_answered_slots());
-        let is_exhausted = unanswered.is_empty() && task.gather.asked == self.record.get_occupied_slots();
-        let is_final = is_exhausted || task.attempt_count >= FINAL_ATTEMPT;
+        // This decides only when to stop waiting. Giving up on a sector takes a `LossProof`.
+        let is_final = task.gather.get_responding_slots() == self.record.get_occupied_slots()
+            || task.attempt_count >= FINAL_ATTEMPT;
         if !task.gather.has_quorum() || (task.purpose == Purpose::Scrub && !is_final) {
             return self.gathers.push(task);
         }
-        if self.finish_gather(&task, is_final, is_exhausted).is_none() {
+        if self.finish_gather(&task, is_final).is_none() {
             self.ask_remaining_sources(&mut task.gather);
             self.gathers.push(task);
         }
     }
 
     /// Returns `None`, and has no effect, if more answers are needed.
-    fn finish_gather(&mut self, task: &GatherTask, is_final: bool, is_exhausted: bool) -> Option<()> {
+    fn finish_gather(&mut self, task: &GatherTask, is_final: bool) -> Option<()> {
         let mut resolve_all = || -> Option<Vec<_>> {
             let indexes = 0..task.gather.request.sectors.len();
             indexes.map(|index| task.resolve_sector(&mut self.code, index, is_final)).collect()
@@ -191,7 +203,7 @@ impl Member {
         match task.purpose {
             Purpose::Refill { range } => self.send_refill_replies(range, task, is_final),
             Purpose::Repair => {
-                resolve_all().map(|resolutions| self.finish_repair(&task.gather, &resolutions, is_exhausted))
+                resolve_all().map(|resolutions| self.finish_repair(&task.gather, &resolutions))
             }
             Purpose::Scrub => resolve_all().map(|resolutions| self.finish_scrub(&task.gather, &resolutions)),
         }

@@ -5,7 +5,10 @@ mod catch_up;
 mod cell;
 mod cell_block;
 mod config;
+mod evidence;
 mod fetch;
+mod forced_level;
+mod hints;
 #[cfg(feature = "inspection")]
 mod inspection;
 mod install;
@@ -22,6 +25,7 @@ mod refill_window;
 mod repair;
 mod replication;
 mod scrub;
+mod sector_set;
 mod sequence;
 mod spares;
 mod status;
@@ -307,6 +311,7 @@ impl Member {
             Body::Status { is_request: false, .. } | Body::GetRecord => {}
             Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
             Body::FetchReply { request_id, shards, .. } => self.handle_fetch_reply(from, request_id, shards),
+            Body::FetchDeclined { request_id, .. } => self.handle_fetch_declined(from, request_id),
             Body::CatchUpReply { request_id, progress, through, shards } => {
                 self.handle_catch_up_reply(
                     request_id,
@@ -324,9 +329,11 @@ impl Member {
                 self.handle_refill_request(from, range, first_needed_range);
             }
             Body::Probe { probe_id } => self.handle_probe(from, probe_id),
+            Body::Fetch(fetch) => self.handle_peer_fetch(from, &fetch),
+            // This joiner's repair may wait for a dead slot, whose replacement may wait for a forced level.
+            Body::Prepare { ballot } if self.has_copied_all_ranges() => self.handle_prepare(from, ballot),
             // A member that is still refilling cannot tell "never written" from "not copied yet".
             _ if !self.is_voter() => self.send_status(from),
-            Body::Fetch(fetch) => self.handle_peer_fetch(from, &fetch),
             Body::CatchUp { request_id, after, until } => {
                 self.handle_catch_up(from, request_id, after, until)
             }

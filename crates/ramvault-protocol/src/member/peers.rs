@@ -1,27 +1,15 @@
 //! What a member knows of the other slots, and the exchange that keeps it moving without a writer.
 
-use std::time::Duration;
-
 use super::Member;
+use super::hints::Hints;
 use crate::backoff::{compute_backoff, is_due};
 use crate::message::{Body, Progress};
-use crate::{Destination, Record, Slot, SlotSet, Timestamp, Version};
-
-#[derive(Clone, Copy, Default)]
-pub(super) struct PeerState {
-    /// A guess until the peer reports. It only selects whom to ask.
-    pub is_voter: bool,
-    /// As reported in this segment.
-    pub last: Version,
-    applied: Version,
-    /// The time of the oldest request that no message has followed.
-    awaiting_since: Option<Timestamp>,
-    /// Set while the peer refills: it takes every range from this one on.
-    pub first_needed_range: Option<u32>,
-}
+use crate::{Record, Slot, SlotSet, Timestamp, Version};
 
 pub(super) struct Peers {
-    states: Vec<PeerState>,
+    pub hints: Hints,
+    /// Each slot's highest report in this segment. `applied` only grows, so a delayed report is still true.
+    applied: Vec<Version>,
     pub status_deadline: Option<Timestamp>,
     status_attempt_count: u32,
     /// The value of `stable` when `status_deadline` was set.
@@ -30,42 +18,32 @@ pub(super) struct Peers {
 
 impl Peers {
     pub fn new(record: &Record) -> Self {
-        let states = vec![PeerState { is_voter: true, ..PeerState::default() }; record.slots.len()];
-        Self { states, status_deadline: None, status_attempt_count: 0, observed_stable: Version(0) }
+        Self {
+            hints: Hints::new(record),
+            applied: vec![Version(0); record.slots.len()],
+            status_deadline: None,
+            status_attempt_count: 0,
+            observed_stable: Version(0),
+        }
     }
 
-    /// Restarts the tallies, and keeps the hints about members that both records list.
     pub fn install(&mut self, old: &Record, new: &Record) {
-        for (state, (old_slot, new_slot)) in self.states.iter_mut().zip(old.slots.iter().zip(&new.slots)) {
-            *state = if old_slot == new_slot {
-                PeerState { last: Version(0), applied: Version(0), ..*state }
-            } else {
-                let is_voter = new_slot.member.is_some() && new_slot.join_segment < new.segment;
-                PeerState { is_voter, ..PeerState::default() }
-            };
-        }
+        self.hints.install(old, new);
+        self.applied.fill(Version(0));
         self.status_deadline = None;
         self.status_attempt_count = 0;
     }
 
-    pub fn get_mut(&mut self, slot: Slot) -> &mut PeerState {
-        &mut self.states[slot.index()]
-    }
-
-    pub fn select(&self, predicate: impl Fn(&PeerState) -> bool) -> SlotSet {
-        (0..).zip(&self.states).filter(|(_, state)| predicate(state)).map(|(index, _)| Slot(index)).collect()
-    }
-
     pub fn record_request(&mut self, slot: Slot, now: Timestamp) {
-        self.get_mut(slot).awaiting_since.get_or_insert(now);
+        self.hints.record_request(slot, now);
     }
 
     pub fn record_answer(&mut self, slot: Slot) {
-        self.get_mut(slot).awaiting_since = None;
+        self.hints.record_answer(slot);
     }
 
     pub fn find_oldest_request(&self) -> Option<Timestamp> {
-        self.states.iter().filter_map(|state| state.awaiting_since).min()
+        self.hints.find_oldest_request()
     }
 }
 
@@ -89,27 +67,10 @@ impl Member {
         self.record.get_occupied_slots().difference([self.slot].into_iter().collect())
     }
 
-    /// Returns the slots that have left a request unanswered for `timeout`.
-    pub(super) fn find_silent_slots(&self, timeout: Duration) -> SlotSet {
-        self.peers.select(|state| state.awaiting_since.is_some_and(|since| since + timeout <= self.now))
-    }
-
-    /// Returns the voters that are likely to answer.
-    pub(super) fn find_responsive_voters(&self) -> SlotSet {
-        self.peers
-            .select(|state| state.is_voter)
-            .difference(self.find_silent_slots(self.get_fetch_timeout(0)))
-    }
-
     pub(super) fn adopt_progress(&mut self, from: Slot, progress: Progress) {
-        let state = self.peers.get_mut(from);
-        // A delayed report may predate the peer's promotion; the next one corrects the guess.
-        state.is_voter = progress.is_voter;
-        state.last = state.last.max(progress.last);
-        state.applied = state.applied.max(progress.applied);
-        if progress.is_voter {
-            state.first_needed_range = None;
-        }
+        self.peers.hints.record_progress(from, &progress);
+        let applied = &mut self.peers.applied[from.index()];
+        *applied = progress.applied.max(*applied);
         self.raise_commit(progress.commit);
         self.raise_stable(progress.stable);
     }
@@ -117,8 +78,8 @@ impl Member {
     /// `stable` is the lowest `applied` of all members of one record. It is never computed from `last`,
     /// because a member that has not applied a write still holds the shard that the write replaces.
     pub(super) fn update_stable(&mut self) {
-        self.peers.get_mut(self.slot).applied = self.get_progress().applied;
-        let reports = self.record.iter_members().map(|(slot, _)| self.peers.states[slot.index()].applied);
+        self.peers.applied[self.slot.index()] = self.get_progress().applied;
+        let reports = self.record.iter_members().map(|(slot, _)| self.peers.applied[slot.index()]);
         let stable = reports.min().unwrap_or_default();
         if stable > self.sequence.stable() {
             self.raise_stable(stable);
@@ -129,15 +90,6 @@ impl Member {
 
     pub(super) fn send_status(&mut self, slot: Slot) {
         self.send_to_slot(slot, Body::Status { progress: self.get_progress(), is_request: false });
-    }
-
-    /// A replaced member may still run at the address of a silent slot. It must exit before a new one can join.
-    pub(super) fn send_record_to_silent_slots(&mut self) {
-        for slot in
-            self.find_silent_slots(self.config.vacancy_timeout).intersection(self.get_other_slots()).iter()
-        {
-            self.send(Destination::Address(slot), Body::Record(self.record.clone()));
-        }
     }
 
     /// The exchange runs only while something is unsettled and `stable` does not move, so an idle or a

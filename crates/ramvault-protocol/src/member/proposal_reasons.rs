@@ -137,11 +137,13 @@ impl Member {
 
     /// Returns true if the next record might remove a member that has not answered the probe yet.
     /// An attach does not wait for that: failover is more urgent, and the joiner asks again.
+    /// After a stalled level it does, because only a record that removes those members can be forced.
     pub(super) fn must_wait_for_probe(&self, probe: &ProbeResult) -> bool {
         let unanswered = self.record.get_occupied_slots().difference(probe.answered);
         let is_removal_possible =
             unanswered.iter().any(|slot| self.reasons.joins.contains_key(&slot) || self.has_spare_pressure());
-        !probe.has_waited && self.reasons.owner.is_none() && is_removal_possible
+        let is_urgent = self.reasons.owner.is_some() && self.acceptor.level_failure_count == 0;
+        !probe.has_waited && !is_urgent && is_removal_possible
     }
 
     /// Drops the requests that the probe refutes, and returns true if a reason to seal remains.
@@ -166,12 +168,6 @@ impl Member {
             || has_orphans
             || self.reasons.has_request()
             || self.record.iter_members().any(|(slot, _)| self.is_vacancy_justified(probe, slot))
-    }
-
-    /// Returns true if each member outside `promised` is down: refilling, or named by a `Join`.
-    pub(super) fn are_other_slots_down(&self, promised: SlotSet) -> bool {
-        let voters = self.peers.select(|peer| peer.is_voter).intersection(self.record.get_occupied_slots());
-        voters.difference(promised).iter().all(|slot| self.reasons.joins.contains_key(&slot))
     }
 
     fn is_vacancy_justified(&self, probe: &ProbeResult, slot: Slot) -> bool {

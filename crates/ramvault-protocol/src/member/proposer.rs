@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::Member;
+use super::evidence::PromiseProof;
 use super::proposal_reasons::ProbeResult;
 use crate::backoff::{compute_backoff, is_due};
 use crate::message::{Ballot, Body};
@@ -10,9 +11,6 @@ use crate::{Destination, Record, Slot, SlotSet, Timestamp, Version};
 
 /// A phase is abandoned after this many retransmissions without a new answer.
 const MAX_PHASE_RETRIES: u32 = 3;
-
-/// Leveling is forced only after this many attempts in which every voter had time to promise.
-const FORCED_LEVEL_FAILURES: u32 = 3;
 
 /// What one promise reports.
 struct Holding {
@@ -248,14 +246,16 @@ impl Member {
                 let backoff = self.config.orphan_timeout / 4;
                 self.proposer.hold_until = self.now + backoff + self.draw_jitter(backoff);
             }
-            Phase::Prepare { ballot, adopted: Some((_, record)), .. } => {
+            Phase::Prepare { ballot, adopted: Some(accepted), .. } => {
                 self.counters.adopted_records += 1;
-                self.start_level(ballot, record, proposal.answered);
+                let proof = PromiseProof::from_accepted_record(&accepted);
+                self.start_level(ballot, accepted.1, Some(proof));
             }
             Phase::Prepare { ballot, probe, holdings, undamaged_promises, adopted: None } => {
                 let start = self.choose_start(holdings);
                 let record = Arc::new(self.create_next_record(start, &probe, undamaged_promises));
-                self.start_level(ballot, record, proposal.answered);
+                let proof = PromiseProof::from_promises(&self.record, &record, proposal.answered);
+                self.start_level(ballot, record, proof);
             }
             Phase::Level { ballot, record, .. } => self.start_phase(Phase::Accept { ballot, record }),
             Phase::Accept { record, .. } => self.announce_decision(record),
@@ -263,12 +263,8 @@ impl Member {
         true
     }
 
-    /// A forced level can commit an undecodable write over a good value. A member that is merely slow could
-    /// supply the shards, or show that the write never committed, so every such member must have promised.
-    fn start_level(&mut self, ballot: Ballot, record: Arc<Record>, promised: SlotSet) {
-        let is_forced =
-            self.acceptor.level_failure_count >= FORCED_LEVEL_FAILURES && self.are_other_slots_down(promised);
-        self.start_phase(Phase::Level { ballot, record, is_forced });
+    fn start_level(&mut self, ballot: Ballot, record: Arc<Record>, proof: Option<PromiseProof>) {
+        self.start_phase(Phase::Level { ballot, record, is_forced: self.should_force_level(proof) });
     }
 
     fn is_phase_complete(&self, proposal: &Proposal) -> bool {

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::hints::Targets;
 use super::refill_window::RefillWindow;
 use super::storage::Origin;
 use super::{Member, RefillMode, Role};
 use crate::backoff::find_earliest;
 use crate::message::Body;
-use crate::{Content, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::{Content, ShardBatch, SlotSet, Timestamp, Version};
 
 #[derive(Clone, Copy)]
 struct OpenRange {
@@ -55,7 +56,7 @@ impl Member {
         let slowest =
             Duration::from_secs(self.ranges.sector_count().into()) / self.config.min_refill_rate.max(1);
         let max_window = self.refill_ranges.scale_limit(self.config.refill_window);
-        self.peers.get_mut(self.slot).is_voter = false;
+        self.peers.hints.record_refill_start(self.slot);
         self.refill = Some(Refill {
             is_done: vec![false; range_count as usize],
             done_count: 0,
@@ -101,7 +102,7 @@ impl Member {
         for (&range, open_range) in refill.open_ranges.iter_mut().take(refill.window.size()) {
             if open_range.deadline <= self.now {
                 let decoder = self.choose_decoder(range, open_range.attempt_count);
-                self.send_request(decoder.into_iter().collect(), &Body::Refill { range, first_needed_range });
+                self.ask_targets(decoder, &Body::Refill { range, first_needed_range });
                 // Longer than the decoder's own first timeout, after which it replaces a dead source.
                 open_range.deadline =
                     self.now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(2));
@@ -113,14 +114,14 @@ impl Member {
     }
 
     /// Joiners that know the same voters choose the same decoder, which then decodes once for all.
-    fn choose_decoder(&self, range: u32, attempt_count: u32) -> Option<Slot> {
+    fn choose_decoder(&self, range: u32, attempt_count: u32) -> Targets {
         if self.config.refill_mode == RefillMode::Joiner {
-            return Some(self.slot);
+            return SlotSet::from_iter([self.slot]).into();
         }
-        let responsive: SlotSet = self.find_responsive_voters().intersection(self.get_other_slots());
-        let candidates =
-            if responsive.is_empty() || attempt_count > 1 { self.get_other_slots() } else { responsive };
-        candidates.iter().nth((range as usize + attempt_count as usize).checked_rem(candidates.len())?)
+        let others = self.get_other_slots();
+        let responsive = self.guess_responsive_voters().intersection(others).require_count(1, others);
+        let candidates = if attempt_count > 1 { others.into() } else { responsive };
+        candidates.take_one(range as usize + attempt_count as usize)
     }
 
     pub(super) fn handle_refill_reply(&mut self, range: u32, shards: &ShardBatch) {
@@ -155,17 +156,21 @@ impl Member {
         self.drive_refill();
     }
 
-    /// A joiner votes once it has *applied* every version that it skipped. With `last` alone it could
-    /// omit an older write from a peer's catch-up while its `commit` does not cover the newer one.
-    pub(super) fn finish_refill(&mut self) {
+    /// Returns true if this joiner has every range, and has *applied* every version that it skipped. With `last`
+    /// alone it could omit an older write from a peer's catch-up while its `commit` does not cover the newer one.
+    pub(super) fn has_copied_all_ranges(&self) -> bool {
         let (range_count, applied) = (self.refill_ranges.count(), self.sequence.applied());
-        if self
-            .refill
-            .take_if(|refill| refill.done_count == range_count && applied >= refill.skipped)
-            .is_none()
-        {
+        self.refill
+            .as_ref()
+            .is_some_and(|refill| refill.done_count == range_count && applied >= refill.skipped)
+    }
+
+    /// A decoder's timeout leaves a sector pending. The slot stays down until that is repaired or proven lost.
+    pub(super) fn finish_refill(&mut self) {
+        if !self.has_copied_all_ranges() || self.repair.has_pending_sector() {
             return;
         }
+        self.refill = None;
         self.role = Role::Voter;
         self.writer.is_ack_pending = true;
         for slot in self.record.get_occupied_slots().iter() {

@@ -4,9 +4,10 @@ use ramvault_codec::Geometry;
 
 use super::Member;
 use super::fetch::{GatherTask, Purpose};
+use super::hints::Targets;
 use crate::gather::{Resolution, encode_resolution};
 use crate::message::Body;
-use crate::{ShardBatch, Slot, SlotSet, Version};
+use crate::{ShardBatch, Slot, Version};
 
 /// Bounds a decoder's memory to about 0.6 MB for each 128 sectors. A joiner retries what is refused beyond it.
 const MAX_REFILL_GATHERS: u32 = 64;
@@ -17,7 +18,7 @@ impl Member {
             self.counters.refused_messages += 1;
             return;
         }
-        self.peers.get_mut(joiner).first_needed_range = Some(first_needed_range.min(range));
+        self.peers.hints.record_refill_request(joiner, first_needed_range.min(range));
         let purpose = Purpose::Refill { range };
         if self.has_gather(purpose)
             || self.gathers.len() >= self.refill_ranges.scale_limit(MAX_REFILL_GATHERS) as usize
@@ -31,21 +32,17 @@ impl Member {
 
     /// Takes the decoder's own slot, which saves a transfer, and the voters that owe it the fewest answers,
     /// so that a slow one does not set the rate. Ties go to the next slots, which spreads the load.
-    fn choose_refill_sources(&self) -> SlotSet {
-        let (voters, slot_count) = (self.find_responsive_voters(), self.geometry.slot_count());
-        if voters.len() < self.geometry.read_quorum() {
-            return self.record.get_occupied_slots();
-        }
+    fn choose_refill_sources(&self) -> Targets {
+        let (source_count, slot_count) = (self.geometry.read_quorum(), self.geometry.slot_count());
         let mut owed_counts = [0; Geometry::MAX_SLOTS];
         for GatherTask { gather, .. } in &self.gathers {
-            let awaited = gather.asked.difference(gather.get_answered_slots());
+            let awaited = gather.asked.difference(gather.get_responding_slots());
             awaited.iter().filter(|&slot| slot != self.slot).for_each(|slot| owed_counts[slot.index()] += 1);
         }
-        let mut slots: Vec<_> = voters.iter().collect();
-        slots.sort_by_key(|slot| {
+        let sources = self.guess_responsive_voters().take_by_key(source_count, |slot| {
             (owed_counts[slot.index()], (slot_count + slot.index() - self.slot.index()) % slot_count)
         });
-        slots.into_iter().take(self.geometry.read_quorum()).collect()
+        sources.require_count(source_count, self.record.get_occupied_slots())
     }
 
     /// Returns `None`, and sends nothing, if `task` needs more answers.
@@ -55,11 +52,10 @@ impl Member {
         task: &GatherTask,
         is_final: bool,
     ) -> Option<()> {
-        let joiners = self.peers.select(|peer| peer.first_needed_range.is_some_and(|first| first <= range));
         let (sectors, progress) = (&task.gather.request.sectors, self.get_progress());
         let create_batch =
             || ShardBatch::with_capacity(sectors.len(), sectors.len() * self.geometry.shard_bytes());
-        let mut replies: Vec<_> = joiners.iter().map(|joiner| (joiner, create_batch())).collect();
+        let mut replies = self.peers.hints.create_refill_replies(range, create_batch);
         // Each stripe is used and erased before the next, so that it stays in the CPU's first cache.
         for (index, &sector) in sectors.iter().enumerate() {
             task.gather.prefetch_shards(index + 1);
@@ -80,7 +76,7 @@ impl Member {
                 self.code.recycle_stripe(stripe);
             }
         }
-        self.counters.shared_refill_ranges += u64::from(joiners.len() > 1);
+        self.counters.shared_refill_ranges += u64::from(replies.len() > 1);
         for (joiner, shards) in replies {
             self.send_to_slot(joiner, Body::RefillReply { range, progress, shards });
         }

@@ -3,22 +3,49 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Member;
+use super::evidence::{LossProof, Shortage};
 use super::fetch::Purpose;
+use super::sector_set::SectorSet;
 use super::storage::{Origin, Outcome};
 use crate::backoff::{compute_backoff, is_due};
 use crate::gather::{Gather, Resolution, encode_resolution};
 use crate::message::MAX_FETCH_SECTORS;
-use crate::{SectorIndex, ShardBatch, Timestamp, Version};
+use crate::{Content, SectorIndex, SectorShards, ShardBatch, Timestamp, Version};
 
-/// The most sectors that wait for repair. The scrub finds any others again.
-const MAX_DAMAGED_SECTORS: usize = 4096;
+/// Versions above `stable` that were stored without shards. The member reports `applied` below them, so
+/// peers keep their spares. Each has an item in the log, so the spare limit bounds their number.
+#[derive(Default)]
+struct Holds {
+    by_sector: BTreeMap<SectorIndex, Version>,
+    /// Every progress report needs the oldest.
+    by_version: BTreeSet<(Version, SectorIndex)>,
+}
 
+impl Holds {
+    fn insert(&mut self, sector: SectorIndex, version: Version) {
+        self.remove(sector);
+        self.by_sector.insert(sector, version);
+        self.by_version.insert((version, sector));
+    }
+
+    fn remove(&mut self, sector: SectorIndex) {
+        if let Some(version) = self.by_sector.remove(&sector) {
+            self.by_version.remove(&(version, sector));
+        }
+    }
+}
+
+/// A sector leaves `pending`, and loses its hold, only with intact shards or with a [`LossProof`].
 #[derive(Default)]
 pub(super) struct Repair {
-    damaged: BTreeSet<SectorIndex>,
-    /// Versions stored without shards. The member reports `applied` below them, so peers keep their spares.
-    holds: BTreeMap<SectorIndex, Version>,
-    /// Rotates through `damaged`, so that undecodable sectors do not starve the others.
+    /// Damaged sectors that a source may still supply.
+    pending: SectorSet,
+    /// The other damaged sectors. They are retried while none is pending.
+    lost: SectorSet,
+    holds: Holds,
+    /// What the last gather found, for the next one to confirm.
+    shortages: Vec<Shortage>,
+    /// Rotates through the sectors, so that undecodable ones do not starve the others.
     next_sector: SectorIndex,
     pub deadline: Option<Timestamp>,
     attempt_count: u32,
@@ -26,21 +53,55 @@ pub(super) struct Repair {
 
 impl Repair {
     pub fn damaged_count(&self) -> usize {
-        self.damaged.len()
+        self.pending.len() + self.lost.len()
+    }
+
+    pub fn has_pending_sector(&self) -> bool {
+        !self.pending.is_empty()
     }
 
     pub fn find_oldest_hold(&self) -> Option<Version> {
-        self.holds.values().copied().min()
+        self.holds.by_version.first().map(|&(version, _)| version)
     }
 
     pub fn restart(&mut self, now: Timestamp) {
-        self.deadline = (!self.damaged.is_empty()).then_some(now);
+        self.deadline = (self.damaged_count() > 0).then_some(now);
         self.attempt_count = 0;
     }
 
+    /// Returns true if `sector` was not pending.
+    fn add_pending(&mut self, sector: SectorIndex, now: Timestamp) -> bool {
+        self.lost.remove(sector);
+        let is_new = self.pending.insert(sector);
+        if is_new {
+            self.restart(now);
+        }
+        is_new
+    }
+
     fn clear(&mut self, sector: SectorIndex) {
-        self.damaged.remove(&sector);
-        self.holds.remove(&sector);
+        self.pending.remove(sector);
+        self.lost.remove(sector);
+        self.holds.remove(sector);
+    }
+
+    /// No spare that could help exists anywhere, so holding `stable` back would only block erasure.
+    fn mark_lost(&mut self, proof: &LossProof) {
+        self.clear(proof.sector());
+        self.lost.insert(proof.sector());
+    }
+
+    /// Returns the sectors of the next gather, in ascending order.
+    fn choose_sectors(&mut self) -> Vec<SectorIndex> {
+        self.shortages.retain(|shortage| self.pending.contains(shortage.sector()));
+        if !self.shortages.is_empty() {
+            return self.shortages.iter().map(Shortage::sector).collect();
+        }
+        let candidates = if self.pending.is_empty() { &self.lost } else { &self.pending };
+        let mut sectors: Vec<_> = candidates.iter_from(self.next_sector).take(MAX_FETCH_SECTORS).collect();
+        self.next_sector = sectors.last().map_or(self.next_sector, |sector| sector.next());
+        sectors.sort_unstable();
+        sectors
     }
 }
 
@@ -50,13 +111,9 @@ impl Member {
         self.repair.damaged_count() > 0
     }
 
-    /// Returns true if `sector` is now queued and was not before.
+    /// Returns true if `sector` was not known to be damaged.
     pub(super) fn mark_damaged(&mut self, sector: SectorIndex) -> bool {
-        let is_new = self.repair.damaged.len() < MAX_DAMAGED_SECTORS && self.repair.damaged.insert(sector);
-        if is_new {
-            self.repair.restart(self.now);
-        }
-        is_new
+        !self.repair.lost.contains(sector) && self.repair.add_pending(sector, self.now)
     }
 
     pub(super) fn report_bad_tags(&mut self, sectors: &[SectorIndex]) {
@@ -66,7 +123,7 @@ impl Member {
     }
 
     pub(super) fn handle_repair_hint(&mut self, sectors: &[SectorIndex]) {
-        for &sector in sectors.iter().take(MAX_FETCH_SECTORS) {
+        for &sector in sectors {
             self.counters.repair_hints +=
                 u64::from(self.ranges.contains(sector) && self.mark_damaged(sector));
         }
@@ -85,20 +142,20 @@ impl Member {
             self.gathers
                 .retain(|task| task.purpose != Purpose::Repair || task.gather.find_index(sector).is_none());
         }
+        // A proof of loss is about an earlier version, so the sector is pending again.
         match outcome {
             Outcome::Stored => self.repair.clear(sector),
             Outcome::Superseded => {}
             Outcome::StoredWithoutShards => {
                 self.counters.undecodable_writes += 1;
-                self.mark_damaged(sector);
-                if origin == Origin::Log
-                    && version > self.sequence.stable()
-                    && self.repair.damaged.contains(&sector)
-                {
+                self.repair.add_pending(sector, self.now);
+                if origin == Origin::Log && version > self.sequence.stable() {
                     self.repair.holds.insert(sector, version);
                 }
             }
-            Outcome::BlockedByDamage => self.report_bad_tags(&[sector]),
+            Outcome::BlockedByDamage => {
+                self.counters.bad_tags += u64::from(self.repair.add_pending(sector, self.now))
+            }
         }
     }
 
@@ -107,61 +164,61 @@ impl Member {
             return;
         }
         let backoff = compute_backoff(self.config.retry_timeout, self.repair.attempt_count);
-        self.repair.deadline = (!self.repair.damaged.is_empty()).then_some(self.now + backoff);
-        if self.repair.damaged.is_empty() || self.has_gather(Purpose::Repair) {
+        self.repair.deadline = self.is_damaged().then_some(self.now + backoff);
+        if !self.is_damaged() || self.has_gather(Purpose::Repair) {
             return;
         }
         self.repair.attempt_count = self.repair.attempt_count.saturating_add(1);
-        let (damaged, first) = (&self.repair.damaged, self.repair.next_sector);
-        let mut sectors: Vec<_> =
-            damaged.range(first..).chain(damaged.range(..first)).take(MAX_FETCH_SECTORS).copied().collect();
-        self.repair.next_sector = sectors.last().map_or(first, |sector| sector.next());
-        sectors.sort_unstable();
+        let (sectors, sources) = (self.repair.choose_sectors(), self.record.get_occupied_slots());
         // Whatever the damaged cell held was at or below `commit`, so the result is at least as new.
-        self.start_gather(
-            Purpose::Repair,
-            self.sequence.commit(),
-            sectors.into(),
-            self.record.get_occupied_slots(),
-        );
+        self.start_gather(Purpose::Repair, self.sequence.commit(), sectors.into(), sources.into());
     }
 
-    /// `is_exhausted` tells that every voter has answered.
-    pub(super) fn finish_repair(&mut self, gather: &Gather, resolutions: &[Resolution], is_exhausted: bool) {
+    pub(super) fn finish_repair(&mut self, gather: &Gather, resolutions: &[Resolution]) {
+        let earlier_shortages = std::mem::take(&mut self.repair.shortages);
+        for (index, (&sector, resolution)) in gather.request.sectors.iter().zip(resolutions).enumerate() {
+            if resolution.is_complete() {
+                self.store_repaired_sector(sector, resolution);
+            } else if self.repair.pending.contains(sector)
+                && let Some(shortage) = Shortage::find(gather, index, &self.record, self.sequence.stable())
+            {
+                if earlier_shortages.is_empty() {
+                    self.repair.shortages.push(shortage);
+                    self.repair.deadline = Some(self.now);
+                } else if let Some(proof) =
+                    earlier_shortages.iter().find_map(|first| first.confirm(&shortage))
+                {
+                    self.give_up_sector(&proof);
+                }
+            }
+        }
+    }
+
+    fn store_repaired_sector(&mut self, sector: SectorIndex, resolution: &Resolution) {
         let mut shards = ShardBatch::default();
-        for (&sector, resolution) in gather.request.sectors.iter().zip(resolutions) {
-            let is_usable = match *resolution {
-                Resolution::Unknown => false,
-                Resolution::Undecodable(version) => version <= gather.request.position,
-                Resolution::Empty(_) | Resolution::Decoded(..) => true,
-            };
-            if is_usable {
-                encode_resolution(
-                    self.geometry,
-                    &self.code,
-                    (self.slot, self.sequence.stable()),
-                    (sector, resolution),
-                    &mut shards,
-                );
-            }
-            // No spare that could help exists anywhere, so holding `stable` back would only block erasure.
-            let is_final = is_usable || matches!(resolution, Resolution::Unknown);
-            if is_exhausted && is_final && self.repair.holds.remove(&sector).is_some() {
-                self.writer.is_ack_pending = true;
-            }
+        let receiver = (self.slot, self.sequence.stable());
+        encode_resolution(self.geometry, &self.code, receiver, (sector, resolution), &mut shards);
+        match self.store_committed(shards.get(self.geometry, 0), Origin::Repair) {
+            Outcome::Stored => self.counters.repairs += 1,
+            Outcome::Superseded if self.storage.is_intact(sector) => self.repair.clear(sector),
+            _ => return,
         }
-        for write in shards.iter(self.geometry) {
-            match self.store_committed(write, Origin::Repair) {
-                Outcome::Stored => {
-                    self.counters.repairs += 1;
-                    self.writer.is_ack_pending = true;
-                    self.repair.restart(self.now);
-                }
-                Outcome::Superseded if self.storage.is_intact(write.sector) => {
-                    self.repair.clear(write.sector)
-                }
-                _ => {}
-            }
+        self.writer.is_ack_pending = true;
+        self.repair.restart(self.now);
+    }
+
+    /// The version replaces a cell with a bad tag, so that a quorum can still name it.
+    fn give_up_sector(&mut self, proof: &LossProof) {
+        let sector = proof.sector();
+        let outcome = proof.version().map(|version| {
+            self.store_committed(SectorShards { sector, version, content: Content::MISSING }, Origin::Repair)
+        });
+        if outcome == Some(Outcome::Superseded) && self.storage.is_intact(sector) {
+            self.repair.clear(sector);
+        } else {
+            self.repair.mark_lost(proof);
         }
+        self.writer.is_ack_pending = true;
+        self.repair.restart(self.now);
     }
 }

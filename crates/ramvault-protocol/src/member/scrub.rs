@@ -6,10 +6,10 @@ use rand::RngExt;
 
 use super::Member;
 use super::fetch::Purpose;
+use crate::Timestamp;
 use crate::backoff::is_due;
 use crate::gather::{Gather, Resolution};
 use crate::message::Body;
-use crate::{Timestamp, Version};
 
 #[derive(Default)]
 pub(super) struct Scrub {
@@ -37,9 +37,8 @@ impl Member {
             return;
         }
         self.scrub.deadline = Some(self.now + self.scrub.interval);
-        if self.is_voter() && self.sequence.commit() > Version(0) && !self.has_gather(Purpose::Scrub) {
+        if self.is_voter() && !self.has_gather(Purpose::Scrub) {
             let range = self.scrub.next_index * self.geometry.slot_count() as u32 + u32::from(self.slot.0);
-            self.scrub.next_index = (self.scrub.next_index + 1) % self.scrub.own_range_count;
             self.send_record_to_silent_slots();
             // Each source checks its own tags as it answers.
             let sources = self.record.get_occupied_slots();
@@ -47,12 +46,14 @@ impl Member {
                 Purpose::Scrub,
                 self.sequence.stable(),
                 self.ranges.list_sectors(range),
-                sources,
+                sources.into(),
             );
         }
     }
 
     pub(super) fn finish_scrub(&mut self, gather: &Gather, resolutions: &[Resolution]) {
+        // A gather that timed out, or that a new record cancelled, is repeated and not left to the next pass.
+        self.scrub.next_index = (self.scrub.next_index + 1) % self.scrub.own_range_count;
         self.counters.scrubbed_ranges += 1;
         for (slot, sectors) in gather.list_faults(&self.code, resolutions.iter().enumerate()) {
             self.send_to_slot(slot, Body::RepairHint { sectors });

@@ -177,6 +177,7 @@ impl Message {
             CurrentBody::Attach(attach) => Body::Attach { epoch: attach.epoch },
             // No owner's epoch is below 0, so a member only answers with its status.
             CurrentBody::Inquire { .. } => Body::Attach { epoch: 0 },
+            CurrentBody::FetchDeclined { progress, .. } => Body::Status { progress, is_request: false },
             CurrentBody::Presence(presence) => Body::Status { progress: presence.progress, is_request: false },
         );
         Some(Self { segment, body })

@@ -55,10 +55,6 @@ impl Adversary {
                 }
             }
             None if !cluster.is_alive(routed) => self.start_member(cluster, array, slot),
-            // Its successor has died. Without a writer or a scrub, no message tells it that it was replaced.
-            None if cluster.get_member(routed).role() != Role::Blank && cluster.get_commit(array).0 == 0 => {
-                cluster.kill(routed)
-            }
             _ => {}
         }
     }

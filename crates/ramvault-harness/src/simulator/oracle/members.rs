@@ -123,8 +123,10 @@ impl ArrayOracle {
             self.observe_commit(status.record.segment, status.commit);
             self.observe_stable(status.stable);
         }
+        let is_promoted = (self.views[index].status.role, status.role) == (Role::Refilling, Role::Voter);
         self.views[index].status = status;
         self.scan_member(index, member);
+        self.check_missing_shards(&self.views[index], is_promoted);
         self.check_member(&self.views[index]);
         if !self.has_corruption && !self.has_exceeded_limit {
             self.check_spares(&self.views[index], member.progress().protected);
@@ -224,6 +226,25 @@ impl ArrayOracle {
         if status.role == Role::Voter {
             self.check_table_versions(view, status.last.min(status.commit));
         }
+    }
+
+    /// A member counts every version that it stored without shards. Within the limit, a joiner votes with none.
+    fn check_missing_shards(&self, view: &MemberView, is_promoted: bool) {
+        let is_missing =
+            |held: &&Holding| held.location == ShardLocation::Table && !held.has_shard && !held.is_discard;
+        let sectors = Vec::from_iter(view.holdings.iter().filter(is_missing).map(|held| held.sector));
+        let MemberView { key, status, .. } = view;
+        assert!(
+            status.damaged_count >= sectors.len() as u64,
+            "integrity: {key:?} has no shards of {sectors:?}, but damaged_count {}",
+            status.damaged_count
+        );
+        assert!(
+            !is_promoted
+                || self.has_exceeded_limit
+                || sectors.iter().all(|sector| self.lost_sectors.contains(sector)),
+            "durability: {key:?} votes without shards of {sectors:?}, which its peers can still decode"
+        );
     }
 
     /// Until `stable` passes a version, a member that claims it as protected has both of its shards.

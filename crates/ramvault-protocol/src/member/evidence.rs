@@ -1,0 +1,141 @@
+//! The proofs that irreversible steps require (docs/protocol.md, "Irreversible steps").
+//!
+//! The fields are private, and each constructor takes only the answers to one request or ballot. This file has
+//! no access to a `Member`, so no hint and no timer can enter a proof.
+
+use std::sync::Arc;
+
+use ramvault_codec::Geometry;
+
+use super::catch_up::Reply;
+use crate::gather::Gather;
+use crate::message::Ballot;
+use crate::{Content, Record, SectorIndex, Segment, Slot, SlotSet, Version};
+
+/// One gather's result that a sector would not decode even if every silent slot supplied its shards.
+pub(super) struct Shortage {
+    segment: Segment,
+    sector: SectorIndex,
+    /// `None` if too few answers are intact to name the newest version.
+    version: Option<Version>,
+    /// The slots that answered without their primary, and without their spare.
+    lacking: [SlotSet; 2],
+}
+
+impl Shortage {
+    /// The answers must have failed to decode the sector at `index`. Above `stable`, a slot may have two shards.
+    pub fn find(gather: &Gather, index: usize, record: &Record, stable: Version) -> Option<Self> {
+        let (geometry, version) = (gather.geometry(), gather.find_newest_version(index));
+        if !gather.has_quorum() || version > Some(gather.request.position) {
+            return None;
+        }
+        let mut supplied = [SlotSet::default(); 2];
+        for (slot, answer) in gather.iter_answers(index) {
+            let has_shards = match answer.content {
+                Content::Unknown => [false; 2],
+                _ if version.is_none() => [true; 2],
+                Content::Data { primary, spare } if Some(answer.version) == version => {
+                    [primary.is_some(), spare.is_some()]
+                }
+                _ => [false; 2],
+            };
+            supplied.iter_mut().zip(has_shards).filter(|(_, has)| *has).for_each(|(set, _)| set.insert(slot));
+        }
+        let responders = gather.get_responding_slots();
+        let silent_count = record.get_occupied_slots().difference(responders).len();
+        let could_resolve = match version {
+            None => supplied[0].len() + silent_count + geometry.write_quorum() > geometry.slot_count(),
+            Some(version) => {
+                let silent_shard_count = silent_count * if version > stable { 2 } else { 1 };
+                supplied[0].len() + supplied[1].len() + silent_shard_count >= geometry.data_count()
+            }
+        };
+        (silent_count == 0 || !could_resolve).then(|| Self {
+            segment: record.segment,
+            sector: gather.request.sectors[index],
+            version,
+            lacking: supplied.map(|slots| responders.difference(slots)),
+        })
+    }
+
+    pub fn sector(&self) -> SectorIndex {
+        self.sector
+    }
+
+    /// `later` must come from a gather that started after this one had ended. The answers to one gather are
+    /// from different times, so it could count a slot that has recovered together with one that failed later.
+    pub fn confirm(&self, later: &Self) -> Option<LossProof> {
+        let is_same =
+            (self.segment, self.sector, self.version) == (later.segment, later.sector, later.version);
+        let has_lasted = later
+            .lacking
+            .iter()
+            .zip(self.lacking)
+            .all(|(slots, earlier)| slots.difference(earlier).is_empty());
+        (is_same && has_lasted).then_some(LossProof { sector: self.sector, version: self.version })
+    }
+}
+
+/// More slots lacked a sector at one time than parity covers, so no slow source can supply it.
+pub(super) struct LossProof {
+    sector: SectorIndex,
+    version: Option<Version>,
+}
+
+impl LossProof {
+    pub fn sector(&self) -> SectorIndex {
+        self.sector
+    }
+
+    pub fn version(&self) -> Option<Version> {
+        self.version
+    }
+}
+
+/// A peer that holds a range of the log omits a write in it, so a committed write supersedes that one.
+pub(super) struct OmissionProof(());
+
+impl OmissionProof {
+    /// `listing_count` of the `replies` list the write of `version`.
+    pub fn find(replies: &[Reply], version: Version, listing_count: usize) -> Option<Self> {
+        let holder_count = replies.iter().filter(|reply| reply.through >= version).count();
+        (listing_count < holder_count).then_some(Self(()))
+    }
+}
+
+/// The holders that answered would decode a logged write were they intact. A missing spare alone is no damage.
+pub(super) struct DamageProof {
+    version: Version,
+}
+
+impl DamageProof {
+    /// The `replies` to `requester` must have failed to decode a write of `version`.
+    pub fn find(geometry: Geometry, requester: Slot, replies: &[Reply], version: Version) -> Option<Self> {
+        let answered: SlotSet = replies.iter().map(|reply| reply.from).chain([requester]).collect();
+        let holders = replies.iter().filter(|reply| reply.through >= version);
+        let has_enough_holders = holders.clone().count() >= geometry.read_quorum()
+            || holders.filter(|reply| reply.protected >= version).count() >= geometry.decode_quorum();
+        (has_enough_holders && answered.len() >= geometry.read_quorum()).then_some(Self { version })
+    }
+
+    pub fn version(&self) -> Version {
+        self.version
+    }
+}
+
+/// No member that a proposed record keeps could show that a write through its `start` never committed.
+pub(super) struct PromiseProof(());
+
+impl PromiseProof {
+    /// Requires a promise from each member of `current` that `next` keeps. A `Join` or a report of refilling is
+    /// no substitute, because that member may be a voter with the missing shards when `next` is decided.
+    pub fn from_promises(current: &Record, next: &Record, promised: SlotSet) -> Option<Self> {
+        let mut kept = current.iter_members().filter(|(_, member)| next.find_slot(member.key).is_some());
+        kept.all(|(slot, _)| promised.contains(slot)).then_some(Self(()))
+    }
+
+    /// A record is accepted only after a write quorum has leveled it, unforced or with a proof for that record.
+    pub fn from_accepted_record(_accepted: &(Ballot, Arc<Record>)) -> Self {
+        Self(())
+    }
+}

@@ -1,0 +1,53 @@
+//! Lets a seal finish although a write that it must keep is undecodable.
+//!
+//! A forced level can commit a version without shards over a good value. That takes damage beyond the fault
+//! limit, but a slow member can make less damage look the same.
+
+use super::Member;
+use super::evidence::{DamageProof, PromiseProof};
+use crate::Version;
+
+/// Leveling is forced only after this many attempts in which every voter had time to promise.
+const FORCED_LEVEL_FAILURES: u32 = 3;
+
+/// How far a member holds the log.
+#[derive(Clone, Copy)]
+pub(super) struct LogPosition {
+    pub last: Version,
+    pub protected: Version,
+}
+
+impl Member {
+    /// The failures only delay what `proof` permits.
+    pub(super) fn should_force_level(&self, proof: Option<PromiseProof>) -> bool {
+        proof.is_some() && self.acceptor.level_failure_count >= FORCED_LEVEL_FAILURES
+    }
+
+    /// Returns true if the write may be stored without shards. An uncommitted one is stored so only for a forced
+    /// level, so the writer never counts it toward a commit. Once the write is applied, its hold keeps the peers'
+    /// spares, so a slow holder can still supply it.
+    pub(super) fn admit_undecodable_write(&mut self, proof: &DamageProof) -> bool {
+        let version = proof.version();
+        if version <= self.sequence.commit() {
+            return true;
+        }
+        let is_forced =
+            self.acceptor.level_request.is_some_and(|request| request.is_forced && version <= request.start);
+        if is_forced {
+            self.catch_up.position_before_force = Some(self.get_unforced_position());
+        }
+        is_forced
+    }
+
+    /// Returns what a promise and an unforced level may count. The proof of a forced level holds for its own
+    /// record only, so a later ballot must not take its writes without shards for held ones.
+    pub(super) fn get_unforced_position(&self) -> LogPosition {
+        let (last, protected) = (self.sequence.last(), self.sequence.protected());
+        let limit = self.catch_up.position_before_force.unwrap_or(LogPosition { last, protected });
+        let commit = self.sequence.commit();
+        LogPosition {
+            last: last.min(limit.last.max(commit)),
+            protected: protected.min(limit.protected.max(commit)),
+        }
+    }
+}

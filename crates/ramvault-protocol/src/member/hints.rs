@@ -1,0 +1,154 @@
+//! Guesses about the peers: who votes, who is ahead and who is silent.
+//!
+//! Each can be stale, so they leave this file only as [`Targets`], which select whom to ask, and as deadlines.
+
+use std::time::Duration;
+
+use super::Member;
+use crate::message::{Body, Progress};
+use crate::{Destination, Record, Slot, SlotSet, Timestamp, Version};
+
+/// The receivers of a request. A [`SlotSet`] converts to this type, but not back, so no proof can take it.
+#[derive(Clone, Copy)]
+pub(super) struct Targets(SlotSet);
+
+impl From<SlotSet> for Targets {
+    fn from(slots: SlotSet) -> Self {
+        Self(slots)
+    }
+}
+
+impl Targets {
+    pub fn intersection(self, other: impl Into<Self>) -> Self {
+        Self(self.0.intersection(other.into().0))
+    }
+
+    /// Returns `fallback` if there are fewer than `count` targets.
+    pub fn require_count(self, count: usize, fallback: SlotSet) -> Self {
+        Self(if self.0.len() < count { fallback } else { self.0 })
+    }
+
+    /// Keeps `count` targets: the highest of `preferred`, and then the lowest of the others.
+    pub fn take_preferring(self, count: usize, preferred: Self) -> Self {
+        let first = preferred.0.intersection(self.0).take_last(count);
+        Self(first.union(self.0.difference(first).take_first(count - first.len())))
+    }
+
+    /// Keeps the `count` targets with the lowest keys.
+    pub fn take_by_key<K: Ord>(self, count: usize, get_key: impl FnMut(&Slot) -> K) -> Self {
+        let mut slots: Vec<_> = self.0.iter().collect();
+        slots.sort_by_key(get_key);
+        Self(slots.into_iter().take(count).collect())
+    }
+
+    /// Keeps the target at `index`, modulo their number.
+    pub fn take_one(self, index: usize) -> Self {
+        Self(index.checked_rem(self.0.len()).and_then(|index| self.0.iter().nth(index)).into_iter().collect())
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct PeerHint {
+    /// A guess until the peer reports. A delayed report may predate its promotion.
+    is_voter: bool,
+    /// As reported in this segment.
+    last: Version,
+    /// The time of the oldest request that no message has followed.
+    awaiting_since: Option<Timestamp>,
+    /// Set while the peer refills: it takes every range from this one on.
+    first_needed_range: Option<u32>,
+}
+
+pub(super) struct Hints(Vec<PeerHint>);
+
+impl Hints {
+    pub fn new(record: &Record) -> Self {
+        Self(vec![PeerHint { is_voter: true, ..PeerHint::default() }; record.slots.len()])
+    }
+
+    /// Keeps the hints about members that both records list.
+    pub fn install(&mut self, old: &Record, new: &Record) {
+        for (hint, (old_slot, new_slot)) in self.0.iter_mut().zip(old.slots.iter().zip(&new.slots)) {
+            *hint = if old_slot == new_slot {
+                PeerHint { last: Version(0), ..*hint }
+            } else {
+                let is_voter = new_slot.member.is_some() && new_slot.join_segment < new.segment;
+                PeerHint { is_voter, ..PeerHint::default() }
+            };
+        }
+    }
+
+    pub fn record_request(&mut self, slot: Slot, now: Timestamp) {
+        self.0[slot.index()].awaiting_since.get_or_insert(now);
+    }
+
+    pub fn record_answer(&mut self, slot: Slot) {
+        self.0[slot.index()].awaiting_since = None;
+    }
+
+    pub fn record_progress(&mut self, slot: Slot, progress: &Progress) {
+        let hint = &mut self.0[slot.index()];
+        hint.is_voter = progress.is_voter;
+        hint.last = hint.last.max(progress.last);
+        if progress.is_voter {
+            hint.first_needed_range = None;
+        }
+    }
+
+    pub fn record_refill_start(&mut self, slot: Slot) {
+        self.0[slot.index()].is_voter = false;
+    }
+
+    pub fn record_refill_request(&mut self, slot: Slot, first_needed_range: u32) {
+        self.0[slot.index()].first_needed_range = Some(first_needed_range);
+    }
+
+    pub fn find_oldest_request(&self) -> Option<Timestamp> {
+        self.0.iter().filter_map(|hint| hint.awaiting_since).min()
+    }
+
+    /// Returns the slots that are likely to hold entries above `version`.
+    pub fn guess_holders(&self, version: Version) -> Targets {
+        Targets(self.select_slots(|hint| hint.last > version))
+    }
+
+    /// Returns one value of `create_reply` for each joiner that is likely to need `range`.
+    pub fn create_refill_replies<T>(&self, range: u32, create_reply: impl Fn() -> T) -> Vec<(Slot, T)> {
+        let joiners = self.select_slots(|hint| hint.first_needed_range.is_some_and(|first| first <= range));
+        joiners.iter().map(|joiner| (joiner, create_reply())).collect()
+    }
+
+    fn select_slots(&self, predicate: impl Fn(&PeerHint) -> bool) -> SlotSet {
+        (0..).zip(&self.0).filter(|(_, hint)| predicate(hint)).map(|(index, _)| Slot(index)).collect()
+    }
+}
+
+impl Member {
+    /// Returns the slots that have left a request unanswered for `timeout`.
+    pub(super) fn find_silent_slots(&self, timeout: Duration) -> SlotSet {
+        self.peers
+            .hints
+            .select_slots(|hint| hint.awaiting_since.is_some_and(|since| since + timeout <= self.now))
+    }
+
+    /// Returns the voters that are likely to answer.
+    pub(super) fn guess_responsive_voters(&self) -> Targets {
+        let voters = self.peers.hints.select_slots(|hint| hint.is_voter);
+        Targets(voters.difference(self.find_silent_slots(self.get_fetch_timeout(0))))
+    }
+
+    /// Sends a message that expects an answer, so that silence counts against the slot. Returns the slots asked.
+    pub(super) fn ask_targets(&mut self, Targets(slots): Targets, body: &Body) -> SlotSet {
+        self.send_request(slots, body);
+        slots
+    }
+
+    /// A replaced member may still run at the address of a silent slot. It must exit before a new one can join.
+    pub(super) fn send_record_to_silent_slots(&mut self) {
+        for slot in
+            self.find_silent_slots(self.config.vacancy_timeout).intersection(self.get_other_slots()).iter()
+        {
+            self.send(Destination::Address(slot), Body::Record(self.record.clone()));
+        }
+    }
+}
