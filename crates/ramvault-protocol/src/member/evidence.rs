@@ -10,7 +10,7 @@ use ramvault_codec::Geometry;
 use super::catch_up::Reply;
 use crate::gather::Gather;
 use crate::message::Ballot;
-use crate::{Content, Record, SectorIndex, Segment, Slot, SlotSet, Version};
+use crate::{Content, Identity, Occupancy, Record, SectorIndex, Segment, Slot, SlotSet, Version};
 
 /// One gather's result that a sector would not decode even if every silent slot supplied its shards.
 pub(super) struct Shortage {
@@ -137,5 +137,23 @@ impl PromiseProof {
     /// A record is accepted only after a write quorum has leveled it, unforced or with a proof for that record.
     pub fn from_accepted_record(_accepted: &(Ballot, Arc<Record>)) -> Self {
         Self(())
+    }
+}
+
+/// A read quorum of voters is alive without this slot's member, which has not answered the same proposal.
+pub(super) struct RemovalProof {
+    slot: Slot,
+}
+
+impl RemovalProof {
+    /// `voters` answered the proposal's probe as voters, and `answered` its probe or its `Prepare`.
+    pub fn find(geometry: Geometry, voters: SlotSet, answered: SlotSet, slot: Slot) -> Option<Self> {
+        (voters.len() >= geometry.read_quorum() && !answered.contains(slot)).then_some(Self { slot })
+    }
+
+    /// Ends the slot's occupancy in `record`. Without a `successor` the slot is vacant.
+    pub fn remove_member(self, record: &mut Record, successor: Option<Identity>) {
+        record.slots[self.slot.index()] =
+            Occupancy { member: successor, join_segment: record.segment, join_start: record.start };
     }
 }

@@ -125,10 +125,29 @@ impl Hints {
 
 impl Member {
     /// Returns the slots that have left a request unanswered for `timeout`.
-    pub(super) fn find_silent_slots(&self, timeout: Duration) -> SlotSet {
+    fn find_silent_slots(&self, timeout: Duration) -> SlotSet {
         self.peers
             .hints
             .select_slots(|hint| hint.awaiting_since.is_some_and(|since| since + timeout <= self.now))
+    }
+
+    /// The silence in a reply gives a proposer a reason to seal. A removal also takes a `RemovalProof`.
+    pub(super) fn handle_probe(&mut self, from: Slot, probe_id: u64) {
+        let reply = Body::ProbeReply {
+            probe_id,
+            progress: self.get_progress(),
+            // Half the timeout, because the proposer may have heard the writer a little earlier.
+            is_writer_silent: self.writer.last_message_time + self.config.orphan_timeout / 2 <= self.now,
+            silent_slots: self.find_silent_slots(self.config.vacancy_timeout),
+            is_damaged: self.is_damaged(),
+        };
+        self.send_to_slot(from, reply);
+    }
+
+    /// Returns true if fewer than a read quorum seem to answer. It can only make a signer postpone its attach.
+    pub(super) fn guess_lacks_quorum(&self) -> bool {
+        let silent_slots = self.find_silent_slots(self.config.vacancy_timeout);
+        self.record.get_occupied_slots().difference(silent_slots).len() < self.geometry.read_quorum()
     }
 
     /// Returns the voters that are likely to answer.

@@ -83,13 +83,11 @@ impl Member {
     }
 
     fn send_presence(&mut self, key: NodeKey) {
-        let silent_slots = self.find_silent_slots(self.config.vacancy_timeout);
-        let answering_count = self.record.get_occupied_slots().difference(silent_slots).len();
         let presence = Presence {
             progress: self.get_progress(),
             challenge: self.now,
             is_owner_connected: self.record.owner.is_some() && self.is_owner_connected,
-            lacks_quorum: answering_count < self.geometry.read_quorum(),
+            lacks_quorum: self.guess_lacks_quorum(),
         };
         self.send(Destination::Node(key), Body::Presence(presence));
     }

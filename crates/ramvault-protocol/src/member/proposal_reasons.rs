@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Member;
+use super::evidence::RemovalProof;
 use super::leave::LeaveRequest;
 use super::owner_request::OwnerRequest;
 use crate::backoff::find_earliest;
-use crate::message::Body;
 use crate::{Identity, Lifecycle, Occupancy, Record, Release, Segment, Slot, SlotSet, Timestamp, Version};
 
 /// A joiner repeats its request at least once a second, so an older request is from a dead one.
@@ -107,18 +107,6 @@ impl Member {
         }
     }
 
-    pub(super) fn handle_probe(&mut self, from: Slot, probe_id: u64) {
-        let reply = Body::ProbeReply {
-            probe_id,
-            progress: self.get_progress(),
-            // Half the timeout, because the proposer may have heard the writer a little earlier.
-            is_writer_silent: self.writer.last_message_time + self.config.orphan_timeout / 2 <= self.now,
-            silent_slots: self.find_silent_slots(self.config.vacancy_timeout),
-            is_damaged: self.is_damaged(),
-        };
-        self.send_to_slot(from, reply);
-    }
-
     fn has_spare_pressure(&self) -> bool {
         self.storage.spare_count() > self.spare_limit - self.spare_limit / 4 - self.spare_limit.min(1)
     }
@@ -190,13 +178,16 @@ impl Member {
         self.apply_lifecycle_request(&mut record);
         for index in 0..record.slots.len() {
             let (slot, is_vacant) = (Slot(index as u8), record.slots[index].member.is_none());
+            let Some(proof) = RemovalProof::find(self.geometry, probe.voters, probe.answered, slot) else {
+                continue;
+            };
             let joiner = self.reasons.joins.get(&slot).map(|join| join.joiner);
             let joiner = joiner.filter(|joiner| record.find_slot(joiner.key).is_none());
-            if joiner.is_some() && (is_vacant || probe.is_absent(slot)) {
-                record.slots[index] = Occupancy { member: joiner, join_segment: segment, join_start: start };
+            if joiner.is_some() && (is_vacant || probe.has_waited) {
+                proof.remove_member(&mut record, joiner);
             } else if !is_vacant && self.is_vacancy_justified(probe, slot) {
                 self.counters.vacancies += 1;
-                record.slots[index] = Occupancy { member: None, join_segment: segment, join_start: start };
+                proof.remove_member(&mut record, None);
             }
         }
         // Only one record follows this segment, so two members cannot both leave on the same promises.
