@@ -137,10 +137,6 @@ impl OperationsTestbed {
         }
         Ok(path)
     }
-
-    pub(super) fn share_control_key(&self) -> Result<()> {
-        Ok(())
-    }
 }
 
 /// Returns a host that holds several members of one array. A move leaves one when no free host is reachable.

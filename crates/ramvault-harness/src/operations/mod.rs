@@ -4,6 +4,7 @@
 mod commands;
 mod convergence;
 mod faults;
+mod keys;
 mod schedule;
 mod testbed;
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use ramvault_host::Cluster;
+use ramvault_host::{Cluster, ClusterDirectory, KeyKind};
 
 use super::commands::CommandOutcome;
 use super::faults::PowerState;
@@ -32,7 +32,7 @@ pub struct OperationsTestbed {
     pub(super) enclave_path: PathBuf,
     pub(super) last_release: AtomicU32,
     pub(super) directory: PathBuf,
-    /// Reads the status, and never sends a change.
+    /// Has only the read-only key, so it cannot help the cluster to converge.
     cluster: Cluster,
     kinds: Vec<StepKind>,
     log: Mutex<File>,
@@ -58,6 +58,7 @@ impl OperationsTestbed {
         for copy in &operator_directories {
             run_program(Command::new("cp").arg("--archive").arg(&fleet.operator_directory).arg(copy))?;
         }
+        fs::remove_file(ClusterDirectory::new(&fleet.operator_directory).get_key_path(KeyKind::Control))?;
         Ok(Self {
             cluster: Cluster::open(&fleet.operator_directory)?,
             fleet,
@@ -166,8 +167,7 @@ impl Drop for OperationsTestbed {
     /// The hosts' disks end with the namespaces, so their logs are copied out.
     fn drop(&mut self) {
         for machine in &self.fleet.machines {
-            let log_path =
-                ramvault_host::ClusterDirectory::new(&machine.directory).get_log_path(&machine.name);
+            let log_path = ClusterDirectory::new(&machine.directory).get_log_path(&machine.name);
             fs::copy(log_path, self.directory.join(format!("{}.host.log", machine.name))).ok();
         }
     }
