@@ -2,9 +2,11 @@
 
 mod support;
 
+use std::process::Command;
+
 use ramvault_harness::fleet::run_program;
 use support::privileges::{create_fleet, run_in_namespaces};
-use support::wait_until;
+use support::{RAMVAULT, assert_refusal, wait_until};
 
 #[test]
 fn faults_of_a_simulated_machine_reach_its_host() {
@@ -30,4 +32,20 @@ fn faults_of_a_simulated_machine_reach_its_host() {
         machine.start_daemon().unwrap();
         wait_until("the machine's members have refilled", is_healthy);
     });
+}
+
+#[test]
+fn bad_options_of_an_operations_run_are_refused() {
+    run_in_namespaces(|| {
+        let output = create_chaos_command().args(["--faults", "kill"]).output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        std::fs::write("/run/file", "text").unwrap();
+        assert_refusal(create_chaos_command().args(["--dir", "/run"]).output().unwrap(), "/run is not empty");
+    });
+}
+
+fn create_chaos_command() -> Command {
+    let mut command = Command::new(RAMVAULT);
+    command.args(["chaos", "--operations", "--report", "/run/report.html"]);
+    command
 }
