@@ -2,9 +2,11 @@
 //!
 //! The enclave's standard input is a Unix stream socket. The host writes one JSON request per line and
 //! gets one response for each, in order. A refused request changes nothing. The enclave exits when the
-//! socket closes. JSON lets a host and an enclave of adjacent releases ignore each other's new fields.
+//! socket closes, unless it has an array and [`Request::Supervise`] has named a socket for later hosts.
+//! JSON lets a host and an enclave of adjacent releases ignore each other's new fields.
 
 mod client;
+mod connection;
 pub(crate) mod server;
 
 use std::fmt;
@@ -26,6 +28,9 @@ pub const MAX_POLLING_TIME: Duration = Duration::from_secs(1);
 /// A request from the host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
+    /// A host's first request. With `socket_name`, the enclave also accepts control connections of its own
+    /// user at that abstract Unix socket. A descriptor sent with the request replaces standard error.
+    Supervise { socket_name: Option<String> },
     /// Answered with [`Response::BootKey`].
     GetBootKey,
     /// Binds the listener; TCP port 0 picks a port. Answered with [`Response::Listening`].

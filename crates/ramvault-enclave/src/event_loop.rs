@@ -26,7 +26,7 @@ struct Enclave {
     wakeup_count: u64,
 }
 
-/// Runs an enclave until `control_socket` closes or a record replaces its member.
+/// Runs an enclave until its member leaves or is replaced, or no host can control it any longer.
 pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
     crate::memory::configure_heap();
     let (mut poll, mut events) = (Poll::new()?, Events::with_capacity(MAX_EVENTS));
@@ -67,9 +67,10 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
                 return Ok(());
             }
         }
-        if control_state == ControlState::Ready {
-            control_state =
-                control.serve_request(poll.registry(), |request| enclave.handle_request(now, request));
+        if control_state != ControlState::Blocked {
+            let is_assigned = enclave.service.is_some();
+            control_state = control
+                .serve_request(poll.registry(), is_assigned, |request| enclave.handle_request(now, request));
         }
         if control_state == ControlState::Closed {
             tracing::debug!("exiting: the control socket closed");
@@ -85,6 +86,7 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
 impl Enclave {
     fn handle_request(&mut self, now: Timestamp, request: Request) -> Result<Response, RequestError> {
         match (request, &mut self.service) {
+            (Request::Supervise { .. }, _) => Ok(Response::Done),
             (Request::GetBootKey, _) => Ok(Response::BootKey(self.key)),
             (Request::Listen(address), None) => self.bind_listener(address),
             (Request::Assign(assignment), None) => self.start_service(now, *assignment),

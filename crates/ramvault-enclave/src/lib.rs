@@ -5,6 +5,7 @@ mod available_memory;
 pub mod control;
 mod event_loop;
 mod listener;
+mod log;
 mod memory;
 mod scheduling;
 mod service;
@@ -12,5 +13,6 @@ mod survey;
 
 pub use available_memory::read_available_bytes;
 pub use event_loop::run_enclave;
+pub use log::LossyLog;
 pub use memory::{MAX_TABLE_BYTES, disable_core_dumps};
 pub use ramvault_codec::rely_on_zeroing_allocator;

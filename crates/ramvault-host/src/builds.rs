@@ -1,5 +1,6 @@
 //! Signed enclave binaries, and the directory that stores them by measurement.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -99,12 +100,29 @@ impl ClusterDirectory {
     }
 
     /// Enclaves run from this copy, so that replacing the installed binary cannot break a restart.
+    /// It replaces a damaged copy.
     pub(crate) fn store_executable(&self, executable: &[u8]) -> Result<()> {
-        let path = self.get_executable_path(Measurement::compute(executable));
-        if path.exists() { Ok(()) } else { write_atomically(&path, executable, 0o500) }
+        let measurement = Measurement::compute(executable);
+        if self.has_executable(measurement) {
+            return Ok(());
+        }
+        write_atomically(&self.get_executable_path(measurement), executable, 0o500)
+    }
+
+    pub(crate) fn has_executable(&self, measurement: Measurement) -> bool {
+        self.is_executable_intact(measurement).unwrap_or(false)
+    }
+
+    /// Returns whether the stored file has the hash `measurement`, and its owner may execute it.
+    pub(crate) fn is_executable_intact(&self, measurement: Measurement) -> std::io::Result<bool> {
+        let path = self.get_executable_path(measurement);
+        Ok(path.metadata()?.mode() & 0o100 != 0 && Measurement::compute(&std::fs::read(path)?) == measurement)
     }
 
     pub(crate) fn load_executable(&self, measurement: Measurement) -> Result<Vec<u8>> {
-        read_executable(&self.get_executable_path(measurement))
+        let path = self.get_executable_path(measurement);
+        let executable = read_executable(&path)?;
+        ensure!(Measurement::compute(&executable) == measurement, "{} is damaged", path.display());
+        Ok(executable)
     }
 }

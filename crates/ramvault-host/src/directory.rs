@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 
 use crate::Layout;
-use crate::files::{load_json, remove_path, try_lock_file};
+use crate::files::{load_json, remove_path};
 
 #[derive(Clone, Debug)]
 pub struct ClusterDirectory(PathBuf);
@@ -62,12 +62,6 @@ impl ClusterDirectory {
 
     pub(crate) fn get_builds_path(&self) -> PathBuf {
         self.0.join("builds")
-    }
-
-    /// Returns whether a process on this machine runs the host from this directory.
-    pub(crate) fn is_host_running(&self, host_name: &str) -> Result<bool> {
-        let path = self.get_host_lock_path(host_name);
-        Ok(path.exists() && try_lock_file(&path)?.is_none())
     }
 
     /// Removes the operator's files of a volume that no longer exists. Keys and logs stay.

@@ -23,6 +23,7 @@ mod placement;
 mod status;
 mod supervisor;
 mod system;
+mod threads;
 
 pub use affinity::SignerCpus;
 pub use builds::{Build, find_enclave_binary};

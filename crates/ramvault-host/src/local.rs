@@ -19,7 +19,7 @@ pub const LOCAL_HOST_NAME: &str = "local";
 pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<[PortReservation; 2]> {
     let (deployment_path, shown_path) = (directory.get_deployment_path(), directory.path().display());
     ensure!(
-        !directory.is_host_running(LOCAL_HOST_NAME)?,
+        !directory.is_host_running(LOCAL_HOST_NAME)? && directory.find_enclaves(LOCAL_HOST_NAME)?.is_empty(),
         "a cluster is already running in {shown_path}; `ramvault down` stops it"
     );
     if deployment_path.exists() {
@@ -27,7 +27,7 @@ pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<[PortRese
             Deployment::load(&deployment_path)?.local,
             "{shown_path} describes a deployment on other machines; use `ramvault create`, or another --dir"
         );
-        // The enclaves exited with their host, so the old volume cannot be recovered.
+        // No enclave runs, so the old volume cannot be recovered.
         directory.remove_volume_files()?;
         remove_path(&directory.get_host_state_path(LOCAL_HOST_NAME))?;
     }

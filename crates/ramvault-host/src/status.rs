@@ -8,7 +8,7 @@ use ramvault_enclave::control::{EnclaveStatus, MemoryLock};
 use ramvault_protocol::{Epoch, Release, Role};
 use serde::{Deserialize, Serialize};
 
-use crate::{ArrayRole, Layout, SlotId};
+use crate::{ArrayRole, Layout, PendingLeave, SlotId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -70,6 +70,11 @@ pub struct SlotStatus {
     /// Why the last start failed, while starts keep failing.
     pub crash_loop_cause: Option<String>,
     pub resident_bytes: u64,
+    /// The enclave's build cannot ask to leave, and exits with its host.
+    #[serde(default)]
+    pub is_legacy: bool,
+    #[serde(default)]
+    pub pending_leave: Option<PendingLeave>,
     #[serde(flatten)]
     pub report: MemberReport,
 }
@@ -224,6 +229,8 @@ impl ClusterStatus {
                 restart_count: 0,
                 crash_loop_cause: None,
                 resident_bytes: 0,
+                is_legacy: false,
+                pending_leave: None,
                 report: MemberReport::default(),
             })
         });
@@ -285,6 +292,8 @@ mod tests {
             restart_count: 0,
             crash_loop_cause: None,
             resident_bytes: 0,
+            is_legacy: false,
+            pending_leave: None,
             report: MemberReport {
                 state: MemberState::Voter,
                 join_segments: vec![Some(0); 5],

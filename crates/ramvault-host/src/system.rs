@@ -10,8 +10,8 @@ use rustix::process::{
 };
 use socket2::{Domain, Socket, Type};
 
-/// The port reservation, the control socket and the standard error pipe.
-const DESCRIPTORS_PER_ENCLAVE: u64 = 3;
+/// The port reservation, the control socket, the standard error pipe and the pidfd.
+const DESCRIPTORS_PER_ENCLAVE: u64 = 4;
 /// Control connections, logs, and the descriptors of processes that are being spawned.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
 

@@ -25,7 +25,11 @@ fn main() -> ExitCode {
         return ExitCode::SUCCESS;
     }
     // Reporting a failed log write would panic, and so erase the enclave.
-    tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(false).log_internal_errors(false).init();
+    tracing_subscriber::fmt()
+        .with_writer(|| ramvault_enclave::LossyLog)
+        .with_ansi(false)
+        .log_internal_errors(false)
+        .init();
     match run_process() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -36,6 +40,8 @@ fn main() -> ExitCode {
 }
 
 fn run_process() -> io::Result<()> {
+    // SAFETY: Ignoring a signal runs no code.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_IGN) };
     // True because of `ALLOCATOR`.
     ramvault_enclave::rely_on_zeroing_allocator();
     ramvault_enclave::disable_core_dumps()?;

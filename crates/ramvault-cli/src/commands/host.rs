@@ -26,6 +26,11 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    // A closed terminal, a log rotation and a limit on file size must not end the host.
+    for signal in [libc::SIGHUP, libc::SIGXFSZ] {
+        // SAFETY: Ignoring a signal runs no code.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
     // With huge pages, the allocator's heaps for two threads per enclave take four times the memory
     // (journal/command-times.md). An enclave turns them on again for its table.
     rustix::thread::disable_transparent_huge_pages(true).ok();
@@ -37,7 +42,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     std::panic::set_hook(Box::new(|panic| tracing::error!(%panic, "a thread panicked")));
     let start_proxy = |rates| Proxy::start(ProxyConfig { rates, ..ProxyConfig::default() });
     let proxy = arguments.hostile.map(start_proxy).transpose()?;
-    let host = Host::start(&directory, &name, proxy.map(|proxy| Arc::new(proxy) as _))?;
+    let host = match proxy {
+        // Enclaves are reachable only through the proxy, so they end with this process as it does.
+        Some(proxy) => Host::start(&directory, &name, Some(Arc::new(proxy)))?,
+        None => Host::start_daemon(&directory, &name)?,
+    };
     host.wait_for_exit_request();
     Ok(())
 }

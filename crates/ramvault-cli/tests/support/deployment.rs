@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::process::{Child, Output};
 
-use ramvault_host::PortReservation;
+use ramvault_host::{ClusterDirectory, PortReservation};
 use tempfile::TempDir;
 
 use super::{TestCluster, assert_success, create_command, wait_until};
@@ -28,8 +28,18 @@ impl TestHost {
         self.process.as_ref().unwrap().id()
     }
 
-    /// Its enclaves exit with it.
+    pub fn directory(&self) -> ClusterDirectory {
+        ClusterDirectory::new(self.directory.path())
+    }
+
+    /// Kills the daemon and its enclaves, as the loss of the machine would.
     pub fn kill(&mut self) {
+        self.kill_daemon();
+        self.directory().erase_enclaves(&self.name).unwrap();
+    }
+
+    /// Its enclaves keep running.
+    pub fn kill_daemon(&mut self) {
         if let Some(mut process) = self.process.take() {
             process.kill().unwrap();
             process.wait().unwrap();

@@ -1,96 +1,103 @@
-//! The enclave's end of the control socket. It never blocks, whatever the host sends or fails to read.
+//! The enclave's control connections: its standard input, and those of later host processes.
 
-use std::io::{self, Read, Write};
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixStream};
 
-use mio::net::UnixStream;
+use mio::net::UnixListener;
 use mio::{Interest, Registry, Token};
+use rustix::net::sockopt::socket_peercred;
 
-use super::{MAX_LINE_BYTES, Request, RequestError, Response};
+use super::connection::Connection;
+use super::{Request, RequestError, Response};
 
 pub(crate) const CONTROL_TOKEN: Token = Token(usize::MAX);
+/// Further connections are closed at once. A host needs one.
+const MAX_CONNECTIONS: usize = 8;
 
 pub(crate) struct ControlServer {
-    stream: UnixStream,
-    input: Vec<u8>,
-    /// The current line exceeded `MAX_LINE_BYTES`, and its start has been discarded.
-    is_line_oversized: bool,
-    output: Vec<u8>,
+    /// Oldest first, so that an earlier host's requests precede those of its successor.
+    connections: Vec<Connection>,
+    listener: Option<UnixListener>,
 }
 
 /// The result of one step of the server.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ControlState {
     /// Call again without waiting for an event.
     Ready,
     Blocked,
+    /// Call again after any event or timer. No event announces a connection that could not be accepted.
+    Retrying,
+    /// The enclave must exit.
     Closed,
 }
 
 impl ControlServer {
-    pub(crate) fn new(stream: std::os::unix::net::UnixStream, registry: &Registry) -> io::Result<Self> {
+    pub(crate) fn new(stream: UnixStream, registry: &Registry) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
-        let mut stream = UnixStream::from_std(stream);
-        registry.register(&mut stream, CONTROL_TOKEN, Interest::READABLE)?;
-        Ok(Self { stream, input: Vec::new(), is_line_oversized: false, output: Vec::new() })
+        let connection = Connection::new(mio::net::UnixStream::from_std(stream), registry)?;
+        Ok(Self { connections: vec![connection], listener: None })
     }
 
-    /// Handles at most one request, so that the host cannot starve the member.
+    /// Handles at most one request or connection, so that the host cannot starve the member.
     pub(crate) fn serve_request(
         &mut self,
         registry: &Registry,
-        handle_request: impl FnOnce(Request) -> Result<Response, RequestError>,
+        mut is_assigned: bool,
+        mut handle_request: impl FnMut(Request) -> Result<Response, RequestError>,
     ) -> ControlState {
-        match self.exchange_line(registry, handle_request).map_err(|error| error.kind()) {
-            Ok(()) | Err(io::ErrorKind::Interrupted) => ControlState::Ready,
-            Err(io::ErrorKind::WouldBlock) => ControlState::Blocked,
-            Err(_) => ControlState::Closed,
+        let mut idle_state = ControlState::Blocked;
+        for index in 0..self.connections.len() {
+            let result = self.connections[index].exchange_line(registry, |request| match request {
+                Request::Supervise { socket_name: Some(name) } => {
+                    self.listener = Some(bind_listener(&name, registry)?);
+                    Ok(Response::Done)
+                }
+                Request::Assign(_) => handle_request(request).inspect(|_| is_assigned = true),
+                request => handle_request(request),
+            });
+            match result.map_err(|error| error.kind()) {
+                Ok(()) | Err(io::ErrorKind::Interrupted) => return ControlState::Ready,
+                Err(io::ErrorKind::WouldBlock) => {}
+                Err(
+                    io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe | io::ErrorKind::ConnectionReset,
+                ) => {
+                    self.connections.remove(index);
+                    // A host that starts could miss an enclave that is still booting.
+                    let can_be_adopted = is_assigned && self.listener.is_some();
+                    return if can_be_adopted { ControlState::Ready } else { ControlState::Closed };
+                }
+                // Such as `ENOBUFS`.
+                Err(_) => idle_state = ControlState::Retrying,
+            }
+        }
+        match self.accept_connection(registry).map_err(|error| error.kind()) {
+            Ok(()) => ControlState::Ready,
+            Err(io::ErrorKind::WouldBlock) => idle_state,
+            Err(_) => ControlState::Retrying,
         }
     }
 
-    fn exchange_line(
-        &mut self,
-        registry: &Registry,
-        handle_request: impl FnOnce(Request) -> Result<Response, RequestError>,
-    ) -> io::Result<()> {
-        if !self.output.is_empty() {
-            self.write_output()?;
-            registry.reregister(&mut self.stream, CONTROL_TOKEN, Interest::READABLE)?;
-        }
-        let Some(length) = self.input.iter().position(|byte| *byte == b'\n') else {
-            return self.read_input();
-        };
-        let line: Vec<u8> = self.input.drain(..=length).collect();
-        self.input.shrink_to(0);
-        let request = if std::mem::take(&mut self.is_line_oversized) || line.len() > MAX_LINE_BYTES {
-            Err(format!("the line exceeds {MAX_LINE_BYTES} bytes"))
-        } else {
-            serde_json::from_slice(&line).map_err(|error| error.to_string().chars().take(512).collect())
-        };
-        let result = request.map_err(|cause| RequestError::Malformed { cause }).and_then(handle_request);
-        self.output = serde_json::to_vec(&result.unwrap_or_else(Response::Refused))?;
-        self.output.push(b'\n');
-        let result = self.write_output();
-        if result.is_err() {
-            registry.reregister(&mut self.stream, CONTROL_TOKEN, Interest::READABLE | Interest::WRITABLE)?;
-        }
-        result
-    }
-
-    fn read_input(&mut self) -> io::Result<()> {
-        if self.input.len() > MAX_LINE_BYTES {
-            (self.input, self.is_line_oversized) = (Vec::new(), true);
-        }
-        let mut buffer = [0; 8192];
-        let read_bytes = self.stream.read(&mut buffer)?;
-        self.input.extend_from_slice(&buffer[..read_bytes]);
-        if read_bytes == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
-    }
-
-    fn write_output(&mut self) -> io::Result<()> {
-        while !self.output.is_empty() {
-            let written_bytes = self.stream.write(&self.output)?;
-            self.output.drain(..written_bytes);
+    /// An abstract socket has no permissions, so this checks the peer's user.
+    fn accept_connection(&mut self, registry: &Registry) -> io::Result<()> {
+        let (stream, _) = self.listener.as_ref().ok_or(io::ErrorKind::WouldBlock)?.accept()?;
+        let is_same_user = socket_peercred(&stream).is_ok_and(|peer| peer.uid == rustix::process::geteuid());
+        if is_same_user && self.connections.len() < MAX_CONNECTIONS {
+            self.connections.push(Connection::new(stream, registry)?);
         }
         Ok(())
     }
+}
+
+fn bind_listener(name: &str, registry: &Registry) -> Result<UnixListener, RequestError> {
+    let bind_socket = || -> io::Result<UnixListener> {
+        let mut listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
+        registry.register(&mut listener, CONTROL_TOKEN, Interest::READABLE)?;
+        Ok(listener)
+    };
+    bind_socket().map_err(|error| RequestError::SystemCall {
+        operation: "bind the control socket".to_owned(),
+        cause: error.to_string(),
+    })
 }

@@ -20,8 +20,8 @@ use crate::proxy::{Parties, Proxy, ProxyConfig};
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Per slot: 2 sockets for each of 6 peer and 2 signer connections, a listener, and 3 in the supervisor.
-const DESCRIPTORS_PER_SLOT: u64 = 21;
+/// Per slot: 2 sockets for each of 6 peer and 2 signer connections, a listener, and 4 in the supervisor.
+const DESCRIPTORS_PER_SLOT: u64 = 22;
 
 /// Dropping it kills every enclave that it started.
 pub struct Testbed {

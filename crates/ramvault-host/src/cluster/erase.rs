@@ -35,6 +35,8 @@ impl Cluster {
                 );
                 std::thread::sleep(Duration::from_millis(5));
             }
+            // They outlive a host that was killed.
+            directory.erase_enclaves(LOCAL_HOST_NAME)?;
             remove_path(&directory.get_host_state_path(LOCAL_HOST_NAME))?;
         }
         directory.remove_volume_files()

@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use serde_json::{Value, to_value};
 
 use crate::control::{
-    Access, Caller, ChannelError, Envelope, HostReport, Keyring, REQUEST_TIMEOUT, Request, accept_request,
+    Access, Caller, ChannelError, Envelope, HostClient, HostReport, Keyring, REQUEST_TIMEOUT, Request,
+    accept_request,
 };
 use crate::files::{remove_path, save_json};
 use crate::system::{get_available_memory, set_nice_offset};
@@ -58,6 +59,14 @@ impl Service {
 
     pub fn get_layout(&self) -> Option<Arc<Layout>> {
         self.layout.lock().clone()
+    }
+
+    pub fn create_peer_clients(&self) -> Vec<HostClient> {
+        let volume_id = self.get_layout().map(|layout| layout.volume_id);
+        let peers = self.deployment.hosts.iter().filter(|host| host.name != self.config.name);
+        peers
+            .map(|host| HostClient { host: host.clone(), keyring: self.keyring.clone(), volume_id })
+            .collect()
     }
 
     pub fn wait_for_exit_request(&self) {
@@ -131,9 +140,7 @@ impl Service {
                 slots: self.supervisor.get_statuses(),
             }),
             Request::GetLayout { known_generation } => to_value(get_newer_layout(known_generation)),
-            Request::HasBuild { measurement } => {
-                to_value(self.directory.get_executable_path(measurement).exists())
-            }
+            Request::HasBuild { measurement } => to_value(self.directory.has_executable(measurement)),
             Request::InstallBuild => to_value(self.directory.store_executable(executable)?),
             Request::GetBuild { measurement } => {
                 *executable = self.directory.load_executable(measurement)?;
@@ -184,7 +191,7 @@ impl Service {
         remove_path(&self.directory.get_host_state_path(&self.config.name))?;
         *self.layout.lock() = None;
         self.is_bootstrapping.store(false, Ordering::Relaxed);
-        self.supervisor.stop_all();
+        self.supervisor.stop_all()?;
         tracing::warn!("volume erased");
         Ok(())
     }

@@ -1,112 +1,139 @@
-//! One enclave process, from its start to its exit.
+//! One enclave process, from its start or adoption to its exit.
 //!
-//! Requests are written without blocking and a thread reads the responses, so a paused enclave delays
-//! nobody and finds its requests waiting when it resumes.
+//! Requests are written without blocking and the monitor thread reads the responses, so a paused enclave
+//! delays nobody and finds its requests waiting when it resumes.
 
-use std::io::{self, BufRead, BufReader, Read};
-use std::net::SocketAddr;
-use std::os::fd::OwnedFd;
+mod output;
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
-use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
-use ramvault_channel::{Evidence, Measurement, ReleaseCertificate};
-use ramvault_enclave::control::{Assignment, EnclaveStatus, MAX_LINE_BYTES, Request, Response};
-use ramvault_protocol::{NodeKey, Slot};
-use rustix::net::SendFlags;
-use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use ramvault_channel::{Evidence, MinReleaseOrder, ReleaseCertificate};
+use ramvault_enclave::control::{Assignment, EnclaveStatus, Request};
+use ramvault_protocol::{ArrayId, NodeKey, Role, Slot, SlotSet};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
+use super::discovery::{EnclaveLabel, FoundEnclave};
 use super::launcher::Launcher;
+use super::line_reader::LineReader;
+use super::process::Process;
 use super::refill_pacing::RefillPacing;
 use crate::system::count_cores;
-use crate::{ArrayLayout, ArrayRole, MemberReport, MemberState, SlotId};
+use crate::{ArrayLayout, ArrayRole};
 
-const MAX_LOG_LINE_BYTES: usize = 4096;
-/// Covers the time from an upgrade's status request to the last replacement that it selects.
+/// Covers the time from a request to leave to the exit.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
 
 /// A running or exited enclave. It is never restarted: a slot gets a new one.
 pub struct Enclave {
-    id: SlotId,
-    pid: u32,
+    pub(super) label: EnclaveLabel,
+    /// Where a later host finds it. Absent if it exits with this process.
+    pub(super) socket_name: Option<String>,
+    pub(super) process: Process,
+    pub(super) socket: UnixStream,
+    /// The read end of its standard error.
+    pub(super) log: OwnedFd,
     listen_address: SocketAddr,
-    certificate: ReleaseCertificate,
     started_at: Instant,
     refill_pacing: Arc<Mutex<RefillPacing>>,
-    socket: UnixStream,
-    child: Mutex<Child>,
     state: Mutex<State>,
     state_changed: Condvar,
 }
 
+/// What the response to a request means.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RequestKind {
+    Supervise,
+    /// Up to the assignment. An enclave that refuses one holds no shards, and is killed.
+    Boot,
+    Status,
+    Leave,
+    Other,
+}
+
 #[derive(Default)]
 struct State {
+    /// Absent for an adopted enclave.
+    certificate: Option<ReleaseCertificate>,
     attestation: Option<(NodeKey, Evidence)>,
     array: Option<Arc<ArrayLayout>>,
     is_assignment_sent: bool,
-    is_assigned: bool,
+    /// By slot, the addresses that the enclave has been told.
+    sent_addresses: Vec<Option<SocketAddr>>,
+    /// In the order of their responses. The socket's buffer bounds their number.
+    pending_requests: VecDeque<RequestKind>,
+    is_legacy: bool,
     /// Why the enclave could not start serving.
     refusal: Option<String>,
-    is_status_pending: bool,
     status: Option<(Instant, Box<EnclaveStatus>)>,
-    exit_status: Option<ExitStatus>,
+    /// How the process ended.
+    exit_cause: Option<String>,
+    response_reader: LineReader,
+    log_reader: LineReader,
 }
 
 impl Enclave {
-    /// Starts a blank enclave. `handle_exit` runs on the enclave's thread once the process is reaped.
-    pub(super) fn start(
-        launcher: &Arc<Launcher>,
-        id: SlotId,
+    pub(super) fn new(
+        launcher: &Launcher,
+        label: EnclaveLabel,
         listen_address: SocketAddr,
-        certificate: &ReleaseCertificate,
-        handle_exit: impl FnOnce(&Arc<Self>, ExitStatus) + Send + 'static,
-    ) -> Result<Arc<Self>> {
-        let (path, measurement) = launcher.measure_build(certificate.measurement)?;
-        let (socket, enclave_socket) = UnixStream::pair()?;
-        let mut child = Command::new(&path)
-            .stdin(OwnedFd::from(enclave_socket))
-            .stdout(Stdio::null())
-            .stderr(Stdio::piped())
-            .spawn()
-            .with_context(|| format!("cannot start {}", path.display()))?;
-        let (pid, log) = (child.id(), child.stderr.take().expect("standard error is piped"));
-        let enclave = Arc::new(Self {
-            id,
-            pid,
+        socket_name: Option<String>,
+        process: Process,
+        (socket, log): (UnixStream, OwnedFd),
+    ) -> Self {
+        Self {
+            label,
+            socket_name,
+            process,
+            socket,
+            log,
             listen_address,
-            certificate: certificate.clone(),
             started_at: Instant::now(),
             refill_pacing: launcher.refill_pacing.clone(),
-            socket,
-            child: Mutex::new(child),
             state: Mutex::default(),
             state_changed: Condvar::new(),
-        });
-        tracing::info!(array = id.array, slot = id.slot, pid, release = certificate.release, %listen_address, "enclave started");
-        launcher.add_process(pid);
-        enclave.send_request(&Request::Listen(listen_address.into()));
-        enclave.send_request(&Request::GetBootKey);
-
-        let (monitored, monitor_launcher) = (enclave.clone(), launcher.clone());
-        let monitor_process = move || {
-            monitored.read_responses(&monitor_launcher, measurement);
-            handle_exit(&monitored, monitored.reap_process(&monitor_launcher));
-        };
-        let spawned =
-            spawn_thread(move || forward_log(id, pid, log)).and_then(|()| spawn_thread(monitor_process));
-        if let Err(error) = spawned {
-            enclave.send_kill_signal();
-            enclave.reap_process(launcher);
-            return Err(error).context("cannot start a thread");
         }
+    }
+
+    /// Sends the first requests to a new process.
+    pub(super) fn boot(&self, certificate: &ReleaseCertificate) {
+        let mut state = self.state.lock();
+        state.certificate = Some(certificate.clone());
+        let requests = [
+            (RequestKind::Supervise, Request::Supervise { socket_name: self.socket_name.clone() }),
+            (RequestKind::Boot, Request::Listen(self.listen_address.into())),
+            (RequestKind::Boot, Request::GetBootKey),
+        ];
+        if !requests.iter().all(|(kind, request)| self.send_request(&mut state, *kind, request, &[])) {
+            self.process.send_kill_signal();
+        }
+    }
+
+    /// Takes over an enclave of an earlier host process. It has an array, because one without exits with its host.
+    pub(super) fn adopt(launcher: &Launcher, found: FoundEnclave, ip: IpAddr) -> io::Result<Self> {
+        let FoundEnclave { socket_name, label, process, socket } = found;
+        let (log, enclave_log) = io::pipe()?;
+        let address = SocketAddr::new(ip, label.port);
+        let enclave = Self::new(launcher, label, address, Some(socket_name), process, (socket, log.into()));
+        let mut state = enclave.state.lock();
+        state.is_assignment_sent = true;
+        let request = Request::Supervise { socket_name: None };
+        enclave.send_request(&mut state, RequestKind::Other, &request, &[enclave_log.as_fd()]);
+        enclave.send_status_request(&mut state);
+        drop(state);
         Ok(enclave)
     }
 
     pub fn pid(&self) -> u32 {
-        self.pid
+        self.process.pid
     }
 
     pub fn listen_address(&self) -> SocketAddr {
@@ -114,7 +141,7 @@ impl Enclave {
     }
 
     pub fn has_exited(&self) -> bool {
-        self.state.lock().exit_status.is_some()
+        self.state.lock().exit_cause.is_some()
     }
 
     /// Returns why the enclave refused to listen or to take its assignment. It has then been killed.
@@ -125,19 +152,38 @@ impl Enclave {
     /// Returns `None` if the enclave has no array, has exited, or does not answer within `timeout`.
     pub fn get_status(&self, timeout: Duration) -> Option<EnclaveStatus> {
         let start = Instant::now();
-        self.request_status();
         self.wait_for_status(start, start + timeout)
     }
 
     /// Sends SIGKILL, and returns once the process is gone.
     pub fn kill(&self) {
-        self.send_kill_signal();
-        self.state_changed.wait_while(&mut self.state.lock(), |state| state.exit_status.is_none());
+        self.process.send_kill_signal();
+        self.state_changed.wait_while(&mut self.state.lock(), |state| state.exit_cause.is_none());
     }
 
-    pub(super) fn send_kill_signal(&self) {
-        // `Child` sends nothing after the reaping, when the pid may belong to another process.
-        self.child.lock().kill().ok();
+    /// Returns whether the enclave was killed. One that was never sent an assignment holds no shards.
+    pub(super) fn kill_if_unassigned(&self) -> bool {
+        let mut state = self.state.lock();
+        if !state.is_assignment_sent {
+            // Without a certificate it cannot be assigned before the signal arrives.
+            (state.certificate, state.attestation) = (None, None);
+            self.process.send_kill_signal();
+        }
+        !state.is_assignment_sent
+    }
+
+    pub(super) fn may_hold_shards(&self) -> bool {
+        self.state.lock().is_assignment_sent
+    }
+
+    /// Returns whether the build predates `Request::Supervise` and `Request::Leave`.
+    pub(super) fn is_legacy(&self) -> bool {
+        self.state.lock().is_legacy
+    }
+
+    /// Returns the array that its last status named.
+    pub(super) fn get_array_id(&self) -> Option<ArrayId> {
+        self.state.lock().status.as_ref().map(|(_, status)| status.array_id)
     }
 
     pub(super) fn get_uptime(&self) -> Duration {
@@ -146,34 +192,51 @@ impl Enclave {
 
     /// False only if a recent status shows a voter without a signer. A signer may not have dialed a joiner yet.
     pub(super) fn may_have_signer(&self) -> bool {
-        let status = self.state.lock().status.clone();
-        let status = status.filter(|(received_at, _)| received_at.elapsed() < MAX_STATUS_AGE);
-        let report = status.map(|(_, status)| MemberReport::from(*status));
-        report.is_none_or(|report| report.state != MemberState::Voter || report.is_signer_connected)
+        let state = self.state.lock();
+        let status = state.status.as_ref().filter(|(received_at, _)| received_at.elapsed() < MAX_STATUS_AGE);
+        status.is_none_or(|(_, status)| status.member.role != Role::Voter || status.is_owner_connected)
     }
 
-    /// Assigns the enclave as soon as it has booted. A later call only updates the addresses.
-    pub(super) fn set_array(&self, array: Arc<ArrayLayout>) {
+    /// Assigns the enclave as soon as it has booted. A later call sends the addresses that it lacks.
+    pub(super) fn set_array(&self, array: &Arc<ArrayLayout>) {
         let mut state = self.state.lock();
-        let previous = state.array.replace(array.clone()).filter(|_| state.is_assignment_sent);
-        let Some(previous) = previous else { return self.send_assignment(&mut state) };
-        for (slot, (old, new)) in (0..).zip(previous.members.iter().zip(&array.members)) {
-            if old.address != new.address {
-                self.send_request(&Request::SetAddress { slot: Slot(slot), address: new.address.into() });
+        state.array = Some(array.clone());
+        if !state.is_assignment_sent {
+            return self.send_assignment(&mut state);
+        }
+        state.sent_addresses.resize(array.members.len(), None);
+        for (index, member) in array.members.iter().enumerate() {
+            if state.sent_addresses[index] != Some(member.address) {
+                let request = Request::SetAddress { slot: Slot(index as u8), address: member.address.into() };
+                let is_sent = self.send_request(&mut state, RequestKind::Other, &request, &[]);
+                state.sent_addresses[index] = is_sent.then_some(member.address);
             }
         }
     }
 
-    pub(super) fn wait_for_attestation(&self, deadline: Instant) -> Result<(NodeKey, Evidence)> {
+    pub(super) fn raise_min_release(&self, order: &MinReleaseOrder) {
+        let request = Request::RaiseMinRelease(order.clone());
+        self.send_request(&mut self.state.lock(), RequestKind::Other, &request, &[]);
+    }
+
+    /// Keeps at most one request outstanding, so that none pile up at a paused enclave.
+    pub(super) fn request_leave(&self, margin: u8, companions: SlotSet) {
         let mut state = self.state.lock();
-        let is_booting = |state: &mut State| state.attestation.is_none() && state.exit_status.is_none();
+        if !state.pending_requests.contains(&RequestKind::Leave) {
+            // `may_have_signer` needs the answer when the enclave has exited.
+            self.send_status_request(&mut state);
+            self.send_request(&mut state, RequestKind::Leave, &Request::Leave { margin, companions }, &[]);
+        }
+    }
+
+    pub(super) fn wait_for_attestation(&self, deadline: Instant) -> Result<(NodeKey, Evidence)> {
+        let (mut state, id) = (self.state.lock(), self.label.id);
+        let is_booting = |state: &mut State| state.attestation.is_none() && state.exit_cause.is_none();
         self.state_changed.wait_while_until(&mut state, is_booting, deadline);
-        match (&state.refusal, &state.attestation, state.exit_status) {
-            (Some(refusal), ..) => Err(anyhow!("the enclave of {} refused to start: {refusal}", self.id)),
-            (_, _, Some(status)) => {
-                Err(anyhow!("the enclave of {} ended during its start: {status}", self.id))
-            }
-            (_, None, _) => Err(anyhow!("the enclave of {} did not report a boot key in time", self.id)),
+        match (&state.refusal, &state.attestation, &state.exit_cause) {
+            (Some(refusal), ..) => Err(anyhow!("the enclave of {id} refused to start: {refusal}")),
+            (_, _, Some(cause)) => Err(anyhow!("the enclave of {id} ended during its start: {cause}")),
+            (_, None, _) => Err(anyhow!("the enclave of {id} did not report a boot key in time")),
             (_, Some(attestation), _) => Ok(attestation.clone()),
         }
     }
@@ -184,15 +247,15 @@ impl Enclave {
     }
 
     fn send_status_request(&self, state: &mut State) {
-        if state.is_assignment_sent && !state.is_status_pending {
-            state.is_status_pending = self.send_request(&Request::GetStatus);
+        if state.is_assignment_sent && !state.pending_requests.contains(&RequestKind::Status) {
+            self.send_request(state, RequestKind::Status, &Request::GetStatus, &[]);
         }
     }
 
     /// Waits for an answer that arrives after `start`.
     pub(super) fn wait_for_status(&self, start: Instant, deadline: Instant) -> Option<EnclaveStatus> {
         let mut state = self.state.lock();
-        while state.exit_status.is_none() && state.array.is_some() {
+        while state.exit_cause.is_none() && (state.array.is_some() || state.is_assignment_sent) {
             if let Some((_, status)) = state.status.as_ref().filter(|(received_at, _)| *received_at >= start)
             {
                 return Some(EnclaveStatus::clone(status));
@@ -207,14 +270,29 @@ impl Enclave {
 
     /// Returns whether the request was written. The socket's buffer holds hundreds of requests, and
     /// takes each one whole or not at all, because all are far below 32 KiB.
-    pub(super) fn send_request(&self, request: &Request) -> bool {
+    fn send_request(
+        &self,
+        state: &mut State,
+        kind: RequestKind,
+        request: &Request,
+        descriptors: &[BorrowedFd],
+    ) -> bool {
         let mut line = serde_json::to_vec(request).expect("a request has no map with non-string keys");
         line.push(b'\n');
-        rustix::net::send(&self.socket, &line, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) == Ok(line.len())
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut ancillary = SendAncillaryBuffer::new(&mut space);
+        if !descriptors.is_empty() {
+            ancillary.push(SendAncillaryMessage::ScmRights(descriptors));
+        }
+        let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+        let is_sent = sendmsg(&self.socket, &[IoSlice::new(&line)], &mut ancillary, flags) == Ok(line.len());
+        state.pending_requests.extend(is_sent.then_some(kind));
+        is_sent
     }
 
     fn send_assignment(&self, state: &mut State) {
         let (Some((_, evidence)), Some(array)) = (&state.attestation, &state.array) else { return };
+        let slot = self.label.id.slot;
         let addresses = array.get_addresses().into_iter().map(Some).collect();
         let mut member_config = array.member_config.clone();
         // The cache array guards the whole volume, so it keeps its pace.
@@ -229,95 +307,12 @@ impl Enclave {
         }
         let assignment = Assignment {
             member_config,
-            cpu_affinity: array.members[usize::from(self.id.slot)].cpu_affinity.clone(),
+            cpu_affinity: array.members[usize::from(slot)].cpu_affinity.clone(),
             polling_time: Duration::from_micros(array.polling_us),
-            ..Assignment::new(array.genesis.clone(), Slot(self.id.slot), evidence.clone(), addresses)
+            ..Assignment::new(array.genesis.clone(), Slot(slot), evidence.clone(), addresses)
         };
-        state.is_assignment_sent = self.send_request(&Request::Assign(Box::new(assignment)));
-    }
-
-    /// Returns when the enclave closes the socket, which it does by exiting.
-    fn read_responses(&self, launcher: &Launcher, measurement: Measurement) {
-        for line in read_lines(&self.socket, MAX_LINE_BYTES) {
-            let mut state = self.state.lock();
-            match serde_json::from_slice(&line) {
-                Ok(Response::Listening(_)) => {}
-                Ok(Response::BootKey(key)) => {
-                    let quote = launcher.platform_key.sign_quote(measurement, key);
-                    state.attestation =
-                        Some((key, Evidence { quote, certificate: self.certificate.clone() }));
-                    self.send_assignment(&mut state);
-                }
-                Ok(Response::Done) => {
-                    state.is_assigned = true;
-                    // This thread starts the next enclave, which must stay off the CPUs of the commit path.
-                    if let Some(array) = state.array.as_ref().filter(|array| array.role == ArrayRole::Home)
-                        && let Some(affinity) = &array.members[usize::from(self.id.slot)].cpu_affinity
-                    {
-                        ramvault::set_thread_cpus(&affinity.bulk_cpus);
-                    }
-                }
-                Ok(Response::Status(status)) => {
-                    state.status = Some((Instant::now(), status));
-                    state.is_status_pending = false;
-                }
-                Ok(Response::Refused(error)) => self.handle_refusal(&mut state, error.to_string()),
-                Err(error) => self.handle_refusal(&mut state, format!("invalid response: {error}")),
-            }
-            self.state_changed.notify_all();
-        }
-    }
-
-    /// Only an enclave that holds no shards yet is killed for a refusal.
-    fn handle_refusal(&self, state: &mut State, cause: String) {
-        tracing::warn!(array = self.id.array, slot = self.id.slot, pid = self.pid, cause, "request refused");
-        if !state.is_assigned {
-            state.refusal.get_or_insert(cause);
-            self.send_kill_signal();
-        }
-    }
-
-    fn reap_process(&self, launcher: &Launcher) -> ExitStatus {
-        // The zombie keeps its CPU time readable, and the lock stays free for `kill`.
-        let pid = Pid::from_child(&self.child.lock());
-        rustix::io::retry_on_intr(|| waitid(WaitId::Pid(pid), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT))
-            .ok();
-        launcher.remove_process(self.pid);
-        let status = self.child.lock().wait().unwrap_or_default();
-        tracing::info!(array = self.id.array, slot = self.id.slot, pid = self.pid, %status, "enclave exited");
-        self.state.lock().exit_status = Some(status);
-        self.state_changed.notify_all();
-        status
-    }
-}
-
-pub(super) fn spawn_thread(task: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    std::thread::Builder::new().stack_size(512 << 10).spawn(task).map(drop)
-}
-
-/// Yields lines until the stream ends. A line above `max_line_bytes` comes in pieces.
-fn read_lines(stream: impl Read, max_line_bytes: usize) -> impl Iterator<Item = Vec<u8>> {
-    let mut reader = BufReader::new(stream);
-    std::iter::from_fn(move || {
-        let mut line = Vec::new();
-        (&mut reader).take(max_line_bytes as u64).read_until(b'\n', &mut line).ok()?;
-        (!line.is_empty()).then_some(line)
-    })
-}
-
-fn forward_log(id: SlotId, pid: u32, log: impl Read) {
-    for line in read_lines(log, MAX_LOG_LINE_BYTES) {
-        let line = String::from_utf8_lossy(&line);
-        // A line is `TIMESTAMP LEVEL TEXT`. Anything else, such as a panic, deserves a warning.
-        match line.trim_end().split_once("  INFO ") {
-            Some((_, line)) => tracing::info!(array = id.array, slot = id.slot, pid, line, "enclave output"),
-            None => tracing::warn!(
-                array = id.array,
-                slot = id.slot,
-                pid,
-                line = line.trim_end(),
-                "enclave output"
-            ),
-        }
+        state.sent_addresses = array.members.iter().map(|member| Some(member.address)).collect();
+        let request = Request::Assign(Box::new(assignment));
+        state.is_assignment_sent = self.send_request(state, RequestKind::Boot, &request, &[]);
     }
 }

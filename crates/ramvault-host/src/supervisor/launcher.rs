@@ -1,78 +1,146 @@
-//! The simulated platform, and what else all enclaves of a host share.
+//! The simulated platform: it starts enclave processes and accounts for their CPU time.
 
-use std::collections::{BTreeSet, HashMap};
-use std::os::unix::fs::MetadataExt;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use ramvault_channel::{Measurement, PlatformKey};
+use ramvault_channel::{Measurement, PlatformKey, ReleaseCertificate};
+use rustix::process::{Pid, WaitOptions, waitpid};
 
+use super::EnclaveLifetime;
+use super::build_store::BuildStore;
+use super::discovery::{EnclaveLabel, SocketNames};
+use super::enclave::Enclave;
+use super::process::Process;
+use super::protection::{check_memory_lock, lower_oom_score, write_oom_score};
 use super::refill_pacing::RefillPacing;
-use super::restart_limiter::RestartLimiter;
-use crate::ClusterDirectory;
-use crate::system::{count_cores, get_cpu_seconds};
+use crate::system::get_cpu_seconds;
+use crate::{ClusterDirectory, KeyKind, SlotId};
 
 pub(super) struct Launcher {
     pub platform_key: PlatformKey,
-    pub refill_pacing: Arc<Mutex<RefillPacing>>,
-    pub restart_limiter: RestartLimiter,
-    directory: ClusterDirectory,
-    measurements: Mutex<HashMap<PathBuf, (FileVersion, Measurement)>>,
-    processes: Mutex<Processes>,
+    pub refill_pacing: std::sync::Arc<Mutex<RefillPacing>>,
+    pub build_store: Mutex<BuildStore>,
+    /// Absent if enclaves exit with this process.
+    pub socket_names: Option<SocketNames>,
+    is_oom_score_lowered: bool,
+    requires_memory_lock: bool,
+    /// Children from before an `execve`. Nothing else reaps those that were not adopted.
+    inherited_children: Mutex<Vec<Pid>>,
+    cpu_times: Mutex<CpuTimes>,
 }
 
-/// The inode and its change time, in seconds and nanoseconds.
-type FileVersion = (u64, i64, i64);
-
 #[derive(Default)]
-struct Processes {
-    live_pids: BTreeSet<u32>,
-    exited_cpu_seconds: f64,
+struct CpuTimes {
+    /// The last reading, by pid. An adopted enclave's clock disappears when it exits.
+    live_seconds: BTreeMap<u32, f64>,
+    exited_seconds: f64,
 }
 
 impl Launcher {
-    pub fn new(directory: ClusterDirectory, platform_key: PlatformKey) -> Self {
-        Self {
-            platform_key,
-            refill_pacing: Arc::default(),
-            restart_limiter: RestartLimiter::new(count_cores()),
-            directory,
-            measurements: Mutex::default(),
-            processes: Mutex::default(),
+    pub fn new(
+        directory: &ClusterDirectory,
+        host_name: &str,
+        lifetime: EnclaveLifetime,
+        requires_memory_lock: bool,
+    ) -> Result<Self> {
+        if requires_memory_lock {
+            check_memory_lock()?;
         }
+        let is_independent = lifetime == EnclaveLifetime::Independent;
+        Ok(Self {
+            platform_key: PlatformKey::from_bytes(*directory.load_secret_key(KeyKind::Platform)?),
+            refill_pacing: Default::default(),
+            build_store: Mutex::new(BuildStore::new(directory.clone())),
+            socket_names: is_independent.then(|| SocketNames::new(directory, host_name)).transpose()?,
+            is_oom_score_lowered: is_independent && lower_oom_score()?,
+            requires_memory_lock,
+            inherited_children: Mutex::new(if is_independent { list_children() } else { Vec::new() }),
+            cpu_times: Mutex::default(),
+        })
     }
 
-    /// Returns the path of a stored build and the hash of that file, which is what the platform attests.
-    /// `/proc/PID/exe` cannot serve, because an enclave makes itself non-dumpable and so unreadable.
-    pub fn measure_build(&self, expected: Measurement) -> Result<(PathBuf, Measurement)> {
-        let path = self.directory.get_executable_path(expected);
-        let metadata = path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
-        let version = (metadata.ino(), metadata.ctime(), metadata.ctime_nsec());
-        let mut measurements = self.measurements.lock();
-        let actual = match measurements.get(&path) {
-            Some(&(measured_version, actual)) if measured_version == version => actual,
-            _ => Measurement::compute(&self.directory.load_executable(expected)?),
-        };
-        measurements.insert(path.clone(), (version, actual));
-        Ok((path, actual))
+    /// Checks everything that a start needs and that can be known before it. Returns the executable's path.
+    pub fn prepare_start(&self, measurement: Measurement) -> Result<PathBuf> {
+        if self.requires_memory_lock {
+            check_memory_lock()?;
+        }
+        self.build_store.lock().prepare_build(measurement)
+    }
+
+    /// Starts a blank enclave.
+    pub fn start_enclave(
+        &self,
+        id: SlotId,
+        listen_address: SocketAddr,
+        certificate: &ReleaseCertificate,
+    ) -> Result<Enclave> {
+        let path = self.prepare_start(certificate.measurement)?;
+        let context = || format!("cannot start {}", path.display());
+        let (socket, enclave_socket) = UnixStream::pair().with_context(context)?;
+        let mut command = Command::new(&path);
+        command.stdin(OwnedFd::from(enclave_socket)).stdout(Stdio::null()).stderr(Stdio::piped());
+        if self.socket_names.is_some() {
+            let is_oom_score_lowered = self.is_oom_score_lowered;
+            // Its own session keeps signals for the host's terminal or process group from the enclave.
+            let detach_process = move || {
+                rustix::process::setsid()?;
+                if is_oom_score_lowered { write_oom_score(b"0") } else { Ok(()) }
+            };
+            // SAFETY: The closure only makes system calls, which are async-signal-safe.
+            unsafe { command.pre_exec(detach_process) };
+        }
+        let mut child = command.spawn().with_context(context)?;
+        drop(command);
+        // The pid of a child stays taken until it is reaped.
+        let process = Process::open(Pid::from_child(&child))
+            .inspect_err(|_| drop(child.kill().and_then(|()| child.wait())))
+            .with_context(context)?;
+        let log = child.stderr.take().expect("standard error is piped").into();
+        let label = EnclaveLabel::new(id, certificate, listen_address);
+        let socket_name = self.socket_names.as_ref().map(|names| names.create_enclave_name(&label));
+        let enclave = Enclave::new(self, label, listen_address, socket_name, process, (socket, log));
+        enclave.boot(certificate);
+        Ok(enclave)
+    }
+
+    pub fn reap_inherited_children(&self) {
+        self.inherited_children
+            .lock()
+            .retain(|&pid| matches!(waitpid(Some(pid), WaitOptions::NOHANG), Ok(None)));
     }
 
     pub fn add_process(&self, pid: u32) {
-        self.processes.lock().live_pids.insert(pid);
+        self.cpu_times.lock().live_seconds.insert(pid, 0.0);
     }
 
+    /// Call it before the reaping: a zombie's CPU time is still readable.
     pub fn remove_process(&self, pid: u32) {
-        let mut processes = self.processes.lock();
-        processes.live_pids.remove(&pid);
-        processes.exited_cpu_seconds += get_cpu_seconds(pid).unwrap_or(0.0);
+        let mut times = self.cpu_times.lock();
+        let last_seconds = times.live_seconds.remove(&pid).unwrap_or(0.0);
+        times.exited_seconds += get_cpu_seconds(pid).unwrap_or(last_seconds);
     }
 
-    /// Returns the CPU time of this process and of every enclave that it has started.
+    /// Returns the CPU time of this process and of every enclave that it has started or adopted.
     pub fn get_cpu_seconds(&self) -> f64 {
-        let processes = self.processes.lock();
-        let pids = processes.live_pids.iter().copied().chain([std::process::id()]);
-        processes.exited_cpu_seconds + pids.filter_map(get_cpu_seconds).sum::<f64>()
+        let mut times = self.cpu_times.lock();
+        for (&pid, seconds) in &mut times.live_seconds {
+            *seconds = get_cpu_seconds(pid).unwrap_or(*seconds);
+        }
+        let own_seconds = get_cpu_seconds(std::process::id()).unwrap_or(0.0);
+        own_seconds + times.exited_seconds + times.live_seconds.values().sum::<f64>()
     }
+}
+
+/// An `execve` leaves all children with the main thread.
+fn list_children() -> Vec<Pid> {
+    let path = format!("/proc/self/task/{}/children", std::process::id());
+    let text = std::fs::read_to_string(path).unwrap_or_default();
+    text.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
 }

@@ -1,41 +1,51 @@
 //! The enclaves of one host.
+//!
+//! The supervisor kills an enclave that may hold shards only to erase the volume, or on a command's
+//! request for one that cannot leave. Otherwise it asks the member to leave, and the array decides.
 
+mod build_store;
+mod clones;
+mod discovery;
 mod enclave;
 mod launcher;
 mod leave;
+mod line_reader;
+mod monitor;
+mod process;
+mod protection;
 mod refill_pacing;
 mod restart_limiter;
 mod slot;
+mod status;
+mod table;
+mod tasks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
+pub(crate) use discovery::SocketNames;
 pub use enclave::Enclave;
 use launcher::Launcher;
 pub use leave::{LeaveCause, PendingLeave};
-use parking_lot::Mutex;
-use ramvault_channel::{MinReleaseOrder, PlatformKey, ReleaseCertificate};
-use ramvault_enclave::control::Request;
-use slot::SlotRunner;
+use monitor::Monitor;
+use parking_lot::{Condvar, Mutex};
+use process::kill_processes;
+use ramvault_channel::{Measurement, MinReleaseOrder, ReleaseCertificate};
+use slot::{Intent, SlotState};
+use table::SlotTable;
+use tasks::Shared;
 
 use crate::control::Founder;
-use crate::system::check_descriptor_limit;
-use crate::{
-    Build, ClusterDirectory, HostConfig, KeyKind, Layout, MemberReport, PortReservation, SlotId, SlotStatus,
-};
+use crate::system::{check_descriptor_limit, count_cores, set_nice_offset};
+use crate::threads::{STATUS_NICE_OFFSET, spawn_restarting_thread};
+use crate::{ClusterDirectory, HostConfig, Layout, PortReservation, SlotId};
 
 const BOOT_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long all enclaves together have to answer a status request.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// Between the requests to two enclaves. Waking 845 at once delays cold reads by tens of milliseconds.
-const STATUS_INTERVAL: Duration = Duration::from_micros(200);
-const MAX_STATUS_SPREAD: Duration = Duration::from_millis(200);
-/// How long a status request waits for all slots that are in the middle of a restart.
-const LOCK_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Puts something, such as a proxy, between an enclave and whoever dials it.
 pub trait AddressTranslator: Send + Sync {
@@ -44,76 +54,79 @@ pub trait AddressTranslator: Send + Sync {
     fn advertise_address(&self, slot: SlotId, listen_address: SocketAddr) -> io::Result<SocketAddr>;
 }
 
-/// Runs the enclaves of one host. Dropping it kills them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EnclaveLifetime {
+    /// Enclaves outlive the host's process, and the next one adopts them.
+    Independent,
+    /// Enclaves end with the host or its process, for a cluster that lasts only for one test or demo.
+    EndsWithHost,
+}
+
+/// Runs the enclaves of one host.
 pub struct Supervisor {
     config: HostConfig,
     directory: ClusterDirectory,
-    ip: IpAddr,
-    launcher: Arc<Launcher>,
+    /// Set behind NAT.
+    advertised_ip: Option<IpAddr>,
     translator: Option<Arc<dyn AddressTranslator>>,
-    runners: Mutex<BTreeMap<SlotId, Arc<SlotRunner>>>,
-    /// Clones and replaced enclaves, which only fault tests create.
-    extra_enclaves: Mutex<Vec<Arc<Enclave>>>,
+    shared: Arc<Shared>,
 }
 
 impl Supervisor {
+    /// Adopts the host's running enclaves. The caller holds the host's lock.
     pub(crate) fn new(
         directory: &ClusterDirectory,
         config: &HostConfig,
         ip: IpAddr,
         translator: Option<Arc<dyn AddressTranslator>>,
+        lifetime: EnclaveLifetime,
+        requires_memory_lock: bool,
     ) -> Result<Self> {
-        let platform_key = PlatformKey::from_bytes(*directory.load_secret_key(KeyKind::Platform)?);
-        Ok(Self {
-            config: config.clone(),
-            directory: directory.clone(),
+        count_cores();
+        let shared = Arc::new(Shared {
             ip,
-            launcher: Arc::new(Launcher::new(directory.clone(), platform_key)),
-            translator,
-            runners: Mutex::default(),
-            extra_enclaves: Mutex::default(),
-        })
+            launcher: Launcher::new(directory, &config.name, lifetime, requires_memory_lock)?,
+            monitor: Monitor::new()?,
+            table: Mutex::default(),
+            table_changed: Condvar::new(),
+            start_lock: Mutex::default(),
+            has_new_targets: AtomicBool::new(false),
+            is_stopping: AtomicBool::new(false),
+        });
+        let (monitor, starter) = (shared.clone(), shared.clone());
+        let advertised_ip = config.resolve_advertised_ip()?;
+        let supervisor =
+            Self { config: config.clone(), directory: directory.clone(), advertised_ip, translator, shared };
+        spawn_restarting_thread("monitor", move || {
+            set_nice_offset(STATUS_NICE_OFFSET);
+            monitor.run_monitor();
+        })?;
+        supervisor.shared.adopt_enclaves().unwrap_or_else(|error| tasks::log_adoption_error(&error));
+        spawn_restarting_thread("starter", move || starter.run_starter())?;
+        Ok(supervisor)
     }
 
     /// Returns the slot's current process. It fails in the moment between an exit and the restart.
     pub fn get_enclave(&self, id: SlotId) -> Result<Arc<Enclave>> {
-        self.get_runner(id)?.get_enclave().with_context(|| format!("{id} has no process at the moment"))
-    }
-
-    /// Starts a second, blank enclave for a slot, at an address of its own. It is not restarted.
-    pub fn start_clone(&self, id: SlotId) -> Result<Arc<Enclave>> {
-        let array = self.get_runner(id)?.get_array()?;
-        self.start_extra_enclave(id, &array.members[usize::from(id.slot)].certificate)
-    }
-
-    /// Like [`Self::start_clone`], with any build, signed by any key.
-    pub fn start_clone_with_build(&self, id: SlotId, build: &Build) -> Result<Arc<Enclave>> {
-        self.directory.store_executable(build.executable())?;
-        self.start_extra_enclave(id, build.certificate())
-    }
-
-    /// Starts a blank enclave for the slot at a new listen address, and returns the previous one, still
-    /// running. Only an [`AddressTranslator`] can send the slot's traffic to the new one.
-    pub fn replace_enclave(&self, id: SlotId) -> Result<Arc<Enclave>> {
-        let (runner, reservation) = (self.get_runner(id)?, self.reserve_port()?);
-        self.advertise_address(id, reservation.address())?;
-        let previous = runner.change_address(reservation).with_context(|| format!("{id} had no process"))?;
-        self.add_extra_enclave(previous.clone());
-        Ok(previous)
+        let enclave = self.get_slot(&mut self.shared.table.lock(), id)?.enclaves.first().cloned();
+        enclave.with_context(|| format!("{id} has no process at the moment"))
     }
 
     /// Returns the advertised address of a slot, and keeps its port until a layout omits the slot.
     pub(crate) fn reserve_slot(&self, id: SlotId) -> Result<SocketAddr> {
-        if let Ok(runner) = self.get_runner(id) {
-            return Ok(runner.advertised_address);
+        Ok(self.get_reserved_slot(&mut self.shared.table.lock(), id)?.advertised_address)
+    }
+
+    fn get_reserved_slot<'a>(&self, table: &'a mut SlotTable, id: SlotId) -> Result<&'a mut SlotState> {
+        if !table.slots.contains_key(&id) {
+            check_descriptor_limit(table.slots.len() + 1)?;
+            let reservation = self.reserve_port(table)?;
+            let address = self.advertise_address(id, reservation.address())?;
+            let mut slot = SlotState::new(id, reservation.address(), address);
+            slot.reservation = Some(reservation);
+            table.slots.insert(id, slot);
         }
-        check_descriptor_limit(self.runners.lock().len() + 1)?;
-        let reservation = self.reserve_port()?;
-        let listen_address = reservation.address();
-        let address = self.advertise_address(id, listen_address)?;
-        let runner = SlotRunner::new(self.launcher.clone(), id, listen_address, address, Some(reservation));
-        self.runners.lock().insert(id, runner);
-        Ok(address)
+        self.get_slot(table, id)
     }
 
     pub(crate) fn start_founders(
@@ -121,136 +134,181 @@ impl Supervisor {
         slots: &[SlotId],
         certificate: &ReleaseCertificate,
     ) -> Result<Vec<Founder>> {
+        let enclaves = self.shared.monitor.list_enclaves();
+        let count = enclaves.iter().filter(|enclave| enclave.may_hold_shards()).count();
+        ensure!(count == 0, "the host runs {count} enclaves of a volume; `ramvault down` erases them");
         for &id in slots {
-            self.reserve_slot(id)?;
-            self.get_runner(id)?.configure(certificate, None);
+            self.get_reserved_slot(&mut self.shared.table.lock(), id)?.set_target(certificate, None);
         }
+        self.change_table(|_| ());
         let deadline = Instant::now() + BOOT_TIMEOUT;
-        let describe_founder = |&slot: &SlotId| {
-            let runner = self.get_runner(slot)?;
-            let (boot_key, evidence) = runner.wait_for_enclave()?.wait_for_attestation(deadline)?;
-            Ok(Founder { slot, address: runner.advertised_address, boot_key, evidence })
-        };
-        slots.iter().map(describe_founder).collect()
+        slots.iter().map(|&id| self.wait_for_founder(id, deadline)).collect()
     }
 
-    /// Runs exactly the slots that `layout` gives this host.
-    pub(crate) fn apply_layout(&self, layout: &Layout) {
-        let own_members = || layout.iter_members().filter(|(_, member)| member.host == self.config.name);
-        let listed: BTreeSet<_> = own_members().map(|(id, member)| (id, member.address)).collect();
-        self.stop_slots(|runner| !listed.contains(&(runner.id, runner.advertised_address)));
-        let arrays: Vec<_> = layout.arrays.iter().cloned().map(Arc::new).collect();
-        for (id, member) in own_members() {
-            // After a restart of the host. If the port is taken, the enclave retries with backoff.
-            let resume_slot = || {
-                let reservation = PortReservation::reserve_address(member.address).ok();
-                SlotRunner::new(self.launcher.clone(), id, member.address, member.address, reservation)
-            };
-            let runner = self.runners.lock().entry(id).or_insert_with(resume_slot).clone();
-            runner.configure(&member.certificate, Some(arrays[id.array].clone()));
+    /// Ends the founders of a volume that was never created.
+    pub(crate) fn stop_founders(&self) {
+        self.change_table(|table| {
+            let is_founder =
+                |slot: &&mut SlotState| slot.get_target().is_some_and(|target| target.array.is_none());
+            table.slots.values_mut().filter(is_founder).for_each(|slot| slot.intent = Intent::Vacate);
+        });
+    }
+
+    /// Waits out failed starts, unless they become a crash loop.
+    fn wait_for_founder(&self, id: SlotId, deadline: Instant) -> Result<Founder> {
+        let mut table = self.shared.table.lock();
+        loop {
+            ensure!(table.drain_margins.is_none(), "the host is drained");
+            let slot = self.get_slot(&mut table, id)?;
+            if let Some(enclave) =
+                slot.enclaves.iter().find(|enclave| slot.get_leave_cause(enclave).is_none())
+            {
+                let (enclave, address) = (enclave.clone(), slot.advertised_address);
+                drop(table);
+                let (boot_key, evidence) = enclave.wait_for_attestation(deadline)?;
+                return Ok(Founder { slot: id, address, boot_key, evidence });
+            }
+            if let Some(cause) = slot.get_crash_loop_cause() {
+                bail!("the enclave of {id} does not start: {cause}");
+            }
+            let is_late = self.shared.table_changed.wait_until(&mut table, deadline).timed_out();
+            ensure!(!is_late, "the enclave of {id} did not start within {BOOT_TIMEOUT:?}");
         }
+    }
+
+    /// Makes the slots that `layout` gives this host the ones to run, and returns at once. Any other enclave
+    /// is asked to leave until it exits, or until a later layout needs it again.
+    pub(crate) fn apply_layout(&self, layout: &Layout) {
+        let arrays = layout.arrays.iter().map(|array| (array.genesis.compute_id(), Arc::new(array.clone())));
+        let arrays: Vec<_> = arrays.collect();
+        let own_slots = BTreeSet::from_iter(layout.get_host_slots(&self.config.name));
+        self.change_table(|table| {
+            for slot in table.slots.values_mut().filter(|slot| !own_slots.contains(&slot.id)) {
+                slot.intent = Intent::Vacate;
+            }
+            table.leave_margins =
+                layout.iter_members().map(|(id, _)| (id, layout.get_leave_margin(id))).collect();
+            for (id, member) in layout.iter_members().filter(|(id, _)| own_slots.contains(id)) {
+                let ip = if self.advertised_ip.is_some() { self.shared.ip } else { member.address.ip() };
+                let address = SocketAddr::new(ip, member.address.port());
+                let slot = table.slots.entry(id).or_insert(SlotState::new(id, address, member.address));
+                if slot.advertised_address != member.address {
+                    (slot.listen_address, slot.advertised_address) = (address, member.address);
+                }
+                slot.set_target(&member.certificate, Some(arrays[id.array].clone()));
+            }
+        });
+    }
+
+    /// Asks every enclave to leave, with its array's entry of `margins`, and starts none until `undrain`.
+    pub(crate) fn drain(&self, margins: BTreeMap<usize, u8>) {
+        self.change_table(|table| table.drain_margins = Some(margins));
+    }
+
+    pub(crate) fn undrain(&self) {
+        self.change_table(|table| table.drain_margins = None);
+    }
+
+    /// Fails if an enclave of this host may run that it cannot adopt.
+    pub(crate) fn count_running_enclaves(&self) -> Result<usize> {
+        self.shared.adopt_enclaves()?;
+        Ok(self.shared.table.lock().slots.values().map(|slot| slot.enclaves.len()).sum())
+    }
+
+    /// Kills those enclaves of `slots` that have a pending leave and cannot ask their array, and returns
+    /// once they have exited. The caller has just checked the margin.
+    pub(crate) fn replace_legacy_members(&self, slots: &[SlotId]) -> Result<()> {
+        self.shared.check_builds();
+        let (table, mut enclaves) = (self.shared.table.lock(), Vec::new());
+        for slot in slots.iter().filter_map(|id| table.slots.get(id)) {
+            for enclave in slot.enclaves.iter().filter(|enclave| enclave.is_legacy()) {
+                match table.get_pending_leave(slot, enclave).map(|leave| leave.obstacle) {
+                    Some(Some(obstacle)) => bail!("{} is not replaced: {obstacle}", slot.id),
+                    Some(None) => enclaves.push(enclave.clone()),
+                    None => {}
+                }
+            }
+        }
+        drop(table);
+        kill_enclaves(&enclaves).map(drop)
     }
 
     pub(crate) fn raise_min_release(&self, slots: &[SlotId], order: &MinReleaseOrder) {
         for enclave in slots.iter().filter_map(|&id| self.get_enclave(id).ok()) {
-            enclave.send_request(&Request::RaiseMinRelease(order.clone()));
+            enclave.raise_min_release(order);
         }
     }
 
-    /// Asks all enclaves before it waits, so that any number of paused ones costs one timeout.
-    pub(crate) fn get_statuses(&self) -> Vec<SlotStatus> {
-        let start = Instant::now();
-        let runners: Vec<_> = self.runners.lock().values().cloned().collect();
-        let enclaves: Vec<_> =
-            runners.iter().map(|runner| runner.get_enclave_before(start + LOCK_TIMEOUT)).collect();
-        request_statuses(&enclaves, start);
-        let wait_for_report = |enclave: &Option<Arc<Enclave>>| {
-            let status =
-                enclave.as_ref().and_then(|enclave| enclave.wait_for_status(start, start + STATUS_TIMEOUT));
-            status.map(MemberReport::from).unwrap_or_default()
-        };
-        let reports: Vec<_> = enclaves.iter().map(wait_for_report).collect();
-        let deadline = Instant::now() + LOCK_TIMEOUT;
-        let answers = runners.iter().zip(&enclaves).zip(reports);
-        answers
-            .filter_map(|((runner, enclave), report)| {
-                runner.get_status(&self.config.name, enclave.as_ref(), report, deadline)
-            })
-            .collect()
+    /// Returns the builds that a slot needs, and that could not start when they were last checked.
+    pub(crate) fn list_unusable_builds(&self) -> Vec<Measurement> {
+        let table = self.shared.table.lock();
+        table.build_checks.iter().filter(|(_, check)| check.is_err()).map(|(&build, _)| build).collect()
     }
 
     pub(crate) fn get_cpu_seconds(&self) -> f64 {
-        self.launcher.get_cpu_seconds()
+        self.shared.launcher.get_cpu_seconds()
     }
 
-    pub(crate) fn stop_all(&self) {
-        self.stop_slots(|_| true);
-        std::mem::take(&mut *self.extra_enclaves.lock()).iter().for_each(|enclave| enclave.kill());
+    /// Erases every enclave of this host, and returns how many it saw exit. It fails if any may still run.
+    pub(crate) fn stop_all(&self) -> Result<usize> {
+        let adoption = self.shared.adopt_enclaves();
+        let guard = self.shared.start_lock.lock();
+        let enclaves = self.shared.monitor.list_enclaves();
+        self.shared.table.lock().clear_slots();
+        drop(guard);
+        let exit_count = kill_enclaves(&enclaves)?;
+        adoption.map(|()| exit_count)
     }
 
-    fn stop_slots(&self, filter: impl Fn(&SlotRunner) -> bool) {
-        let runners: Vec<_> = self.runners.lock().extract_if(.., |_, runner| filter(runner)).collect();
-        let enclaves: Vec<_> = runners.iter().filter_map(|(_, runner)| runner.stop()).collect();
-        // Signalling all first lets the kernel free their memory in parallel.
-        enclaves.iter().for_each(|enclave| enclave.send_kill_signal());
-        enclaves.iter().for_each(|enclave| enclave.kill());
+    /// Ends the supervisor's threads, and the enclaves only if they end with the host.
+    pub(crate) fn shut_down(&self) {
+        if self.shared.launcher.socket_names.is_none() && !self.shared.is_stopping.load(Ordering::Relaxed) {
+            self.stop_all().ok();
+        }
+        self.shared.is_stopping.store(true, Ordering::Relaxed);
+        self.change_table(SlotTable::clear_slots);
     }
 
-    fn get_runner(&self, id: SlotId) -> Result<Arc<SlotRunner>> {
-        self.runners
-            .lock()
-            .get(&id)
-            .cloned()
-            .with_context(|| format!("host {} does not run {id}", self.config.name))
+    fn change_table(&self, change: impl FnOnce(&mut SlotTable)) {
+        let mut table = self.shared.table.lock();
+        change(&mut table);
+        table.update_enclaves();
+        self.shared.has_new_targets.store(true, Ordering::Relaxed);
+        self.shared.table_changed.notify_all();
     }
 
-    fn reserve_port(&self) -> Result<PortReservation> {
+    fn get_slot<'a>(&self, table: &'a mut SlotTable, id: SlotId) -> Result<&'a mut SlotState> {
+        table.slots.get_mut(&id).with_context(|| format!("host {} does not run {id}", self.config.name))
+    }
+
+    fn reserve_port(&self, table: &SlotTable) -> Result<PortReservation> {
         let Some(ports) = self.config.get_port_range() else {
-            return PortReservation::reserve_address(SocketAddr::new(self.ip, 0))
+            return PortReservation::reserve_address(SocketAddr::new(self.shared.ip, 0))
                 .context("cannot reserve a port");
         };
-        let taken: BTreeSet<_> =
-            self.runners.lock().values().map(|runner| runner.get_listen_address().port()).collect();
-        PortReservation::reserve_in_range(self.ip, ports, |port| taken.contains(&port))
+        let taken: BTreeSet<_> = table.slots.values().map(|slot| slot.listen_address.port()).collect();
+        PortReservation::reserve_in_range(self.shared.ip, ports, |port| taken.contains(&port))
     }
 
     fn advertise_address(&self, id: SlotId, listen_address: SocketAddr) -> io::Result<SocketAddr> {
-        self.translator
-            .as_ref()
-            .map_or(Ok(listen_address), |translator| translator.advertise_address(id, listen_address))
-    }
-
-    fn start_extra_enclave(&self, id: SlotId, certificate: &ReleaseCertificate) -> Result<Arc<Enclave>> {
-        let (array, reservation) = (self.get_runner(id)?.get_array()?, self.reserve_port()?);
-        let address = reservation.address();
-        let enclave = Enclave::start(&self.launcher, id, address, certificate, |_, _| drop(reservation))?;
-        enclave.set_array(array);
-        self.add_extra_enclave(enclave.clone());
-        Ok(enclave)
-    }
-
-    fn add_extra_enclave(&self, enclave: Arc<Enclave>) {
-        let mut enclaves = self.extra_enclaves.lock();
-        enclaves.retain(|enclave| !enclave.has_exited());
-        enclaves.push(enclave);
+        match &self.translator {
+            Some(translator) => translator.advertise_address(id, listen_address),
+            None => {
+                Ok(SocketAddr::new(self.advertised_ip.unwrap_or(listen_address.ip()), listen_address.port()))
+            }
+        }
     }
 }
 
-/// Spreads the requests over time, unless the first enclave's answer shows no signer that they could delay.
-fn request_statuses(enclaves: &[Option<Arc<Enclave>>], start: Instant) {
-    let Some(first) = enclaves.iter().flatten().next() else { return };
-    let interval = STATUS_INTERVAL.min(MAX_STATUS_SPREAD / enclaves.len() as u32);
-    for (index, enclave) in (0..).zip(enclaves.iter().flatten()) {
-        // `first` goes by its previous answer until the new one arrives.
-        if first.may_have_signer() {
-            std::thread::sleep((start + interval * index).saturating_duration_since(Instant::now()));
-        }
-        enclave.request_status();
-    }
+/// Returns the number of `enclaves` once the monitor has recorded all their exits.
+fn kill_enclaves(enclaves: &[Arc<Enclave>]) -> Result<usize> {
+    let exit_count = kill_processes(&Vec::from_iter(enclaves.iter().map(|enclave| &enclave.process)))?;
+    enclaves.iter().for_each(|enclave| enclave.kill());
+    Ok(exit_count)
 }
 
 impl Drop for Supervisor {
     fn drop(&mut self) {
-        self.stop_all();
+        self.shut_down();
     }
 }

@@ -1,4 +1,4 @@
-//! Keeps one slot's address served: when its enclave exits, a blank one starts.
+//! One slot of a host: what it should run, what it runs, and when it starts a blank enclave.
 
 use std::net::SocketAddr;
 use std::os::unix::process::ExitStatusExt;
@@ -6,14 +6,13 @@ use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
 use ramvault_channel::ReleaseCertificate;
+use ramvault_protocol::ArrayId;
 
-use super::enclave::{Enclave, spawn_thread};
-use super::launcher::Launcher;
-use crate::system::get_resident_bytes;
-use crate::{ArrayLayout, ArrayRole, MemberReport, PortReservation, SlotId, SlotStatus};
+use super::discovery::EnclaveLabel;
+use super::enclave::Enclave;
+use super::leave::LeaveCause;
+use crate::{ArrayLayout, ArrayRole, PortReservation, SlotId};
 
 /// An enclave that fails sooner than this after its start has crashed.
 const MIN_HEALTHY_UPTIME: Duration = Duration::from_secs(2);
@@ -29,190 +28,126 @@ fn compute_backoff(crash_count: u32) -> Duration {
     }
 }
 
-pub(super) struct SlotRunner {
-    pub id: SlotId,
-    pub advertised_address: SocketAddr,
-    launcher: Arc<Launcher>,
-    state: Mutex<State>,
+pub(super) enum Intent {
+    /// The slot is only reserved, or was adopted and no layout has arrived yet.
+    Keep,
+    Run(Target),
+    /// The layout omits the slot.
+    Vacate,
 }
 
-struct State {
-    listen_address: SocketAddr,
-    _reservation: Option<PortReservation>,
-    /// The build to run. Without one, the slot is only reserved, or has been stopped.
-    certificate: Option<ReleaseCertificate>,
-    array: Option<Arc<ArrayLayout>>,
-    enclave: Option<Arc<Enclave>>,
-    start_count: u64,
+#[derive(Clone)]
+pub(super) struct Target {
+    pub certificate: ReleaseCertificate,
+    pub label: EnclaveLabel,
+    /// Absent for a founder until its volume has a layout.
+    pub array: Option<(ArrayId, Arc<ArrayLayout>)>,
+}
+
+impl Target {
+    pub fn is_home(&self) -> bool {
+        self.array.as_ref().is_some_and(|(_, array)| array.role == ArrayRole::Home)
+    }
+
+    pub fn is_served_by(&self, enclave: &Enclave) -> bool {
+        let array_ids = self.array.as_ref().zip(enclave.get_array_id());
+        self.label == enclave.label && array_ids.is_none_or(|((expected, _), actual)| *expected == actual)
+    }
+}
+
+pub(super) struct SlotState {
+    pub id: SlotId,
+    pub advertised_address: SocketAddr,
+    pub listen_address: SocketAddr,
+    /// A port cannot be reserved while an adopted enclave listens on it.
+    pub reservation: Option<PortReservation>,
+    pub intent: Intent,
+    /// More than one only if an enclave was adopted after another had started.
+    pub enclaves: Vec<Arc<Enclave>>,
+    /// The earliest time of the next start.
+    pub start_time: Instant,
+    pub start_count: u64,
     /// Consecutive crashes, and the cause of the last.
     crash_count: u32,
     crash_cause: String,
 }
 
-impl SlotRunner {
-    pub fn new(
-        launcher: Arc<Launcher>,
-        id: SlotId,
-        listen_address: SocketAddr,
-        advertised_address: SocketAddr,
-        reservation: Option<PortReservation>,
-    ) -> Arc<Self> {
-        let state = State {
+impl SlotState {
+    pub fn new(id: SlotId, listen_address: SocketAddr, advertised_address: SocketAddr) -> Self {
+        Self {
+            id,
+            advertised_address,
             listen_address,
-            _reservation: reservation,
-            certificate: None,
-            array: None,
-            enclave: None,
+            reservation: None,
+            intent: Intent::Keep,
+            enclaves: Vec::new(),
+            start_time: Instant::now(),
             start_count: 0,
             crash_count: 0,
             crash_cause: String::new(),
-        };
-        Arc::new(Self { id, advertised_address, launcher, state: Mutex::new(state) })
-    }
-
-    pub fn get_listen_address(&self) -> SocketAddr {
-        self.state.lock().listen_address
-    }
-
-    pub fn get_enclave(&self) -> Option<Arc<Enclave>> {
-        self.state.lock().enclave.clone()
-    }
-
-    /// Waits out failed starts, unless they become a crash loop.
-    pub fn wait_for_enclave(&self) -> Result<Arc<Enclave>> {
-        loop {
-            let state = self.state.lock();
-            if let Some(enclave) = &state.enclave {
-                return Ok(enclave.clone());
-            }
-            let is_starting = state.certificate.is_some() && state.crash_count <= IMMEDIATE_RESTART_COUNT;
-            ensure!(is_starting, "the enclave of {} does not start: {}", self.id, state.crash_cause);
-            drop(state);
-            std::thread::sleep(FIRST_BACKOFF);
         }
     }
 
-    /// Starting a process holds the lock, which takes long on a saturated machine. A status request
-    /// waits only until `deadline`, so that restarts cannot make the whole host miss its timeout.
-    pub fn get_enclave_before(&self, deadline: Instant) -> Option<Arc<Enclave>> {
-        self.state.try_lock_until(deadline)?.enclave.clone()
+    pub fn get_target(&self) -> Option<&Target> {
+        if let Intent::Run(target) = &self.intent { Some(target) } else { None }
     }
 
-    pub fn get_array(&self) -> Result<Arc<ArrayLayout>> {
-        self.state.lock().array.clone().with_context(|| format!("{} has no array yet", self.id))
-    }
-
-    /// Starts the slot, or replaces its enclave if that runs another build.
-    pub fn configure(self: &Arc<Self>, certificate: &ReleaseCertificate, array: Option<Arc<ArrayLayout>>) {
-        let is_other_build = self.state.lock().certificate.as_ref() != Some(certificate);
-        if is_other_build && let Some(enclave) = self.stop() {
-            // Pacing protects a signer's latency, so an upgrade without a signer needs none.
-            if enclave.may_have_signer() {
-                self.launcher.refill_pacing.lock().record_exit(Instant::now());
-            }
-            enclave.kill();
+    /// Set `listen_address` first.
+    pub fn set_target(
+        &mut self,
+        certificate: &ReleaseCertificate,
+        array: Option<(ArrayId, Arc<ArrayLayout>)>,
+    ) {
+        let label = EnclaveLabel::new(self.id, certificate, self.listen_address);
+        if self.get_target().is_none_or(|target| target.label != label) {
+            (self.crash_count, self.start_time) = (0, Instant::now());
         }
-        let mut state = self.state.lock();
-        (state.certificate, state.array) = (Some(certificate.clone()), array);
-        if let (Some(enclave), Some(array)) = (&state.enclave, &state.array) {
-            enclave.set_array(array.clone());
-        }
-        self.start_enclave(&mut state);
+        self.intent = Intent::Run(Target { certificate: certificate.clone(), label, array });
+        self.reserve_port();
     }
 
-    /// Ends the restarts, and hands the running enclave to the caller.
-    pub fn stop(&self) -> Option<Arc<Enclave>> {
-        let mut state = self.state.lock();
-        (state.certificate, state.crash_count) = (None, 0);
-        state.enclave.take()
-    }
-
-    /// Starts a blank enclave at `reservation`, and returns the previous one, which keeps running.
-    pub fn change_address(self: &Arc<Self>, reservation: PortReservation) -> Option<Arc<Enclave>> {
-        let mut state = self.state.lock();
-        (state.listen_address, state._reservation) = (reservation.address(), Some(reservation));
-        let previous = state.enclave.take();
-        self.start_enclave(&mut state);
-        previous
-    }
-
-    /// `report` is the answer of `enclave`. It is dropped if that process has been replaced since.
-    pub fn get_status(
-        &self,
-        host: &str,
-        enclave: Option<&Arc<Enclave>>,
-        report: MemberReport,
-        deadline: Instant,
-    ) -> Option<SlotStatus> {
-        let resident_bytes = enclave.and_then(|enclave| get_resident_bytes(enclave.pid())).unwrap_or(0);
-        let state = self.state.try_lock_until(deadline)?;
-        let pid = state.enclave.as_ref().map(|enclave| enclave.pid());
-        let is_recovered =
-            state.enclave.as_ref().is_some_and(|enclave| enclave.get_uptime() >= MIN_HEALTHY_UPTIME);
-        let is_crash_loop = state.crash_count > IMMEDIATE_RESTART_COUNT && !is_recovered;
-        Some(SlotStatus {
-            array: self.id.array,
-            slot: self.id.slot,
-            host: host.to_owned(),
-            address: self.advertised_address,
-            pid,
-            release: state.certificate.as_ref()?.release,
-            restart_count: state.start_count.saturating_sub(1),
-            crash_loop_cause: is_crash_loop.then(|| state.crash_cause.clone()),
-            resident_bytes,
-            report: if pid == enclave.map(|enclave| enclave.pid()) {
-                report
-            } else {
-                MemberReport::default()
-            },
-        })
-    }
-
-    fn start_enclave(self: &Arc<Self>, state: &mut State) {
-        let Some(certificate) = state.certificate.as_ref().filter(|_| state.enclave.is_none()) else {
-            return;
-        };
-        let runner = self.clone();
-        let handle_exit = move |enclave: &Arc<Enclave>, status| runner.handle_exit(enclave, status);
-        state.start_count += 1;
-        match Enclave::start(&self.launcher, self.id, state.listen_address, certificate, handle_exit) {
-            Ok(enclave) => {
-                if let Some(array) = &state.array {
-                    enclave.set_array(array.clone());
-                }
-                state.enclave = Some(enclave);
-            }
-            Err(error) => {
-                let (runner, backoff) = (self.clone(), self.record_crash(state, format!("{error:#}")));
-                if let Err(error) = spawn_thread(move || runner.restart_after(backoff.max(FIRST_BACKOFF))) {
-                    tracing::error!(array = self.id.array, slot = self.id.slot, %error, "cannot schedule a restart");
-                }
-            }
+    /// If the port is taken, the enclave fails to listen, and is restarted with backoff.
+    pub fn reserve_port(&mut self) {
+        if self.reservation.as_ref().is_none_or(|reservation| reservation.address() != self.listen_address) {
+            self.reservation = PortReservation::reserve_address(self.listen_address).ok();
         }
     }
 
-    fn handle_exit(self: &Arc<Self>, enclave: &Arc<Enclave>, status: ExitStatus) {
-        let mut state = self.state.lock();
-        if state.enclave.take_if(|current| Arc::ptr_eq(current, enclave)).is_none() {
-            return;
+    /// Returns why the layout needs `enclave` to leave.
+    pub fn get_leave_cause(&self, enclave: &Enclave) -> Option<LeaveCause> {
+        match &self.intent {
+            Intent::Keep => None,
+            Intent::Run(target) => (!target.is_served_by(enclave)).then_some(LeaveCause::Replaced),
+            Intent::Vacate => Some(LeaveCause::Moved),
         }
-        self.launcher.refill_pacing.lock().record_exit(Instant::now());
+    }
+
+    /// Returns why the last start failed, while starts keep failing.
+    pub fn get_crash_loop_cause(&self) -> Option<&str> {
+        let is_recovered = self.enclaves.iter().any(|enclave| enclave.get_uptime() >= MIN_HEALTHY_UPTIME);
+        (self.crash_count > IMMEDIATE_RESTART_COUNT && !is_recovered).then_some(&self.crash_cause)
+    }
+
+    /// Schedules the start that follows an exit that the host did not ask for.
+    pub fn handle_failure(&mut self, enclave: &Enclave, status: Option<ExitStatus>) {
         // A kill from outside says nothing about the next start, however often it happens.
-        let refusal = enclave.get_refusal();
-        let was_killed = status.signal() == Some(libc::SIGKILL) && refusal.is_none();
-        let backoff = if was_killed || enclave.get_uptime() >= MIN_HEALTHY_UPTIME {
-            state.crash_count = 0;
-            Duration::ZERO
-        } else {
-            self.record_crash(&mut state, refusal.unwrap_or_else(|| status.to_string()))
-        };
-        drop(state);
-        self.restart_after(backoff);
+        let crash_status = status.filter(|status| status.signal() != Some(libc::SIGKILL));
+        match enclave.get_refusal().or(crash_status.map(|status| status.to_string())) {
+            Some(cause) if enclave.get_uptime() < MIN_HEALTHY_UPTIME => {
+                self.record_crash(cause, Duration::ZERO)
+            }
+            _ => (self.crash_count, self.start_time) = (0, Instant::now()),
+        }
     }
 
-    fn record_crash(&self, state: &mut State, cause: String) -> Duration {
-        state.crash_count = state.crash_count.saturating_add(1);
-        let backoff = compute_backoff(state.crash_count);
+    /// Schedules the next attempt after no process could be started.
+    pub fn handle_start_error(&mut self, error: &anyhow::Error) {
+        self.record_crash(format!("{error:#}"), FIRST_BACKOFF);
+    }
+
+    fn record_crash(&mut self, cause: String, min_backoff: Duration) {
+        self.crash_count = self.crash_count.saturating_add(1);
+        let backoff = compute_backoff(self.crash_count).max(min_backoff);
         tracing::warn!(
             array = self.id.array,
             slot = self.id.slot,
@@ -220,20 +155,7 @@ impl SlotRunner {
             ?backoff,
             "enclave failed to start"
         );
-        state.crash_cause = cause;
-        backoff
-    }
-
-    fn restart_after(self: &Arc<Self>, backoff: Duration) {
-        // The cache array guards the whole volume, so it does not queue behind the homes.
-        let is_home = self.get_array().is_ok_and(|array| array.role == ArrayRole::Home);
-        let _guard = if is_home {
-            Some(self.launcher.restart_limiter.wait_for_turn(self.id.array, backoff))
-        } else {
-            std::thread::sleep(backoff);
-            None
-        };
-        self.start_enclave(&mut self.state.lock());
+        (self.crash_cause, self.start_time) = (cause, Instant::now() + backoff);
     }
 }
 

@@ -1,0 +1,186 @@
+//! Finds a host's running enclaves, and excludes a second host, without any file (`journal/adoption.md`).
+//!
+//! Both use abstract Unix sockets, which exist exactly as long as their process. An enclave's socket name
+//! says what it runs, so a paused one can be adopted too.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::{self, UnixDatagram, UnixStream};
+
+use anyhow::{Context, Result, ensure};
+use ramvault_channel::{ReleaseCertificate, generate_random_bytes};
+use ramvault_codec::compute_digest;
+use ramvault_protocol::Release;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::sockopt::socket_peercred;
+use socket2::{Domain, SockAddr, Socket, Type};
+
+use super::process::{Process, kill_processes};
+use crate::{ClusterDirectory, SlotId};
+
+/// What an enclave was started for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct EnclaveLabel {
+    pub id: SlotId,
+    pub release: Release,
+    pub port: u16,
+    /// A hash of the measurement and the listen address, which together do not fit in a socket name.
+    fingerprint: u64,
+}
+
+impl EnclaveLabel {
+    pub fn new(id: SlotId, certificate: &ReleaseCertificate, listen_address: SocketAddr) -> Self {
+        let fingerprint = compute_hash(format!("{} {listen_address}", certificate.measurement).as_bytes());
+        Self { id, release: certificate.release, port: listen_address.port(), fingerprint }
+    }
+}
+
+fn compute_hash(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*compute_digest(bytes).first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// An enclave that has not necessarily accepted `socket` yet.
+pub(super) struct FoundEnclave {
+    pub socket_name: String,
+    pub label: EnclaveLabel,
+    pub process: Process,
+    pub socket: UnixStream,
+}
+
+/// The socket names of one host of one directory. Later releases must keep reading this format.
+pub(crate) struct SocketNames {
+    prefix: String,
+    directory_owner: Option<u32>,
+}
+
+impl SocketNames {
+    pub fn new(directory: &ClusterDirectory, host_name: &str) -> Result<Self> {
+        // The directory may have been deleted.
+        let path = directory.path().canonicalize().or_else(|_| std::path::absolute(directory.path()))?;
+        let hash = compute_hash(&[path.as_os_str().as_bytes(), host_name.as_bytes()].join(&0));
+        let directory_owner = path.metadata().ok().map(|metadata| metadata.uid());
+        Ok(Self { prefix: format!("ramvault/{hash:016x}/"), directory_owner })
+    }
+
+    /// Takes a lock that lasts until the socket is dropped. Returns `None` if it is held.
+    pub fn try_lock_host(&self) -> io::Result<Option<UnixDatagram>> {
+        match UnixDatagram::bind_addr(&self.get_lock_address()?) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    pub fn is_host_locked(&self) -> io::Result<bool> {
+        match UnixDatagram::unbound()?.connect_addr(&self.get_lock_address()?) {
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    fn get_lock_address(&self) -> io::Result<net::SocketAddr> {
+        net::SocketAddr::from_abstract_name(format!("{}host", self.prefix))
+    }
+
+    /// The random suffix keeps another user from taking the name first.
+    pub(super) fn create_enclave_name(&self, label: &EnclaveLabel) -> String {
+        let EnclaveLabel { id: SlotId { array, slot }, release, port, fingerprint } = label;
+        let suffix = hex::encode(generate_random_bytes::<8>());
+        format!("{}{array}/{slot}/{release}/{port}/{fingerprint:016x}/{suffix}", self.prefix)
+    }
+
+    fn parse_enclave_name(&self, name: &str) -> Option<EnclaveLabel> {
+        let mut fields = name.strip_prefix(&self.prefix)?.split('/');
+        Some(EnclaveLabel {
+            id: SlotId { array: fields.next()?.parse().ok()?, slot: fields.next()?.parse().ok()? },
+            release: fields.next()?.parse().ok()?,
+            port: fields.next()?.parse().ok()?,
+            fingerprint: u64::from_str_radix(fields.next()?, 16).ok()?,
+        })
+    }
+
+    /// Connects to each enclave whose socket name is not in `known_names`, one per item.
+    pub(super) fn find_enclaves(
+        &self,
+        known_names: &BTreeSet<String>,
+    ) -> Result<impl Iterator<Item = Result<FoundEnclave>> + use<'_>> {
+        // The kernel may skip a line while other sockets close, so one listing is not enough.
+        let read_listing = || std::fs::read("/proc/net/unix").context("cannot read /proc/net/unix");
+        let listing = [read_listing()?, read_listing()?].concat();
+        let listing = String::from_utf8_lossy(&listing);
+        let names = listing.lines().filter_map(|line| Some(line.split_once(" @")?.1));
+        let names = names.filter(|name| name.starts_with(&self.prefix) && !known_names.contains(*name));
+        Ok(names.map(str::to_owned).collect::<BTreeSet<_>>().into_iter().filter_map(|name| {
+            self.connect_enclave(&name)
+                .with_context(|| format!("cannot connect to enclave @{name}"))
+                .transpose()
+        }))
+    }
+
+    /// Returns `None` if `name` is not a live enclave of this user.
+    fn connect_enclave(&self, name: &str) -> Result<Option<FoundEnclave>> {
+        let Some(label) = self.parse_enclave_name(name) else { return Ok(None) };
+        let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
+        match socket.connect(&SockAddr::unix(format!("\0{name}"))?) {
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Ok(None),
+            result => result?,
+        }
+        let credentials = socket_peercred(&socket)?;
+        if credentials.uid != rustix::process::geteuid() {
+            let uid = credentials.uid.as_raw();
+            ensure!(Some(uid) != self.directory_owner, "it belongs to uid {uid}; run as that user");
+            return Ok(None);
+        }
+        let process = Process::open(credentials.pid);
+        // An exit closes the socket before it frees the pid. So while it is open, the pidfd names the enclave.
+        if poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default()))? > 0 {
+            return Ok(None);
+        }
+        let socket = OwnedFd::from(socket).into();
+        Ok(Some(FoundEnclave { socket_name: name.to_owned(), label, process: process?, socket }))
+    }
+}
+
+impl ClusterDirectory {
+    /// Returns the pids of the enclaves that a `ramvault host` started from this directory on this machine,
+    /// whether or not it still runs.
+    pub fn find_enclaves(&self, host_name: &str) -> Result<Vec<u32>> {
+        let names = SocketNames::new(self, host_name)?;
+        names.find_enclaves(&BTreeSet::new())?.map(|enclave| Ok(enclave?.process.pid)).collect()
+    }
+
+    /// Kills the enclaves of [`Self::find_enclaves`], and returns their number once all have exited.
+    /// A running host would restart them.
+    pub fn erase_enclaves(&self, host_name: &str) -> Result<usize> {
+        let names = SocketNames::new(self, host_name)?;
+        let processes = names.find_enclaves(&BTreeSet::new())?.map(|enclave| Ok(enclave?.process));
+        kill_processes(&Vec::from_iter(&processes.collect::<Result<Vec<_>>>()?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_names(host_name: &str) -> SocketNames {
+        SocketNames::new(&ClusterDirectory::new("/nonexistent/ramvault"), host_name).unwrap()
+    }
+
+    /// Enclaves of earlier releases keep their names for as long as they run.
+    #[test]
+    fn the_name_format_is_stable_and_its_longest_name_fits_a_socket_address() {
+        let names = create_names("h0");
+        assert_eq!(names.prefix, "ramvault/854b2613c8072130/");
+        let id = SlotId { array: u32::MAX as usize, slot: u8::MAX };
+        let label = EnclaveLabel { id, release: u32::MAX, port: u16::MAX, fingerprint: 0xabc };
+        let name = names.create_enclave_name(&label);
+        assert!(name.contains("/4294967295/255/4294967295/65535/0000000000000abc/"), "{name}");
+        net::SocketAddr::from_abstract_name(&name).unwrap();
+        assert_eq!(names.parse_enclave_name(&name), Some(label));
+        assert_eq!(create_names("h1").parse_enclave_name(&name), None);
+    }
+}

@@ -1,0 +1,48 @@
+//! Keeps the daemon from the OOM killer, and a deployment's shards from swap.
+
+use std::fs;
+use std::io;
+
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{Mode, OFlags};
+use rustix::process::{Resource, getrlimit};
+use rustix::thread::{CapabilitySet, capabilities};
+
+const OOM_SCORE_PATH: &std::ffi::CStr = c"/proc/self/oom_score_adj";
+/// The lowest value that leaves a process eligible, so that a host that leaks memory is still killed.
+const HOST_OOM_SCORE: &[u8] = b"-999";
+
+/// Makes this process the OOM killer's last choice. Returns whether its children must undo that.
+pub(super) fn lower_oom_score() -> Result<bool> {
+    if let Err(error) = write_oom_score(HOST_OOM_SCORE) {
+        tracing::info!(%error, "oom_score_adj is unchanged; lowering it needs CAP_SYS_RESOURCE");
+    }
+    let score = fs::read_to_string(OOM_SCORE_PATH.to_str()?).context("cannot read oom_score_adj")?;
+    Ok(score.starts_with('-'))
+}
+
+/// It does not allocate, so a child may call it between `fork` and `exec`.
+pub(super) fn write_oom_score(score: &[u8]) -> io::Result<()> {
+    let file = rustix::fs::open(OOM_SCORE_PATH, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
+    Ok(rustix::io::write(file, score).map(drop)?)
+}
+
+/// Fails if swap is on and an enclave that this process starts may be unable to lock its memory.
+pub(super) fn check_memory_lock() -> Result<()> {
+    let Some(limit_bytes) = getrlimit(Resource::Memlock).maximum else { return Ok(()) };
+    if capabilities(None)?.effective.contains(CapabilitySet::IPC_LOCK) {
+        return Ok(());
+    }
+    let swaps = match fs::read_to_string("/proc/swaps") {
+        // The kernel was built without swap.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        result => result.context("cannot read /proc/swaps")?,
+    };
+    // The first line is a header.
+    ensure!(
+        swaps.lines().count() <= 1,
+        "swap is on and RLIMIT_MEMLOCK is {limit_bytes} bytes, so shards could be written to disk; \
+         run `swapoff -a`, or set LimitMEMLOCK=infinity (ulimit -l unlimited)"
+    );
+    Ok(())
+}

@@ -1,0 +1,167 @@
+//! All slots of a host, and the rule that decides which enclaves are asked to leave. Nothing here blocks.
+
+use std::collections::{BTreeMap, HashMap};
+use std::process::ExitStatus;
+use std::sync::Arc;
+use std::time::Instant;
+
+use ramvault_channel::Measurement;
+use ramvault_enclave::control::EnclaveStatus;
+use ramvault_protocol::{Slot, SlotSet};
+
+use super::enclave::Enclave;
+use super::leave::{LeaveCause, PendingLeave};
+use super::restart_limiter::RestartLimiter;
+use super::slot::{Intent, SlotState};
+use crate::{MemberReport, SlotId, SlotStatus};
+
+#[derive(Default)]
+pub(super) struct SlotTable {
+    pub slots: BTreeMap<SlotId, SlotState>,
+    /// For every slot of the layout. Empty without a layout.
+    pub leave_margins: BTreeMap<SlotId, u8>,
+    /// By array, while the host drains.
+    pub drain_margins: Option<BTreeMap<usize, u8>>,
+    /// Whether each build that a slot needs could start when it was last checked, or else why not.
+    pub build_checks: HashMap<Measurement, Result<(), String>>,
+    restart_limiter: RestartLimiter,
+}
+
+impl SlotTable {
+    /// Adds a process to its slot. The slot is missing if the layout omits it, or if there is no layout yet.
+    pub fn add_enclave(&mut self, enclave: Arc<Enclave>) {
+        let (id, address) = (enclave.label.id, enclave.listen_address());
+        let slot = self.slots.entry(id).or_insert_with(|| {
+            let mut slot = SlotState::new(id, address, address);
+            slot.intent = if self.leave_margins.is_empty() { Intent::Keep } else { Intent::Vacate };
+            slot
+        });
+        slot.start_count += 1;
+        // Only an enclave that was adopted late has company, and it is the one that holds shards.
+        slot.enclaves.insert(0, enclave);
+        self.update_slot(&self.slots[&id]);
+    }
+
+    /// Forgets the layout. A drain continues.
+    pub fn clear_slots(&mut self) {
+        *self = Self { drain_margins: self.drain_margins.take(), ..Self::default() };
+    }
+
+    /// Returns the leave that `enclave` of `slot` needs. It is not requested while it has an obstacle.
+    pub fn get_pending_leave(&self, slot: &SlotState, enclave: &Enclave) -> Option<PendingLeave> {
+        if let Some(margins) = &self.drain_margins {
+            let margin = margins.get(&slot.id.array).copied().unwrap_or(u8::MAX);
+            return Some(PendingLeave { cause: LeaveCause::Drain, margin, obstacle: None });
+        }
+        let cause = slot.get_leave_cause(enclave)?;
+        let obstacle = slot.get_target().and_then(|target| {
+            match self.build_checks.get(&target.certificate.measurement) {
+                Some(Ok(())) => None,
+                Some(Err(error)) => Some(format!("its successor cannot start: {error}")),
+                None => Some("its successor's build is not verified yet".to_owned()),
+            }
+        });
+        let margin = self.leave_margins.get(&slot.id).copied().unwrap_or(u8::MAX);
+        Some(PendingLeave { cause, margin, obstacle })
+    }
+
+    /// Sends every enclave what it lacks, and repeats the requests to leave.
+    pub fn update_enclaves(&mut self) {
+        self.slots.retain(|_, slot| !(matches!(slot.intent, Intent::Vacate) && slot.enclaves.is_empty()));
+        self.slots.values().for_each(|slot| self.update_slot(slot));
+    }
+
+    fn update_slot(&self, slot: &SlotState) {
+        for enclave in &slot.enclaves {
+            let leave = self.get_pending_leave(slot, enclave);
+            if leave.is_some() && enclave.kill_if_unassigned() {
+                continue;
+            }
+            if let Some((array_id, array)) = slot.get_target().and_then(|target| target.array.as_ref())
+                && enclave.get_array_id().is_none_or(|actual| actual == *array_id)
+            {
+                enclave.set_array(array);
+            }
+            if let Some(leave) = leave.filter(|leave| leave.obstacle.is_none() && !enclave.is_legacy()) {
+                let is_drain = leave.cause == LeaveCause::Drain;
+                let companions = if is_drain { self.list_companions(slot.id) } else { SlotSet::default() };
+                enclave.request_leave(leave.margin, companions);
+            }
+        }
+    }
+
+    /// Returns this host's other slots of the same array.
+    fn list_companions(&self, id: SlotId) -> SlotSet {
+        let slots = self.slots.range(SlotId { slot: 0, ..id }..=SlotId { slot: u8::MAX, ..id });
+        let companions = slots.filter(|(other, slot)| **other != id && !slot.enclaves.is_empty());
+        companions.map(|(other, _)| Slot(other.slot)).collect()
+    }
+
+    /// Returns the slots that need a blank enclave, some of them only after a backoff.
+    pub fn iter_empty_slots(&self) -> impl Iterator<Item = &SlotState> {
+        let slots = self.slots.values().filter(|_| self.drain_margins.is_none());
+        slots.filter(|slot| slot.enclaves.is_empty() && slot.get_target().is_some())
+    }
+
+    /// Returns whether the host had asked for the exit, or `None` if `enclave` had no slot.
+    pub fn handle_exit(&mut self, enclave: &Arc<Enclave>, status: Option<ExitStatus>) -> Option<bool> {
+        let id = enclave.label.id;
+        let is_planned = self.get_pending_leave(self.slots.get(&id)?, enclave).is_some();
+        let slot = self.slots.get_mut(&id)?;
+        slot.enclaves.remove(slot.enclaves.iter().position(|other| Arc::ptr_eq(other, enclave))?);
+        slot.reserve_port();
+        if !is_planned {
+            slot.handle_failure(enclave, status);
+            // The cache array guards the whole volume, so it does not queue behind the homes.
+            if slot.get_target().is_some_and(|target| target.is_home()) {
+                let now = Instant::now();
+                slot.start_time =
+                    slot.start_time.max(now + self.restart_limiter.schedule_restart(now, id.array));
+            }
+        }
+        if matches!(slot.intent, Intent::Vacate) && slot.enclaves.is_empty() {
+            self.slots.remove(&id);
+        }
+        Some(is_planned)
+    }
+
+    /// `answer` is what the slot's current enclave said. Returns `None` for a slot that is only reserved.
+    pub fn get_status(
+        &self,
+        slot: &SlotState,
+        host: &str,
+        answer: Option<EnclaveStatus>,
+    ) -> Option<SlotStatus> {
+        let enclave = slot.enclaves.first();
+        let label = enclave.map(|enclave| enclave.label).or(slot.get_target().map(|target| target.label))?;
+        let is_legacy = enclave.is_some_and(|enclave| enclave.is_legacy());
+        let mut pending_leave = enclave.and_then(|enclave| self.get_pending_leave(slot, enclave));
+        if let Some(leave) = pending_leave.as_mut().filter(|leave| leave.obstacle.is_none()) {
+            leave.obstacle = describe_obstacle(is_legacy, answer.as_ref());
+        }
+        Some(SlotStatus {
+            array: slot.id.array,
+            slot: slot.id.slot,
+            host: host.to_owned(),
+            address: slot.advertised_address,
+            pid: enclave.map(|enclave| enclave.pid()),
+            release: label.release,
+            restart_count: slot.start_count.saturating_sub(1),
+            crash_loop_cause: slot.get_crash_loop_cause().map(str::to_owned),
+            resident_bytes: 0,
+            is_legacy,
+            pending_leave,
+            report: answer.map(MemberReport::from).unwrap_or_default(),
+        })
+    }
+}
+
+fn describe_obstacle(is_legacy: bool, answer: Option<&EnclaveStatus>) -> Option<String> {
+    let Some(answer) = answer else { return Some("the enclave does not answer".to_owned()) };
+    if is_legacy {
+        return Some("its build cannot ask to leave, so only a running command can replace it".to_owned());
+    }
+    answer.member.leave_refusal.map(|refusal| {
+        format!("the array would keep {} voters, and needs {}", refusal.voter_count, refusal.required_count)
+    })
+}

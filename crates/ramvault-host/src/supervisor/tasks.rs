@@ -1,0 +1,190 @@
+//! The supervisor's two threads. One watches enclaves, and one starts and adopts them. Neither needs a
+//! new thread, so a task limit delays only the start of a process.
+
+use std::collections::{BTreeSet, HashSet};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use parking_lot::{Condvar, Mutex};
+use ramvault_channel::ReleaseCertificate;
+
+use super::discovery::FoundEnclave;
+use super::enclave::Enclave;
+use super::launcher::Launcher;
+use super::monitor::Monitor;
+use super::slot::{SlotState, Target};
+use super::table::SlotTable;
+use crate::SlotId;
+
+/// Between checks of the builds, and between requests to leave, which expire after 3 s.
+const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// Between searches for an enclave that could not be adopted when the host started.
+const ADOPTION_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The lock order is `start_lock`, `table`, the monitor's, an enclave's.
+pub(super) struct Shared {
+    pub ip: IpAddr,
+    pub launcher: Launcher,
+    pub monitor: Monitor,
+    pub table: Mutex<SlotTable>,
+    pub table_changed: Condvar,
+    /// Held from before a process starts or is found until `monitor` has it. `table` stays free meanwhile,
+    /// because a start takes long on a saturated machine.
+    pub start_lock: Mutex<()>,
+    /// Ends the wait for `UPDATE_INTERVAL`. It is set under the lock of `table`.
+    pub has_new_targets: AtomicBool,
+    pub is_stopping: AtomicBool,
+}
+
+impl Shared {
+    pub fn run_monitor(&self) {
+        while !self.is_stopping.load(Ordering::Relaxed) {
+            self.monitor.handle_events(&self.launcher, |enclave| self.handle_exit(enclave));
+        }
+    }
+
+    fn handle_exit(&self, enclave: &Arc<Enclave>) {
+        let status = enclave.process.reap();
+        let mut table = self.table.lock();
+        enclave.record_exit(status);
+        // Pacing protects a signer's latency, so an upgrade without a signer needs none.
+        if table
+            .handle_exit(enclave, status)
+            .is_some_and(|is_planned| !is_planned || enclave.may_have_signer())
+        {
+            self.launcher.refill_pacing.lock().record_exit(Instant::now());
+        }
+        self.table_changed.notify_all();
+    }
+
+    pub fn run_starter(&self) {
+        let (mut update_time, mut adoption_time) = (Instant::now(), Instant::now() + ADOPTION_INTERVAL);
+        while !self.is_stopping.load(Ordering::Relaxed) {
+            if Instant::now() >= adoption_time {
+                self.adopt_enclaves().unwrap_or_else(|error| log_adoption_error(&error));
+                self.launcher.reap_inherited_children();
+                adoption_time = Instant::now() + ADOPTION_INTERVAL;
+            }
+            if self.has_new_targets.swap(false, Ordering::Relaxed) || Instant::now() >= update_time {
+                self.check_builds();
+                self.table.lock().update_enclaves();
+                update_time = Instant::now() + UPDATE_INTERVAL;
+            }
+            if let Some(id) = self.wait_for_empty_slot(update_time) {
+                self.start_slot(id);
+            }
+        }
+    }
+
+    /// Returns a slot whose start is due, or else waits for any change. The cache array goes first.
+    fn wait_for_empty_slot(&self, deadline: Instant) -> Option<SlotId> {
+        let (mut table, now) = (self.table.lock(), Instant::now());
+        let due_slots = table.iter_empty_slots().filter(|slot| slot.start_time <= now);
+        let slot =
+            due_slots.min_by_key(|slot| (slot.get_target().is_some_and(Target::is_home), slot.start_time));
+        let id = slot.map(|slot| slot.id);
+        if id.is_none() && !self.has_new_targets.load(Ordering::Relaxed) {
+            let deadline = table.iter_empty_slots().map(|slot| slot.start_time).fold(deadline, Instant::min);
+            self.table_changed.wait_until(&mut table, deadline);
+        }
+        id
+    }
+
+    pub fn check_builds(&self) {
+        let table = self.table.lock();
+        let targets = table.slots.values().filter_map(SlotState::get_target);
+        let measurements: HashSet<_> = targets.map(|target| target.certificate.measurement).collect();
+        drop(table);
+        self.launcher.build_store.lock().retain_builds(&measurements);
+        let check_build = |measurement| {
+            (
+                measurement,
+                self.launcher.prepare_start(measurement).map(drop).map_err(|error| format!("{error:#}")),
+            )
+        };
+        let build_checks = measurements.into_iter().map(check_build).collect();
+        self.table.lock().build_checks = build_checks;
+    }
+
+    /// Starts a blank enclave if the slot still needs one.
+    pub fn start_slot(&self, id: SlotId) {
+        let _guard = self.start_lock.lock();
+        let table = self.table.lock();
+        let slot = table.iter_empty_slots().find(|slot| slot.id == id);
+        let Some((target, address)) =
+            slot.and_then(|slot| Some((slot.get_target()?.clone(), slot.listen_address)))
+        else {
+            return;
+        };
+        drop(table);
+        // The process inherits this thread's CPUs, and must boot off those of the commit path.
+        if let Some((_, array)) = target.array.as_ref().filter(|_| target.is_home())
+            && let Some(affinity) = &array.members[usize::from(id.slot)].cpu_affinity
+        {
+            ramvault::set_thread_cpus(&affinity.bulk_cpus);
+        }
+        let result = self.launcher.start_enclave(id, address, &target.certificate);
+
+        let mut table = self.table.lock();
+        match result.and_then(|enclave| self.watch_new_enclave(enclave)) {
+            Ok(enclave) => table.add_enclave(enclave),
+            Err(error) => {
+                table.slots.get_mut(&id).into_iter().for_each(|slot| slot.handle_start_error(&error))
+            }
+        }
+        self.table_changed.notify_all();
+    }
+
+    /// Starts an enclave that belongs to no slot, and is not restarted.
+    pub fn start_extra_enclave(
+        &self,
+        id: SlotId,
+        address: SocketAddr,
+        certificate: &ReleaseCertificate,
+    ) -> Result<Arc<Enclave>> {
+        let _guard = self.start_lock.lock();
+        self.watch_new_enclave(self.launcher.start_enclave(id, address, certificate)?)
+    }
+
+    fn watch_new_enclave(&self, enclave: Enclave) -> Result<Arc<Enclave>> {
+        let (SlotId { array, slot }, release) = (enclave.label.id, enclave.label.release);
+        let enclave = Arc::new(enclave);
+        if let Err(error) = self.monitor.add_enclave(&enclave, &self.launcher) {
+            enclave.process.send_kill_signal();
+            enclave.process.reap();
+            return Err(error).context("cannot watch the process");
+        }
+        let listen_address = enclave.listen_address();
+        tracing::info!(array, slot, pid = enclave.pid(), release, %listen_address, "enclave started");
+        Ok(enclave)
+    }
+
+    /// Adopts every running enclave of this host that it can, and returns the last error.
+    pub fn adopt_enclaves(&self) -> Result<()> {
+        let Some(socket_names) = &self.launcher.socket_names else { return Ok(()) };
+        let _guard = self.start_lock.lock();
+        let enclaves = self.monitor.list_enclaves();
+        let known_names: BTreeSet<_> =
+            enclaves.iter().filter_map(|enclave| enclave.socket_name.clone()).collect();
+        let results = socket_names.find_enclaves(&known_names)?.map(|found| self.adopt_enclave(found?));
+        results.filter_map(Result::err).last().map_or(Ok(()), Err)
+    }
+
+    fn adopt_enclave(&self, found: FoundEnclave) -> Result<()> {
+        let (id, release) = (found.label.id, found.label.release);
+        let context = || format!("cannot adopt the enclave of {id}");
+        let enclave = Arc::new(Enclave::adopt(&self.launcher, found, self.ip).with_context(context)?);
+        let mut table = self.table.lock();
+        self.monitor.add_enclave(&enclave, &self.launcher).with_context(context)?;
+        tracing::info!(array = id.array, slot = id.slot, pid = enclave.pid(), release, "enclave adopted");
+        table.add_enclave(enclave);
+        Ok(())
+    }
+}
+
+pub(super) fn log_adoption_error(error: &anyhow::Error) {
+    tracing::error!(error = format!("{error:#}"), "an enclave may run without supervision");
+}
