@@ -25,6 +25,34 @@ tests:
           - {labels: '{alertname="RamvaultArrayUnavailable"}', value: 1}
           - {labels: '{alertname="RamvaultArrayDegraded"}', value: 1}
           - {labels: '{alertname="RamvaultHostDown"}', value: 1}
+  - name: a host daemon stops, members are cut off, others are damaged, and the array is lost
+    interval: 1m
+    input_series:
+      - {series: 'ramvault_array_slots{volume="v", array="0", role="home"}', values: '13x20'}
+      - {series: 'ramvault_array_required_voters{volume="v", array="0", role="home"}', values: '10x20'}
+      - {series: 'ramvault_member_voter{volume="v", array="0", role="home"}', values: '3x20'}
+      - {series: 'ramvault_array_voters{volume="v", array="0", role="home"}', values: '13x2 11x2 13x2 9x2'}
+      - {series: 'ramvault_array_healthy_members{volume="v", array="0", role="home"}', values: '13x2 11x2 9x2 9x2'}
+      - {series: 'ramvault_array_lost{volume="v", array="0", role="home"}', values: '0x8 1x2'}
+      - {series: 'ramvault_member_isolated{instance="a"}', values: '0x2 1x2 0x5'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="RamvaultMembersIsolated"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="RamvaultNoRedundancy"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="RamvaultArrayLost"}', value: 1}
+          - {labels: '{alertname="RamvaultArrayUnavailable"}', value: 1}
+          - {labels: '{alertname="RamvaultArrayDegraded"}', value: 1}
   - name: a refill advances and then stalls
     interval: 1m
     input_series:

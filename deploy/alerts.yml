@@ -3,37 +3,51 @@
 groups:
   - name: ramvault
     rules:
-      # A host that is down reports no voters, so its members count as lost.
+      # Each host reports what the members of its arrays see of each other. Hosts of release 0.1.0 report
+      # only their own members.
       - record: ramvault:array_voters
-        expr: sum by (volume, array, role) (ramvault_member_voter)
+        expr: max by (volume, array, role) (ramvault_array_voters) or sum by (volume, array, role) (ramvault_member_voter)
+      - record: ramvault:array_healthy_members
+        expr: max by (volume, array, role) (ramvault_array_healthy_members) or ramvault:array_voters
       - record: ramvault:array_loss_tolerance
-        expr: ramvault:array_voters - max by (volume, array, role) (ramvault_array_required_voters)
+        expr: ramvault:array_healthy_members - max by (volume, array, role) (ramvault_array_required_voters)
 
+      - alert: RamvaultArrayLost
+        expr: max by (volume, array, role) (ramvault_array_lost) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Array {{ $labels.array }} has too few members with shards, and can never serve again."
       - alert: RamvaultArrayUnavailable
-        expr: ramvault:array_loss_tolerance < 0
+        expr: ramvault:array_voters < max by (volume, array, role) (ramvault_array_required_voters)
         labels: {severity: critical}
         annotations:
           summary: "Array {{ $labels.array }} has too few voters and refuses all operations. Restart nothing."
       - alert: RamvaultNoRedundancy
-        expr: ramvault:array_loss_tolerance == 0
+        expr: ramvault:array_loss_tolerance <= 0 and ramvault:array_voters >= max by (volume, array, role) (ramvault_array_required_voters)
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "Array {{ $labels.array }} loses its data with one more failure."
       - alert: RamvaultArrayDegraded
-        expr: ramvault:array_voters < max by (volume, array, role) (ramvault_array_slots)
+        expr: ramvault:array_healthy_members < max by (volume, array, role) (ramvault_array_slots)
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Array {{ $labels.array }} has had only {{ $value }} voters for 5 minutes."
+          summary: "Array {{ $labels.array }} has had only {{ $value }} healthy members for 5 minutes."
       - alert: RamvaultHostDown
         expr: up{job="ramvault"} == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Host {{ $labels.instance }} does not answer."
+      - alert: RamvaultMembersIsolated
+        expr: sum by (instance) (ramvault_member_isolated) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} members on {{ $labels.instance }} run, but their peers cannot reach them."
       - alert: RamvaultRefillStalled
-        expr: ramvault_member_up == 1 and max_over_time(ramvault_member_voter[5m]) == 0 and changes(ramvault_member_refill_ratio[5m]) == 0
+        expr: ramvault_member_up == 1 and ramvault_member_refill_ratio < 1 and max_over_time(ramvault_member_voter[5m]) == 0 and changes(ramvault_member_refill_ratio[5m]) == 0
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -1,9 +1,10 @@
 //! The cluster's status as text for people.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use indicatif::{HumanBytes, HumanCount};
-use ramvault_host::{ArrayRole, ArrayState, ArrayStatus, ClusterStatus, MemberState, SlotStatus};
+use ramvault_host::{ArrayRole, ArrayState, ArrayStatus, ClusterStatus, HostStatus, MemberState, SlotStatus};
 
 use crate::output::format_count;
 
@@ -25,7 +26,7 @@ pub fn format_summary(status: &ClusterStatus) -> String {
 }
 
 pub fn format_memory_warning(status: &ClusterStatus) -> Option<String> {
-    let answered = status.iter_members().filter(|member| member.report.state != MemberState::Unreachable);
+    let answered = status.iter_members().filter(|member| member.has_answered());
     let count = answered.filter(|member| !member.report.is_memory_locked).count();
     let advice =
         "could not lock memory, so shards may be swapped to disk; raise `ulimit -l` or turn swap off";
@@ -34,8 +35,7 @@ pub fn format_memory_warning(status: &ClusterStatus) -> Option<String> {
 
 pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     let signer = if status.is_signer_connected() { "connected" } else { "not connected" };
-    let releases: std::collections::BTreeSet<_> =
-        status.iter_members().map(|member| member.release).collect();
+    let releases: BTreeSet<_> = status.iter_members().map(|member| member.release).collect();
     let releases: Vec<_> = releases.iter().map(u32::to_string).collect();
     let resident_bytes = HumanBytes(status.iter_members().map(|member| member.resident_bytes).sum());
     let mut lines = vec![
@@ -57,15 +57,58 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     if !folded.is_empty() {
         lines.push(format_row(&format!("{} more", folded.len()), &folded));
     }
-    if !status.is_healthy() {
-        lines.push("\n# voter   r refilling   b blank, waiting to join   . unreachable".to_owned());
+    if status.get_state() != ArrayState::Healthy {
+        lines.push(
+            "\n# voter   d damaged   r refilling   b blank, waiting to join   . unreachable".to_owned(),
+        );
     }
+    lines.push(format!(
+        "\n{:16} {:16} {:10} {:>10} {:>7}",
+        "HOST", "DOMAIN", "VERSION", "GENERATION", "VOTERS"
+    ));
+    lines.extend(status.hosts.iter().map(|host| format_host_row(status, host)));
+    let lost = status.arrays.iter().enumerate().filter(|(_, array)| array.state == ArrayState::Lost);
+    lines.extend(lost.map(|(index, _)| {
+        format!("error: array {index} is lost: too few members have their shards for a refill")
+    }));
+    lines.extend(format_isolation_warnings(status));
     lines.extend(status.hosts.iter().filter_map(|host| Some(format!("warning: {}", host.error.as_ref()?))));
     lines.extend(status.iter_members().filter_map(|member| {
         Some(format!("warning: {} does not start: {}", member.get_id(), member.crash_loop_cause.as_ref()?))
     }));
+    lines.extend(
+        status
+            .iter_members()
+            .filter_map(|member| Some(format!("{} {}", member.get_id(), member.pending_leave.as_ref()?))),
+    );
     lines.extend(format_memory_warning(status));
     lines.join("\n") + "\n"
+}
+
+fn format_host_row(status: &ClusterStatus, host: &HostStatus) -> String {
+    let members = || status.iter_members().filter(|member| member.host == host.name);
+    let voters = format!("{}/{}", members().filter(|member| member.is_voter()).count(), members().count());
+    // Only hosts of release 0.1.0 answer without a version.
+    let version = host.version.as_deref().unwrap_or(if host.error.is_none() { "0.1.0" } else { "-" });
+    let generation = host.layout_generation.map_or("-".to_owned(), |generation| generation.to_string());
+    format!("{:16} {:16} {version:10} {generation:>10} {voters:>7}", host.name, host.domain)
+}
+
+/// Returns one line for each host with voters that their peers cannot reach.
+fn format_isolation_warnings(status: &ClusterStatus) -> Vec<String> {
+    let mut hosts = BTreeMap::<&str, (usize, BTreeSet<&str>)>::new();
+    for member in status.iter_members().filter(|member| !member.disconnected_hosts.is_empty()) {
+        let (member_count, peers) = hosts.entry(&member.host).or_default();
+        *member_count += 1;
+        peers.extend(member.disconnected_hosts.iter().map(String::as_str));
+    }
+    let format_warning = |(host, (count, peers)): (&str, (usize, BTreeSet<&str>))| {
+        let (members, peers) = (format_count(count, "member"), Vec::from_iter(peers).join(", "));
+        format!(
+            "warning: host {host} has {members} that cannot connect to or from {peers}; check the enclave ports"
+        )
+    };
+    hosts.into_iter().map(format_warning).collect()
 }
 
 /// Formats arrays of the same role and state. The counts are those of the fullest member.
@@ -92,7 +135,8 @@ fn format_row(label: &str, arrays: &[&ArrayStatus]) -> String {
 
 fn get_symbol(member: &SlotStatus) -> char {
     match member.report.state {
-        MemberState::Voter => '#',
+        MemberState::Voter if member.is_healthy() => '#',
+        MemberState::Voter => 'd',
         MemberState::Refilling if member.report.is_blank => 'b',
         MemberState::Refilling => 'r',
         MemberState::Unreachable => '.',

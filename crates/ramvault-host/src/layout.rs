@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use ramvault::Addresses;
 use ramvault_channel::ReleaseCertificate;
 use ramvault_enclave::control::CpuAffinity;
-use ramvault_protocol::{ArrayId, Genesis, MemberConfig, NodeKey};
+use ramvault_protocol::{ArrayId, Genesis, MemberConfig};
 use ramvault_transport::Address;
 use serde::{Deserialize, Serialize};
 
@@ -77,9 +77,9 @@ pub struct MemberLayout {
     /// Set when `host` or `certificate` changes: see [`Layout::get_leave_margin`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leave_margin: Option<u8>,
-    /// The member that `move --dead` last gave up in this slot. It may be alive behind a partition.
+    /// The join segment of the member that `move --dead` last gave up here. It may be alive behind a partition.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub abandoned_member: Option<NodeKey>,
+    pub abandoned_join_segment: Option<u64>,
 }
 
 impl ArrayLayout {

@@ -20,6 +20,7 @@ mod layout;
 mod local;
 mod logging;
 mod placement;
+mod probe;
 mod status;
 mod supervisor;
 mod system;

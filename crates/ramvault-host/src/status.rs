@@ -1,14 +1,21 @@
-//! What `status` reports, and how members' answers become an array's state.
+//! What `status` reports.
 
-use std::collections::BTreeMap;
+mod array;
+mod collection;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::SocketAddr;
 
-use ramvault_enclave::control::{EnclaveStatus, MemoryLock};
-use ramvault_protocol::{Epoch, Release, Role};
+use anyhow::Result;
+use array::Observations;
+pub(crate) use collection::{STATUS_TIMEOUT, StatusSources};
+use ramvault_enclave::control::{EnclaveStatus, MemoryLock, PeerAnswer};
+use ramvault_protocol::{Epoch, Release, Role, Slot};
 use serde::{Deserialize, Serialize};
 
-use crate::{ArrayRole, Layout, PendingLeave, SlotId};
+use crate::control::HostReport;
+use crate::{ArrayRole, HostConfig, Layout, PendingLeave, SlotId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -17,13 +24,17 @@ pub struct ClusterStatus {
     pub arrays: Vec<ArrayStatus>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HostStatus {
     pub name: String,
     pub domain: String,
     /// Why the host did not answer.
     pub error: Option<String>,
     pub pid: Option<u32>,
+    /// Absent, like `layout_generation`, if the host did not answer or is of release 0.1.0.
+    pub version: Option<String>,
+    /// Also absent while the host has no layout.
+    pub layout_generation: Option<u64>,
     pub available_memory_bytes: u64,
     /// Used by the host process and all its enclaves so far, including those that have exited.
     pub cpu_seconds: f64,
@@ -35,13 +46,15 @@ pub enum ArrayState {
     Healthy,
     Degraded,
     Unavailable,
+    /// Too few members have their shards for a refill. Nothing that destroys data may depend on this.
+    Lost,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ArrayStatus {
     pub role: ArrayRole,
     pub state: ArrayState,
-    /// How many more voters the array can lose. Negative while it is unavailable.
+    /// The healthy members beyond a read quorum. Negative while there are fewer.
     pub loss_tolerance: i32,
     pub members: Vec<SlotStatus>,
 }
@@ -52,6 +65,7 @@ pub enum MemberState {
     Voter,
     /// Also a blank enclave that no record lists yet.
     Refilling,
+    /// Also a voter that answers its host, while its peers cannot reach it.
     #[default]
     Unreachable,
 }
@@ -75,11 +89,15 @@ pub struct SlotStatus {
     pub is_legacy: bool,
     #[serde(default)]
     pub pending_leave: Option<PendingLeave>,
+    /// The hosts from whose voters the member is cut off, if that is why it is unreachable.
+    #[serde(default)]
+    pub disconnected_hosts: Vec<String>,
     #[serde(flatten)]
     pub report: MemberReport,
 }
 
-/// What an enclave says about itself. All zero if it did not answer.
+/// What an enclave says about itself. If it did not answer, all is zero but the `state`, and a `damaged_count`
+/// of 0 or 1, that it told its peers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct MemberReport {
@@ -102,6 +120,12 @@ pub struct MemberReport {
     pub stable: u64,
     /// Per slot of the member's record: the segment in which its occupant joined, unless it is vacant.
     pub join_segments: Vec<Option<u64>>,
+    /// The other slots with whose enclaves it has no session.
+    pub disconnected_slots: Vec<u8>,
+    /// The slots in which it has a session with the member that its record lists.
+    pub connected_members: Vec<u8>,
+    /// It is blank, and its host knows that the listed member may still run elsewhere.
+    pub may_have_incumbent: bool,
     /// Protocol and transport events since the enclave started. Zero counts are omitted.
     pub counters: BTreeMap<String, u64>,
 }
@@ -115,7 +139,12 @@ impl From<EnclaveStatus> for MemberReport {
         let mut counters: BTreeMap<String, u64> = transport_counters.unwrap_or_default();
         counters.extend(member.counters.iter().map(|(name, count)| (name.to_owned(), count)));
         counters.retain(|_, count| *count > 0);
+        let links = (0..).zip(&status.transport.slots).filter(|&(slot, _)| slot != status.slot.0);
+        let connected_members = status.peers.as_ref().map(|peers| peers.connected).unwrap_or_default();
         Self {
+            disconnected_slots: links.filter(|(_, link)| !link.is_connected).map(|(slot, _)| slot).collect(),
+            connected_members: connected_members.iter().map(|slot| slot.0).collect(),
+            may_have_incumbent: status.may_have_incumbent,
             state: match member.role {
                 Role::Voter => MemberState::Voter,
                 Role::Blank | Role::Refilling => MemberState::Refilling,
@@ -147,11 +176,35 @@ impl fmt::Display for ArrayState {
             Self::Healthy => "healthy",
             Self::Degraded => "degraded",
             Self::Unavailable => "unavailable",
+            Self::Lost => "lost",
         })
     }
 }
 
 impl SlotStatus {
+    fn new_unanswered(id: SlotId, host: &str, address: SocketAddr, release: Release) -> Self {
+        Self {
+            array: id.array,
+            slot: id.slot,
+            host: host.to_owned(),
+            address,
+            pid: None,
+            release,
+            restart_count: 0,
+            crash_loop_cause: None,
+            resident_bytes: 0,
+            is_legacy: false,
+            pending_leave: None,
+            disconnected_hosts: Vec::new(),
+            report: MemberReport::default(),
+        }
+    }
+
+    /// Returns whether `report` is the enclave's own answer to its host.
+    pub fn has_answered(&self) -> bool {
+        !self.report.join_segments.is_empty()
+    }
+
     pub fn get_id(&self) -> SlotId {
         SlotId { array: self.array, slot: self.slot }
     }
@@ -167,76 +220,76 @@ impl SlotStatus {
     }
 }
 
-impl ArrayStatus {
-    fn new(role: ArrayRole, data_count: usize, mut members: Vec<SlotStatus>) -> Self {
-        // A member that was replaced or vacated while it was cut off still calls itself a voter.
-        let newest = members.iter().max_by_key(|member| (member.report.segment, !member.report.is_blank));
-        let join_segments = newest.map(|member| member.report.join_segments.clone()).unwrap_or_default();
-        for member in members.iter_mut().filter(|member| member.is_voter()) {
-            let index = usize::from(member.slot);
-            if join_segments
-                .get(index)
-                .is_some_and(|newest| member.report.join_segments.get(index) != Some(newest))
-            {
-                member.report.state = MemberState::Unreachable;
-            }
+impl HostStatus {
+    fn new(host: &HostConfig, report: &Result<HostReport>) -> Self {
+        let status = Self { name: host.name.clone(), domain: host.domain.clone(), ..Self::default() };
+        match report {
+            Ok(report) => Self {
+                pid: Some(report.pid),
+                version: report.version.clone(),
+                layout_generation: report.layout_generation,
+                available_memory_bytes: report.available_memory_bytes,
+                cpu_seconds: report.cpu_seconds,
+                ..status
+            },
+            Err(error) => Self { error: Some(format!("{error:#}")), ..status },
         }
-        let voter_count = members.iter().filter(|member| member.is_voter()).count();
-        let healthy_count = members.iter().filter(|member| member.is_healthy()).count();
-        let state = match voter_count {
-            _ if healthy_count == members.len() => ArrayState::Healthy,
-            count if count >= data_count => ArrayState::Degraded,
-            _ => ArrayState::Unavailable,
-        };
-        Self { role, state, loss_tolerance: healthy_count as i32 - data_count as i32, members }
     }
 
-    pub fn count_healthy(&self) -> usize {
-        self.members.iter().filter(|member| member.is_healthy()).count()
-    }
-
-    /// Returns the segment in which the occupant of `slot` joined, by the newest record that a member reports.
-    pub fn find_join_segment(&self, slot: u8) -> Option<u64> {
-        let newest =
-            self.members.iter().max_by_key(|member| (member.report.segment, !member.report.is_blank))?;
-        *newest.report.join_segments.get(usize::from(slot))?
-    }
-
-    pub fn count_voters(&self) -> usize {
-        self.members.iter().filter(|member| member.is_voter()).count()
-    }
-
-    /// Returns the `loss_tolerance` that remains without the hosts for which `is_lost` is true.
-    pub fn get_tolerance_without(&self, is_lost: impl Fn(&str) -> bool) -> i32 {
-        let lost_voters = self.members.iter().filter(|member| member.is_healthy() && is_lost(&member.host));
-        self.loss_tolerance - lost_voters.count() as i32
+    fn new_unlisted(name: &str) -> Self {
+        let error = format!("host {name} holds slots, but hosts.toml does not list it");
+        Self { name: name.to_owned(), error: Some(error), ..Self::default() }
     }
 }
 
 impl ClusterStatus {
-    /// Combines the hosts' answers. An answer counts only for the slots that `layout` gives its host.
-    pub(crate) fn new(layout: &Layout, hosts: Vec<HostStatus>, answers: Vec<SlotStatus>) -> Self {
-        let mut answers: BTreeMap<_, _> =
-            answers.into_iter().map(|status| ((status.get_id(), status.host.clone()), status)).collect();
-        let mut members = layout.iter_members().map(|(id, member)| {
-            answers.remove(&(id, member.host.clone())).unwrap_or_else(|| SlotStatus {
-                array: id.array,
-                slot: id.slot,
-                host: member.host.clone(),
-                address: member.address,
-                pid: None,
-                release: member.certificate.release,
-                restart_count: 0,
-                crash_loop_cause: None,
-                resident_bytes: 0,
-                is_legacy: false,
-                pending_leave: None,
-                report: MemberReport::default(),
+    /// Combines the hosts' reports. A member's answer counts only for a slot that `layout` gives its host.
+    fn new(
+        layout: &Layout,
+        reports: Vec<(&HostConfig, Result<HostReport>)>,
+        peer_answers: &[(usize, PeerAnswer)],
+    ) -> Self {
+        let mut hosts: Vec<_> = reports.iter().map(|(host, report)| HostStatus::new(host, report)).collect();
+        let slot_holders: BTreeSet<_> =
+            layout.iter_members().map(|(_, member)| member.host.as_str()).collect();
+        let is_listed = |name: &str| reports.iter().any(|(host, _)| host.name == name);
+        hosts.extend(slot_holders.into_iter().filter(|name| !is_listed(name)).map(HostStatus::new_unlisted));
+
+        let slots_by_address: BTreeMap<_, _> =
+            layout.iter_members().map(|(id, member)| (member.address, id)).collect();
+        let (mut answers, mut observations) = (BTreeMap::new(), BTreeMap::<usize, Observations>::new());
+        for (host, report) in reports.into_iter().filter_map(|(host, report)| Some((host, report.ok()?))) {
+            answers.extend(
+                report.slots.into_iter().map(|status| ((status.get_id(), status.host.clone()), status)),
+            );
+            for id in report.unreachable_addresses.iter().filter_map(|address| slots_by_address.get(address))
+            {
+                observations.entry(id.array).or_default().failed_probes.insert((host.name.clone(), id.slot));
+            }
+        }
+        for &(array, answer) in peer_answers {
+            observations.entry(array).or_default().peer_answers.push(answer);
+        }
+        let take_answer = |(id, member): (SlotId, &crate::MemberLayout)| {
+            let answer = answers.remove(&(id, member.host.clone()));
+            answer.unwrap_or_else(|| {
+                SlotStatus::new_unanswered(id, &member.host, member.address, member.certificate.release)
             })
-        });
-        let arrays = layout.arrays.iter().map(|array| {
-            let members = members.by_ref().take(array.members.len()).collect();
-            ArrayStatus::new(array.role, array.genesis.geometry.data_count(), members)
+        };
+        let mut members = layout.iter_members().map(take_answer).collect::<Vec<_>>().into_iter();
+        for displaced in
+            answers.into_values().filter(|status| status.pid.is_some() && !status.report.is_blank)
+        {
+            observations.entry(displaced.array).or_default().displaced_slots.insert(Slot(displaced.slot));
+        }
+        let arrays = layout.arrays.iter().enumerate().map(|(index, array)| {
+            let (members, seen) = (members.by_ref().take(array.members.len()), observations.remove(&index));
+            ArrayStatus::new(
+                array.role,
+                array.genesis.geometry.data_count(),
+                members.collect(),
+                &seen.unwrap_or_default(),
+            )
         });
         Self { capacity: layout.capacity, hosts, arrays: arrays.collect() }
     }
@@ -246,8 +299,9 @@ impl ClusterStatus {
         self.arrays.iter().map(|array| array.state).max().unwrap_or(ArrayState::Unavailable)
     }
 
+    /// Returns whether every member is healthy, and has a host that answers and so would restart it.
     pub fn is_healthy(&self) -> bool {
-        self.get_state() == ArrayState::Healthy
+        self.get_state() == ArrayState::Healthy && self.iter_members().all(SlotStatus::has_answered)
     }
 
     pub fn iter_members(&self) -> impl Iterator<Item = &SlotStatus> {
@@ -264,8 +318,7 @@ impl ClusterStatus {
         let cache = self.arrays.iter().find(|array| array.role == ArrayRole::Cache);
         cache.or(self.arrays.first()).is_some_and(|array| {
             let read_quorum = array.count_healthy() as i32 - array.loss_tolerance;
-            let silent =
-                array.members.iter().filter(|member| member.report.state == MemberState::Unreachable);
+            let silent = array.members.iter().filter(|member| !member.has_answered());
             (silent.count() as i32) < read_quorum
         })
     }
@@ -273,55 +326,5 @@ impl ClusterStatus {
     /// Returns the CPU time of all hosts that answered, and of their enclaves.
     pub fn get_cpu_seconds(&self) -> f64 {
         self.hosts.iter().map(|host| host.cpu_seconds).sum()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Creates five voters of segment 0, on hosts "0" to "4".
-    fn create_members() -> Vec<SlotStatus> {
-        let create_member = |slot: u8| SlotStatus {
-            array: 0,
-            slot,
-            host: slot.to_string(),
-            address: SocketAddr::from(([127, 0, 0, 1], 1)),
-            pid: None,
-            release: 1,
-            restart_count: 0,
-            crash_loop_cause: None,
-            resident_bytes: 0,
-            is_legacy: false,
-            pending_leave: None,
-            report: MemberReport {
-                state: MemberState::Voter,
-                join_segments: vec![Some(0); 5],
-                ..Default::default()
-            },
-        };
-        (0..5).map(create_member).collect()
-    }
-
-    #[test]
-    fn each_lost_voter_lowers_the_tolerance() {
-        let mut members = create_members();
-        let expected = [(ArrayState::Healthy, 1), (ArrayState::Degraded, 0), (ArrayState::Unavailable, -1)];
-        for (index, expected) in expected.into_iter().enumerate() {
-            let status = ArrayStatus::new(ArrayRole::Home, 4, members.clone());
-            assert_eq!((status.state, status.loss_tolerance), expected);
-            assert_eq!(status.get_tolerance_without(|host| host == "4"), expected.1 - 1);
-            members[index].report.state = MemberState::Refilling;
-        }
-    }
-
-    #[test]
-    fn a_voter_counts_only_if_the_newest_record_still_lists_it() {
-        let mut members = create_members();
-        members[0].report.segment = 1;
-        assert_eq!(ArrayStatus::new(ArrayRole::Home, 4, members.clone()).state, ArrayState::Healthy);
-        members[0].report.join_segments[3] = None;
-        let status = ArrayStatus::new(ArrayRole::Home, 4, members);
-        assert_eq!((status.state, status.members[3].is_voter()), (ArrayState::Degraded, false));
     }
 }

@@ -197,6 +197,8 @@ pub struct Presence {
     pub is_owner_connected: bool,
     /// Whether fewer than a read quorum answer this member.
     pub lacks_quorum: bool,
+    /// Whether its refill still needs ranges, which only a read quorum can supply.
+    pub is_missing_ranges: bool,
 }
 
 /// A signer asks to become the owner.

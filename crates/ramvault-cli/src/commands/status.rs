@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::time::Duration;
 
 use anyhow::ensure;
-use ramvault_host::ClusterStatus;
+use ramvault_host::{ArrayState, ClusterStatus};
 
 use crate::arguments::ClusterArguments;
 use crate::output::write_output;
@@ -37,7 +37,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let status = cluster.get_status();
         let has_reader = write_output(format_output(&status, &arguments)?.as_bytes())?;
         if !arguments.watch || !has_reader {
-            ensure!(status.is_healthy(), "the cluster is {}", status.get_state());
+            ensure!(status.get_state() == ArrayState::Healthy, "the cluster is {}", status.get_state());
+            ensure!(status.is_healthy(), "all members vote, but a host that holds slots does not answer");
             return Ok(());
         }
         std::thread::sleep(WATCH_INTERVAL);

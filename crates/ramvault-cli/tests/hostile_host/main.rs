@@ -8,6 +8,7 @@ mod erasure;
 mod fixture;
 mod integrity;
 mod load;
+mod loss;
 mod membership;
 mod orphans;
 mod search;

@@ -102,6 +102,9 @@ impl Cluster {
         let mut hosts = HostSet::load(directory, None)?;
         build.check_signer(&directory.load_public_key(KeyKind::Release)?)?;
         let placement = hosts.plan_placement(options)?;
+        let mut slot_counts = BTreeMap::new();
+        placement.iter().flatten().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
+        hosts.check_reachability(&slot_counts, None)?;
         directory.store_executable(build.executable())?;
         progress("uploading the build", 0, 1);
         hosts.distribute_build(build.certificate().measurement, |_| true)?;
@@ -183,7 +186,7 @@ impl HostSet {
                 certificate: build.certificate().clone(),
                 cpu_affinity: cpu_plan.as_ref().map(|plan| plan.get_affinity(founder.slot, genesis.geometry)),
                 leave_margin: None,
-                abandoned_member: None,
+                abandoned_join_segment: None,
             });
             let (member_config, polling_us) = match role {
                 ArrayRole::Home => (options.member_config.clone(), 0),

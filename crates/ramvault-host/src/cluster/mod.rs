@@ -3,6 +3,7 @@
 mod create;
 mod erase;
 mod host_set;
+mod reachability;
 mod relocate;
 mod replace;
 mod rotate;
@@ -22,15 +23,11 @@ pub use relocate::MoveOptions;
 pub use rotate::RotationReport;
 pub use upgrade::UpgradeOptions;
 
-use crate::control::{HostReport, Request, query_hosts};
 use crate::files::{load_json, save_json};
 use crate::placement::Candidate;
-use crate::{
-    ClusterDirectory, ClusterStatus, Deployment, HostConfig, HostStatus, Layout, SlotId, SlotStatus,
-};
+use crate::status::{STATUS_TIMEOUT, StatusSources};
+use crate::{ClusterDirectory, ClusterStatus, Deployment, HostConfig, Layout, SlotId, SlotStatus};
 
-/// Above the host's own timeout for a silent enclave, and below the 2 s that `status` promises.
-const STATUS_TIMEOUT: Duration = Duration::from_millis(1700);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// An enclave's memory besides its table: code, buffers and a working set of spare shards.
 const MEMBER_OVERHEAD_BYTES: u64 = 4 << 20;
@@ -86,33 +83,20 @@ impl Cluster {
 
     /// Asks every host. It never attaches, and reports whatever does not answer in time as unreachable.
     pub fn get_status(&self) -> ClusterStatus {
-        let known_generation = self.get_layout().generation;
-        let results = query_hosts(self.hosts.create_clients(|_| true), STATUS_TIMEOUT, move |client| {
-            client.send_request::<HostReport>(Request::GetStatus { known_generation })
-        });
-        let (mut hosts, mut slots) = (Vec::new(), Vec::new());
-        for (host, result) in self.deployment().hosts.iter().zip(results) {
-            let report = result.as_ref().ok();
-            hosts.push(HostStatus {
-                name: host.name.clone(),
-                domain: host.domain.clone(),
-                error: result.as_ref().err().map(|error| format!("{error:#}")),
-                pid: report.map(|report| report.pid),
-                available_memory_bytes: report.map_or(0, |report| report.available_memory_bytes),
-                cpu_seconds: report.map_or(0.0, |report| report.cpu_seconds),
-            });
-            if let Ok(report) = result {
-                slots.extend(report.slots);
-                if let Some(layout) = report.newer_layout
-                    && layout.validate().is_ok()
-                    && self.hosts.keyring.verify_layout(&layout).is_ok()
-                {
+        let sources = StatusSources {
+            clients: self.hosts.create_clients(|_| true),
+            own_host: None,
+            layout: self.get_layout(),
+        };
+        sources.collect_status(|reports| {
+            for layout in reports.iter().filter_map(|report| report.newer_layout.as_ref()) {
+                if layout.validate().is_ok() && self.hosts.keyring.verify_layout(layout).is_ok() {
                     // The files are a cache here, and a read-only directory must not fail `status`.
-                    self.adopt_layout(layout).ok();
+                    self.adopt_layout(layout.clone()).ok();
                 }
             }
-        }
-        ClusterStatus::new(&self.get_layout(), hosts, slots)
+            self.get_layout()
+        })
     }
 
     pub fn wait_until_healthy(&self, timeout: Duration) -> Result<ClusterStatus> {

@@ -23,6 +23,7 @@ use ramvault_channel::{Evidence, Measurement, MinReleaseOrder, ReleaseCertificat
 use ramvault_protocol::{ArrayId, NodeKey};
 use serde::{Deserialize, Serialize};
 
+use crate::probe::Probe;
 use crate::{Layout, SlotId, SlotStatus};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -44,6 +45,12 @@ pub(crate) enum Request {
     GetStatus { known_generation: u64 },
     /// `Option<Layout>`: the host's layout, if it is newer. A host without a volume may ask too.
     GetLayout { known_generation: u64 },
+    /// `Vec<(usize, PeerAnswer)>`, by array: what the members in `slots` tell this host's members.
+    SurveyMembers { slots: Vec<SlotId> },
+    /// `Vec<Probe>`: listens for 30 s, or until the next such request, where `count` new enclaves would.
+    OpenProbePorts { count: usize },
+    /// `Vec<Result<(), ProbeFailure>>`.
+    ProbeAddresses { probes: Vec<Probe> },
     /// `bool`.
     HasBuild { measurement: Measurement },
     /// `()`. The executable follows as a second message.
@@ -83,7 +90,7 @@ impl Request {
     /// Returns the least access that permits this request.
     pub fn get_access(&self) -> Access {
         match self {
-            Self::GetStatus { .. } | Self::GetLayout { .. } => Access::Read,
+            Self::GetStatus { .. } | Self::GetLayout { .. } | Self::SurveyMembers { .. } => Access::Read,
             Self::HasBuild { .. } | Self::GetBuild { .. } => Access::Peer,
             _ => Access::Change,
         }
@@ -134,5 +141,10 @@ pub(crate) struct HostReport {
     pub available_memory_bytes: u64,
     pub cpu_seconds: f64,
     pub newer_layout: Option<Arc<Layout>>,
+    pub version: Option<String>,
+    pub layout_generation: Option<u64>,
+    /// The members of its arrays to which the host cannot open a connection.
+    #[serde(default)]
+    pub unreachable_addresses: Vec<SocketAddr>,
     pub slots: Vec<SlotStatus>,
 }

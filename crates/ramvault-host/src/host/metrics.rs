@@ -1,4 +1,4 @@
-//! The Prometheus endpoint. A host reports only its own members; `deploy/alerts.yml` adds them up.
+//! The Prometheus endpoint. A host reports its own members, and their arrays as `status` would show them.
 
 use std::fmt;
 use std::sync::Arc;
@@ -10,16 +10,27 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 
 use super::service::Service;
-use crate::{Layout, MemberState, SlotStatus};
+use crate::{ArrayState, ArrayStatus, Layout, SlotStatus};
 
 type Labels = Vec<(&'static str, String)>;
 type MemberMetric = (&'static str, MetricType, &'static str, fn(&SlotStatus) -> f64);
 
-const MEMBER_METRICS: [MemberMetric; 13] = [
-    ("member_up", Gauge, "1 if the enclave answered", |slot| {
-        (slot.report.state != MemberState::Unreachable).into()
+type ArrayMetric = (&'static str, &'static str, fn(&ArrayStatus) -> f64);
+
+const ARRAY_METRICS: [ArrayMetric; 3] = [
+    ("array_voters", "Voters that reach each other", |array| array.count_voters() as f64),
+    ("array_healthy_members", "Such voters without damaged sectors", |array| array.count_healthy() as f64),
+    ("array_lost", "1 if the array can never serve again", |array| (array.state == ArrayState::Lost).into()),
+];
+
+const MEMBER_METRICS: [MemberMetric; 14] = [
+    ("member_up", Gauge, "1 if the enclave answered its host", |slot| slot.has_answered().into()),
+    ("member_voter", Gauge, "1 if it is a voter that its peers reach, without damaged sectors", |slot| {
+        slot.is_healthy().into()
     }),
-    ("member_voter", Gauge, "1 if the member counts in quorums", |slot| slot.is_voter().into()),
+    ("member_isolated", Gauge, "1 if it is a voter that its peers cannot reach", |slot| {
+        (!slot.disconnected_hosts.is_empty()).into()
+    }),
     ("member_refill_ratio", Gauge, "Refilled share of the table", |slot| slot.report.refill_progress),
     ("member_provisional_writes", Gauge, "Writes above commit", |slot| slot.report.provisional_count as f64),
     ("member_spare_shards", Gauge, "Spare shards held", |slot| slot.report.spare_count as f64),
@@ -50,9 +61,17 @@ const TAMPER_COUNTERS: [(&str, &str); 3] =
 
 pub(super) fn encode_metrics(service: &Service) -> String {
     let mut registry = Registry::with_prefix("ramvault");
+    let layout = service.get_layout();
+    let arrays = layout.as_ref().map(|layout| service.get_cluster_status(layout).arrays).unwrap_or_default();
+    let is_own = |member: &&SlotStatus| member.host == service.config.name;
     registry.register_collector(Box::new(Snapshot {
-        layout: service.get_layout(),
-        slots: service.supervisor.get_statuses(),
+        layout,
+        slots: arrays.iter().flat_map(|array| &array.members).filter(is_own).cloned().collect(),
+        arrays: arrays
+            .into_iter()
+            .enumerate()
+            .filter(|(_, array)| array.members.iter().any(|member| is_own(&member)))
+            .collect(),
         cpu_seconds: service.supervisor.get_cpu_seconds(),
         refused_connection_count: service.refused_connection_count.load(Ordering::Relaxed),
     }));
@@ -65,6 +84,8 @@ pub(super) fn encode_metrics(service: &Service) -> String {
 struct Snapshot {
     layout: Option<Arc<Layout>>,
     slots: Vec<SlotStatus>,
+    /// Those in which this host has a slot, by index.
+    arrays: Vec<(usize, ArrayStatus)>,
     cpu_seconds: f64,
     refused_connection_count: u64,
 }
@@ -87,6 +108,8 @@ impl Collector for Snapshot {
             samples,
         )?;
         let Some(layout) = &self.layout else { return Ok(()) };
+        let samples = vec![(vec![], layout.generation as f64)];
+        encode_family("host_layout_generation", Gauge, "Generation of the host's layout", samples)?;
 
         let label_array = |array: usize| {
             let role = layout.arrays.get(array).map(|array| array.role.to_string()).unwrap_or_default();
@@ -107,12 +130,16 @@ impl Collector for Snapshot {
             samples.collect(),
         )?;
 
+        for (name, help, get_value) in ARRAY_METRICS {
+            let samples = self.arrays.iter().map(|(index, array)| (label_array(*index), get_value(array)));
+            encode_family(name, Gauge, help, samples.collect())?;
+        }
         for (name, metric_type, help, get_value) in MEMBER_METRICS {
             let samples = self.slots.iter().map(|slot| (label_slot(slot), get_value(slot)));
             encode_family(name, metric_type, help, samples.collect())?;
         }
         // A silent enclave's counters are unknown, and a zero would look like a reset.
-        let answered = self.slots.iter().filter(|slot| slot.report.state != MemberState::Unreachable);
+        let answered = self.slots.iter().filter(|slot| slot.has_answered());
         let (mut tamper_samples, mut event_samples) = (Vec::new(), Vec::new());
         for slot in answered {
             let add_label = |name, value: &str| [label_slot(slot), vec![(name, value.to_owned())]].concat();

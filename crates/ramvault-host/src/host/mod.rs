@@ -29,6 +29,7 @@ use crate::{AddressTranslator, ClusterDirectory, Deployment, Supervisor, raise_d
 const MAX_CONTROL_CONNECTIONS: usize = 64;
 /// A signer needs one.
 const MAX_RELAY_CONNECTIONS: usize = 32;
+const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(5);
 const BUILD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// After a failed download, which may have transferred the whole build to a full disk.
@@ -106,6 +107,7 @@ impl Host {
                 });
             })?;
         }
+        host.spawn_periodic_task("health", LOSS_CHECK_INTERVAL, Service::check_for_lost_arrays)?;
         host.spawn_periodic_task("synchronization", SYNCHRONIZATION_INTERVAL, Service::synchronize_layout)?;
         let directory = directory.clone();
         host.spawn_periodic_task("builds", BUILD_CHECK_INTERVAL, move |service| {

@@ -1,5 +1,6 @@
 //! Answers control requests.
 
+mod health;
 mod synchronization;
 
 use std::net::TcpStream;
@@ -12,11 +13,11 @@ use parking_lot::Mutex;
 use serde_json::{Value, to_value};
 
 use crate::control::{
-    Access, Caller, ChannelError, Envelope, HostClient, HostReport, Keyring, REQUEST_TIMEOUT, Request,
-    accept_request,
+    Access, Caller, ChannelError, Envelope, HostClient, Keyring, REQUEST_TIMEOUT, Request, accept_request,
 };
 use crate::files::{remove_path, save_json};
-use crate::system::{get_available_memory, set_nice_offset};
+use crate::probe::{CHECK_TIMEOUT, run_probes};
+use crate::system::set_nice_offset;
 use crate::{ClusterDirectory, Deployment, HostConfig, Layout, Supervisor};
 
 pub(super) struct Service {
@@ -26,6 +27,7 @@ pub(super) struct Service {
     directory: ClusterDirectory,
     deployment: Deployment,
     keyring: Arc<Keyring>,
+    health: health::Health,
     layout: Mutex<Option<Arc<Layout>>>,
     /// Serializes everything that starts or stops enclaves. Status requests do not take it.
     change_lock: Mutex<()>,
@@ -49,6 +51,7 @@ impl Service {
             refused_connection_count: AtomicU64::new(0),
             directory,
             deployment,
+            health: Default::default(),
             layout: Mutex::default(),
             change_lock: Mutex::default(),
             next_peer_index: AtomicUsize::new(0),
@@ -118,7 +121,11 @@ impl Service {
         let Envelope { host_name, volume_id, request } = envelope;
         let is_query = matches!(
             request,
-            Request::GetStatus { .. } | Request::GetLayout { .. } | Request::GetBuild { .. }
+            Request::GetStatus { .. }
+                | Request::GetLayout { .. }
+                | Request::GetBuild { .. }
+                | Request::SurveyMembers { .. }
+                | Request::ProbeAddresses { .. }
         ) || request.is_rotation();
         let is_discovery =
             volume_id.is_none() && (matches!(request, Request::GetLayout { .. }) || request.is_rotation());
@@ -132,13 +139,10 @@ impl Service {
         }
         let get_newer_layout = |generation| layout.clone().filter(|layout| layout.generation > generation);
         Ok(match request {
-            Request::GetStatus { known_generation } => to_value(HostReport {
-                pid: std::process::id(),
-                available_memory_bytes: get_available_memory(),
-                cpu_seconds: self.supervisor.get_cpu_seconds(),
-                newer_layout: get_newer_layout(known_generation),
-                slots: self.supervisor.get_statuses(),
-            }),
+            Request::GetStatus { known_generation } => to_value(self.create_report(known_generation)),
+            Request::SurveyMembers { slots } => to_value(self.survey_members(&slots)),
+            Request::OpenProbePorts { count } => to_value(self.open_probe_ports(count)?),
+            Request::ProbeAddresses { probes } => to_value(run_probes(&probes, CHECK_TIMEOUT)?),
             Request::GetLayout { known_generation } => to_value(get_newer_layout(known_generation)),
             Request::HasBuild { measurement } => to_value(self.directory.has_executable(measurement)),
             Request::InstallBuild => to_value(self.directory.store_executable(executable)?),

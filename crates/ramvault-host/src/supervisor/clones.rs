@@ -36,9 +36,14 @@ impl Supervisor {
         previous.with_context(|| format!("{id} had no process"))
     }
 
+    /// Returns the target for an enclave that starts beside the running one, and so is no sign of a loss.
     fn get_target(&self, id: SlotId) -> Result<Target> {
         let target = self.get_slot(&mut self.shared.table.lock(), id)?.get_target().cloned();
-        target.with_context(|| format!("{id} has no build"))
+        let mut target = target.with_context(|| format!("{id} has no build"))?;
+        if let Some((_, array)) = &mut target.array {
+            Arc::make_mut(array).members[usize::from(id.slot)].abandoned_join_segment = Some(u64::MAX);
+        }
+        Ok(target)
     }
 
     fn start_extra_enclave(&self, id: SlotId, certificate: &ReleaseCertificate) -> Result<Arc<Enclave>> {

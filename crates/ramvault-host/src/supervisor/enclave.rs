@@ -207,7 +207,10 @@ impl Enclave {
         state.sent_addresses.resize(array.members.len(), None);
         for (index, member) in array.members.iter().enumerate() {
             if state.sent_addresses[index] != Some(member.address) {
-                let request = Request::SetAddress { slot: Slot(index as u8), address: member.address.into() };
+                let request = Request::SetAddress {
+                    slot: Slot(index as u8),
+                    address: self.get_dial_address(array, index).into(),
+                };
                 let is_sent = self.send_request(&mut state, RequestKind::Other, &request, &[]);
                 state.sent_addresses[index] = is_sent.then_some(member.address);
             }
@@ -217,6 +220,11 @@ impl Enclave {
     pub(super) fn raise_min_release(&self, order: &MinReleaseOrder) {
         let request = Request::RaiseMinRelease(order.clone());
         self.send_request(&mut self.state.lock(), RequestKind::Other, &request, &[]);
+    }
+
+    /// Returns whether the request was sent.
+    pub(crate) fn survey_peers(&self, slots: SlotSet) -> bool {
+        self.send_request(&mut self.state.lock(), RequestKind::Other, &Request::SurveyPeers(slots), &[])
     }
 
     /// Keeps at most one request outstanding, so that none pile up at a paused enclave.
@@ -290,10 +298,22 @@ impl Enclave {
         is_sent
     }
 
+    /// Returns the advertised address of a slot, or for another slot of this host its listen address, because
+    /// many NAT gateways do not route a machine's packets back to it.
+    fn get_dial_address(&self, array: &ArrayLayout, index: usize) -> SocketAddr {
+        let own_index = usize::from(self.label.id.slot);
+        let mut address = array.members[index].address;
+        if index != own_index && array.members[index].host == array.members[own_index].host {
+            address.set_ip(self.listen_address.ip());
+        }
+        address
+    }
+
     fn send_assignment(&self, state: &mut State) {
         let (Some((_, evidence)), Some(array)) = (&state.attestation, &state.array) else { return };
         let slot = self.label.id.slot;
-        let addresses = array.get_addresses().into_iter().map(Some).collect();
+        let addresses =
+            (0..array.members.len()).map(|index| Some(self.get_dial_address(array, index).into())).collect();
         let mut member_config = array.member_config.clone();
         // The cache array guards the whole volume, so it keeps its pace.
         if array.role == ArrayRole::Home {
@@ -308,6 +328,7 @@ impl Enclave {
         let assignment = Assignment {
             member_config,
             cpu_affinity: array.members[usize::from(slot)].cpu_affinity.clone(),
+            incumbent_join_segment: array.members[usize::from(slot)].abandoned_join_segment,
             polling_time: Duration::from_micros(array.polling_us),
             ..Assignment::new(array.genesis.clone(), Slot(slot), evidence.clone(), addresses)
         };

@@ -281,6 +281,11 @@ impl Supervisor {
         table.slots.get_mut(&id).with_context(|| format!("host {} does not run {id}", self.config.name))
     }
 
+    /// Reserves the port that the next slot would get.
+    pub(crate) fn reserve_free_port(&self) -> Result<PortReservation> {
+        self.reserve_port(&self.shared.table.lock())
+    }
+
     fn reserve_port(&self, table: &SlotTable) -> Result<PortReservation> {
         let Some(ports) = self.config.get_port_range() else {
             return PortReservation::reserve_address(SocketAddr::new(self.shared.ip, 0))

@@ -151,6 +151,7 @@ impl SlotTable {
             resident_bytes: 0,
             is_legacy,
             pending_leave,
+            disconnected_hosts: Vec::new(),
             report: answer.map(MemberReport::from).unwrap_or_default(),
         })
     }

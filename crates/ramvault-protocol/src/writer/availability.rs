@@ -1,7 +1,11 @@
 //! Tells whether enough voters answer, and if not, why.
 
 use super::ArrayWriter;
+use crate::message::Body;
 use crate::{ArrayEvent, MemberStates, NodeKey, Segment, Slot, SlotSet, Timestamp, Unavailability, Version};
+
+/// The second round shows that the first has had time for its answers, which replace any older `Presence`.
+const CONFIRMING_INQUIRY_COUNT: u32 = 2;
 
 /// The last enclave of a slot that answered that no record lists it.
 struct BlankAnswer {
@@ -18,6 +22,9 @@ pub(super) struct Availability {
     quorum_lost_since: Option<Timestamp>,
     /// The version that the oldest `WaitStable` waits for, and since when.
     stable_wait: Option<(Version, Timestamp)>,
+    /// The rounds of `Inquire` to refilling members since the quorum was lost.
+    inquiry_count: u32,
+    inquiry_time: Timestamp,
     reported: Option<Unavailability>,
     reported_members: MemberStates,
     pub deadline: Option<Timestamp>,
@@ -86,7 +93,14 @@ impl ArrayWriter {
         let members = self.describe_members();
         // With fewer answers, a later record could have refilled the slot without this writer's knowledge.
         let is_record_current = members.voters.len() >= self.geometry.confirm_quorum();
-        let lost_slots = if is_record_current { members.blank.union(members.vacant) } else { members.blank };
+        let vacant = if is_record_current { members.vacant } else { SlotSet::default() };
+        // A joiner that has every range can become a voter without a read quorum.
+        let unfilled =
+            self.select_slots(|link| link.presence.is_some_and(|presence| presence.is_missing_ranges));
+        let is_confirmed = self.availability.inquiry_count >= CONFIRMING_INQUIRY_COUNT;
+        let stalled =
+            if is_confirmed { members.refilling.intersection(unfilled) } else { SlotSet::default() };
+        let lost_slots = members.blank.union(vacant).union(stalled);
         Unavailability { members, required_count: self.geometry.read_quorum() as u8, lost_slots }
     }
 
@@ -101,17 +115,34 @@ impl ArrayWriter {
         }
     }
 
+    /// Asks the refilling members whether they still need ranges. Returns when to ask again.
+    fn inquire_of_joiners(&mut self) -> Option<Timestamp> {
+        let joiners = self.availability.reported_members.refilling;
+        if joiners.is_empty() {
+            return None;
+        }
+        if self.availability.inquiry_time <= self.now {
+            self.availability.inquiry_time = self.now + self.config.stall_timeout;
+            self.availability.inquiry_count = self.availability.inquiry_count.saturating_add(1);
+            for slot in joiners.iter() {
+                self.send_to_slot(slot, Body::Inquire { should_check_peers: false });
+            }
+        }
+        Some(self.availability.inquiry_time)
+    }
+
     /// A lost read quorum is reported only after `unreachable_timeout`, so that a seal or a reconnection
     /// refuses no operation.
     pub(super) fn update_availability(&mut self) {
         self.report_members();
         let (mut cause, mut deadline) = (None, None);
         if self.availability.reported_members.voters.len() >= self.geometry.read_quorum() {
-            self.availability.quorum_lost_since = None;
+            (self.availability.quorum_lost_since, self.availability.inquiry_count) = (None, 0);
         } else {
             let report_time = *self.availability.quorum_lost_since.get_or_insert(self.now)
                 + self.config.unreachable_timeout;
             if report_time <= self.now {
+                deadline = self.inquire_of_joiners();
                 cause = Some(self.describe_unavailability());
             } else {
                 deadline = Some(report_time);

@@ -1,0 +1,94 @@
+//! Checks that hosts reach each other's enclave ports, before a command starts or stops any enclave.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+
+use super::HostSet;
+use crate::control::{HostClient, HostReport, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure};
+use crate::status::STATUS_TIMEOUT;
+use crate::{HostConfig, Layout};
+
+/// What each host must reach, by the name of the host that listens.
+type Targets = BTreeMap<String, Vec<Probe>>;
+
+impl HostSet {
+    /// Fails unless the hosts of `new_slot_counts` and those of `layout` reach the ports that the former will
+    /// give their new slots, and the former reach the running members of the latter.
+    ///
+    /// A host that does not answer takes no part, and neither does one of release 0.1.0, which cannot probe.
+    pub(super) fn check_reachability(
+        &self,
+        new_slot_counts: &BTreeMap<String, usize>,
+        layout: Option<&Layout>,
+    ) -> Result<()> {
+        let has_slots =
+            |host: &HostConfig| layout.is_some_and(|layout| !layout.get_host_slots(&host.name).is_empty());
+        let clients = self.create_clients(|host| new_slot_counts.contains_key(&host.name) || has_slots(host));
+        if clients.len() < 2 {
+            return Ok(());
+        }
+        let reports = query_hosts(clients, STATUS_TIMEOUT, |client| {
+            let report: HostReport =
+                client.send_request(Request::GetStatus { known_generation: u64::MAX })?;
+            Ok((client.host.name.clone(), report))
+        });
+        let (mut probers, mut members) = (BTreeSet::new(), Targets::new());
+        for (name, report) in reports.into_iter().flatten() {
+            probers.extend(report.version.map(|_| name.clone()));
+            let voters = report.slots.iter().filter(|slot| slot.is_voter());
+            members
+                .insert(name, voters.map(|slot| Probe { address: slot.address, greeting: None }).collect());
+        }
+        let is_target =
+            |host: &HostConfig| probers.contains(&host.name) && new_slot_counts.contains_key(&host.name);
+        let open_ports = |counts: BTreeMap<String, usize>| {
+            self.run_on_hosts(is_target, move |client| {
+                let count = counts.get(&client.host.name).copied().unwrap_or(0);
+                Ok((client.host.name.clone(), client.send_request(Request::OpenProbePorts { count })?))
+            })
+        };
+        let result = open_ports(new_slot_counts.clone())
+            .and_then(|ports| {
+                self.probe_targets(|host| probers.contains(&host.name), ports.into_iter().collect())
+            })
+            .and_then(|()| self.probe_targets(is_target, members));
+        let closed = open_ports(BTreeMap::new());
+        result.and(closed.map(drop))
+    }
+
+    fn probe_targets(&self, is_prober: impl Fn(&HostConfig) -> bool, targets: Targets) -> Result<()> {
+        let targets = Arc::new(targets);
+        let results = query_hosts(self.create_clients(is_prober), REQUEST_TIMEOUT, move |client| {
+            probe_from_host(client, &targets)
+        });
+        let failures: Vec<_> = results.into_iter().filter_map(Result::err).collect();
+        let Some(first) = failures.first() else { return Ok(()) };
+        let others = match failures.len() - 1 {
+            0 => String::new(),
+            count => format!(", and {count} more of the hosts failed the check too"),
+        };
+        bail!(
+            "{first:#}{others}. Nothing was changed. Open `ports` in the firewalls, or set `advertised_address` \
+             for a host behind NAT"
+        )
+    }
+}
+
+fn probe_from_host(client: &HostClient, targets: &Targets) -> Result<()> {
+    let others = targets.iter().filter(|(name, _)| **name != client.host.name);
+    let probes: Vec<_> =
+        others.flat_map(|(name, probes)| probes.iter().map(move |probe| (name, *probe))).collect();
+    for batch in probes.chunks(MAX_PROBE_COUNT) {
+        let request = Request::ProbeAddresses { probes: batch.iter().map(|(_, probe)| *probe).collect() };
+        let results: Vec<Result<(), ProbeFailure>> = client.send_request(request)?;
+        if let Some(((name, probe), Err(failure))) =
+            batch.iter().zip(results).find(|(_, result)| result.is_err())
+        {
+            bail!("host {} cannot reach host {name} at {}: {failure}", client.host.name, probe.address);
+        }
+    }
+    Ok(())
+}

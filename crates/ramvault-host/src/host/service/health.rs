@@ -1,0 +1,189 @@
+//! A host's view of the other hosts' members, and its watch for arrays that are lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use parking_lot::Mutex;
+use ramvault_enclave::control::PeerAnswer;
+use ramvault_protocol::{Role, Slot, SlotSet};
+
+use super::Service;
+use crate::control::HostReport;
+use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure, ProbePorts, run_probes};
+use crate::status::StatusSources;
+use crate::system::get_available_memory;
+use crate::{ArrayState, ClusterStatus, Enclave, Layout, SlotId};
+
+/// Below the time that a report waits for a silent enclave.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
+/// Bounds the probes' cost while commands poll the status.
+const PROBE_LIFETIME: Duration = Duration::from_secs(1);
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(600);
+const SURVEY_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const ENCLAVE_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Health {
+    /// When each address was last probed, and whether it answered.
+    probes: Mutex<BTreeMap<SocketAddr, (Instant, bool)>>,
+    probe_ports: Mutex<Option<ProbePorts>>,
+    /// The last role and refilled range count of each slot's process.
+    progress: Mutex<BTreeMap<SlotId, (u32, Role, u32)>>,
+    /// The arrays whose loss has been logged.
+    lost_arrays: Mutex<BTreeSet<usize>>,
+}
+
+impl Service {
+    pub(super) fn create_report(&self, known_generation: u64) -> HostReport {
+        let layout = self.get_layout();
+        // Each half can take most of the command's timeout.
+        let (slots, unreachable_addresses) = thread::scope(|scope| {
+            let run_probes =
+                || layout.as_ref().map(|layout| self.find_unreachable_addresses(layout)).unwrap_or_default();
+            let prober = thread::Builder::new().spawn_scoped(scope, run_probes);
+            let slots = self.supervisor.get_statuses();
+            (slots, prober.ok().and_then(|prober| prober.join().ok()).unwrap_or_else(run_probes))
+        });
+        HostReport {
+            pid: std::process::id(),
+            version: Some(env!("CARGO_PKG_VERSION").to_owned()),
+            available_memory_bytes: get_available_memory(),
+            cpu_seconds: self.supervisor.get_cpu_seconds(),
+            layout_generation: layout.as_ref().map(|layout| layout.generation),
+            newer_layout: layout.filter(|layout| layout.generation > known_generation),
+            slots,
+            unreachable_addresses,
+        }
+    }
+
+    /// Returns the addresses of this host's peers to which it cannot open a connection. A session is no
+    /// proof of that: a member behind a one-way firewall still dials out, but no signer reaches it.
+    fn find_unreachable_addresses(&self, layout: &Layout) -> Vec<SocketAddr> {
+        let peers = layout.iter_peers(&self.config.name);
+        let addresses: Vec<_> = peers.map(|member| member.address).take(MAX_PROBE_COUNT).collect();
+        let mut cache = self.health.probes.lock();
+        cache.retain(|_, (time, _)| time.elapsed() < PROBE_LIFETIME);
+        let (cached, expired): (Vec<_>, Vec<_>) =
+            addresses.into_iter().partition(|address| cache.contains_key(address));
+        let mut unreachable: Vec<_> = cached.into_iter().filter(|address| !cache[address].1).collect();
+        let probes: Vec<_> = expired.into_iter().map(|address| Probe { address, greeting: None }).collect();
+        let results = run_probes(&probes, PROBE_TIMEOUT).inspect_err(|error| {
+            tracing::warn!(error = format!("{error:#}"), "cannot probe other hosts' members")
+        });
+        for (Probe { address, .. }, result) in probes.into_iter().zip(results.unwrap_or_default()) {
+            unreachable.extend(result.is_err().then_some(address));
+            // A refusal is cheap to repeat, and usually ends within milliseconds, when the enclave has restarted.
+            if !matches!(result, Err(ProbeFailure::Refused(_))) {
+                cache.insert(address, (Instant::now(), result.is_ok()));
+            }
+        }
+        unreachable
+    }
+
+    /// Has this host's members ask those in `slots` for their role. Returns each answer with its array.
+    pub(super) fn survey_members(&self, slots: &[SlotId]) -> Vec<(usize, PeerAnswer)> {
+        let Some(layout) = self.get_layout() else { return Vec::new() };
+        let deadline = Instant::now() + SURVEY_TIMEOUT;
+        let get_view = |enclave: &Enclave| {
+            enclave.get_status(deadline.saturating_duration_since(Instant::now()).min(ENCLAVE_TIMEOUT))?.peers
+        };
+        let start_survey = |id: SlotId| {
+            let asked: SlotSet =
+                slots.iter().filter(|slot| slot.array == id.array).map(|id| Slot(id.slot)).collect();
+            let enclave = self.supervisor.get_enclave(id).ok().filter(|_| !asked.is_empty())?;
+            let expected = asked.intersection(get_view(&enclave)?.connected);
+            let is_sent = !expected.is_empty() && enclave.survey_peers(expected);
+            is_sent.then_some((id.array, enclave, expected))
+        };
+        let mut surveys: Vec<_> =
+            layout.get_host_slots(&self.config.name).into_iter().filter_map(start_survey).collect();
+        let mut answers = BTreeMap::new();
+        while !surveys.is_empty() && Instant::now() < deadline {
+            thread::sleep(SURVEY_POLL_INTERVAL);
+            surveys.retain(|(array, enclave, expected)| {
+                let view = get_view(enclave).unwrap_or_default();
+                answers.extend(view.answers.into_iter().map(|answer| ((*array, answer.slot.0), answer)));
+                expected.iter().any(|slot| !answers.contains_key(&(*array, slot.0)))
+            });
+        }
+        answers.into_iter().map(|((array, _), answer)| (array, answer)).collect()
+    }
+
+    /// Closes the ports of the previous call, and listens on the next `count` ports that enclaves would get.
+    pub(super) fn open_probe_ports(&self, count: usize) -> Result<Vec<Probe>> {
+        ensure!(count <= MAX_PROBE_COUNT, "{count} probe ports exceed the limit of {MAX_PROBE_COUNT}");
+        let mut open_ports = self.health.probe_ports.lock();
+        *open_ports = None;
+        if count == 0 {
+            return Ok(Vec::new());
+        }
+        let advertised_ip = self.config.resolve_advertised_ip()?;
+        let ports =
+            open_ports.insert(ProbePorts::open((0..count).map(|_| self.supervisor.reserve_free_port()))?);
+        let create_probe = |address: &SocketAddr| Probe {
+            address: SocketAddr::new(advertised_ip.unwrap_or(address.ip()), address.port()),
+            greeting: Some(ports.greeting),
+        };
+        Ok(ports.addresses.iter().map(create_probe).collect())
+    }
+
+    /// Asks the hosts that share an array with this one, so the result is valid only for those arrays.
+    pub fn get_cluster_status(&self, layout: &Arc<Layout>) -> ClusterStatus {
+        let peer_names: BTreeSet<_> =
+            layout.iter_peers(&self.config.name).map(|member| &member.host).collect();
+        let peers = self.create_peer_clients().into_iter();
+        let sources = StatusSources {
+            clients: peers.filter(|client| peer_names.contains(&client.host.name)).collect(),
+            own_host: Some((&self.config, &|| self.create_report(u64::MAX))),
+            layout: layout.clone(),
+        };
+        let status = sources.collect_status(|_| layout.clone());
+        let mut lost_arrays = self.health.lost_arrays.lock();
+        for (array, array_status) in status.arrays.iter().enumerate() {
+            if array_status.state == ArrayState::Lost && lost_arrays.insert(array) {
+                let (voter_count, role) = (array_status.count_voters(), array_status.role.to_string());
+                tracing::error!(array, role, voter_count, "array lost: too few voters remain for a refill");
+            }
+        }
+        status
+    }
+
+    /// Looks for a loss if one of this host's joiners has not advanced since the last call. Voters are not woken.
+    pub fn check_for_lost_arrays(&self) {
+        let Some(layout) = self.get_layout() else { return };
+        let (mut progress, mut is_stalled) = (self.health.progress.lock(), false);
+        for id in layout.get_host_slots(&self.config.name) {
+            let Ok(enclave) = self.supervisor.get_enclave(id) else { continue };
+            if progress.get(&id).is_some_and(|&(pid, role, _)| (pid, role) == (enclave.pid(), Role::Voter)) {
+                continue;
+            }
+            let Some(member) = enclave.get_status(ENCLAVE_TIMEOUT).map(|status| status.member) else {
+                continue;
+            };
+            let current = (enclave.pid(), member.role, member.refilled_range_count);
+            let mut lost_arrays = self.health.lost_arrays.lock();
+            if member.role == Role::Voter && progress.contains_key(&id) {
+                lost_arrays.remove(&id.array);
+            }
+            is_stalled |= progress.insert(id, current) == Some(current) && !lost_arrays.contains(&id.array);
+        }
+        if is_stalled {
+            self.get_cluster_status(&layout);
+        }
+    }
+}
+
+impl Layout {
+    /// Returns the members on other hosts of the arrays in which `host_name` has a slot.
+    fn iter_peers<'a>(&'a self, host_name: &'a str) -> impl Iterator<Item = &'a crate::MemberLayout> {
+        let shared = self
+            .arrays
+            .iter()
+            .filter(move |array| array.members.iter().any(|member| member.host == host_name));
+        shared.flat_map(|array| &array.members).filter(move |member| member.host != host_name)
+    }
+}

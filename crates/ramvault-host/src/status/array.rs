@@ -1,0 +1,150 @@
+//! How the members' answers, and what they see of each other, become an array's state.
+
+use std::collections::BTreeSet;
+
+use ramvault_enclave::control::PeerAnswer;
+use ramvault_protocol::{Slot, SlotSet};
+
+use super::{ArrayState, ArrayStatus, MemberState, SlotStatus};
+use crate::ArrayRole;
+
+/// What the hosts observed of one array, besides each member's own answer.
+#[derive(Default)]
+pub(super) struct Observations {
+    /// A host, and a slot to whose address it cannot connect.
+    pub failed_probes: BTreeSet<(String, u8)>,
+    /// What members without an answer of their own told their peers.
+    pub peer_answers: Vec<PeerAnswer>,
+    /// The slots of which a host outside the layout's choice still runs a member.
+    pub displaced_slots: SlotSet,
+}
+
+impl ArrayStatus {
+    pub(super) fn new(
+        role: ArrayRole,
+        data_count: usize,
+        members: Vec<SlotStatus>,
+        seen: &Observations,
+    ) -> Self {
+        let mut array = Self { role, state: ArrayState::Healthy, loss_tolerance: 0, members };
+        array.adopt_peer_answers(&seen.peer_answers);
+        array.exclude_replaced_voters();
+        let lost_slots = array.find_lost_slots(data_count, seen.displaced_slots);
+        array.exclude_isolated_voters(&seen.failed_probes);
+        let slot_count = array.members.len();
+        array.loss_tolerance = array.count_healthy() as i32 - data_count as i32;
+        array.state = match array.count_voters() {
+            _ if array.count_healthy() == slot_count => ArrayState::Healthy,
+            count if count >= data_count => ArrayState::Degraded,
+            _ if lost_slots.len() + data_count > slot_count => ArrayState::Lost,
+            _ => ArrayState::Unavailable,
+        };
+        array
+    }
+
+    pub fn count_voters(&self) -> usize {
+        self.members.iter().filter(|member| member.is_voter()).count()
+    }
+
+    pub fn count_healthy(&self) -> usize {
+        self.members.iter().filter(|member| member.is_healthy()).count()
+    }
+
+    /// Returns the `loss_tolerance` that remains without the hosts for which `is_lost` is true.
+    pub fn get_tolerance_without(&self, is_lost: impl Fn(&str) -> bool) -> i32 {
+        let lost_voters = self.members.iter().filter(|member| member.is_healthy() && is_lost(&member.host));
+        self.loss_tolerance - lost_voters.count() as i32
+    }
+
+    /// Returns the segment in which the occupant of `slot` joined, by the newest record that a member reports.
+    pub fn find_join_segment(&self, slot: u8) -> Option<u64> {
+        *self.find_newest_member()?.report.join_segments.get(usize::from(slot))?
+    }
+
+    fn find_newest_member(&self) -> Option<&SlotStatus> {
+        let answered = self.members.iter().filter(|member| member.has_answered());
+        answered.max_by_key(|member| (member.report.segment, !member.report.is_blank))
+    }
+
+    fn adopt_peer_answers(&mut self, answers: &[PeerAnswer]) {
+        for answer in answers {
+            if self.find_join_segment(answer.slot.0) == Some(answer.join_segment)
+                && let member = &mut self.members[answer.slot.index()]
+                && !member.has_answered()
+            {
+                member.report.state =
+                    if answer.is_voter { MemberState::Voter } else { MemberState::Refilling };
+                member.report.damaged_count = answer.is_damaged.into();
+            }
+        }
+    }
+
+    /// A member that was replaced or vacated while it was cut off still calls itself a voter.
+    fn exclude_replaced_voters(&mut self) {
+        for index in 0..self.members.len() {
+            let (newest, member) = (self.find_join_segment(index as u8), &mut self.members[index]);
+            if member.is_voter() && member.report.join_segments.get(index).is_some_and(|own| *own != newest) {
+                member.report.state = MemberState::Unreachable;
+            }
+        }
+    }
+
+    /// Returns the slots that cannot vote again without a refill. Silence is never evidence.
+    fn find_lost_slots(&self, data_count: usize, displaced_slots: SlotSet) -> SlotSet {
+        let segment = self.find_newest_member().map_or(0, |member| member.report.segment);
+        let current =
+            || self.members.iter().filter(|member| member.has_answered() && member.report.segment == segment);
+        // With fewer voters in this segment, a later record could have refilled a vacant slot unseen.
+        let is_record_current =
+            current().filter(|member| member.is_voter()).count() + data_count > self.members.len();
+        let is_lost = |member: &&SlotStatus| {
+            let (report, slot) = (&member.report, Slot(member.slot));
+            let has_incumbent = report.may_have_incumbent
+                || displaced_slots.contains(slot)
+                || current().any(|peer| peer.report.connected_members.contains(&member.slot));
+            match report.state {
+                _ if is_record_current && self.find_join_segment(member.slot).is_none() => true,
+                MemberState::Refilling if report.is_blank => !has_incumbent,
+                // With every range in place, it can become a voter without a read quorum.
+                MemberState::Refilling => member.has_answered() && report.refill_progress < 1.0,
+                MemberState::Voter | MemberState::Unreachable => false,
+            }
+        };
+        self.members.iter().filter(is_lost).map(|member| Slot(member.slot)).collect()
+    }
+
+    /// Keeps as voters the largest set in which all reach each other, in both directions.
+    fn exclude_isolated_voters(&mut self, failed_probes: &BTreeSet<(String, u8)>) {
+        let has_failed = |from: &SlotStatus, to: &SlotStatus| {
+            from.report.disconnected_slots.contains(&to.slot)
+                || failed_probes.contains(&(from.host.clone(), to.slot))
+        };
+        let voters = || self.members.iter().filter(|member| member.is_voter());
+        let find_cut_peers = |member: &SlotStatus| -> SlotSet {
+            let cut = voters().filter(|peer| has_failed(member, peer) || has_failed(peer, member));
+            cut.map(|peer| Slot(peer.slot)).collect()
+        };
+        let cut_peers: Vec<_> = self.members.iter().map(find_cut_peers).collect();
+        let all_voters: SlotSet = voters().map(|member| Slot(member.slot)).collect();
+        let connected = find_largest_clique(all_voters, &cut_peers);
+        for slot in all_voters.difference(connected).iter() {
+            let peers = cut_peers[slot.index()].intersection(connected).iter();
+            let hosts: BTreeSet<_> = peers.map(|peer| self.members[peer.index()].host.clone()).collect();
+            let member = &mut self.members[slot.index()];
+            (member.report.state, member.disconnected_hosts) =
+                (MemberState::Unreachable, Vec::from_iter(hosts));
+        }
+    }
+}
+
+/// `cut_peers` is symmetric, by slot. Each level of the recursion removes a slot, of at most 16.
+fn find_largest_clique(slots: SlotSet, cut_peers: &[SlotSet]) -> SlotSet {
+    let get_conflicts = |slot: Slot| cut_peers[slot.index()].intersection(slots);
+    let Some(slot) = slots.iter().find(|&slot| !get_conflicts(slot).is_empty()) else { return slots };
+    let without_slot = find_largest_clique(slots.difference(SlotSet::from_iter([slot])), cut_peers);
+    let with_slot = find_largest_clique(slots.difference(get_conflicts(slot)), cut_peers);
+    if with_slot.len() >= without_slot.len() { with_slot } else { without_slot }
+}
+
+#[cfg(test)]
+mod tests;

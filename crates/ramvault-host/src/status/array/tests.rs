@@ -1,0 +1,131 @@
+use super::*;
+use crate::{MemberReport, SlotId};
+
+/// Creates 13 voters of segment 0. Slot `N` is on host `N`.
+fn create_members() -> Vec<SlotStatus> {
+    let create_member = |slot: u8| SlotStatus {
+        report: MemberReport {
+            state: MemberState::Voter,
+            refill_progress: 1.0,
+            join_segments: vec![Some(0); 13],
+            ..Default::default()
+        },
+        ..SlotStatus::new_unanswered(
+            SlotId { array: 0, slot },
+            &slot.to_string(),
+            ([127, 0, 0, 1], 1).into(),
+            1,
+        )
+    };
+    (0..13).map(create_member).collect()
+}
+
+fn restart_blank(member: &mut SlotStatus) {
+    let report = &mut member.report;
+    (report.state, report.is_blank, report.refill_progress) = (MemberState::Refilling, true, 0.0);
+}
+
+fn derive_status(members: &[SlotStatus], seen: &Observations) -> ArrayStatus {
+    ArrayStatus::new(ArrayRole::Home, 10, members.to_vec(), seen)
+}
+
+fn derive_state(members: &[SlotStatus]) -> (ArrayState, i32) {
+    let status = derive_status(members, &Observations::default());
+    (status.state, status.loss_tolerance)
+}
+
+#[test]
+fn each_silent_voter_lowers_the_tolerance_and_none_loses_the_array() {
+    let mut members = create_members();
+    assert_eq!(derive_state(&members), (ArrayState::Healthy, 3));
+    assert_eq!(
+        derive_status(&members, &Observations::default()).get_tolerance_without(|host| host == "4"),
+        2
+    );
+    for index in 0..13 {
+        members[index].report = MemberReport::default();
+        let expected = if index < 3 { ArrayState::Degraded } else { ArrayState::Unavailable };
+        assert_eq!(derive_state(&members), (expected, 2 - index as i32));
+    }
+}
+
+#[test]
+fn a_voter_counts_only_if_the_newest_record_still_lists_it() {
+    let mut members = create_members();
+    members[0].report.segment = 1;
+    assert_eq!(derive_state(&members).0, ArrayState::Healthy);
+    members[0].report.join_segments[3] = None;
+    let status = derive_status(&members, &Observations::default());
+    assert_eq!((status.state, status.members[3].is_voter()), (ArrayState::Degraded, false));
+}
+
+#[test]
+fn a_damaged_member_counts_as_down_and_still_votes() {
+    let mut members = create_members();
+    members[..4].iter_mut().for_each(|member| member.report.damaged_count = 1);
+    assert_eq!(derive_state(&members), (ArrayState::Degraded, -1));
+}
+
+#[test]
+fn a_member_counts_as_down_if_one_direction_fails() {
+    let mut members = create_members();
+    let failed_probes = (1..13).map(|host| (host.to_string(), 0)).collect();
+    let status = derive_status(&members, &Observations { failed_probes, ..Default::default() });
+    assert_eq!((status.loss_tolerance, status.members[0].disconnected_hosts.len()), (2, 12));
+
+    members[5].report.disconnected_slots = vec![6, 7];
+    let status = derive_status(&members, &Observations::default());
+    assert_eq!((status.loss_tolerance, status.members[5].is_voter()), (2, false));
+    assert_eq!(status.members[5].disconnected_hosts, ["6", "7"]);
+}
+
+#[test]
+fn a_partition_is_unavailable_and_not_lost() {
+    let mut members = create_members();
+    members[..6].iter_mut().for_each(|member| member.report.disconnected_slots = Vec::from_iter(6..13));
+    assert_eq!(derive_state(&members), (ArrayState::Unavailable, -3));
+}
+
+#[test]
+fn a_peer_answer_counts_only_for_the_newest_occupant() {
+    let mut members = create_members();
+    members[2].report = MemberReport::default();
+    for (join_segment, is_damaged, expected) in [(0, false, 3), (0, true, 2), (1, false, 2)] {
+        let peer_answers = vec![PeerAnswer { slot: Slot(2), join_segment, is_voter: true, is_damaged }];
+        let status = derive_status(&members, &Observations { peer_answers, ..Default::default() });
+        assert_eq!(status.loss_tolerance, expected);
+    }
+}
+
+#[test]
+fn the_fourth_slot_that_needs_a_refill_loses_the_array() {
+    let mut members = create_members();
+    members[..3].iter_mut().for_each(restart_blank);
+    members[3].report = MemberReport::default();
+    assert_eq!(derive_state(&members).0, ArrayState::Unavailable);
+    let mut vacated = members.clone();
+    vacated
+        .iter_mut()
+        .filter(|member| member.has_answered())
+        .for_each(|member| member.report.join_segments[3] = None);
+    assert_eq!(derive_state(&vacated).0, ArrayState::Lost);
+
+    members[3].report = MemberReport { state: MemberState::Refilling, ..members[4].report.clone() };
+    assert_eq!(derive_state(&members).0, ArrayState::Unavailable);
+    members[3].report.refill_progress = 0.5;
+    assert_eq!(derive_state(&members).0, ArrayState::Lost);
+}
+
+#[test]
+fn a_blank_enclave_beside_a_known_incumbent_is_no_loss() {
+    let mut members = create_members();
+    members[..4].iter_mut().for_each(restart_blank);
+    assert_eq!(derive_state(&members).0, ArrayState::Lost);
+    let displaced = Observations { displaced_slots: SlotSet::from_iter([Slot(0)]), ..Default::default() };
+    assert_eq!(derive_status(&members, &displaced).state, ArrayState::Unavailable);
+    let mut abandoned = members.clone();
+    abandoned[0].report.may_have_incumbent = true;
+    assert_eq!(derive_state(&abandoned).0, ArrayState::Unavailable);
+    members[12].report.connected_members = vec![0];
+    assert_eq!(derive_state(&members).0, ArrayState::Unavailable);
+}

@@ -1,0 +1,104 @@
+//! Asks the hosts for their reports, and the peers of silent hosts' members for what they see.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use ramvault_enclave::control::PeerAnswer;
+
+use super::{ArrayState, ArrayStatus, ClusterStatus, MemberState};
+use crate::control::{HostClient, HostReport, Request, query_hosts};
+use crate::{HostConfig, Layout};
+
+/// Above the host's own timeout for a silent enclave, and below the 2 s that `status` promises.
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(1700);
+/// How long a host may be silent before the others are asked about its members.
+const SURVEY_DELAY: Duration = Duration::from_millis(400);
+/// Lets the refill replies arrive that were on their way when the last needed voter failed.
+const LOSS_CONFIRMATION_DELAY: Duration = Duration::from_millis(300);
+
+/// The sources of one [`ClusterStatus`].
+pub(crate) struct StatusSources<'a> {
+    pub clients: Vec<HostClient>,
+    /// The host that is asking, if any, and how it reports without a connection.
+    pub own_host: Option<(&'a HostConfig, &'a (dyn Fn() -> HostReport + Sync))>,
+    pub layout: Arc<Layout>,
+}
+
+impl StatusSources<'_> {
+    /// `select_layout` gets the hosts' reports, and returns the layout to describe.
+    pub fn collect_status(&self, select_layout: impl Fn(&[&HostReport]) -> Arc<Layout>) -> ClusterStatus {
+        let first = self.collect_once(&select_layout);
+        if first.get_state() != ArrayState::Lost {
+            return first;
+        }
+        // Hosts answer at different times. Only slots that are unchanged in a second round were down at once.
+        thread::sleep(LOSS_CONFIRMATION_DELAY);
+        let mut second = self.collect_once(&select_layout);
+        for (array, earlier) in second.arrays.iter_mut().zip(&first.arrays) {
+            if array.state == ArrayState::Lost && !is_loss_unchanged(earlier, array) {
+                array.state = ArrayState::Unavailable;
+            }
+        }
+        second
+    }
+
+    fn collect_once(&self, select_layout: impl Fn(&[&HostReport]) -> Arc<Layout>) -> ClusterStatus {
+        let (known_generation, (sender, receiver)) = (self.layout.generation, channel());
+        let request_report = move |client: &HostClient| {
+            let report = client.send_request::<HostReport>(Request::GetStatus { known_generation })?;
+            sender.send(client.host.name.clone()).ok();
+            Ok(report)
+        };
+        let (reports, peer_answers) = thread::scope(|scope| {
+            let survey = thread::Builder::new().spawn_scoped(scope, || self.survey_silent_hosts(receiver));
+            let own_report = self.own_host.map(|(host, create_report)| {
+                (host, thread::Builder::new().spawn_scoped(scope, create_report))
+            });
+            let results = query_hosts(self.clients.clone(), STATUS_TIMEOUT, request_report);
+            let mut reports: Vec<(&HostConfig, Result<HostReport>)> =
+                self.clients.iter().map(|client| &client.host).zip(results).collect();
+            reports.extend(own_report.map(|(host, thread)| (host, join_thread(thread))));
+            (reports, join_thread(survey).unwrap_or_default())
+        });
+        let layout =
+            select_layout(&Vec::from_iter(reports.iter().filter_map(|(_, report)| report.as_ref().ok())));
+        ClusterStatus::new(&layout, reports, &peer_answers)
+    }
+
+    /// `answered_hosts` yields each host that has reported, and ends when no request is open.
+    fn survey_silent_hosts(&self, answered_hosts: Receiver<String>) -> Vec<(usize, PeerAnswer)> {
+        let deadline = Instant::now() + SURVEY_DELAY;
+        let receive_name =
+            || answered_hosts.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
+        let own_name = self.own_host.map(|(host, _)| host.name.clone());
+        let answered: BTreeSet<_> = std::iter::from_fn(receive_name).chain(own_name).collect();
+        let silent = self.layout.iter_members().filter(|(_, member)| !answered.contains(&member.host));
+        let slots: Vec<_> = silent.map(|(id, _)| id).collect();
+        if slots.is_empty() {
+            return Vec::new();
+        }
+        let clients = self.clients.iter().filter(|client| answered.contains(&client.host.name)).cloned();
+        let results = query_hosts(clients.collect(), STATUS_TIMEOUT - SURVEY_DELAY, move |client| {
+            client.send_request::<Vec<(usize, PeerAnswer)>>(Request::SurveyMembers { slots: slots.clone() })
+        });
+        results.into_iter().flatten().flatten().collect()
+    }
+}
+
+fn join_thread<T>(thread: std::io::Result<thread::ScopedJoinHandle<'_, T>>) -> Result<T> {
+    thread?.join().map_err(|_| anyhow!("a status thread panicked"))
+}
+
+fn is_loss_unchanged(earlier: &ArrayStatus, later: &ArrayStatus) -> bool {
+    let list_joiners = |array: &ArrayStatus| -> Vec<_> {
+        let joiners = array.members.iter().filter(|member| member.report.state == MemberState::Refilling);
+        joiners
+            .map(|member| (member.slot, member.pid, member.report.is_blank, member.report.refill_progress))
+            .collect()
+    };
+    earlier.state == ArrayState::Lost && list_joiners(earlier) == list_joiners(later)
+}
