@@ -4,11 +4,13 @@
 //! then requires service to resume. The cluster also checks the protocol's invariants after every step.
 //! `docs/fault-schedules.md` lists the tests. `RAMVAULT_TRACE=1` prints every step.
 
+mod attach;
 mod durability;
 mod erasure;
 mod fencing;
 mod integrity;
 mod large_arrays;
+mod leave;
 mod membership;
 mod refill;
 mod replay;

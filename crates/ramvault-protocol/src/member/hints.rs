@@ -144,7 +144,7 @@ impl Member {
         self.send_to_slot(from, reply);
     }
 
-    /// Returns true if fewer than a read quorum seem to answer. It can only make a signer postpone its attach.
+    /// Returns true if fewer than a read quorum seem to answer. Members only report it to signers.
     pub(super) fn guess_lacks_quorum(&self) -> bool {
         let silent_slots = self.find_silent_slots(self.config.vacancy_timeout);
         self.record.get_occupied_slots().difference(silent_slots).len() < self.geometry.read_quorum()

@@ -100,6 +100,8 @@ pub struct Member {
     peers: peers::Peers,
     writer: replication::WriterLink,
     is_owner_connected: bool,
+    /// When the current series of peer checks for a signer began, and when the last one did.
+    peer_check_times: Option<(Timestamp, Timestamp)>,
     acceptor: acceptor::Acceptor,
     proposer: proposer::Proposer,
     reasons: proposal_reasons::Reasons,
@@ -163,6 +165,7 @@ impl Member {
             record,
             writer: replication::WriterLink::new(now),
             is_owner_connected: true,
+            peer_check_times: None,
             acceptor: acceptor::Acceptor::default(),
             proposer: proposer::Proposer::default(),
             reasons: proposal_reasons::Reasons::default(),

@@ -42,15 +42,21 @@ impl Member {
             // An unanswered message makes the transport find out whether the owner's machine is still there.
             self.send(Destination::Node(owner.key), Body::GetRecord);
         }
+        let mut lacks_quorum = false;
         if should_check_peers {
+            // On an idle array, silence may date from a partition that healed long ago.
+            let series = self.peer_check_times.filter(|&(_, last)| self.now < last + ATTACH_LIFETIME);
+            let first = series.map_or(self.now, |(first, _)| first);
+            self.peer_check_times = Some((first, self.now));
+            lacks_quorum = first + self.config.vacancy_timeout <= self.now && self.guess_lacks_quorum();
             let request = Body::Status { progress: self.get_progress(), is_request: true };
             self.send_request(self.get_other_slots(), &request);
         }
-        self.send_presence(key);
+        self.send_presence(key, lacks_quorum);
     }
 
     pub(super) fn handle_attach(&mut self, key: NodeKey, attach: Attach) {
-        self.send_presence(key);
+        self.send_presence(key, false);
         // The challenge also dates a request that waited in a socket while this member was paused.
         let sent_after = attach.challenge.map_or(self.now, |challenge| challenge.min(self.now));
         let request = OwnerRequest {
@@ -82,12 +88,12 @@ impl Member {
         self.reasons.owner.take_if(|request| !request.is_valid(&self.record, self.now));
     }
 
-    fn send_presence(&mut self, key: NodeKey) {
+    fn send_presence(&mut self, key: NodeKey, lacks_quorum: bool) {
         let presence = Presence {
             progress: self.get_progress(),
             challenge: self.now,
             is_owner_connected: self.record.owner.is_some() && self.is_owner_connected,
-            lacks_quorum: self.guess_lacks_quorum(),
+            lacks_quorum,
             is_missing_ranges: self
                 .refill
                 .as_ref()

@@ -81,7 +81,10 @@ impl ArrayWriter {
                 let body = request.map_or(Body::Inquire { should_check_peers }, |request| {
                     Body::Attach(Attach { challenge, ..request })
                 });
-                self.send(Destination::Address(Slot(index as u8)), body);
+                // The address finds a successor of the listed member, and the key finds a member that has moved.
+                let slot = Slot(index as u8);
+                let member = self.record.get_destination(slot).filter(|_| link.retry_count % 2 == 1);
+                self.send(member.unwrap_or(Destination::Address(slot)), body);
             }
         }
         self.send_deadline = find_earliest(self.links.iter().map(|link| Some(get_retry_time(link))));

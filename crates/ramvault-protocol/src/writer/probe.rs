@@ -10,11 +10,13 @@ impl ArrayWriter {
         let count_links = |predicate: fn(&Link) -> bool| self.select_slots(predicate).len();
         // No read quorum avoids this many members.
         let veto_count = self.geometry.parity_count() + 1;
+        let is_reachable = self.has_read_quorum();
         let probe = ArrayProbe {
             epoch: self.record.get_epoch(),
-            is_reachable: self.has_read_quorum(),
-            is_partitioned: count_links(|link| link.presence.is_some_and(|presence| presence.lacks_quorum))
-                >= veto_count,
+            is_reachable,
+            is_partitioned: !is_reachable
+                && count_links(|link| link.presence.is_some_and(|presence| presence.lacks_quorum))
+                    >= veto_count,
             is_owner_connected: self.record.owner.is_some()
                 && count_links(|link| link.presence.is_some_and(|presence| !presence.is_owner_connected))
                     < veto_count,

@@ -1,5 +1,6 @@
 //! The hostile host: injects random faults into processes, the network and the clocks.
 
+mod leave;
 mod memory;
 mod supervisor;
 
@@ -22,6 +23,8 @@ pub(super) enum Fault {
     Clone,
     /// Hides a member, starts its replacement, and keeps it running.
     Replace,
+    /// Asks a member to leave.
+    Leave,
     Isolate,
     /// Cuts one set of nodes off from another, in one direction.
     Partition,
@@ -45,11 +48,12 @@ pub(super) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Restart,
         Self::Kill,
         Self::Clone,
         Self::Replace,
+        Self::Leave,
         Self::Isolate,
         Self::Partition,
         Self::BlockKinds,
@@ -93,6 +97,7 @@ pub(super) struct Adversary {
     has_restored_cell: bool,
     last_bit: usize,
     swapped_members: Vec<NodeId>,
+    leaving_members: Vec<NodeId>,
     /// The release of the enclaves that the host starts.
     release: Release,
 }
@@ -111,6 +116,7 @@ impl Adversary {
             old_cells: Vec::new(),
             has_restored_cell: false,
             swapped_members: Vec::new(),
+            leaving_members: Vec::new(),
             last_bit: seed as u16 as usize,
             release: FIRST_RELEASE + 1,
         }
@@ -125,7 +131,7 @@ impl Adversary {
         let Some(node) = self.random.try_choose(&nodes) else { return };
         cluster.trace(format_args!("fault {fault:?}"));
         match fault {
-            Fault::Restart | Fault::Kill | Fault::Clone | Fault::Replace
+            Fault::Restart | Fault::Kill | Fault::Clone | Fault::Replace | Fault::Leave
                 if !self.may_take_down(cluster, array, slot) => {}
             Fault::Restart => {
                 cluster.kill(member);
@@ -148,6 +154,7 @@ impl Adversary {
                 self.block_messages(cluster, nodes, vec![member], u32::MAX);
                 self.start_member(cluster, array, slot);
             }
+            Fault::Leave => self.start_leave(cluster, array, slot),
             Fault::Isolate => {
                 let isolated = self.draw_subset(&nodes);
                 let others: Vec<_> = nodes.into_iter().filter(|node| !isolated.contains(node)).collect();

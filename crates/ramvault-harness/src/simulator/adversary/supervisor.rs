@@ -11,6 +11,7 @@ use crate::simulator::{Cluster, NodeId};
 impl Adversary {
     /// Ends the faults that have expired, and repairs the slots that are not in an outage.
     pub fn supervise(&mut self, cluster: &mut Cluster) {
+        self.repeat_leaves(cluster);
         let now = cluster.get_time();
         for (_, expiry) in self.expiries.extract_if(.., |(time, _)| *time <= now) {
             match expiry {

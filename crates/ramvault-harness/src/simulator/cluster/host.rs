@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ramvault_protocol::{
-    CellLayout, Identity, Member, MemberSetup, Peer, Release, SectorIndex, Slot, Timestamp,
+    CellLayout, Identity, Member, MemberSetup, Peer, Release, SectorIndex, Slot, SlotSet, Timestamp,
 };
 
 use super::node::{Node, Process};
@@ -95,6 +95,22 @@ impl Cluster {
             member.request_min_release(node.clock.get_time(self.now), min_release);
             self.drain_outputs(id);
         }
+    }
+
+    /// The request expires unless it is repeated.
+    pub fn request_leave(&mut self, id: NodeId, margin: u8, companions: SlotSet) {
+        self.trace(format_args!("{} leave margin {margin} with {companions:?}", self.nodes[id.0]));
+        let node = &mut self.nodes[id.0];
+        if let (Process::Member { member, .. }, true) = (&mut node.process, node.is_alive) {
+            member.request_leave(node.clock.get_time(self.now), margin, companions);
+            self.drain_outputs(id);
+        }
+    }
+
+    /// Counts the slot as down until its occupancy ends.
+    pub(in crate::simulator) fn declare_slot_down(&mut self, array: usize, slot: usize) {
+        self.arrays[array].oracle.contest_slot(Slot(slot as u8));
+        self.arrays[array].oracle.finish_step();
     }
 
     /// Holds each matching message when it arrives, also one that is already in flight.

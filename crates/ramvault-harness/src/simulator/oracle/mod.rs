@@ -197,7 +197,7 @@ impl ArrayOracle {
         }
     }
 
-    fn contest_slot(&mut self, slot: Slot) {
+    pub fn contest_slot(&mut self, slot: Slot) {
         self.needs_check |= !self.contested_slots.contains(slot);
         self.contested_slots.insert(slot);
     }
