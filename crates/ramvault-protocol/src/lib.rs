@@ -10,6 +10,7 @@ mod identifiers;
 mod lifecycle;
 mod member;
 pub mod message;
+pub mod migration;
 mod prefetch;
 mod record;
 mod shard_batch;

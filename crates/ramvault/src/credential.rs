@@ -15,7 +15,7 @@ use ramvault_codec::{DataKey, SecretBytes, compute_digest};
 use ramvault_protocol::volume::{LayoutError, VolumeLayout, compute_home_sector_count};
 use serde::{Deserialize, Serialize};
 
-use crate::{Genesis, SECTOR_BYTES};
+use crate::{Genesis, SECTOR_BYTES, VolumeId};
 
 const MAGIC: &[u8; 20] = b"ramvault credential\n";
 const FORMAT_VERSION: u32 = 1;
@@ -157,6 +157,11 @@ impl Credential {
     /// Returns the number of sectors.
     pub fn capacity(&self) -> u64 {
         self.capacity
+    }
+
+    /// Returns the public name of the volume, which a [`Lifecycle`](crate::Lifecycle) refers to.
+    pub fn compute_volume_id(&self) -> VolumeId {
+        VolumeId(self.homes[0].compute_id())
     }
 
     /// Returns the genesis of each home array. A genesis is public.

@@ -37,6 +37,7 @@ mod credential;
 mod driver;
 mod error;
 mod metrics;
+mod migration;
 mod operation;
 mod options;
 mod sector;
@@ -47,12 +48,14 @@ mod volume;
 pub use pollster::block_on;
 pub use ramvault_channel::{Evidence, Refusal};
 pub use ramvault_codec::Geometry;
+pub use ramvault_protocol::migration::{MigrationReport, Side as MigrationSide, Step as MigrationStep};
 pub use ramvault_protocol::volume::{
     ArrayName, Corruption, InvalidArgument, MAX_BATCH_SECTORS, Overload, ProbeReport, UnavailableCause,
     UnknownCause, VolumeVersion as Version, WriteRouting,
 };
 pub use ramvault_protocol::{
-    Genesis, MemberStates, NodeKey, Release, SlotSet, SparePolicy, Unavailability, WriterConfig,
+    Genesis, Lifecycle, MemberStates, NodeKey, Release, SlotSet, SparePolicy, Unavailability, VolumeId,
+    WriterConfig,
 };
 pub use ramvault_transport::{Address, Relay};
 
@@ -65,6 +68,7 @@ pub use creation::{
 pub use credential::{Credential, CredentialError};
 pub use error::{ConnectionFailures, Error};
 pub use metrics::MetricsSnapshot;
+pub use migration::{MigrationError, MigrationSpec, migrate_volume};
 pub use operation::Operation;
 pub use options::Options;
 pub use sector::{BatchWrite, Sector, SectorState};

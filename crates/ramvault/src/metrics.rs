@@ -101,7 +101,7 @@ impl Metrics {
         let (count, histogram) = match outcome {
             Outcome::Written(_) => (&mut counters.commit_count, &mut latencies.commit),
             Outcome::Read(_) => (&mut counters.read_count, &mut latencies.read),
-            Outcome::Erased | Outcome::UpdateReady(_) => return,
+            Outcome::Erased | Outcome::UpdateReady(_) | Outcome::LifecycleChanged => return,
         };
         *count += 1;
         histogram.record_latency(latency);

@@ -13,8 +13,8 @@ use crate::metrics::{TextFormat, VolumeCollector};
 use crate::operation::{extract_sector, extract_version};
 use crate::sector::copy_to_body;
 use crate::{
-    Addresses, BatchWrite, Credential, Error, InvalidArgument, MAX_BATCH_SECTORS, MetricsSnapshot, Operation,
-    Options, ProbeReport, Sector, Version,
+    Addresses, BatchWrite, Credential, Error, InvalidArgument, Lifecycle, MAX_BATCH_SECTORS, MetricsSnapshot,
+    Operation, Options, ProbeReport, Sector, Version,
 };
 
 /// An attached volume: sectors `0..capacity`, with this process as their only writer.
@@ -28,15 +28,15 @@ pub struct Volume {
     epoch: u32,
 }
 
-struct Attachment(Arc<Driver>);
+pub(crate) struct Attachment(Arc<Driver>);
 
 impl Attachment {
     /// Starts the I/O threads, and waits for the state that follows `VolumeStatus::Attaching`.
-    async fn start(
+    pub async fn start(
         credential: &Credential,
         addresses: &Addresses,
         options: &Options,
-        create_state: StateConstructor,
+        create_state: impl StateConstructor,
     ) -> Result<(Self, VolumeStatus), Error> {
         options.validate()?;
         addresses.validate(credential)?;
@@ -69,7 +69,16 @@ impl Volume {
         addresses: &Addresses,
         options: Options,
     ) -> Result<Self, Error> {
-        match Attachment::start(credential, addresses, &options, VolumeState::new).await? {
+        Self::attach_with_state(credential, addresses, &options, VolumeState::new).await
+    }
+
+    pub(crate) async fn attach_with_state(
+        credential: &Credential,
+        addresses: &Addresses,
+        options: &Options,
+        create_state: impl StateConstructor,
+    ) -> Result<Self, Error> {
+        match Attachment::start(credential, addresses, options, create_state).await? {
             (attachment, VolumeStatus::Serving { epoch }) => {
                 Ok(Self { attachment: Arc::new(attachment), epoch })
             }
@@ -97,7 +106,7 @@ impl Volume {
         }
     }
 
-    fn get_driver(&self) -> &Arc<Driver> {
+    pub(crate) fn get_driver(&self) -> &Arc<Driver> {
         &self.attachment.0
     }
 
@@ -243,6 +252,32 @@ impl Volume {
             std::mem::forget(guard);
             Operation::new(receiver, |outcome| Some(extract_version(outcome))).await
         }
+    }
+
+    /// Makes the volume refuse every signer, this one included. It cannot be undone, and **no sector can be
+    /// read afterwards**. To keep the sectors, use [`migrate_volume`](crate::migrate_volume).
+    ///
+    /// The members commit it only while this writer is the owner. After [`Error::OutcomeUnknown`], call it again.
+    ///
+    /// ```
+    /// use ramvault::{Error, InvalidArgument, Volume};
+    ///
+    /// # let cluster = ramvault::testing::TestVolume::start(100);
+    /// # let (credential, addresses) = (&cluster.credential, &cluster.addresses);
+    /// # let volume = cluster.attach();
+    /// # ramvault::block_on(async {
+    /// volume.retire().await?;
+    /// let error = Volume::attach(credential, addresses).await.unwrap_err();
+    /// assert!(matches!(error, Error::InvalidArgument(InvalidArgument::InactiveVolume { .. })));
+    /// # Ok::<(), Error>(()) }).unwrap();
+    /// ```
+    pub async fn retire(&self) -> Result<(), Error> {
+        self.change_lifecycle(Lifecycle::Retired { successor: None }).await
+    }
+
+    pub(crate) fn change_lifecycle(&self, lifecycle: Lifecycle) -> Operation<()> {
+        let receiver = self.get_driver().submit(Ok(VolumeOperation::ChangeLifecycle(lifecycle)));
+        Operation::new(receiver, |outcome| (outcome == Outcome::LifecycleChanged).then_some(()))
     }
 
     /// Refuses new operations with [`Error::Closed`], waits for the open ones, and disconnects.

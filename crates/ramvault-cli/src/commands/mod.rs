@@ -10,6 +10,7 @@ mod demo;
 mod down;
 mod host;
 mod keygen;
+mod migrate;
 mod move_slots;
 mod nbd;
 mod rotate_key;
@@ -52,6 +53,8 @@ pub enum Command {
     Create(create::Arguments),
     /// Move the slots of a dead or retiring host
     Move(move_slots::Arguments),
+    /// Copy every sector to an empty volume, and retire this one for good
+    Migrate(migrate::Arguments),
     /// Replace every enclave with a new build, without stopping
     Upgrade(upgrade::Arguments),
     /// Tell whether hosts are safe to restart; fails unless they are
@@ -86,6 +89,7 @@ impl Command {
             Self::Host(arguments) => host::run(arguments),
             Self::Create(arguments) => create::run(arguments),
             Self::Move(arguments) => move_slots::run(arguments),
+            Self::Migrate(arguments) => migrate::run(arguments),
             Self::Upgrade(arguments) => upgrade::run(arguments),
             Self::CheckRestart(arguments) => check_restart::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),

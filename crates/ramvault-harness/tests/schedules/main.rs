@@ -12,6 +12,7 @@ mod integrity;
 mod large_arrays;
 mod leave;
 mod membership;
+mod migration;
 mod refill;
 mod replay;
 mod script;

@@ -22,6 +22,7 @@ impl<C> VolumeState<C> {
             Operation::Read { sector } => self.open_without_body(sector, Step::Read),
             Operation::Write(mut write) => self.open_writes(slice::from_mut(&mut write)),
             Operation::WriteBatch(mut writes) => self.open_writes(&mut writes),
+            Operation::ChangeLifecycle(lifecycle) => return self.start_lifecycle_change(lifecycle, context),
             Operation::WaitErased { sector, version } => {
                 self.open_without_body(sector, Step::CheckErasedVersion(version))
             }

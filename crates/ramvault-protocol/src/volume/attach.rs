@@ -7,13 +7,23 @@ use super::header::decode_value;
 use super::sectors::SectorTable;
 use super::write_back::LinePool;
 use super::{
-    Corruption, UnavailableCause, UnknownCause, VolumeError, VolumeLayout, VolumeState, VolumeStatus,
+    AttachCondition, Corruption, InvalidArgument, UnavailableCause, UnknownCause, VolumeError, VolumeLayout,
+    VolumeState, VolumeStatus,
 };
 use crate::{ArrayCommand, Epoch, ReadError, SectorIndex, StoredValue, Timestamp};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Attach,
+    Probe,
+    Survey,
+}
+
 pub(super) struct AttachProgress {
     pub deadline: Timestamp,
-    pub is_probe_only: bool,
+    pub purpose: Purpose,
+    /// Only a migration has one.
+    pub condition: Option<AttachCondition>,
     /// The array that decides the epoch. `None` until the probe allows the attach.
     pub first_array: Option<usize>,
     next_line: u32,
@@ -24,7 +34,8 @@ impl AttachProgress {
     pub fn new(layout: &VolumeLayout, deadline: Timestamp) -> Self {
         Self {
             deadline,
-            is_probe_only: false,
+            purpose: Purpose::Attach,
+            condition: None,
             first_array: None,
             next_line: 0,
             unread_line_count: layout.line_count().unwrap_or(0),
@@ -48,7 +59,9 @@ impl<C> VolumeState<C> {
             // With the decided epoch, never the home's own next one: a stale signer could
             // otherwise attach a home after its successor and write back an old value.
             for home in (0..self.layout.home_count()).filter(|&home| home != array) {
-                self.commands.push_back((home, ArrayCommand::Attach { epoch: Some(epoch) }));
+                let command = self.attach.condition.as_ref().map(|condition| condition.create_command(home));
+                self.commands
+                    .push_back((home, command.unwrap_or(ArrayCommand::Attach { epoch: Some(epoch) })));
             }
             for _ in 0..self.config.max_open_line_reads.clamp(1, self.attach.unread_line_count.max(1)) {
                 self.read_next_line(array);
@@ -129,7 +142,10 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn finish_attach_if_complete(&mut self) {
-        if self.status == VolumeStatus::Attaching && self.find_blocking_array().is_none() {
+        if self.status == VolumeStatus::Attaching
+            && self.attach.first_array.is_some()
+            && self.find_blocking_array().is_none()
+        {
             self.status = VolumeStatus::Serving { epoch: self.next_version.epoch };
             // The loaded lines are overdue. Without this, all homes would take their turns at once.
             self.lines.next_turn = self.now;
@@ -165,16 +181,18 @@ impl<C> VolumeState<C> {
 
     /// Fails every open and future operation, and wipes every sector in memory.
     pub(super) fn fail_volume(&mut self, error: VolumeError) {
+        let error_after_send = match error {
+            VolumeError::Fenced { epoch } => VolumeError::OutcomeUnknown(UnknownCause::Fenced { epoch }),
+            VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }) => {
+                VolumeError::OutcomeUnknown(UnknownCause::InactiveVolume { lifecycle })
+            }
+            _ => error.clone(),
+        };
         let open: Vec<_> = self.scheduler.iter().map(|(id, operation)| (id, operation.is_sent)).collect();
         for (id, is_sent) in open {
-            let error = match error {
-                VolumeError::Fenced { epoch } if is_sent => {
-                    VolumeError::OutcomeUnknown(UnknownCause::Fenced { epoch })
-                }
-                _ => error.clone(),
-            };
-            self.fail_operation(id, error);
+            self.fail_operation(id, if is_sent { &error_after_send } else { &error }.clone());
         }
+        self.complete_lifecycle_call(Err(error_after_send));
         self.status = VolumeStatus::Failed(error);
         self.arrays.fill_with(ArrayState::default);
         self.sectors = SectorTable::new(0, 0);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use thiserror::Error;
 
 use super::{ArrayName, VolumeVersion};
-use crate::{Epoch, Lifecycle, MemberStates, Unavailability};
+use crate::{Epoch, Lifecycle, MemberStates, Slot, SlotSet, Unavailability};
 
 /// After every variant but `OutcomeUnknown`, the operation had no effect and never will.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -58,6 +58,8 @@ pub enum UnknownCause {
     Fenced { epoch: Epoch },
     #[error("the write was sent but not acknowledged: {0}")]
     Timeout(UnavailableCause),
+    #[error("the volume turned out to be {lifecycle} while the write was open")]
+    InactiveVolume { lifecycle: Lifecycle },
     /// Reported by the code that drives the volume, if it fails with operations open.
     #[error("the signer's I/O thread failed while the operation was open")]
     WriterFailed,
@@ -71,6 +73,8 @@ pub enum Overload {
     OpenWrites { array: ArrayName, limit: usize },
     #[error("no cache line became free within {timeout:?}")]
     CacheLines { timeout: Duration },
+    #[error("a retirement is already in progress")]
+    LifecycleChange,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -100,6 +104,11 @@ pub enum InvalidArgument {
     /// The credential is that of a volume that serves no signer.
     #[error("the volume is {lifecycle}{}", get_advice(*lifecycle))]
     InactiveVolume { lifecycle: Lifecycle },
+    #[error(
+        "slots {:?} of {array} speak only protocol version 1, which has no retirement; upgrade them first",
+        Vec::from_iter(slots.iter().map(Slot::index))
+    )]
+    OutdatedMembers { array: ArrayName, slots: SlotSet },
 }
 
 fn get_advice(lifecycle: Lifecycle) -> &'static str {

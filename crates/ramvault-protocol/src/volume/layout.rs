@@ -101,6 +101,11 @@ impl VolumeLayout {
         self.cache_array().unwrap_or(home)
     }
 
+    /// The array whose record orders migrations: the cache array, or home 0 without one.
+    pub fn get_leading_array(&self) -> usize {
+        self.get_deciding_array(0)
+    }
+
     pub fn get_array_name(&self, array: usize) -> ArrayName {
         if array < self.home_count() { ArrayName::Home(array) } else { ArrayName::Cache }
     }

@@ -19,6 +19,7 @@ mod erase;
 mod error;
 mod header;
 mod layout;
+mod lifecycle;
 mod line_reuse;
 mod load;
 mod lock;
@@ -32,6 +33,7 @@ mod routing;
 mod scheduler;
 mod sectors;
 mod state;
+mod survey;
 mod timeout;
 mod write;
 mod write_back;
@@ -42,9 +44,11 @@ pub use layout::{
     ArrayName, HomeLocation, LayoutError, MAX_HOME_COUNT, VolumeLayout, compute_default_line_count,
     compute_home_sector_count,
 };
+pub use lifecycle::AttachCondition;
 pub use operation::{
     Body, Completion, MAX_BATCH_SECTORS, Operation, OperationId, Outcome, SectorContent, SectorValue,
     SectorWrite, UpdateDecision, UpdateStart, VolumeVersion,
 };
 pub use probe::ProbeReport;
 pub use state::{VolumeCounters, VolumeState, VolumeStatus};
+pub use survey::ArraySurvey;

@@ -7,7 +7,7 @@ use ramvault_codec::SecretBytes;
 use serde::{Deserialize, Serialize};
 
 use super::VolumeError;
-use crate::Epoch;
+use crate::{Epoch, Lifecycle};
 
 /// The most sectors in one batch: one array entry, which commits as a whole.
 pub const MAX_BATCH_SECTORS: usize = crate::MAX_ENTRY_WRITES;
@@ -78,6 +78,8 @@ pub enum Operation {
     WriteBatch(Vec<SectorWrite>),
     /// Completes with `Outcome::Erased` once no member holds a value of `sector` older than `version`.
     WaitErased { sector: u64, version: VolumeVersion },
+    /// Completes with `Outcome::LifecycleChanged`. After `Retired`, every operation fails.
+    ChangeLifecycle(Lifecycle),
 }
 
 /// Names an open operation. It is never valid for a later one.
@@ -115,6 +117,7 @@ pub enum Outcome {
     /// The new version of every sector that the operation wrote.
     Written(VolumeVersion),
     Erased,
+    LifecycleChanged,
     /// See `UpdateStart::value`. The sector stays locked until `finish_update`, `cancel_update` or the timeout.
     UpdateReady(SectorValue),
 }

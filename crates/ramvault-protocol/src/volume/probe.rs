@@ -1,7 +1,8 @@
 //! The check before an attach: a standby must not fence a signer that reaches more arrays than it does.
 
-use super::{ArrayName, VolumeState, VolumeStatus};
-use crate::{ArrayCommand, ArrayProbe, Epoch};
+use super::attach::Purpose;
+use super::{ArrayName, InvalidArgument, VolumeState, VolumeStatus};
+use crate::{ArrayCommand, ArrayProbe, Epoch, Lifecycle};
 
 /// What a signer can learn of a volume without fencing its owner.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,10 +19,19 @@ pub struct ProbeReport {
 impl<C> VolumeState<C> {
     pub(super) fn handle_probe(&mut self, array: usize, probe: ArrayProbe) {
         self.arrays[array].probe = Some(probe);
+        // An import may have ended since, so an attach leaves that refusal to the members.
+        let is_refused = match self.attach.purpose {
+            Purpose::Attach => probe.lifecycle.is_retired(),
+            Purpose::Probe => probe.is_reachable && probe.lifecycle != Lifecycle::Active,
+            Purpose::Survey => false,
+        };
+        if is_refused {
+            return self.fail_volume(InvalidArgument::InactiveVolume { lifecycle: probe.lifecycle }.into());
+        }
         self.finish_probe_if_complete();
     }
 
-    fn is_reachable(&self, array: usize) -> bool {
+    pub(super) fn is_reachable(&self, array: usize) -> bool {
         self.arrays[array].probe.is_some_and(|probe| probe.is_reachable)
     }
 
@@ -62,7 +72,7 @@ impl<C> VolumeState<C> {
             return Some(first_array);
         }
         let mut arrays = 0..self.arrays.len();
-        if self.attach.is_probe_only || self.is_signer_connected() {
+        if self.attach.purpose == Purpose::Probe || self.is_signer_connected() {
             return arrays.find(|&array| !self.is_reachable(array) && !self.is_out_of_service(array));
         }
         // No signer would be fenced. Without a cache array, any home may have the highest epoch.
@@ -72,12 +82,14 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn finish_probe_if_complete(&mut self) {
-        let is_probing = self.status == VolumeStatus::Attaching && self.attach.first_array.is_none();
+        let is_probing = self.status == VolumeStatus::Attaching
+            && self.attach.first_array.is_none()
+            && self.attach.purpose != Purpose::Survey;
         if !is_probing || self.find_unreachable_array().is_some() {
             return;
         }
         let epoch = self.iter_probes().map(|probe| probe.epoch).max().unwrap_or_default();
-        if self.attach.is_probe_only {
+        if self.attach.purpose == Purpose::Probe {
             let unavailable_arrays = (0..self.arrays.len()).filter(|&array| !self.is_reachable(array));
             self.status = VolumeStatus::Probed(ProbeReport {
                 epoch,

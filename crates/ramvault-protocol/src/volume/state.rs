@@ -7,15 +7,16 @@ use ramvault_codec::SecretBytes;
 use serde::{Deserialize, Serialize};
 
 use super::array::ArrayState;
-use super::attach::AttachProgress;
+use super::attach::{AttachProgress, Purpose};
+use super::lifecycle::LifecycleChange;
 use super::prefetch::PREFETCH_DISTANCE;
 use super::routing::{BacklogMeter, RateMeter};
 use super::scheduler::{OpenOperation, Scheduler, Step};
 use super::sectors::SectorTable;
 use super::write_back::LinePool;
 use super::{
-    Body, Completion, OperationId, Outcome, ProbeReport, VolumeConfig, VolumeError, VolumeLayout,
-    VolumeVersion,
+    ArraySurvey, Body, Completion, InvalidArgument, OperationId, Outcome, ProbeReport, UnavailableCause,
+    VolumeConfig, VolumeError, VolumeLayout, VolumeVersion,
 };
 use crate::{ArrayCommand, ArrayEvent, Epoch, Timestamp};
 
@@ -25,6 +26,8 @@ pub enum VolumeStatus {
     Attaching,
     /// The end of [`VolumeState::new_probe`].
     Probed(ProbeReport),
+    /// The end of [`VolumeState::new_survey`], with one result per array.
+    Surveyed(Vec<Result<ArraySurvey, UnavailableCause>>),
     /// Some homes may still be attaching. Operations on their sectors wait.
     Serving { epoch: Epoch },
     /// Permanent: the writer is fenced, or its attach failed. Every operation fails with this error.
@@ -63,6 +66,7 @@ pub struct VolumeState<C> {
     /// The version of the next write. Its epoch is set when the first array attaches.
     pub(super) next_version: VolumeVersion,
     pub(super) attach: AttachProgress,
+    pub(super) lifecycle_change: Option<LifecycleChange<C>>,
     pub(super) arrays: Vec<ArrayState>,
     pub(super) sectors: SectorTable,
     pub(super) lines: LinePool,
@@ -93,6 +97,7 @@ impl<C> VolumeState<C> {
             now,
             next_version: VolumeVersion { epoch: 0, counter: 1 },
             attach: AttachProgress::new(&layout, now.saturating_add(config.attach_timeout)),
+            lifecycle_change: None,
             arrays: (0..layout.array_count()).map(|_| ArrayState::default()).collect(),
             sectors: SectorTable::new(expected_entry_count, config.read_cache_sectors),
             lines: LinePool::new(&layout),
@@ -114,7 +119,7 @@ impl<C> VolumeState<C> {
     /// Runs only the check that precedes an attach, and so fences nobody.
     pub fn new_probe(layout: VolumeLayout, config: VolumeConfig, now: Timestamp) -> Self {
         let mut state = Self::new(layout, VolumeConfig { read_cache_sectors: 0, ..config }, now);
-        state.attach.is_probe_only = true;
+        state.attach.purpose = Purpose::Probe;
         state
     }
 
@@ -136,7 +141,7 @@ impl<C> VolumeState<C> {
     }
 
     pub fn get_open_operation_count(&self) -> usize {
-        self.scheduler.get_open_count()
+        self.scheduler.get_open_count() + usize::from(self.get_lifecycle_deadline().is_some())
     }
 
     /// The number of sectors in memory, for any reason.
@@ -159,9 +164,9 @@ impl<C> VolumeState<C> {
         self.advance_clock(now);
         match event {
             ArrayEvent::Probed(probe) => self.handle_probe(array, probe),
-            ArrayEvent::LifecycleChanged => {}
+            ArrayEvent::LifecycleChanged => self.handle_lifecycle_changed(array),
             ArrayEvent::WrongLifecycle(lifecycle) => {
-                self.fail_volume(super::InvalidArgument::InactiveVolume { lifecycle }.into())
+                self.fail_volume(InvalidArgument::InactiveVolume { lifecycle }.into())
             }
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
             ArrayEvent::Fenced { epoch } => self.fail_volume(VolumeError::Fenced { epoch }),
@@ -186,6 +191,7 @@ impl<C> VolumeState<C> {
                 self.finish_attach_if_complete();
             }
         }
+        self.finish_survey_if_complete();
         self.run_woken_operations();
     }
 

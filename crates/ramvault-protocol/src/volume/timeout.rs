@@ -18,6 +18,7 @@ impl<C> VolumeState<C> {
         let release_deadline = self.lines.clean_lines.front().map(|line| line.due_time);
         find_earliest([
             attach_deadline,
+            self.get_lifecycle_deadline(),
             self.expiry_deadline,
             self.lines.write_back_deadline,
             release_deadline,
@@ -27,7 +28,9 @@ impl<C> VolumeState<C> {
     /// May be called at any time.
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
+        self.finish_survey_if_complete();
         self.expire_attach();
+        self.expire_lifecycle_change();
         if is_due(self.expiry_deadline, self.now) {
             self.expire_operations();
         }

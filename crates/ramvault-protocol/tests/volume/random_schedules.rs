@@ -246,6 +246,11 @@ fn classify_result(result: Option<&OperationResult>) -> &'static str {
         Some(Err(VolumeError::Overloaded(Overload::OpenOperations { .. }))) => "overloaded: operations",
         Some(Err(VolumeError::Overloaded(Overload::OpenWrites { .. }))) => "overloaded: writes",
         Some(Err(VolumeError::Unavailable(_))) => "unavailable",
+        Some(
+            Ok(Outcome::LifecycleChanged)
+            | Err(VolumeError::Overloaded(Overload::LifecycleChange))
+            | Err(VolumeError::OutcomeUnknown(UnknownCause::InactiveVolume { .. })),
+        ) => panic!("the model has no lifecycle, and gave {result:?}"),
     }
 }
 

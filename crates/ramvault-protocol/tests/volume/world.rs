@@ -94,6 +94,7 @@ impl World {
 
     pub fn submit(&mut self, signer: usize, operation: Operation) -> usize {
         let record = self.add_record(match operation.clone() {
+            Operation::ChangeLifecycle(_) => panic!("the model has no lifecycle"),
             Operation::Read { sector } => Request::Read(sector),
             Operation::Write(write) => Request::Write(vec![write]),
             Operation::WriteBatch(writes) => Request::Write(writes),

@@ -174,7 +174,9 @@ impl SharedState {
     fn take_attach_completion(&mut self) -> Option<(AttachSender, Result<VolumeStatus, Error>)> {
         let result = match self.volume.as_ref().map(|volume| volume.get_status().clone()) {
             Some(VolumeStatus::Attaching) => return None,
-            Some(status @ (VolumeStatus::Serving { .. } | VolumeStatus::Probed(_))) => Ok(status),
+            Some(
+                status @ (VolumeStatus::Serving { .. } | VolumeStatus::Probed(_) | VolumeStatus::Surveyed(_)),
+            ) => Ok(status),
             Some(VolumeStatus::Failed(error)) => Err(self.report_error(error)),
             None => Err(self.lifecycle.create_closed_error()),
         };

@@ -29,7 +29,12 @@ const POLLING_DURATION: Duration = Duration::from_micros(500);
 
 type AttachReceiver = oneshot::Receiver<Result<VolumeStatus, Error>>;
 /// `VolumeState::new`, or one that does something other than attach.
-pub(crate) type StateConstructor = fn(VolumeLayout, VolumeConfig, Timestamp) -> VolumeState<Request>;
+pub(crate) trait StateConstructor:
+    FnOnce(VolumeLayout, VolumeConfig, Timestamp) -> VolumeState<Request>
+{
+}
+
+impl<F: FnOnce(VolumeLayout, VolumeConfig, Timestamp) -> VolumeState<Request>> StateConstructor for F {}
 
 impl Driver {
     /// Starts the attach, whose result arrives through the receiver. `addresses` must be validated.
@@ -37,7 +42,7 @@ impl Driver {
         credential: &Credential,
         addresses: &Addresses,
         options: &Options,
-        create_state: StateConstructor,
+        create_state: impl StateConstructor,
     ) -> Result<(Arc<Self>, AttachReceiver), Error> {
         let layout = credential.create_layout();
         let home_worker_count = options.get_home_thread_count(layout.home_count());

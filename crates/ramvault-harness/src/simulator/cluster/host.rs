@@ -87,6 +87,11 @@ impl Cluster {
         self.sender_routes.push((sender, Slot(slot as u8), node));
     }
 
+    /// Sets what the member tells signers about its owner's session, which the host can close at will.
+    pub fn set_owner_connected(&mut self, id: NodeId, is_connected: bool) {
+        self.get_member_mut(id).0.set_owner_connected(is_connected);
+    }
+
     /// Passes on a request that the release key has signed.
     pub fn request_min_release(&mut self, id: NodeId, min_release: Release) {
         self.trace(format_args!("{} min_release {min_release}", self.nodes[id.0]));

@@ -1,0 +1,23 @@
+//! At no time do a volume and its copy both serve, and the copy has every acknowledged write.
+
+mod interruptions;
+mod refusals;
+mod testbed;
+mod world;
+
+use ramvault_harness::simulator::ClusterConfig;
+
+use self::testbed::{CAPACITY, Testbed};
+use self::world::VolumeShape;
+
+const TARGET: usize = 1;
+const OTHER_TARGET: usize = 2;
+
+/// Starts a source and `target_count` larger targets. 4 + 1 arrays keep the runs short enough to repeat
+/// for every step.
+fn start_testbed(has_cache: bool, target_count: usize, seed: u64) -> Testbed {
+    let source = VolumeShape { capacity: CAPACITY, home_count: 2, has_cache };
+    let target = VolumeShape { capacity: CAPACITY + 1, home_count: if has_cache { 1 } else { 3 }, has_cache };
+    let shapes: Vec<_> = [source].into_iter().chain(std::iter::repeat_n(target, target_count)).collect();
+    Testbed::start(ClusterConfig { seed, ..ClusterConfig::new(4, 1) }, &shapes)
+}

@@ -1,0 +1,304 @@
+//! What a migration refuses, what it does about unreadable sectors, and a retirement without a successor.
+
+use std::time::Duration;
+
+use ramvault_harness::simulator::{ClusterConfig, Corruption, Envelope, MessageKind, NodeId};
+use ramvault_protocol::message::Body;
+use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
+use ramvault_protocol::volume::{InvalidArgument, SectorContent, VolumeError};
+use ramvault_protocol::{Lifecycle, Message, Slot};
+
+use super::testbed::{CAPACITY, SOURCE, Testbed};
+use super::world::VolumeShape;
+use super::{TARGET, start_testbed};
+use crate::script::SETTLING_TIME;
+
+const RETIRED: Lifecycle = Lifecycle::Retired { successor: None };
+const RETIRED_ERROR: VolumeError =
+    VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle: RETIRED });
+
+fn list_epochs(testbed: &Testbed, volume: usize) -> Vec<u32> {
+    let world = testbed.world.borrow();
+    world.arrays[volume].iter().map(|&array| world.cluster.get_record(array).get_epoch()).collect()
+}
+
+fn list_members(testbed: &Testbed, volume: usize, array: usize) -> Vec<NodeId> {
+    let world = testbed.world.borrow();
+    world.cluster.get_members(world.arrays[volume][array])
+}
+
+#[track_caller]
+fn assert_refusal(testbed: &mut Testbed, target: usize, expected: MigrationError<VolumeError>) {
+    let epochs = [SOURCE, target].map(|volume| list_epochs(testbed, volume));
+    assert_eq!(testbed.migrate(target), Err(expected));
+    assert_eq!([SOURCE, target].map(|volume| list_epochs(testbed, volume)), epochs, "a signer was fenced");
+}
+
+/// Runs `run_test` while the messages that match `is_version_1` pass through the encoding of version 1.
+fn run_with_version_1<T>(
+    testbed: &mut Testbed,
+    is_version_1: impl Fn(&Envelope) -> bool + 'static,
+    run_test: impl FnOnce(&mut Testbed) -> T,
+) -> T {
+    let rule = testbed.world.borrow_mut().cluster.hold_messages(is_version_1);
+    testbed.convert_held_message = Some(|message| {
+        let mut bytes = ramvault_codec::SecretBytes::default();
+        let tail = message.encode_head(1, &mut bytes)?.to_vec();
+        bytes.extend_from_slice(&tail);
+        Some(Message::decode_version(1, &bytes).unwrap())
+    });
+    let value = run_test(testbed);
+    testbed.convert_held_message = None;
+    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    value
+}
+
+#[test]
+fn an_unsuitable_target_is_refused_before_any_signer_is_fenced() {
+    let shapes = [0, 0, 1].map(|missing_count| VolumeShape {
+        capacity: CAPACITY - missing_count,
+        home_count: 1,
+        has_cache: true,
+    });
+    let mut testbed = Testbed::start(ClusterConfig::new(10, 3), &shapes);
+    assert_refusal(&mut testbed, SOURCE, MigrationError::SameVolume);
+    assert_refusal(
+        &mut testbed,
+        2,
+        MigrationError::TargetTooSmall { expected: CAPACITY, actual: CAPACITY - 1 },
+    );
+    testbed.run_signer(TARGET, async |signer| signer.connection.write(0, None).await).unwrap();
+    testbed.run_for(SETTLING_TIME);
+    assert_refusal(&mut testbed, TARGET, MigrationError::TargetNotEmpty);
+}
+
+#[test]
+fn a_write_to_the_target_after_the_probe_is_not_overwritten() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Attach(Side::Target));
+    testbed.pause_during(migration.process, |testbed| {
+        testbed.run_signer(TARGET, async |signer| signer.connection.write(CAPACITY, None).await).unwrap();
+    });
+    assert_eq!(testbed.wait_for_result(&migration.result), Err(MigrationError::TargetNotEmpty));
+    assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 2]);
+}
+
+#[test]
+fn a_member_of_protocol_version_1_stops_a_migration_and_a_retirement() {
+    for (volume, side) in [(SOURCE, Side::Source), (TARGET, Side::Target)] {
+        let mut testbed = start_testbed(true, 1, 0);
+        let member = list_members(&testbed, volume, 0)[4];
+        let (array, slots) = (ramvault_protocol::volume::ArrayName::Home(0), [Slot(4)].into_iter().collect());
+        run_with_version_1(
+            &mut testbed,
+            move |envelope| envelope.from == member && envelope.get_kind() == MessageKind::Presence,
+            |testbed| {
+                assert_refusal(testbed, TARGET, MigrationError::OutdatedMembers { side, array, slots });
+                let result = testbed
+                    .run_signer(volume, async |signer| signer.connection.change_lifecycle(RETIRED).await);
+                assert_eq!(result, Err(InvalidArgument::OutdatedMembers { array, slots }.into()));
+            },
+        );
+        testbed.migrate(TARGET).unwrap();
+        testbed.assert_migrated(TARGET);
+    }
+}
+
+#[test]
+fn protocol_version_1_cannot_attach_a_retired_or_importing_array() {
+    let mut testbed = start_testbed(false, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Activate);
+    testbed.kill(migration.process);
+    let array_count = testbed.world.borrow().cluster.get_array_count();
+    for array in 0..array_count {
+        let cluster = &mut testbed.world.borrow_mut().cluster;
+        let (record, writer) = (cluster.get_record(array).clone(), cluster.start_writer(array));
+        let record_message = Message { segment: record.segment, body: Body::Record(record.clone()) };
+        assert_eq!(record_message.encode_head(1, &mut Default::default()), None);
+        // Such a signer cannot learn the segment. Here it guesses right.
+        let attach = ramvault_protocol::message::Attach {
+            epoch: record.get_epoch() + 1,
+            challenge: None,
+            spares_version_1_owner: false,
+            lifecycle: Lifecycle::Active,
+        };
+        for member in cluster.get_members(array) {
+            let message = Message { segment: record.segment, body: Body::Attach(attach) };
+            cluster.deliver(Envelope { from: writer, to: member, message });
+        }
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(*cluster.get_record(array), record);
+    }
+}
+
+#[test]
+fn a_retirement_is_permanent_and_survives_the_replacement_of_every_member() {
+    for has_cache in [true, false] {
+        let mut testbed = start_testbed(has_cache, 1, 0);
+        let result = testbed.run_signer(SOURCE, async |signer| {
+            signer.connection.change_lifecycle(RETIRED).await?;
+            Ok(signer.spend(0).await)
+        });
+        assert_eq!(result, Ok(Err(RETIRED_ERROR)));
+        let arrays = testbed.world.borrow().arrays[SOURCE].clone();
+        for (array, slot) in arrays.into_iter().flat_map(|array| (0..5).map(move |slot| (array, slot))) {
+            testbed.world.borrow_mut().cluster.restart_member(array, slot);
+            testbed.wait_until("the slot refills", |testbed| {
+                testbed.world.borrow().cluster.get_down_slots(array).is_empty()
+            });
+        }
+        assert_eq!(testbed.spend_all(SOURCE), Err(RETIRED_ERROR));
+        assert_refusal(
+            &mut testbed,
+            TARGET,
+            MigrationError::WrongLifecycle { side: Side::Source, lifecycle: RETIRED },
+        );
+    }
+}
+
+#[test]
+fn the_owner_of_a_retired_array_cannot_activate_it() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Activate);
+    testbed.kill(migration.process);
+    let cluster = &mut testbed.world.borrow_mut().cluster;
+    let record = cluster.get_record(0).clone();
+    for member in cluster.get_members(0) {
+        let message = Message { segment: record.segment, body: Body::ChangeLifecycle(Lifecycle::Active) };
+        cluster.deliver(Envelope { from: NodeId::from_key(record.owner.unwrap().key), to: member, message });
+    }
+    cluster.run_for(SETTLING_TIME);
+    assert_eq!(*cluster.get_record(0), record);
+    assert!(cluster.get_members(0).into_iter().all(|member| !cluster.get_status(member).is_sealed));
+}
+
+/// The signer would attach to a retired volume, or the retirement would commit after its writes.
+#[test]
+fn an_attach_that_shares_a_seal_with_a_retirement_cancels_it() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Retire);
+    let probes = testbed
+        .world
+        .borrow_mut()
+        .cluster
+        .hold_messages(|envelope| envelope.get_kind() == MessageKind::Probe);
+    let (_, result) = testbed.start_signer(SOURCE, super::testbed::spend_all);
+    testbed.run_for(Duration::from_millis(500));
+    testbed.world.borrow_mut().cluster.release(probes);
+    assert_eq!(testbed.wait_for_result(&result), Ok(()));
+    let result = testbed.wait_for_result(&migration.result);
+    assert!(matches!(result, Err(MigrationError::Interrupted { step: Step::Retire, .. })), "{result:?}");
+    testbed.run_for(SETTLING_TIME);
+    assert_eq!(testbed.get_lifecycles(SOURCE), [Lifecycle::Active; 3]);
+}
+
+/// A signer gives up for good when it is told that the volume is importing.
+#[test]
+fn a_member_that_missed_the_activation_does_not_turn_a_signer_away() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Activate);
+    let members = list_members(&testbed, TARGET, 1);
+    let (late_member, writers) = (members[4], testbed.world.borrow().writer_processes.clone());
+    let is_writer = move |node| writers.borrow().contains_key(&node);
+    testbed.world.borrow_mut().cluster.drop_messages(move |envelope| {
+        envelope.to == late_member
+            && (!is_writer(envelope.from) || envelope.get_kind() != MessageKind::Inquire)
+    });
+    testbed.wait_for_result(&migration.result).unwrap();
+    let rule = testbed
+        .world
+        .borrow_mut()
+        .cluster
+        .hold_messages(move |envelope| members[..4].contains(&envelope.from));
+    let (_, result) = testbed.start_signer(TARGET, super::testbed::spend_all);
+    testbed.run_for(Duration::from_millis(500));
+    assert_ne!(testbed.world.borrow().cluster.get_status(late_member).record.lifecycle, Lifecycle::Active);
+    testbed.world.borrow_mut().cluster.release(rule);
+    assert_eq!(testbed.wait_for_result(&result), Ok(()));
+}
+
+#[track_caller]
+fn assert_discard_is_explicit(testbed: &mut Testbed, expected_sectors: &[u64]) {
+    let result = testbed.migrate(TARGET);
+    let is_expected = matches!(&result, Err(MigrationError::UnreadableSectors { sectors, .. }) if sectors == expected_sectors);
+    assert!(is_expected, "{result:?}");
+    assert_eq!(testbed.get_lifecycles(SOURCE), [Lifecycle::Active; 3]);
+
+    let migration = testbed.start_migration(TARGET, expected_sectors);
+    testbed.wait_for_result(&migration.result).unwrap();
+    let discarded_sectors = expected_sectors.to_vec();
+    let result = testbed.run_signer(TARGET, async move |signer| {
+        for sector in 0..CAPACITY {
+            match discarded_sectors.contains(&sector) {
+                true => assert_eq!(signer.connection.read(sector).await?.content, SectorContent::Discarded),
+                false => signer.spend(sector).await?,
+            }
+        }
+        Ok(())
+    });
+    assert_eq!(result, Ok(()));
+    assert!(matches!(testbed.spend_all(SOURCE), Err(VolumeError::InvalidArgument(_))));
+}
+
+/// Leaves no line in the source's cache array, and no spare.
+fn write_back(testbed: &mut Testbed) {
+    let result = testbed.run_signer(SOURCE, async |signer| {
+        signer.connection.wait_for(|state| state.is_idle().then_some(())).await;
+        Ok(())
+    });
+    result.unwrap();
+    testbed.run_for(SETTLING_TIME);
+}
+
+#[test]
+fn a_corrupt_sector_is_named_and_stops_the_migration_until_it_is_given_up() {
+    let mut testbed = start_testbed(true, 1, 0);
+    write_back(&mut testbed);
+    let location = testbed.world.borrow().volumes[SOURCE].layout.locate_sector(2).unwrap();
+    let members = list_members(&testbed, SOURCE, location.home);
+    testbed.world.borrow_mut().cluster.declare_sector_lost(location.home, location.index.0);
+    for &member in &members[..2] {
+        testbed.world.borrow_mut().cluster.corrupt(member, location.index.0, Corruption::FlipBit(300));
+    }
+    assert_discard_is_explicit(&mut testbed, &[2]);
+}
+
+#[test]
+fn the_sectors_of_a_lost_home_are_named_and_stop_the_migration_until_they_are_given_up() {
+    let mut testbed = start_testbed(true, 1, 0);
+    write_back(&mut testbed);
+    list_members(&testbed, SOURCE, 1)
+        .into_iter()
+        .for_each(|member| testbed.world.borrow_mut().cluster.kill(member));
+    let layout = testbed.world.borrow().volumes[SOURCE].layout.clone();
+    let sectors: Vec<_> =
+        (0..CAPACITY).filter(|&sector| layout.locate_sector(sector).unwrap().home == 1).collect();
+    assert_discard_is_explicit(&mut testbed, &sectors);
+}
+
+/// Without a cache array, a home that the host merely hides could serve its sectors.
+#[test]
+fn a_home_that_is_hidden_from_the_retirement_keeps_the_target_inactive() {
+    let mut testbed = start_testbed(false, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Retire);
+    let members = list_members(&testbed, SOURCE, 1);
+    let rule = testbed.world.borrow_mut().cluster.isolate(&members);
+    let result = testbed.wait_for_result(&migration.result);
+    assert!(matches!(result, Err(MigrationError::Interrupted { step: Step::Retire, .. })), "{result:?}");
+    let result = testbed.migrate(TARGET);
+    assert!(
+        matches!(result, Err(MigrationError::Interrupted { step: Step::Probe(Side::Source), .. })),
+        "{result:?}"
+    );
+
+    // Now the host hides the retired home instead, and a signer spends from the other one.
+    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    let members = list_members(&testbed, SOURCE, 0);
+    let rule = testbed.world.borrow_mut().cluster.isolate(&members);
+    let layout = testbed.world.borrow().volumes[SOURCE].layout.clone();
+    let sector = (0..2).find(|&sector| layout.locate_sector(sector).unwrap().home == 1).unwrap();
+    testbed.run_signer(SOURCE, async move |signer| signer.spend(sector).await).unwrap();
+    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    assert_eq!(testbed.migrate(TARGET).unwrap().copied_count, 1);
+    testbed.assert_migrated(TARGET);
+}

@@ -1,0 +1,255 @@
+//! Runs asynchronous processes, migrations and signers alike, over the volumes of one simulated cluster.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use ramvault_harness::simulator::{Cluster, ClusterConfig, NodeId, RuleId};
+use ramvault_protocol::migration::VolumeDescription;
+use ramvault_protocol::volume::{
+    Operation, Outcome, VolumeError, VolumeLayout, VolumeState, VolumeStatus, compute_home_sector_count,
+};
+use ramvault_protocol::{ArrayId, Lifecycle, Timestamp, VolumeId};
+
+const LINE_COUNT: u32 = 4;
+/// The resolution of the processes' timers.
+const TICK: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug)]
+pub struct VolumeShape {
+    pub capacity: u64,
+    pub home_count: usize,
+    pub has_cache: bool,
+}
+
+pub type ProcessId = usize;
+type ResultSlot = Rc<RefCell<Option<Result<Outcome, VolumeError>>>>;
+
+struct Client {
+    process: ProcessId,
+    state: VolumeState<ResultSlot>,
+    writers: Vec<NodeId>,
+    is_open: bool,
+}
+
+pub struct World {
+    pub cluster: Cluster,
+    pub volumes: Vec<VolumeDescription>,
+    /// For each volume, its arrays' indexes in the cluster.
+    pub arrays: Vec<Vec<usize>>,
+    /// The process of each writer, shared with the network's rules.
+    pub writer_processes: Rc<RefCell<BTreeMap<NodeId, ProcessId>>>,
+    clients: Vec<Client>,
+    /// The client and array index of each writer.
+    routes: BTreeMap<NodeId, (usize, usize)>,
+}
+
+/// One process's access to the world.
+#[derive(Clone)]
+pub struct Process {
+    pub world: Rc<RefCell<World>>,
+    pub id: ProcessId,
+}
+
+/// A `VolumeState` with its writers. Dropping it disconnects them.
+pub struct Connection {
+    process: Process,
+    client: usize,
+}
+
+pub struct Executor {
+    pub world: Rc<RefCell<World>>,
+    futures: Vec<Option<Pin<Box<dyn Future<Output = ()>>>>>,
+    paused_processes: Rc<RefCell<BTreeSet<ProcessId>>>,
+    next_tick: Timestamp,
+}
+
+impl World {
+    pub fn get_lifecycles(&self, volume: usize) -> Vec<Lifecycle> {
+        self.arrays[volume].iter().map(|&array| self.cluster.get_record(array).lifecycle).collect()
+    }
+
+    /// Carries events to the clients and commands to the writers. Returns whether there was an event.
+    fn exchange_messages(&mut self) -> bool {
+        let (now, mut has_event) = (self.cluster.get_time(), false);
+        while let Some((writer, event)) = self.cluster.poll_event() {
+            let (client, array) = self.routes[&writer];
+            self.clients[client].state.handle_event(now, array, event);
+            has_event = true;
+        }
+        for client in self.clients.iter_mut().filter(|client| client.is_open) {
+            while let Some((array, command)) = client.state.poll_command() {
+                self.cluster.submit(client.writers[array], command);
+            }
+            while let Some(completion) = client.state.poll_completion() {
+                completion.context.replace(Some(completion.result));
+            }
+        }
+        has_event
+    }
+}
+
+impl Process {
+    /// Connects the state that `create_state` returns to new writers of the volume's arrays.
+    pub fn connect(
+        &self,
+        volume: usize,
+        create_state: impl FnOnce(VolumeLayout, Timestamp) -> VolumeState<ResultSlot>,
+    ) -> Connection {
+        let world = &mut *self.world.borrow_mut();
+        let client = world.clients.len();
+        let writers: Vec<_> =
+            world.arrays[volume].iter().map(|&array| world.cluster.start_writer(array)).collect();
+        for (array, &writer) in writers.iter().enumerate() {
+            world.routes.insert(writer, (client, array));
+            world.writer_processes.borrow_mut().insert(writer, self.id);
+        }
+        let state = create_state(world.volumes[volume].layout.clone(), world.cluster.get_time());
+        world.clients.push(Client { process: self.id, state, writers, is_open: true });
+        Connection { process: self.clone(), client }
+    }
+
+    pub async fn wait_for<T>(&self, get_value: impl Fn(&World) -> Option<T>) -> T {
+        std::future::poll_fn(|_| get_value(&self.world.borrow()).map_or(Poll::Pending, Poll::Ready)).await
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        let end = self.world.borrow().cluster.get_time() + duration;
+        self.wait_for(|world| (world.cluster.get_time() >= end).then_some(())).await;
+    }
+}
+
+impl Connection {
+    pub async fn wait_for<T>(&self, get_value: impl Fn(&VolumeState<ResultSlot>) -> Option<T>) -> T {
+        self.process.wait_for(|world| get_value(&world.clients[self.client].state)).await
+    }
+
+    pub async fn wait_until_serving(self) -> Result<Self, VolumeError> {
+        let result = self.wait_for(|state| match state.get_status() {
+            VolumeStatus::Serving { .. } => Some(Ok(())),
+            VolumeStatus::Failed(error) => Some(Err(error.clone())),
+            _ => None,
+        });
+        result.await.map(|()| self)
+    }
+
+    pub fn submit(&self, operation: Operation) -> impl Future<Output = Result<Outcome, VolumeError>> + use<> {
+        let (world, slot) = (&mut *self.process.world.borrow_mut(), ResultSlot::default());
+        world.clients[self.client].state.submit(world.cluster.get_time(), operation, slot.clone());
+        std::future::poll_fn(move |_| slot.take().map_or(Poll::Pending, Poll::Ready))
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            let world = &mut *self.process.world.borrow_mut();
+            world.clients[self.client].is_open = false;
+            world.clients[self.client].writers.iter().for_each(|&writer| world.cluster.kill(writer));
+        }
+    }
+}
+
+impl Executor {
+    pub fn new(config: ClusterConfig, shapes: &[VolumeShape]) -> Self {
+        let body_bytes = config.geometry.body_bytes();
+        let mut cluster = Cluster::new(ClusterConfig { sector_counts: Vec::new(), ..config });
+        let (mut volumes, mut arrays) = (Vec::new(), Vec::new());
+        for (index, &VolumeShape { capacity, home_count, has_cache }) in (0..).zip(shapes) {
+            let line_count = has_cache.then_some(LINE_COUNT);
+            let layout =
+                VolumeLayout::new(capacity, home_count, line_count, body_bytes, [index; 16]).unwrap();
+            volumes.push(VolumeDescription { id: VolumeId(ArrayId([index; 32])), layout });
+            let home_sector_count = compute_home_sector_count(capacity, home_count).unwrap();
+            let sector_counts = std::iter::repeat_n(home_sector_count, home_count).chain(line_count);
+            arrays.push(sector_counts.map(|sector_count| cluster.create_array(sector_count)).collect());
+        }
+        // A signer then attaches whichever arrays the host lets it reach.
+        cluster.iter_nodes().for_each(|member| cluster.set_owner_connected(member, false));
+        let world = World {
+            cluster,
+            volumes,
+            arrays,
+            writer_processes: Rc::default(),
+            clients: Vec::new(),
+            routes: BTreeMap::new(),
+        };
+        Self {
+            world: Rc::new(RefCell::new(world)),
+            futures: Vec::new(),
+            paused_processes: Rc::default(),
+            next_tick: Timestamp::ZERO,
+        }
+    }
+
+    /// Returns the process, and where its result will be.
+    pub fn spawn<T: 'static>(
+        &mut self,
+        run_process: impl AsyncFnOnce(Process) -> T + 'static,
+    ) -> (ProcessId, Rc<RefCell<Option<T>>>) {
+        let (id, result) = (self.futures.len(), Rc::new(RefCell::new(None)));
+        let (process, slot) = (Process { world: self.world.clone(), id }, result.clone());
+        self.futures.push(Some(Box::pin(async move {
+            let value = run_process(process).await;
+            slot.replace(Some(value));
+        })));
+        self.next_tick = Timestamp::ZERO;
+        (id, result)
+    }
+
+    /// Messages that the process has sent stay in flight.
+    pub fn kill(&mut self, process: ProcessId) {
+        self.futures[process] = None;
+    }
+
+    /// Holds the messages from and to the process, and stops its timers.
+    pub fn pause(&mut self, process: ProcessId) -> RuleId {
+        let owners = self.world.borrow().writer_processes.clone();
+        let rule = self.world.borrow_mut().cluster.hold_messages(move |envelope| {
+            [envelope.from, envelope.to].iter().any(|node| owners.borrow().get(node) == Some(&process))
+        });
+        self.paused_processes.borrow_mut().insert(process);
+        self.set_clocks_frozen(process, true);
+        rule
+    }
+
+    pub fn resume(&mut self, process: ProcessId, rule: RuleId) {
+        self.set_clocks_frozen(process, false);
+        self.paused_processes.borrow_mut().remove(&process);
+        self.world.borrow_mut().cluster.release(rule);
+    }
+
+    fn set_clocks_frozen(&mut self, process: ProcessId, is_frozen: bool) {
+        let world = &mut *self.world.borrow_mut();
+        for client in world.clients.iter().filter(|client| client.process == process) {
+            client.writers.iter().for_each(|&writer| world.cluster.set_clock_frozen(writer, is_frozen));
+        }
+    }
+
+    /// Delivers one message or fires one timer, and lets the processes react.
+    pub fn run_step(&mut self) {
+        let mut world = self.world.borrow_mut();
+        let is_tick = !world.cluster.run_step(self.next_tick);
+        let now = world.cluster.get_time();
+        let is_running = |process: ProcessId| !self.paused_processes.borrow().contains(&process);
+        if is_tick {
+            self.next_tick = now + TICK;
+            let clients =
+                world.clients.iter_mut().filter(|client| client.is_open && is_running(client.process));
+            clients.for_each(|client| client.state.handle_timeout(now));
+        }
+        let has_event = world.exchange_messages();
+        drop(world);
+        if is_tick || has_event {
+            for (_, slot) in self.futures.iter_mut().enumerate().filter(|(process, _)| is_running(*process)) {
+                slot.take_if(|future| {
+                    future.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready()
+                });
+            }
+            self.world.borrow_mut().exchange_messages();
+        }
+    }
+}

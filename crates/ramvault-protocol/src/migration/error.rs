@@ -1,0 +1,65 @@
+//! Why a migration stopped.
+
+use std::fmt;
+
+use super::Step;
+use crate::volume::ArrayName;
+use crate::{Epoch, Lifecycle, SlotSet};
+
+/// A message names at most this many sectors. The error's field has all of them.
+const MAX_NAMED_SECTORS: usize = 20;
+
+/// One of a migration's two volumes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// The volume that is copied and retired.
+    Source,
+    /// The volume that receives the copy.
+    Target,
+}
+
+impl fmt::Display for Side {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if *self == Self::Source { "source" } else { "target" })
+    }
+}
+
+/// `E` is the error of a call on a volume.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MigrationError<E> {
+    #[error("the source and the target are the same volume")]
+    SameVolume,
+    #[error("the target has {actual} sectors, expected at least the source's {expected}")]
+    TargetTooSmall { expected: u64, actual: u64 },
+    #[error("the target is not empty: it has been written to; create a new volume")]
+    TargetNotEmpty,
+    #[error("sector {sector} cannot be discarded: the source has {capacity} sectors")]
+    SectorOutOfRange { sector: u64, capacity: u64 },
+    #[error("the {side} is {lifecycle}")]
+    WrongLifecycle { side: Side, lifecycle: Lifecycle },
+    #[error(
+        "slots {:?} of {array} of the {side} speak only protocol version 1, which cannot express a \
+         migration; upgrade the {side} first",
+        Vec::from_iter(slots.iter().map(|slot| slot.0))
+    )]
+    OutdatedMembers { side: Side, array: ArrayName, slots: SlotSet },
+    #[error("epoch {epoch} leaves no epoch for the target's signer")]
+    EpochExhausted { epoch: Epoch },
+    #[error("the source cannot read {}: {cause}", format_sectors(sectors))]
+    UnreadableSectors { sectors: Vec<u64>, cause: E },
+    /// An interrupted migration discarded them, or the target has lost a write.
+    #[error("the target still differs from the source in {}", format_sectors(sectors))]
+    DifferentSectors { sectors: Vec<u64> },
+    /// Another call continues.
+    #[error("{step} failed: {cause}")]
+    Interrupted { step: Step, cause: E },
+}
+
+fn format_sectors(sectors: &[u64]) -> String {
+    let named: Vec<_> = sectors.iter().take(MAX_NAMED_SECTORS).map(u64::to_string).collect();
+    let noun = if sectors.len() == 1 { "sector" } else { "sectors" };
+    match sectors.len() - named.len() {
+        0 => format!("{noun} {}", named.join(", ")),
+        other_count => format!("{noun} {} and {other_count} more", named.join(", ")),
+    }
+}

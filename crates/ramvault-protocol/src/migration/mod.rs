@@ -1,0 +1,120 @@
+//! Copies a volume into an empty one and retires it, so that both never serve (`docs/volume.md`).
+//!
+//! A migration keeps no state outside the two volumes, so a new one continues after a crash. Its
+//! safety rests on three rules, and on no probe or timeout:
+//!
+//! 1. The target is `Importing` before the first sector is written to it.
+//! 2. The attachment that read the copy retires the source. Any later attach makes that fail.
+//! 3. The attachment that verified the copy activates the target, after rule 2 has succeeded.
+
+mod copy;
+mod error;
+mod interface;
+mod plan;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use self::copy::{Comparison, Source};
+pub use self::error::{MigrationError, Side};
+pub use self::interface::{Attachment, Environment, Step};
+use self::plan::Plan;
+use crate::volume::{AttachCondition, VolumeLayout};
+use crate::{Lifecycle, VolumeId};
+
+/// The public description of the source or the target.
+#[derive(Clone, Debug)]
+pub struct VolumeDescription {
+    pub id: VolumeId,
+    pub layout: VolumeLayout,
+}
+
+#[derive(Clone, Debug)]
+pub struct Migration {
+    pub source: VolumeDescription,
+    pub target: VolumeDescription,
+    /// These become tombstones, and are not read from the source.
+    pub discarded_sectors: BTreeSet<u64>,
+    /// The most sectors that are being read, and also the most that are being written.
+    pub window: usize,
+    /// The pause before sectors that failed are tried again.
+    pub retry_delay: Duration,
+}
+
+/// What one call did. The counts are 0 if an earlier call had activated the target.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MigrationReport {
+    /// Verified sectors with data.
+    pub written_count: u64,
+    /// Verified tombstones.
+    pub discarded_count: u64,
+    /// Sectors that neither volume has ever written.
+    pub unwritten_count: u64,
+    /// The writes of this call, which skips what an interrupted one has copied.
+    pub copied_count: u64,
+    /// Whether an earlier call had activated the target.
+    pub was_complete: bool,
+}
+
+type Result<T, E> = std::result::Result<T, MigrationError<<E as Environment>::Error>>;
+
+impl Migration {
+    /// Returns once the source is retired and the target is active. The caller may drop the future at any point.
+    pub async fn run<E: Environment>(&self, environment: &E) -> Result<MigrationReport, E> {
+        match self.create_plan(environment).await? {
+            Plan::Copy { source, target } => return self.copy_and_switch(environment, source, target).await,
+            Plan::ActivateHomes { target } => {
+                let target = attach(environment, Side::Target, target).await?;
+                change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active).await?;
+            }
+            Plan::Complete => {}
+        }
+        Ok(MigrationReport { was_complete: true, ..MigrationReport::default() })
+    }
+
+    async fn copy_and_switch<E: Environment>(
+        &self,
+        environment: &E,
+        source_condition: AttachCondition,
+        target_condition: AttachCondition,
+    ) -> Result<MigrationReport, E> {
+        // The target comes first, so that its refusal fences no signer of the source.
+        let may_have_served = target_condition.lifecycles.contains(&Lifecycle::Active);
+        let target = attach(environment, Side::Target, target_condition).await?;
+        if may_have_served {
+            Comparison::new(self, environment, None, &target).run().await?;
+        }
+        let importing = Lifecycle::Importing { source: self.source.id };
+        change_lifecycle(environment, &target, Step::BeginImport, importing).await?;
+
+        let epoch = source_condition.epoch;
+        let source = attach(environment, Side::Source, source_condition).await?;
+        let reader = Source { attachment: &source, epoch };
+        let report = Comparison::new(self, environment, Some(reader), &target).run().await?;
+
+        let retired = Lifecycle::Retired { successor: Some(self.target.id) };
+        change_lifecycle(environment, &source, Step::Retire, retired).await?;
+        change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active).await?;
+        Ok(report)
+    }
+}
+
+async fn attach<E: Environment>(
+    environment: &E,
+    side: Side,
+    condition: AttachCondition,
+) -> Result<E::Attachment, E> {
+    let step = Step::Attach(side);
+    environment.report_progress(step, 0, 1);
+    environment.attach(side, condition).await.map_err(|cause| MigrationError::Interrupted { step, cause })
+}
+
+async fn change_lifecycle<E: Environment>(
+    environment: &E,
+    attachment: &E::Attachment,
+    step: Step,
+    lifecycle: Lifecycle,
+) -> Result<(), E> {
+    environment.report_progress(step, 0, 1);
+    attachment.change_lifecycle(lifecycle).await.map_err(|cause| MigrationError::Interrupted { step, cause })
+}

@@ -1,0 +1,148 @@
+//! Refuses what it can without fencing, and finds where an interrupted migration stopped.
+//!
+//! Each attach is conditional on the epoch and the lifecycles that were probed here, so a stale plan
+//! fails instead of fencing a later migration or the target's signer.
+
+use super::{Environment, Migration, MigrationError, Result, Side, Step, VolumeDescription};
+use crate::volume::{ArraySurvey, AttachCondition};
+use crate::{Epoch, Lifecycle};
+
+pub(super) enum Plan {
+    Copy {
+        source: AttachCondition,
+        target: AttachCondition,
+    },
+    /// The target's leading array is active, so a signer may have written, and nothing may be copied.
+    ActivateHomes {
+        target: AttachCondition,
+    },
+    Complete,
+}
+
+/// The arrays that answered, by index.
+struct Survey<E> {
+    arrays: Vec<Option<ArraySurvey>>,
+    leading_lifecycle: Lifecycle,
+    /// Why the first of the other arrays did not.
+    failure: Option<E>,
+}
+
+impl<E> Survey<E> {
+    fn iter_arrays(&self) -> impl Iterator<Item = &ArraySurvey> {
+        self.arrays.iter().flatten()
+    }
+
+    fn create_condition(&self, epoch: Epoch) -> AttachCondition {
+        let get_lifecycle =
+            |array: &Option<ArraySurvey>| array.map_or(Lifecycle::Active, |array| array.lifecycle);
+        AttachCondition { epoch, lifecycles: self.arrays.iter().map(get_lifecycle).collect() }
+    }
+
+    fn check_lifecycles(
+        &self,
+        side: Side,
+        expected: Lifecycle,
+    ) -> std::result::Result<(), MigrationError<E>> {
+        let mut lifecycles = self.iter_arrays().map(|array| array.lifecycle);
+        match lifecycles.find(|lifecycle| ![Lifecycle::Active, expected].contains(lifecycle)) {
+            Some(lifecycle) => Err(MigrationError::WrongLifecycle { side, lifecycle }),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Migration {
+    pub(super) async fn create_plan<E: Environment>(&self, environment: &E) -> Result<Plan, E> {
+        self.check_arguments()?;
+        // In this order, a retired source proves that the target's probe sees the import or its end.
+        let mut source = probe_volume(environment, Side::Source, &self.source).await?;
+        source.check_lifecycles(Side::Source, Lifecycle::Retired { successor: Some(self.target.id) })?;
+        let mut target = probe_volume(environment, Side::Target, &self.target).await?;
+        if let Some(cause) = target.failure.take() {
+            return Err(MigrationError::Interrupted { step: Step::Probe(Side::Target), cause });
+        }
+
+        let arrays = source.iter_arrays().chain(target.iter_arrays());
+        let epoch = arrays.map(|array| array.epoch).max().unwrap_or(0);
+        // The source's reader, the importer and the target's first signer each need one.
+        if epoch.checked_add(3).is_none() {
+            return Err(MigrationError::EpochExhausted { epoch });
+        }
+        let (source_epoch, target_epoch) = (epoch + 1, epoch + 2);
+
+        let importing = Lifecycle::Importing { source: self.source.id };
+        if source.leading_lifecycle.is_retired() && target.leading_lifecycle != importing {
+            let has_importing_home = target.iter_arrays().any(|array| array.lifecycle == importing);
+            return Ok(match has_importing_home && target.leading_lifecycle == Lifecycle::Active {
+                true => Plan::ActivateHomes { target: target.create_condition(epoch + 1) },
+                false => Plan::Complete,
+            });
+        }
+        target.check_lifecycles(Side::Target, importing)?;
+        if target.iter_arrays().any(|array| array.lifecycle == Lifecycle::Active && array.has_committed_entry)
+        {
+            return Err(MigrationError::TargetNotEmpty);
+        }
+        self.check_source_homes(&mut source)?;
+        Ok(Plan::Copy {
+            source: source.create_condition(source_epoch),
+            target: target.create_condition(target_epoch),
+        })
+    }
+
+    fn check_arguments<E>(&self) -> std::result::Result<(), MigrationError<E>> {
+        let (capacity, target_capacity) = (self.source.layout.capacity(), self.target.layout.capacity());
+        if self.source.id == self.target.id {
+            return Err(MigrationError::SameVolume);
+        }
+        if target_capacity < capacity {
+            return Err(MigrationError::TargetTooSmall { expected: capacity, actual: target_capacity });
+        }
+        match self.discarded_sectors.range(capacity..).next() {
+            Some(&sector) => Err(MigrationError::SectorOutOfRange { sector, capacity }),
+            None => Ok(()),
+        }
+    }
+
+    /// A home may be missing only if all its sectors are discarded and a cache array can retire it.
+    fn check_source_homes<E>(&self, source: &mut Survey<E>) -> std::result::Result<(), MigrationError<E>> {
+        let Some(cause) = source.failure.take() else { return Ok(()) };
+        let layout = &self.source.layout;
+        if layout.cache_array().is_none() {
+            return Err(MigrationError::Interrupted { step: Step::Probe(Side::Source), cause });
+        }
+        let is_unreadable = |sector: &u64| {
+            layout.locate_sector(*sector).is_some_and(|location| source.arrays[location.home].is_none())
+                && !self.discarded_sectors.contains(sector)
+        };
+        let sectors: Vec<_> = (0..layout.capacity()).filter(is_unreadable).collect();
+        if sectors.is_empty() { Ok(()) } else { Err(MigrationError::UnreadableSectors { sectors, cause }) }
+    }
+}
+
+/// Fails unless the leading array answers.
+async fn probe_volume<E: Environment>(
+    environment: &E,
+    side: Side,
+    volume: &VolumeDescription,
+) -> Result<Survey<E::Error>, E> {
+    let step = Step::Probe(side);
+    environment.report_progress(step, 0, 1);
+    let create_error = |cause| MigrationError::Interrupted { step, cause };
+    let mut survey = Survey { arrays: Vec::new(), leading_lifecycle: Lifecycle::Active, failure: None };
+    for (index, result) in environment.probe(side).await.map_err(create_error)?.into_iter().enumerate() {
+        survey.arrays.push(result.as_ref().ok().copied());
+        let is_leading = index == volume.layout.get_leading_array();
+        match result {
+            Ok(ArraySurvey { version_1_slots: slots, .. }) if !slots.is_empty() => {
+                let array = volume.layout.get_array_name(index);
+                return Err(MigrationError::OutdatedMembers { side, array, slots });
+            }
+            Ok(array) if is_leading => survey.leading_lifecycle = array.lifecycle,
+            Ok(_) => {}
+            Err(cause) if is_leading => return Err(create_error(cause)),
+            Err(cause) => survey.failure = survey.failure.or(Some(cause)),
+        }
+    }
+    Ok(survey)
+}

@@ -1,0 +1,136 @@
+//! Attaches for a migration, and changes the lifecycle of every array.
+//!
+//! Without a cache array a signer can attach some homes alone, so each home must refuse by itself.
+
+use std::collections::BTreeSet;
+
+use super::{
+    InvalidArgument, Outcome, Overload, UnknownCause, VolumeConfig, VolumeError, VolumeLayout, VolumeState,
+    VolumeStatus,
+};
+use crate::{ArrayCommand, Epoch, Lifecycle, Timestamp};
+
+/// Makes an attach fail, instead of fence, if the volume has changed since a survey.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AttachCondition {
+    /// The only epoch that the writer asks for.
+    pub epoch: Epoch,
+    /// The lifecycle that each array must have.
+    pub lifecycles: Vec<Lifecycle>,
+}
+
+impl AttachCondition {
+    pub(super) fn create_command(&self, array: usize) -> ArrayCommand {
+        ArrayCommand::AttachInLifecycle { epoch: self.epoch, lifecycle: self.lifecycles[array] }
+    }
+}
+
+/// It continues after its caller's timeout, because an array may still commit it.
+pub(super) struct LifecycleChange<C> {
+    lifecycle: Lifecycle,
+    remaining_arrays: BTreeSet<usize>,
+    caller: Option<(C, Timestamp)>,
+}
+
+impl<C> VolumeState<C> {
+    /// Starts an attach that always begins with the leading array, so that it orders all migrations.
+    pub fn with_condition(
+        layout: VolumeLayout,
+        config: VolumeConfig,
+        condition: AttachCondition,
+        now: Timestamp,
+    ) -> Self {
+        let array = layout.get_leading_array();
+        let mut state = Self::new(layout, config, now);
+        state.commands = [(array, condition.create_command(array))].into();
+        (state.attach.first_array, state.attach.condition) = (Some(array), Some(condition));
+        state
+    }
+
+    /// Each array commits the change only while this writer owns it, and the one that attached first goes first.
+    pub(super) fn start_lifecycle_change(&mut self, lifecycle: Lifecycle, context: C) {
+        if let Err(error) = self.check_lifecycle_change(lifecycle) {
+            return self.push_completion(context, Err(error));
+        }
+        if self.lifecycle_change.is_none() {
+            self.commands.push_back((self.get_first_array(), ArrayCommand::ChangeLifecycle(lifecycle)));
+        }
+        let remaining_arrays = (0..self.layout.array_count()).collect();
+        let change = self.lifecycle_change.get_or_insert(LifecycleChange {
+            lifecycle,
+            remaining_arrays,
+            caller: None,
+        });
+        change.caller = Some((context, self.now.saturating_add(self.config.operation_timeout)));
+    }
+
+    fn get_first_array(&self) -> usize {
+        self.attach.first_array.unwrap_or(self.layout.get_leading_array())
+    }
+
+    fn check_lifecycle_change(&self, lifecycle: Lifecycle) -> Result<(), VolumeError> {
+        if let VolumeStatus::Failed(error) = &self.status {
+            return Err(error.clone());
+        }
+        if let Some(change) = &self.lifecycle_change {
+            let is_repetition = change.lifecycle == lifecycle && change.caller.is_none();
+            return is_repetition.then_some(()).ok_or(VolumeError::Overloaded(Overload::LifecycleChange));
+        }
+        match self.arrays.iter().position(|array| !array.members.version_1.is_empty()) {
+            Some(index) => {
+                let (array, slots) =
+                    (self.layout.get_array_name(index), self.arrays[index].members.version_1);
+                Err(InvalidArgument::OutdatedMembers { array, slots }.into())
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn handle_lifecycle_changed(&mut self, array: usize) {
+        let is_first = array == self.get_first_array();
+        let Some(change) = &mut self.lifecycle_change else { return };
+        // An active home of an importing volume could serve writes that a repeated copy would replace.
+        if change.remaining_arrays.remove(&array) && is_first {
+            let command = ArrayCommand::ChangeLifecycle(change.lifecycle);
+            self.commands.extend(change.remaining_arrays.iter().map(|&home| (home, command.clone())));
+        }
+        if change.remaining_arrays.is_empty() {
+            self.finish_lifecycle_change();
+        }
+    }
+
+    fn finish_lifecycle_change(&mut self) {
+        self.complete_lifecycle_call(Ok(Outcome::LifecycleChanged));
+        if let Some(LifecycleChange { lifecycle, .. }) = self.lifecycle_change.take()
+            && lifecycle.is_retired()
+        {
+            self.fail_volume(InvalidArgument::InactiveVolume { lifecycle }.into());
+        }
+    }
+
+    pub(super) fn get_lifecycle_deadline(&self) -> Option<Timestamp> {
+        Some(self.lifecycle_change.as_ref()?.caller.as_ref()?.1)
+    }
+
+    pub(super) fn expire_lifecycle_change(&mut self) {
+        let Some(change) = &self.lifecycle_change else { return };
+        if self.get_lifecycle_deadline().is_none_or(|deadline| self.now < deadline) {
+            return;
+        }
+        let first_array = self.get_first_array();
+        let array = change.remaining_arrays.get(&first_array).or(change.remaining_arrays.first());
+        let array = *array.expect("a change without remaining arrays has finished");
+        // No signer attaches or confirms without the cache array, so a lost home need not retire.
+        if change.lifecycle.is_retired() && self.layout.cache_array().is_some_and(|cache| cache != array) {
+            return self.finish_lifecycle_change();
+        }
+        let cause = self.get_reported_cause(array).unwrap_or_else(|| self.describe_timeout(array));
+        self.complete_lifecycle_call(Err(VolumeError::OutcomeUnknown(UnknownCause::Timeout(cause))));
+    }
+
+    pub(super) fn complete_lifecycle_call(&mut self, result: Result<Outcome, VolumeError>) {
+        if let Some((context, _)) = self.lifecycle_change.as_mut().and_then(|change| change.caller.take()) {
+            self.push_completion(context, result);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Collects the state of every array for a migration. It fences nobody.
+
+use std::time::Duration;
+
+use super::attach::Purpose;
+use super::{UnavailableCause, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus};
+use crate::{Epoch, Lifecycle, SlotSet, Timestamp};
+
+/// How long the members beyond a read quorum get to answer, and so to show their protocol version.
+/// An array that seems out of service gets as long to prove otherwise.
+const GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+/// One array, as a read quorum reported it. It may have changed since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ArraySurvey {
+    pub epoch: Epoch,
+    pub lifecycle: Lifecycle,
+    pub has_committed_entry: bool,
+    /// The members that speak only protocol version 1, which has no lifecycle.
+    pub version_1_slots: SlotSet,
+}
+
+impl<C> VolumeState<C> {
+    /// Ends as `VolumeStatus::Surveyed`, within `attach_timeout`.
+    pub fn new_survey(layout: VolumeLayout, config: VolumeConfig, now: Timestamp) -> Self {
+        let mut state = Self::new_probe(layout, config, now);
+        state.attach.purpose = Purpose::Survey;
+        state
+    }
+
+    fn survey_array(&self, array: usize) -> Result<ArraySurvey, UnavailableCause> {
+        let state = &self.arrays[array];
+        let probe = state
+            .probe
+            .filter(|probe| probe.is_reachable)
+            .ok_or_else(|| self.explain_unavailability(array))?;
+        Ok(ArraySurvey {
+            epoch: probe.epoch,
+            lifecycle: probe.lifecycle,
+            has_committed_entry: probe.has_committed_entry,
+            version_1_slots: state.members.version_1,
+        })
+    }
+
+    pub(super) fn finish_survey_if_complete(&mut self) {
+        if self.attach.purpose != Purpose::Survey || self.status != VolumeStatus::Attaching {
+            return;
+        }
+        let mut arrays = 0..self.arrays.len();
+        if arrays.clone().all(|array| self.is_reachable(array) || self.is_out_of_service(array)) {
+            let is_complete = arrays.all(|array| {
+                let members = self.arrays[array].members;
+                self.is_reachable(array) && members.get_unreachable_slots().is_empty()
+            });
+            let delay = if is_complete { Duration::ZERO } else { GRACE_PERIOD };
+            self.attach.deadline = self.attach.deadline.min(self.now.saturating_add(delay));
+        }
+        if self.now >= self.attach.deadline {
+            self.status = VolumeStatus::Surveyed(
+                (0..self.arrays.len()).map(|array| self.survey_array(array)).collect(),
+            );
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Runs the protocol's migration on real volumes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ramvault_protocol::Lifecycle;
+use ramvault_protocol::migration::{self, Environment, Migration, Side, VolumeDescription};
+use ramvault_protocol::volume::{
+    ArraySurvey, AttachCondition, Body, Operation as VolumeOperation, SectorValue, SectorWrite, VolumeError,
+    VolumeState, VolumeStatus,
+};
+
+use crate::operation::{extract_sector, extract_version};
+use crate::{
+    Addresses, Credential, Error, MigrationReport, MigrationStep, Operation, Options, Volume, WriteRouting,
+    block_on, volume,
+};
+
+/// Gives each of 64 homes one full read request. Reads and writes together stay within `max_open_operations`.
+const WINDOW: usize = 8192;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A whole window waits in the queues, so an operation takes much longer than a signer's.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Why [`migrate_volume`] stopped.
+pub type MigrationError = migration::MigrationError<Error>;
+
+/// The arguments of [`migrate_volume`].
+pub struct MigrationSpec<'a> {
+    /// The volume to copy and retire.
+    pub source: (&'a Credential, &'a Addresses),
+    /// A volume that was never written, with at least the source's capacity.
+    pub target: (&'a Credential, &'a Addresses),
+    /// These become tombstones in the target. Any other sector that cannot be read stops the migration.
+    pub discarded_sectors: BTreeSet<u64>,
+    /// How long each probe and each attach may take.
+    pub attach_timeout: Duration,
+    /// Receives the current step, and its completed and total counts.
+    pub report_progress: &'a dyn Fn(MigrationStep, u64, u64),
+}
+
+/// Copies every sector, verifies the copy, retires the source and activates the target. It blocks, and it
+/// fences the source's signer.
+///
+/// At no time can both volumes serve. After an error or a crash, the same call continues.
+///
+/// ```
+/// use ramvault::{MigrationSpec, SectorState, Volume, block_on, migrate_volume, testing::TestVolume};
+///
+/// let (old, new) = (TestVolume::start(100), TestVolume::start(200));
+/// old.attach().discard(7).wait()?;
+/// migrate_volume(&MigrationSpec {
+///     source: (&old.credential, &old.addresses),
+///     target: (&new.credential, &new.addresses),
+///     discarded_sectors: Default::default(),
+///     attach_timeout: std::time::Duration::from_secs(60),
+///     report_progress: &|_, _, _| (),
+/// })?;
+/// assert_eq!(new.attach().read(7).wait()?.state(), SectorState::Discarded);
+/// assert!(!block_on(Volume::attach(&old.credential, &old.addresses)).unwrap_err().is_retryable());
+/// # Ok::<(), Box<dyn std::error::Error>>(())
+/// ```
+pub fn migrate_volume(spec: &MigrationSpec<'_>) -> Result<MigrationReport, MigrationError> {
+    let describe_volume = |credential: &Credential| VolumeDescription {
+        id: credential.compute_volume_id(),
+        layout: credential.create_layout(),
+    };
+    let migration = Migration {
+        source: describe_volume(spec.source.0),
+        target: describe_volume(spec.target.0),
+        discarded_sectors: spec.discarded_sectors.clone(),
+        window: WINDOW,
+        retry_delay: RETRY_DELAY,
+    };
+    block_on(migration.run(&Volumes(spec)))
+}
+
+struct Volumes<'a>(&'a MigrationSpec<'a>);
+
+struct Attachment(Volume);
+
+impl Volumes<'_> {
+    fn get_volume(&self, side: Side) -> (&Credential, &Addresses) {
+        if side == Side::Source { self.0.source } else { self.0.target }
+    }
+
+    fn create_options(&self) -> Options {
+        Options {
+            attach_timeout: self.0.attach_timeout,
+            operation_timeout: OPERATION_TIMEOUT,
+            max_open_operations: 4 * WINDOW,
+            read_cache_sectors: 0,
+            write_routing: WriteRouting::AlwaysDirect,
+            polling: false,
+            sender_thread_count: 0,
+            ..Options::default()
+        }
+    }
+}
+
+impl Environment for Volumes<'_> {
+    type Error = Error;
+    type Attachment = Attachment;
+
+    async fn probe(&self, side: Side) -> Result<Vec<Result<ArraySurvey, Error>>, Error> {
+        let (credential, addresses) = self.get_volume(side);
+        let options = self.create_options();
+        match volume::Attachment::start(credential, addresses, &options, VolumeState::new_survey).await? {
+            (_, VolumeStatus::Surveyed(arrays)) => {
+                Ok(arrays.into_iter().map(|array| Ok(array.map_err(VolumeError::Unavailable)?)).collect())
+            }
+            (_, status) => unreachable!("a survey ended as {status:?}"),
+        }
+    }
+
+    async fn attach(&self, side: Side, condition: AttachCondition) -> Result<Attachment, Error> {
+        let (credential, addresses) = self.get_volume(side);
+        let create_state = |layout, config, now| VolumeState::with_condition(layout, config, condition, now);
+        Volume::attach_with_state(credential, addresses, &self.create_options(), create_state)
+            .await
+            .map(Attachment)
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        std::thread::sleep(duration);
+    }
+
+    fn report_progress(&self, step: MigrationStep, completed_count: u64, total_count: u64) {
+        (self.0.report_progress)(step, completed_count, total_count);
+    }
+
+    fn is_permanent(error: &Error) -> bool {
+        error.is_fenced() || matches!(error, Error::InvalidArgument(_) | Error::Closed | Error::System(_))
+    }
+}
+
+impl migration::Attachment for Attachment {
+    type Error = Error;
+
+    fn read(&self, sector: u64) -> impl Future<Output = Result<SectorValue, Error>> {
+        let receiver = self.0.get_driver().submit(Ok(VolumeOperation::Read { sector }));
+        Operation::new(receiver, |outcome| Some(extract_sector(outcome)?.0))
+    }
+
+    fn write(&self, sector: u64, body: Option<Body>) -> impl Future<Output = Result<(), Error>> {
+        let write = VolumeOperation::Write(SectorWrite { sector, body, expected_version: None });
+        Operation::new(self.0.get_driver().submit(Ok(write)), |outcome| extract_version(outcome).map(drop))
+    }
+
+    fn change_lifecycle(&self, lifecycle: Lifecycle) -> impl Future<Output = Result<(), Error>> {
+        self.0.change_lifecycle(lifecycle)
+    }
+}
