@@ -32,6 +32,7 @@ impl Adversary {
             }
         }
         for array in 0..cluster.get_array_count() {
+            route_to_listed_clones(cluster, array);
             for slot in cluster.get_down_slots(array).iter().map(Slot::index) {
                 let is_outage = |(_, expiry): &(_, Expiry)| matches!(*expiry, Expiry::Outage(a, s) if (a, s) == (array, slot));
                 if !self.expiries.iter().any(is_outage) {
@@ -95,5 +96,43 @@ impl Adversary {
                 cluster.kill(node);
             }
         }
+    }
+}
+
+/// Gives a dead process's address to the clone that won its slot. That slot is not down, so `repair_slot` does
+/// not see it, and a joiner that reaches no member at any address can never join.
+fn route_to_listed_clones(cluster: &mut Cluster, array: usize) {
+    let (record, routes) = (cluster.get_record(array).clone(), cluster.get_members(array));
+    for (slot, member) in record.iter_members() {
+        let listed = NodeId::from_key(member.key);
+        if !cluster.is_alive(routes[slot.index()]) && cluster.is_alive(listed) {
+            cluster.set_route(array, slot.index(), listed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simulator::random::Random;
+    use crate::simulator::scenario::Scenario;
+    use crate::simulator::{ClusterConfig, FIRST_RELEASE, Level};
+
+    /// The schedule of seed 900037602 on 8437cdd.
+    #[test]
+    fn a_joiner_finds_members_that_all_joined_as_clones() {
+        let mut cluster = Cluster::new(ClusterConfig::new(4, 2));
+        let mut adversary =
+            Adversary::new(&Scenario::draw(&mut Random::new(0), Some(Level::Array), None), &mut cluster, 0);
+        adversary.stop_faults(&mut cluster);
+        let founders = cluster.get_members(0);
+        for (slot, &founder) in founders.iter().enumerate().take(4) {
+            cluster.kill(founder);
+            cluster.start_clone(0, slot, FIRST_RELEASE);
+            cluster.wait_until("the clone votes", |cluster| cluster.get_down_slots(0).is_empty());
+        }
+        founders[4..].iter().for_each(|&founder| cluster.kill(founder));
+        adversary.supervise(&mut cluster);
+        cluster.wait_until("both joiners vote", |cluster| cluster.get_down_slots(0).is_empty());
     }
 }
