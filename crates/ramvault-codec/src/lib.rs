@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 
 mod cipher;
+mod derivation;
 mod erasure;
 mod geometry;
 mod secret;
@@ -13,6 +14,7 @@ mod stripe;
 mod tag;
 
 pub use cipher::{DataKey, DecryptError, SectorCipher};
+pub use derivation::{KeyPurpose, derive_key};
 pub use erasure::{DecodeError, ErasureCode};
 pub use geometry::{Geometry, GeometryError};
 pub use secret::{SecretBytes, rely_on_zeroing_allocator, wipe};

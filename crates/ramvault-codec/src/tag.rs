@@ -4,7 +4,7 @@ use aegis::aegis128l::Aegis128L;
 use aegis::aegis128x4::Aegis128X4;
 use aws_lc_rs::digest;
 
-use crate::wipe;
+use crate::{KeyPurpose, derive_key, wipe};
 
 /// Authenticates stored shards under a member-local key.
 ///
@@ -18,12 +18,9 @@ pub struct ShardTagger {
 }
 
 impl ShardTagger {
-    pub fn new(mut key: [u8; 32]) -> Self {
-        // AEGIS takes 128 bits; hashing makes them depend on every byte of `key`.
-        let mut key_digest = compute_digest(&key);
-        let tagger = Self { key: std::array::from_fn(|index| key_digest[index]), is_wide: has_wide_aes() };
-        wipe(&mut key_digest);
-        wipe(&mut key);
+    pub fn new(mut seed: [u8; 32]) -> Self {
+        let tagger = Self { key: derive_key(&seed, KeyPurpose::ShardTags), is_wide: has_wide_aes() };
+        wipe(&mut seed);
         tagger
     }
 
