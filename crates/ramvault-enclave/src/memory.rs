@@ -50,15 +50,23 @@ pub(crate) fn configure_heap() {
 }
 
 /// Maps zeroed memory in constant time. The kernel backs each page when it is first written.
-pub(crate) fn map_table(table_bytes: u64, budget_bytes: Option<u64>) -> Result<MmapMut, RequestError> {
+/// The machine must also have `counter_bytes` for the counters of the cells.
+pub(crate) fn map_table(
+    table_bytes: u64,
+    counter_bytes: u64,
+    budget_bytes: Option<u64>,
+) -> Result<MmapMut, RequestError> {
     let budget_bytes = budget_bytes.unwrap_or(MAX_TABLE_BYTES).min(MAX_TABLE_BYTES);
     if table_bytes > budget_bytes {
         return Err(RequestError::TableExceedsBudget { table_bytes, budget_bytes });
     }
     if let Some(available_bytes) =
-        read_available_bytes().filter(|available_bytes| *available_bytes < table_bytes)
+        read_available_bytes().filter(|available_bytes| *available_bytes < table_bytes + counter_bytes)
     {
-        return Err(RequestError::TableExceedsMemory { table_bytes, available_bytes });
+        return Err(RequestError::TableExceedsMemory {
+            table_bytes: table_bytes + counter_bytes,
+            available_bytes,
+        });
     }
     let table = MmapMut::map_anon(table_bytes as usize)
         .and_then(|table| table.advise(Advice::DontDump).map(|()| table));
@@ -173,10 +181,10 @@ mod tests {
     #[test]
     fn refuses_a_table_above_its_budget() {
         let expected = RequestError::TableExceedsBudget { table_bytes: 4097, budget_bytes: 4096 };
-        assert_eq!(map_table(4097, Some(4096)).err(), Some(expected));
+        assert_eq!(map_table(4097, 0, Some(4096)).err(), Some(expected));
         let expected =
             RequestError::TableExceedsBudget { table_bytes: 33 << 30, budget_bytes: MAX_TABLE_BYTES };
-        assert_eq!(map_table(33 << 30, Some(u64::MAX)).err(), Some(expected));
-        assert_eq!(map_table(4096, Some(4096)).unwrap()[..], [0; 4096]);
+        assert_eq!(map_table(33 << 30, 0, Some(u64::MAX)).err(), Some(expected));
+        assert_eq!(map_table(4096, 0, Some(4096)).unwrap()[..], [0; 4096]);
     }
 }

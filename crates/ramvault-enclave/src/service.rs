@@ -7,7 +7,7 @@ use mio::Registry;
 use ramvault_channel::{BootKey, EvidenceVerifier, LocalNode, MinReleaseOrder, generate_random_bytes};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
-    ArrayId, CellLayout, Identity, Member, MemberSetup, NodeKey, Peer, Role, Segment, Slot, SlotSet,
+    ArrayId, Identity, Member, MemberSetup, MemoryPlan, NodeKey, Peer, Role, Segment, Slot, SlotSet,
     Timestamp,
 };
 use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
@@ -31,6 +31,7 @@ pub(crate) struct PreparedMember {
     member: Member,
     identity: Identity,
     table_range: TableRange,
+    plan: MemoryPlan,
 }
 
 impl PreparedMember {
@@ -49,7 +50,8 @@ impl PreparedMember {
             EvidenceVerifier::simulated(genesis.platform_key, genesis.release_key, genesis.min_release)
                 .verify_evidence(key, &assignment.evidence)
                 .map_err(RequestError::InvalidEvidence)?;
-        let table = map_table(Member::get_table_bytes(genesis) as u64, assignment.table_budget_bytes)?;
+        let plan = MemoryPlan::new(genesis.geometry, genesis.sector_count, &assignment.member_config);
+        let table = map_table(plan.table_bytes, plan.counter_bytes, assignment.table_budget_bytes)?;
         let table_range = TableRange::new(&table);
         let setup = MemberSetup {
             genesis: genesis.clone(),
@@ -63,6 +65,7 @@ impl PreparedMember {
             member: Member::new(setup, now).map_err(|error| create_error(error.to_string()))?,
             identity,
             table_range,
+            plan,
         })
     }
 }
@@ -93,7 +96,7 @@ pub(crate) struct Service {
 
 impl Service {
     pub(crate) fn start(
-        PreparedMember { member, identity, table_range }: PreparedMember,
+        PreparedMember { member, identity, table_range, plan }: PreparedMember,
         Assignment {
             genesis,
             slot,
@@ -112,7 +115,7 @@ impl Service {
         let advertised_address = addresses.get(slot.index()).cloned().flatten();
         let advertised_address = advertised_address.unwrap_or_else(|| listener.get_address().clone());
         let (array_id, role) = (genesis.compute_id(), member.role());
-        let table_bytes = Member::get_table_bytes(&genesis) as u64;
+        let table_bytes = plan.table_bytes;
         tracing::info!(%array_id, %slot, ?role, release = identity.release, table_bytes, %advertised_address, "assigned");
         let endpoint = Endpoint::new(EndpointSetup {
             node: Arc::new(LocalNode::member(boot_key, slot, evidence)),
@@ -122,10 +125,7 @@ impl Service {
             registry,
             endpoint_index: 0,
         })?;
-        // Twice a cell for each spare covers its bookkeeping and the allocator's overhead.
-        let spare_count = member.get_status().spare_limit.min(genesis.sector_count.into());
-        let memory_lock =
-            lock_memory(table_bytes, spare_count * 2 * CellLayout::get_cell_bytes(genesis.geometry) as u64);
+        let memory_lock = lock_memory(plan.get_resting_bytes(), plan.spare_bytes);
         if memory_lock != MemoryLock::Locked {
             tracing::warn!(%array_id, %slot, "{memory_lock}");
         }

@@ -8,6 +8,7 @@ mod backoff;
 mod gather;
 mod identifiers;
 mod lifecycle;
+mod limits;
 mod member;
 pub mod message;
 pub mod migration;
@@ -25,9 +26,10 @@ pub use identifiers::{
     Timestamp, Version,
 };
 pub use lifecycle::{Lifecycle, VolumeId};
+pub use limits::{Cap, Limits};
 pub use member::{
-    CellLayout, Counters, LeaveRefusal, Member, MemberConfig, MemberSetup, MemberStatus, RefillMode, Role,
-    SetupError, TableMemory,
+    CellLayout, Counters, LeaveRefusal, Member, MemberConfig, MemberSetup, MemberStatus, MemoryPlan,
+    RefillMode, Role, SetupError, TableMemory,
 };
 #[cfg(feature = "inspection")]
 pub use member::{HeldShard, ShardLocation};

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use ramvault_protocol::Role;
+use ramvault_protocol::{Cap, Role};
 
 use super::adversary::{Adversary, Fault};
 use super::coverage::Coverage;
@@ -40,6 +40,8 @@ struct Run {
 /// Returns the counts of what the run reached. Panics on a violation. The same seed, options and
 /// build give the same run.
 pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
+    // A run that panicked on this thread has left its counts.
+    drop(Cap::take_hit_counts());
     let mut random = Random::new(seed);
     let scenario = Scenario::draw(&mut random, options.level, options.fault_limit);
     let mut cluster = Cluster::new(ClusterConfig { trace: options.trace, ..scenario.cluster.clone() });
@@ -70,6 +72,7 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
     coverage.add("steps", run.cluster.get_step_count());
     coverage.add("recovered_runs", has_recovered.into());
     count_member_paths(&run.cluster, &mut coverage);
+    Cap::take_hit_counts().for_each(|(name, count)| coverage.add(name, count));
     coverage
 }
 

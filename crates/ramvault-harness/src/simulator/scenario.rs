@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ramvault_codec::Geometry;
 use ramvault_protocol::volume::{VolumeConfig, WriteRouting, compute_home_sector_count};
-use ramvault_protocol::{MAX_WINDOW, MemberConfig, RefillMode, SparePolicy, WriterConfig};
+use ramvault_protocol::{Limits, MAX_WINDOW, MemberConfig, RefillMode, SparePolicy, WriterConfig};
 
 use super::adversary::Fault;
 use super::cluster::{FaultRates, NetworkFaults};
@@ -93,7 +93,8 @@ impl Scenario {
         };
         let (data_count, parity_count) =
             random.choose_weighted(&geometries).expect("the weights are positive");
-        let volume = (level == Level::Volume).then(|| draw_volume_shape(random));
+        let mut limits = draw_limits(random);
+        let volume = (level == Level::Volume).then(|| draw_volume_shape(random, limits));
         let sector_counts = match &volume {
             // A refill range has more than one sector from 32 sectors on.
             None if random.draw_bool(0.02) => vec![33],
@@ -108,11 +109,13 @@ impl Scenario {
         let has_large_shards = level == Level::Array && data_count == 4 && random.draw_bool(0.05);
         let shard_bytes = if has_large_shards { Geometry::MAX_SHARD_BYTES } else { 32 };
         let sector_counts = if has_large_shards { vec![16] } else { sector_counts };
+        // A member must hold the largest batch, which overwrites a whole array.
+        limits.provisional_writes = limits.provisional_writes.max(sector_counts[0] as usize);
         let cluster = ClusterConfig {
             geometry: Geometry::new(data_count, parity_count, shard_bytes).expect("the geometry is valid"),
             sector_counts,
-            member: draw_member_config(random),
-            writer: draw_writer_config(random),
+            member: draw_member_config(random, limits),
+            writer: draw_writer_config(random, limits),
             seed: random.draw_seed(),
             trace: None,
         };
@@ -151,7 +154,8 @@ impl Scenario {
             }
             Some(Focus::None) | None => {}
         }
-        fault_weights.extend(has_lost_sector.then_some((Fault::Corrupt, 20)));
+        fault_weights
+            .extend([(Fault::Corrupt, 20), (Fault::RestoreCell, 10)].iter().filter(|_| has_lost_sector));
         Self {
             fault_limit,
             network,
@@ -171,7 +175,30 @@ impl Scenario {
     }
 }
 
-fn draw_member_config(random: &mut Random) -> MemberConfig {
+/// Each cap is either small enough for a run of a few sectors to reach it, or has its production value.
+fn draw_limits(random: &mut Random) -> Limits {
+    let defaults = Limits::default();
+    let small_probability = random.choose(&[0.0, 0.3, 0.8]);
+    let mut draw = |small_values: &[usize], default| {
+        if random.draw_bool(small_probability) { random.choose(small_values) } else { default }
+    };
+    Limits {
+        provisional_writes: draw(&[8], defaults.provisional_writes),
+        entry_runs: draw(&[0, 1, 2], defaults.entry_runs),
+        spare_removal_step: draw(&[1, 2], defaults.spare_removal_step),
+        min_spare_limit: draw(&[1], defaults.min_spare_limit as usize) as u64,
+        fetch_sectors: draw(&[1, 2, 3], defaults.fetch_sectors),
+        min_range_count: draw(&[1, 2], defaults.min_range_count as usize) as u32,
+        refill_gathers: draw(&[1, 2], defaults.refill_gathers as usize) as u32,
+        message_bytes: draw(&[1, 200], defaults.message_bytes),
+        entry_writes: draw(&[1, 2], defaults.entry_writes),
+        read_batches: draw(&[1, 2], defaults.read_batches),
+        released_bodies: draw(&[0, 1], defaults.released_bodies),
+        second_chances: draw(&[0, 1], defaults.second_chances),
+    }
+}
+
+fn draw_member_config(random: &mut Random, limits: Limits) -> MemberConfig {
     // Short timeouts give more seals per step. The production values run in a share of the seeds.
     let defaults = MemberConfig::default();
     let divisor = random.choose(&[1, 4, 10]);
@@ -194,11 +221,12 @@ fn draw_member_config(random: &mut Random) -> MemberConfig {
         refill_window: random.choose(&[1, 2, 32]),
         refill_duration: from_millis(random.choose(&[0, 10, 200])),
         min_refill_rate: 1,
+        limits,
         ..defaults
     }
 }
 
-fn draw_writer_config(random: &mut Random) -> WriterConfig {
+fn draw_writer_config(random: &mut Random, limits: Limits) -> WriterConfig {
     let defaults = WriterConfig::default();
     WriterConfig {
         window: random.choose(&[1, 3, 8, MAX_WINDOW]),
@@ -217,11 +245,12 @@ fn draw_writer_config(random: &mut Random) -> WriterConfig {
         stall_timeout: from_millis(random.choose(&[20, 100])),
         unreachable_timeout: from_millis(random.choose(&[200, 2000])),
         read_timeout: from_millis(random.choose(&[500, 5000])),
+        limits,
         ..defaults
     }
 }
 
-fn draw_volume_shape(random: &mut Random) -> VolumeShape {
+fn draw_volume_shape(random: &mut Random, limits: Limits) -> VolumeShape {
     let defaults = VolumeConfig::default();
     let line_count = random.choose(&[None, Some(2), Some(3), Some(4), Some(6)]);
     let routings = [
@@ -242,6 +271,7 @@ fn draw_volume_shape(random: &mut Random) -> VolumeShape {
         write_routing: random.choose(&routings),
         line_reuse_rate: random.choose(&[0, defaults.line_reuse_rate]),
         direct_write_backlog: random.choose(&[1, 2, defaults.direct_write_backlog]),
+        limits,
         ..defaults
     };
     VolumeShape {

@@ -13,7 +13,7 @@ const SHARD_BIT: usize = 8 * CellLayout::HEADER_BYTES;
 /// Flipping it makes the version far newer than any real one.
 const VERSION_BIT: usize = 8 * CellLayout::VERSION.start + 40;
 
-/// Nothing reads a parity shard of a healthy array, or finds a stale one with a valid tag, but the scrub.
+/// Nothing reads a parity shard of a healthy array but the scrub.
 fn shorten_scrub_period(config: &mut ClusterConfig) {
     config.member.scrub_period = Duration::from_secs(4);
 }

@@ -2,7 +2,7 @@
 
 use ramvault_codec::{SecretBytes, wipe};
 
-use super::cell::{CellAddress, CellCodec, CellValue, LogCell, Tag};
+use super::cell::{CellAddress, CellCodec, CellCounter, CellValue, INVALID_COUNTER, LogCell, Tag};
 use crate::{SectorIndex, Version};
 
 #[derive(Clone, Copy)]
@@ -10,7 +10,7 @@ struct Item {
     sector: SectorIndex,
     /// `None` for a missing spare, which keeps the write in the log at no cost.
     cell_index: Option<u32>,
-    is_missing: bool,
+    counter: CellCounter,
     tag: Tag,
 }
 
@@ -36,8 +36,8 @@ impl CellBlock {
 
     fn get_cell(&self, item: &Item) -> LogCell<'_> {
         let get_bytes = |index| &self.bytes[index as usize * self.cell_bytes..][..self.cell_bytes];
-        let Item { sector, is_missing, tag, .. } = *item;
-        LogCell { sector, is_missing, tag, bytes: item.cell_index.map(get_bytes) }
+        let Item { sector, counter, tag, .. } = *item;
+        LogCell { sector, counter, tag, bytes: item.cell_index.map(get_bytes) }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = LogCell<'_>> {
@@ -57,22 +57,23 @@ impl CellBlock {
         value: CellValue<'_>,
     ) {
         let is_missing = value == CellValue::Missing;
-        let mut item = Item { sector: address.sector, cell_index: None, is_missing, tag: Tag::default() };
+        let mut item =
+            Item { sector: address.sector, cell_index: None, counter: INVALID_COUNTER, tag: Tag::default() };
         if !(address.is_spare && is_missing) {
             item.cell_index = Some(self.reserve_cell());
-            item.tag = codec.append(&mut self.bytes, address, version, value);
+            (item.counter, item.tag) = codec.append(&mut self.bytes, address, version, value);
         }
         self.items.push(item);
     }
 
     /// Adds a copy of another block's cell, for a sector that this block does not have.
-    pub fn push_copy(&mut self, LogCell { sector, is_missing, tag, bytes }: LogCell<'_>) {
+    pub fn push_copy(&mut self, LogCell { sector, counter, tag, bytes }: LogCell<'_>) {
         let cell_index = bytes.map(|bytes| {
             let cell_index = self.reserve_cell();
             self.bytes.extend_from_slice(bytes);
             cell_index
         });
-        self.items.push(Item { sector, cell_index, is_missing, tag });
+        self.items.push(Item { sector, cell_index, counter, tag });
     }
 
     /// Returns the index that the next appended cell gets.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::SetupError;
+use crate::Limits;
 
 const MIN_TIMER: Duration = Duration::from_millis(1);
 const MAX_DURATION: Duration = Duration::from_secs(365 * 24 * 60 * 60);
@@ -40,7 +41,7 @@ pub struct MemberConfig {
     /// How long a slot leaves requests unanswered before it may be declared vacant.
     pub vacancy_timeout: Duration,
     /// The spare count at which the writer must pause. At three quarters of it, silent slots become vacant.
-    /// `None` selects [`MemberConfig::get_spare_limit`]'s default.
+    /// `None` selects the default of [`MemoryPlan`](super::MemoryPlan), which keeps a spare for every sector.
     pub spare_limit: Option<u64>,
     /// The time for one pass of the scrub over the array, unless `min_scrub_interval` makes it longer.
     pub scrub_period: Duration,
@@ -54,6 +55,9 @@ pub struct MemberConfig {
     pub refill_duration: Duration,
     /// Pacing never slows a refill below this many sectors per second.
     pub min_refill_rate: u32,
+    /// Not serialized, so the host cannot set them.
+    #[serde(skip)]
+    pub limits: Limits,
 }
 
 impl Default for MemberConfig {
@@ -73,6 +77,7 @@ impl Default for MemberConfig {
             refill_window: 192,
             refill_duration: Duration::from_secs(3),
             min_refill_rate: 16_000,
+            limits: Limits::default(),
         }
     }
 }
@@ -98,10 +103,5 @@ impl MemberConfig {
             }
             None => Ok(()),
         }
-    }
-
-    /// By default an array of up to 196,608 sectors can keep a spare of each, and never gives up on a slot.
-    pub fn get_spare_limit(&self, sector_count: u32) -> u64 {
-        self.spare_limit.unwrap_or(u64::from(sector_count / 32).max(1 << 18))
     }
 }

@@ -1,7 +1,7 @@
 //! The simulator's view of a member's memory.
 
 use super::Member;
-use super::cell::{self, CellAddress, CellLayout};
+use super::cell::{self, CellAddress, CellValue};
 use super::cell_block::CellBlock;
 use crate::message::Progress;
 use crate::{Content, SectorIndex, ShardBatch, Slot, Version};
@@ -40,24 +40,25 @@ impl Member {
         let storage = &self.storage;
         let get_shard_index =
             |slot: Slot, is_spare| slot.index() + usize::from(is_spare) * self.geometry.slot_count();
-        let mut visit_cell = |location, sector, is_spare, cell: &'a [u8], tag: Option<&cell::Tag>| {
-            let Some(own_tag) = cell.first_chunk() else { return };
-            let address = CellAddress { sector, is_spare };
-            let value =
-                storage.codec.read_with_tag(cell, tag.unwrap_or(own_tag), address).map(|(_, value)| value);
-            visit(HeldShard {
-                location,
-                sector,
-                version: cell::peek_version(cell),
-                shard_index: get_shard_index(self.slot, is_spare),
-                bytes: value.and_then(cell::CellValue::get_shard),
-                is_discard: value == Some(cell::CellValue::Empty),
-                is_valid: value.is_some(),
-            });
-        };
-        let cells = (*storage.table).as_ref().chunks_exact(CellLayout::get_cell_bytes(self.geometry));
-        for (index, cell) in (0..).zip(cells).filter(|(_, cell)| !cell::is_unwritten(cell)) {
-            visit_cell(ShardLocation::Table, SectorIndex(index), false, cell, None);
+        let mut visit_cell =
+            |location, sector, is_spare, cell: &[u8], checked: Option<(Version, CellValue<'a>)>| {
+                let value = checked.map(|(_, value)| value);
+                visit(HeldShard {
+                    location,
+                    sector,
+                    version: cell::peek_version(cell),
+                    shard_index: get_shard_index(self.slot, is_spare),
+                    bytes: value.and_then(CellValue::get_shard),
+                    is_discard: value == Some(CellValue::Empty),
+                    is_valid: value.is_some(),
+                });
+            };
+        let table = storage.get_cells();
+        for (sector, &counter) in (0..).map(SectorIndex).zip(table.counters) {
+            let cell = table.get(sector);
+            if counter != cell::UNWRITTEN_COUNTER || !cell::has_zero_header(cell) {
+                visit_cell(ShardLocation::Table, sector, false, cell, storage.read_primary(sector, cell));
+            }
         }
         let spares =
             storage.spares.iter_after(Version(0)).map(|(_, cell)| (ShardLocation::Spare, true, cell));
@@ -67,7 +68,9 @@ impl Member {
         });
         for (location, is_spare, cell) in spares.chain(provisional) {
             if let Some(bytes) = cell.bytes {
-                visit_cell(location, cell.sector, is_spare, bytes, Some(&cell.tag));
+                let address = CellAddress { sector: cell.sector, is_spare };
+                let checked = storage.codec.read_with_tag(bytes, cell.counter, &cell.tag, address);
+                visit_cell(location, cell.sector, is_spare, bytes, checked);
             }
         }
 
@@ -97,9 +100,18 @@ impl Member {
         }
     }
 
-    /// Returns the table, in the layout of [`CellLayout`].
+    /// Returns the table, in the layout of [`CellLayout`](super::CellLayout).
     pub fn table_mut(&mut self) -> &mut [u8] {
         (*self.storage.table).as_mut()
+    }
+
+    /// Flips a bit of the shard of `sector` and gives the cell a valid tag, like a fault just before tagging.
+    pub fn flip_bit_and_retag(&mut self, sector: SectorIndex, bit: usize) {
+        let cell = self.storage.read_primary(sector, self.storage.get_cells().get(sector));
+        let Some((version, CellValue::Shard(shard))) = cell else { return };
+        let mut shard = shard.to_vec();
+        shard[bit / 8 % self.geometry.shard_bytes()] ^= 1 << (bit % 8);
+        self.storage.write_primary(sector, version, CellValue::Shard(&shard));
     }
 
     /// Returns the spare and provisional cells.

@@ -14,6 +14,7 @@ mod inspection;
 mod install;
 mod leave;
 mod lifecycle_request;
+mod memory_plan;
 mod owner_request;
 mod peers;
 mod proposal_reasons;
@@ -36,7 +37,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ramvault_codec::{ErasureCode, Geometry};
+use ramvault_codec::{ErasureCode, Geometry, KeyPurpose, derive_key};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -45,6 +46,7 @@ pub use self::config::{MemberConfig, RefillMode};
 #[cfg(feature = "inspection")]
 pub use self::inspection::{HeldShard, ShardLocation};
 pub use self::leave::LeaveRefusal;
+pub use self::memory_plan::MemoryPlan;
 pub use self::status::{Counters, MemberStatus, Role};
 pub use self::table::TableMemory;
 use crate::backoff::find_earliest;
@@ -133,7 +135,7 @@ impl Member {
         let MemberSetup { genesis, identity, slot, memory, seed, config } = setup;
         genesis.validate()?;
         config.validate()?;
-        let geometry = genesis.geometry;
+        let (geometry, limits) = (genesis.geometry, config.limits);
         if slot.index() >= geometry.slot_count() {
             return Err(SetupError::SlotOutOfRange { slot, slot_count: geometry.slot_count() });
         }
@@ -151,16 +153,16 @@ impl Member {
             geometry,
             identity,
             slot,
-            spare_limit: config.get_spare_limit(genesis.sector_count),
+            spare_limit: MemoryPlan::new(geometry, genesis.sector_count, &config).spare_limit,
             config,
-            ranges: ranges::Ranges::new(genesis.sector_count),
-            refill_ranges: ranges::Ranges::for_refill(genesis.sector_count, geometry),
+            ranges: ranges::Ranges::new(genesis.sector_count, &limits),
+            refill_ranges: ranges::Ranges::for_refill(genesis.sector_count, geometry, &limits),
             code: ErasureCode::new(geometry),
-            random: ChaCha8Rng::from_seed(ramvault_codec::compute_digest(&seed)),
+            random: ChaCha8Rng::from_seed(derive_key(&seed, KeyPurpose::MemberJitter)),
             now,
             role,
             sequence: sequence::Sequence::default(),
-            storage: storage::Storage::new(geometry, memory, seed),
+            storage: storage::Storage::new(geometry, genesis.sector_count, memory, seed, &limits),
             peers: peers::Peers::new(&record),
             record,
             writer: replication::WriterLink::new(now),

@@ -4,11 +4,9 @@ use std::sync::Arc;
 
 use ramvault_codec::Geometry;
 
-use crate::SectorIndex;
 use crate::message::{MAX_FETCH_SECTORS, MAX_MESSAGE_BYTES, estimate_reply_bytes};
+use crate::{Cap, Limits, SectorIndex};
 
-/// A small array still gets this many ranges, so that every voter shares the work.
-const MIN_RANGE_COUNT: u32 = 16;
 /// From this size, an array refills in ranges of twice the length, which halves the system calls. Small arrays
 /// refill by the dozen, and their smallest windows together must not fill a link (journal/refill.md).
 const MIN_SECTORS_FOR_LONG_RANGES: u32 = 1 << 18;
@@ -20,20 +18,21 @@ pub(super) struct Ranges {
 }
 
 impl Ranges {
-    pub fn new(sector_count: u32) -> Self {
+    pub fn new(sector_count: u32, limits: &Limits) -> Self {
+        let range_length = (sector_count / limits.min_range_count).max(1);
         Self {
             sector_count,
-            range_length: (sector_count / MIN_RANGE_COUNT).clamp(1, MAX_FETCH_SECTORS as u32),
+            range_length: Cap::RangeSectors.truncate(range_length, limits.fetch_sectors as u32),
         }
     }
 
-    pub fn for_refill(sector_count: u32, geometry: Geometry) -> Self {
+    pub fn for_refill(sector_count: u32, geometry: Geometry, limits: &Limits) -> Self {
         let range_length = 2 * MAX_FETCH_SECTORS;
         let fits_message = estimate_reply_bytes(geometry.shard_bytes(), range_length) <= MAX_MESSAGE_BYTES;
         if sector_count >= MIN_SECTORS_FOR_LONG_RANGES && fits_message {
             Self { sector_count, range_length: range_length as u32 }
         } else {
-            Self::new(sector_count)
+            Self::new(sector_count, limits)
         }
     }
 
@@ -77,7 +76,7 @@ mod tests {
             (MIN_SECTORS_FOR_LONG_RANGES + 1, Geometry::STANDARD, 256, 32),
             (MIN_SECTORS_FOR_LONG_RANGES + 1, large_shards, 128, 64),
         ] {
-            let ranges = Ranges::for_refill(sector_count, geometry);
+            let ranges = Ranges::for_refill(sector_count, geometry, &Limits::default());
             assert_eq!((ranges.get_fetch_limit(), ranges.scale_limit(64)), (expected_length, expected_limit));
             assert_eq!(ranges.list_sectors(0).len(), expected_length);
             let sectors = (0..ranges.count()).flat_map(|range| ranges.list_sectors(range).to_vec());

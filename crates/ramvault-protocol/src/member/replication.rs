@@ -3,9 +3,7 @@
 use super::Member;
 use super::storage::{Origin, Outcome};
 use crate::message::{Ack, Body, Entry, Write};
-use crate::{
-    Destination, MAX_WINDOW, Message, SectorIndex, SectorShards, ShardBatch, Timestamp, Transmit, Version,
-};
+use crate::{Cap, Destination, Message, SectorIndex, SectorShards, ShardBatch, Timestamp, Transmit, Version};
 
 /// What the owner has sent in this segment.
 pub(super) struct WriterLink {
@@ -57,9 +55,13 @@ impl Member {
             self.counters.duplicate_entries += 1;
             return;
         }
-        let is_in_window = *version <= self.sequence.commit()
-            || self.storage.provisional_count() + shards.len() <= MAX_WINDOW;
-        if !(is_valid && is_in_window && self.sequence.insert(*version)) {
+        let limits = &self.config.limits;
+        let provisional_count = self.storage.provisional_count() + shards.len();
+        // A writer's window has the same cap, so it can fill this one and never exceeds it.
+        Cap::ProvisionalWrites.mark_if(provisional_count == limits.provisional_writes);
+        let is_in_window =
+            *version <= self.sequence.commit() || provisional_count <= limits.provisional_writes;
+        if !(is_valid && is_in_window && self.sequence.insert(*version, limits.entry_runs)) {
             self.counters.refused_messages += 1;
             return;
         }
@@ -119,7 +121,7 @@ impl Member {
                 stamp: self.writer.stamp,
                 progress: self.get_progress(),
                 gap: (gap_start <= gap_end).then_some((gap_start, gap_end)),
-                is_spare_memory_full: self.storage.spare_count() >= self.spare_limit,
+                is_spare_memory_full: Cap::SpareLimit.mark_if(self.storage.spare_count() >= self.spare_limit),
             })
         };
         let destination = Destination::Node(self.record.owner?.key);

@@ -2,10 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::Version;
-
-/// The most separate runs of entries beyond a gap. Catch-up fetches what is refused beyond it.
-const MAX_RUNS: usize = 1024;
+use crate::{Cap, Version};
 
 #[derive(Default)]
 pub(super) struct Sequence {
@@ -95,8 +92,8 @@ impl Sequence {
             || self.runs.range(..=version).next_back().is_some_and(|(_, &last)| version <= last)
     }
 
-    /// Records a new entry. Returns false if that would exceed `MAX_RUNS`.
-    pub fn insert(&mut self, version: Version) -> bool {
+    /// Records a new entry. Returns false if that would exceed `max_run_count`.
+    pub fn insert(&mut self, version: Version, max_run_count: usize) -> bool {
         if version == self.frontier.next() {
             self.advance(version, Version(0));
             return true;
@@ -104,8 +101,8 @@ impl Sequence {
         let adjacent = self.runs.range(..version).next_back().filter(|(_, last)| last.next() == version);
         let first = match adjacent {
             Some((&first, _)) => first,
-            None if self.runs.len() < MAX_RUNS => version,
-            None => return false,
+            None if Cap::EntryRuns.mark_if(self.runs.len() >= max_run_count) => return false,
+            None => version,
         };
         let last = self.runs.remove(&version.next()).unwrap_or(version);
         self.runs.insert(first, last);
@@ -141,15 +138,17 @@ impl Sequence {
 mod tests {
     use super::*;
 
+    const MAX_RUNS: usize = 8;
+
     #[test]
     fn entries_beyond_a_gap_do_not_move_last() {
         let mut sequence = Sequence::default();
         for version in [1, 3, 5, 4] {
-            assert!(sequence.insert(Version(version)));
+            assert!(sequence.insert(Version(version), MAX_RUNS));
         }
         assert_eq!((sequence.last(), sequence.find_gap_end()), (Version(1), Some(Version(2))));
         assert!(sequence.contains(Version(4)) && !sequence.contains(Version(2)));
-        sequence.insert(Version(2));
+        sequence.insert(Version(2), MAX_RUNS);
         assert_eq!((sequence.last(), sequence.find_gap_end()), (Version(5), None));
     }
 
@@ -158,7 +157,7 @@ mod tests {
         let mut sequence = Sequence::default();
         sequence.advance(Version(4), Version(5));
         assert_eq!((sequence.last(), sequence.frontier()), (Version(0), Version(4)));
-        sequence.insert(Version(5));
+        sequence.insert(Version(5), MAX_RUNS);
         assert_eq!(sequence.last(), Version(5));
     }
 
@@ -166,7 +165,7 @@ mod tests {
     fn truncation_keeps_committed_runs() {
         let mut sequence = Sequence::default();
         for version in [1, 3, 4, 6] {
-            sequence.insert(Version(version));
+            sequence.insert(Version(version), MAX_RUNS);
         }
         sequence.raise_commit(Version(3));
         sequence.truncate_to_commit();
@@ -178,7 +177,7 @@ mod tests {
     fn runs_are_bounded() {
         let mut sequence = Sequence::default();
         let accepted_count =
-            (1..=2 * MAX_RUNS as u64).filter(|index| sequence.insert(Version(2 * index))).count();
+            (1..=2 * MAX_RUNS as u64).filter(|index| sequence.insert(Version(2 * index), MAX_RUNS)).count();
         assert_eq!(accepted_count, MAX_RUNS);
     }
 }

@@ -5,19 +5,24 @@ use std::collections::btree_map::Entry;
 
 use super::cell::LogCell;
 use super::cell_block::CellBlock;
-use crate::{SectorIndex, Version};
+use crate::{Cap, SectorIndex, Version};
 
-/// Spares removed in one step, so that a large backlog causes no long pause.
-const REMOVAL_STEP: usize = 2048;
-
-#[derive(Default)]
 pub(super) struct Spares {
     /// No block is empty.
     blocks: BTreeMap<Version, CellBlock>,
     count: usize,
+    removal_step: usize,
 }
 
 impl Spares {
+    pub fn new(removal_step: usize) -> Self {
+        Self { blocks: BTreeMap::new(), count: 0, removal_step }
+    }
+
+    pub fn clear(&mut self) {
+        *self = Self::new(self.removal_step);
+    }
+
     pub fn len(&self) -> usize {
         self.count
     }
@@ -61,11 +66,16 @@ impl Spares {
         self.blocks.first_key_value().is_some_and(|(&oldest, _)| oldest <= version)
     }
 
+    /// Returns the highest version through `stable` at or below which no spare remains.
+    pub fn get_erased_through(&self, stable: Version) -> Version {
+        self.blocks.first_key_value().map_or(stable, |(oldest, _)| stable.min(oldest.previous()))
+    }
+
     /// Erases a bounded number of the spares at or below `stable`.
     pub fn remove_through(&mut self, stable: Version) {
-        let min_count = self.count.saturating_sub(REMOVAL_STEP);
-        while self.count > min_count
-            && let Some(entry) = self.blocks.first_entry().filter(|entry| *entry.key() <= stable)
+        let min_count = self.count.saturating_sub(self.removal_step);
+        while let Some(entry) = self.blocks.first_entry().filter(|entry| *entry.key() <= stable)
+            && !Cap::SpareRemovalStep.mark_if(self.count <= min_count)
         {
             self.count -= entry.remove().len();
         }

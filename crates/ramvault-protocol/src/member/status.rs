@@ -26,6 +26,7 @@ pub struct MemberStatus {
     pub is_sealed: bool,
     pub commit: Version,
     pub last: Version,
+    /// No spare at or below it remains, so it trails while a backlog is erased in steps.
     pub stable: Version,
     /// Sector writes above `commit`.
     pub provisional_count: u64,
@@ -112,7 +113,7 @@ impl Member {
             is_sealed: self.is_sealed(),
             commit: self.sequence.commit(),
             last: self.sequence.last(),
-            stable: self.sequence.stable(),
+            stable: self.storage.spares.get_erased_through(self.sequence.stable()),
             provisional_count: self.storage.provisional_count() as u64,
             spare_count: self.storage.spare_count(),
             spare_limit: self.spare_limit,

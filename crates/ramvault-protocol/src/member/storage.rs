@@ -5,12 +5,14 @@ use std::ops::Range;
 
 use ramvault_codec::{Geometry, wipe};
 
-use super::cell::{self, CellAddress, CellCodec, CellLayout, CellValue};
+use super::cell::{
+    self, CellAddress, CellCodec, CellCounter, CellLayout, CellValue, INVALID_COUNTER, UNWRITTEN_COUNTER,
+};
 use super::cell_block::CellBlock;
 use super::spares::Spares;
 use super::table::{Cells, TableMemory};
 use crate::message::Fetch;
-use crate::{Content, SectorIndex, SectorShards, ShardBatch, Version};
+use crate::{Content, Limits, SectorIndex, SectorShards, ShardBatch, Version};
 
 /// The writes of an entry that has not been applied. Both blocks have the same sectors.
 pub(super) struct ProvisionalEntry {
@@ -52,6 +54,8 @@ pub(super) struct Storage {
     cell_bytes: usize,
     pub codec: CellCodec,
     pub table: Box<dyn TableMemory>,
+    /// For each sector, the counter of the one cell that is valid in `table`.
+    counters: Vec<CellCounter>,
     /// No cell of the table has a higher version.
     newest_version: Version,
     pub spares: Spares,
@@ -83,14 +87,21 @@ pub(super) struct CheckedShards<'a> {
 }
 
 impl Storage {
-    pub fn new(geometry: Geometry, table: Box<dyn TableMemory>, tag_key: [u8; 32]) -> Self {
+    pub fn new(
+        geometry: Geometry,
+        sector_count: u32,
+        table: Box<dyn TableMemory>,
+        seed: [u8; 32],
+        limits: &Limits,
+    ) -> Self {
         Self {
             geometry,
             cell_bytes: CellLayout::get_cell_bytes(geometry),
-            codec: CellCodec::new(geometry, tag_key),
+            codec: CellCodec::new(geometry, seed),
             table,
+            counters: vec![UNWRITTEN_COUNTER; sector_count as usize],
             newest_version: Version(0),
-            spares: Spares::default(),
+            spares: Spares::new(limits.spare_removal_step),
             provisional: BTreeMap::new(),
             provisional_count: 0,
         }
@@ -110,7 +121,7 @@ impl Storage {
     }
 
     pub fn get_cells(&self) -> Cells<'_> {
-        Cells { bytes: (*self.table).as_ref(), cell_bytes: self.cell_bytes }
+        Cells { bytes: (*self.table).as_ref(), counters: &self.counters, cell_bytes: self.cell_bytes }
     }
 
     fn get_cell(&self, sector: SectorIndex) -> &[u8] {
@@ -120,6 +131,19 @@ impl Storage {
     fn get_cell_mut(&mut self, sector: SectorIndex) -> &mut [u8] {
         let range = self.get_cell_range(sector);
         &mut (*self.table).as_mut()[range]
+    }
+
+    /// Returns `None` unless `cell` is exactly the last one that was stored for `sector`.
+    #[inline]
+    pub fn read_primary<'a>(&self, sector: SectorIndex, cell: &'a [u8]) -> Option<(Version, CellValue<'a>)> {
+        self.codec.read(cell, self.counters[sector.0 as usize], get_primary_address(sector))
+    }
+
+    pub fn write_primary(&mut self, sector: SectorIndex, version: Version, value: CellValue<'_>) {
+        let range = self.get_cell_range(sector);
+        let cell = &mut (*self.table).as_mut()[range];
+        self.counters[sector.0 as usize] =
+            self.codec.write(cell, get_primary_address(sector), version, value);
     }
 
     /// Stores the writes of a new entry, which name distinct sectors.
@@ -178,9 +202,13 @@ impl Storage {
     fn admit(&mut self, sector: SectorIndex, version: Version, is_missing: bool, origin: Origin) -> Outcome {
         // A write that arrives in order is newer than every cell, which saves the tag check.
         if version <= self.newest_version {
-            match self.codec.read(self.get_cell(sector), get_primary_address(sector)) {
+            match self.read_primary(sector, self.get_cell(sector)) {
                 None if origin == Origin::Repair => {}
-                None => return Outcome::BlockedByDamage,
+                None => {
+                    // The cell may now lack this write, so it must stay invalid if the host undoes its change.
+                    self.counters[sector.0 as usize] = INVALID_COUNTER;
+                    return Outcome::BlockedByDamage;
+                }
                 Some((stored, _)) if stored < version => {}
                 Some((stored, value))
                     if stored == version
@@ -204,9 +232,10 @@ impl Storage {
         let mut outcomes = Vec::with_capacity(primaries.len());
         for (index, primary) in primaries.iter().enumerate() {
             self.get_cells().prefetch(index, &mut upcoming);
-            let outcome = self.admit(primary.sector, version, primary.is_missing, Origin::Log);
+            let outcome = self.admit(primary.sector, version, primary.is_missing(), Origin::Log);
             if outcome.is_stored() {
                 primary.copy_to_table(self.get_cell_mut(primary.sector));
+                self.counters[primary.sector.0 as usize] = primary.counter;
             } else if !outcome.is_logged() {
                 spares.remove(primary.sector);
             }
@@ -225,13 +254,7 @@ impl Storage {
         let (primary, spare) = split_content(content);
         let outcome = self.admit(sector, version, primary == CellValue::Missing, origin);
         if outcome.is_stored() {
-            let range = self.get_cell_range(sector);
-            self.codec.write(
-                &mut (*self.table).as_mut()[range],
-                get_primary_address(sector),
-                version,
-                primary,
-            );
+            self.write_primary(sector, version, primary);
             self.newest_version = self.newest_version.max(version);
         }
         if outcome.is_logged() && version > stable {
@@ -242,10 +265,10 @@ impl Storage {
 
     /// Records that the version of `sector` is not known, unless a write since the join has replaced it.
     pub fn invalidate_unwritten(&mut self, sector: SectorIndex) -> bool {
-        let cell = self.get_cell_mut(sector);
-        let is_unwritten = cell::is_unwritten(cell);
+        let counter = &mut self.counters[sector.0 as usize];
+        let is_unwritten = *counter == UNWRITTEN_COUNTER;
         if is_unwritten {
-            cell::invalidate(cell);
+            *counter = INVALID_COUNTER;
         }
         is_unwritten
     }
@@ -253,7 +276,7 @@ impl Storage {
     /// Returns the table's version of `sector` if it is above `version` and its tag is good.
     pub fn find_newer_version(&self, sector: SectorIndex, version: Version) -> Option<Version> {
         let cell = Some(self.get_cell(sector)).filter(|cell| cell::peek_version(cell) > version)?;
-        Some(self.codec.read(cell, get_primary_address(sector))?.0)
+        Some(self.read_primary(sector, cell)?.0)
     }
 
     pub fn is_intact(&self, sector: SectorIndex) -> bool {
@@ -264,7 +287,7 @@ impl Storage {
     /// Returns the committed version of `sector`, with its spare if that still exists.
     #[inline(always)]
     fn read_cell<'a>(&'a self, sector: SectorIndex, cell: &'a [u8]) -> CheckedShards<'a> {
-        let Some((version, primary)) = self.codec.read(cell, get_primary_address(sector)) else {
+        let Some((version, primary)) = self.read_primary(sector, cell) else {
             let shards = SectorShards { sector, version: Version(0), content: Content::Unknown };
             return CheckedShards { shards, has_bad_tag: true };
         };
@@ -307,7 +330,7 @@ impl Storage {
     /// Returns the logged writes above `after`, in order of version. Superseded writes are not logged.
     pub fn iter_log(&self, after: Version) -> impl Iterator<Item = CheckedShards<'_>> {
         let committed = self.spares.iter_after(after).map(|(version, spare)| {
-            let cell = self.codec.read(self.get_cell(spare.sector), get_primary_address(spare.sector));
+            let cell = self.read_primary(spare.sector, self.get_cell(spare.sector));
             let primary = cell.filter(|&(stored, _)| stored == version).map(|(_, value)| value);
             combine_cells(spare.sector, version, primary, self.codec.read_log_cell(spare, true, version))
         });
@@ -328,10 +351,15 @@ impl Storage {
 
     pub fn wipe(&mut self) {
         self.roll_back();
-        self.spares = Spares::default();
+        self.spares.clear();
         // Writing to an untouched page would make the kernel allocate it.
         let cells = (*self.table).as_mut().chunks_exact_mut(self.cell_bytes);
-        cells.filter(|cell| !cell::is_unwritten(cell)).for_each(wipe);
+        for (cell, counter) in cells.zip(&mut self.counters) {
+            if *counter != UNWRITTEN_COUNTER || !cell::has_zero_header(cell) {
+                wipe(cell);
+                *counter = UNWRITTEN_COUNTER;
+            }
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The array of cells that holds a member's committed writes, indexed by sector.
 
+use super::cell::CellCounter;
 use crate::SectorIndex;
 use crate::prefetch::{Access, prefetch_range};
 
@@ -15,6 +16,7 @@ impl<T: AsRef<[u8]> + AsMut<[u8]> + Send> TableMemory for T {}
 #[derive(Clone, Copy)]
 pub(super) struct Cells<'a> {
     pub bytes: &'a [u8],
+    pub counters: &'a [CellCounter],
     pub cell_bytes: usize,
 }
 
@@ -28,6 +30,7 @@ impl<'a> Cells<'a> {
     pub fn prefetch(self, step_index: usize, upcoming: &mut impl Iterator<Item = SectorIndex>) {
         for sector in upcoming.take(if step_index == 0 { PREFETCH_DISTANCE } else { 1 }) {
             prefetch_range(self.get(sector).as_ptr(), self.cell_bytes, Access::Read);
+            prefetch_range(self.counters[sector.0 as usize..].as_ptr().cast(), 1, Access::Read);
         }
     }
 }

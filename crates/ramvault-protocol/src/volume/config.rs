@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Limits;
+
 /// Where a single-sector write goes when the protocol allows both arrays.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -48,6 +50,8 @@ pub struct VolumeConfig {
     pub direct_write_backlog: usize,
     /// `Automatic` writes directly while callers write more sectors per second than this.
     pub direct_write_rate: u64,
+    #[serde(skip)]
+    pub limits: Limits,
 }
 
 impl Default for VolumeConfig {
@@ -68,6 +72,7 @@ impl Default for VolumeConfig {
             // A lower value is metastable: direct writes cost 13 wakeups each and so prolong a stall.
             direct_write_backlog: 4_096,
             direct_write_rate: 250_000,
+            limits: Limits::default(),
         }
     }
 }

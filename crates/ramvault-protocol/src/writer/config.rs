@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::Limits;
+
 /// When entries carry spares. Without them an entry has half the bytes, and its commit waits for all members
 /// instead of a quorum. They are supplied as soon as a member is late (`journal/omitting-spares.md`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,7 +18,7 @@ pub enum SparePolicy {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriterConfig {
-    /// The most uncommitted sector writes, between `MAX_ENTRY_WRITES` and `MAX_WINDOW`.
+    /// The most uncommitted sector writes, between 1 and `MAX_WINDOW`.
     pub window: usize,
     /// The most committed sector writes that are kept for resending. Catch-up covers older ones.
     pub tail_limit: usize,
@@ -47,6 +49,7 @@ pub struct WriterConfig {
     /// voters for this long is reported as unavailable.
     pub unreachable_timeout: Duration,
     pub read_timeout: Duration,
+    pub limits: Limits,
 }
 
 impl Default for WriterConfig {
@@ -67,6 +70,7 @@ impl Default for WriterConfig {
             stall_timeout: Duration::from_millis(500),
             unreachable_timeout: Duration::from_secs(2),
             read_timeout: Duration::from_secs(5),
+            limits: Limits::default(),
         }
     }
 }

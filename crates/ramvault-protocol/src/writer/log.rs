@@ -10,7 +10,7 @@ use super::encoder::{EncodeJob, EncodedEntry};
 use super::link::Link;
 use crate::array_interface::ArrayWrites;
 use crate::message::Entry;
-use crate::{MAX_ENTRY_WRITES, Plaintext, SectorIndex, Slot, Timestamp, Version};
+use crate::{Cap, Plaintext, SectorIndex, Slot, Timestamp, Version};
 
 pub(super) type SectorWrite = (SectorIndex, Option<Plaintext>);
 
@@ -113,9 +113,8 @@ impl Log {
         Version(self.assigned.0 + self.encoding.len() as u64)
     }
 
-    fn has_full_entry_queued(&self) -> bool {
-        let weights = self.queue.iter().take(MAX_ENTRY_WRITES).map(QueuedWrite::get_weight);
-        weights.sum::<usize>() >= MAX_ENTRY_WRITES
+    fn has_full_entry_queued(&self, entry_writes: usize) -> bool {
+        self.queue.iter().take(entry_writes).map(QueuedWrite::get_weight).sum::<usize>() >= entry_writes
     }
 
     /// Erases the oldest committed entries while `should_erase` holds for one and `committed_weight`.
@@ -138,12 +137,14 @@ impl ArrayWriter {
             let free_weight = self.config.window.saturating_sub(self.log.uncommitted_weight);
             let fits_window = free_weight >= first.get_weight() || self.log.uncommitted_weight == 0;
             let open_count = (self.log.get_last_created().0 - self.log.commit.0) as usize;
-            if !fits_window
-                || (open_count >= self.config.max_open_entries && !self.log.has_full_entry_queued())
+            let entry_writes = self.config.limits.entry_writes;
+            let is_full = Cap::EntryWrites.mark_if(self.log.has_full_entry_queued(entry_writes));
+            if Cap::WriterWindow.mark_if(!fits_window)
+                || Cap::OpenEntries.mark_if(open_count >= self.config.max_open_entries && !is_full)
             {
                 break;
             }
-            let write_limit = free_weight.max(first.writes.len()).min(MAX_ENTRY_WRITES);
+            let write_limit = free_weight.min(entry_writes).max(first.writes.len());
             if let Some(entry) = encode(self.create_entry(write_limit)) {
                 self.log.add_encoded_entry(entry);
             }

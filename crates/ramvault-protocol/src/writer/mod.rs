@@ -16,7 +16,7 @@ mod spares;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ramvault_codec::{DataKey, ErasureCode, Geometry, SectorCipher};
+use ramvault_codec::{DataKey, ErasureCode, Geometry, KeyPurpose, SectorCipher, derive_key};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -25,8 +25,8 @@ pub use self::encoder::{EncodeJob, EncodedEntry};
 use crate::backoff::find_earliest;
 use crate::message::Body;
 use crate::{
-    ArrayCommand, ArrayEvent, ArrayProbe, Destination, Genesis, MAX_ENTRY_WRITES, MAX_WINDOW, Message,
-    NodeKey, Peer, Record, Slot, Timestamp, Transmit, Version,
+    ArrayCommand, ArrayEvent, ArrayProbe, Destination, Genesis, MAX_ENTRY_WRITES, Message, NodeKey, Peer,
+    Record, Slot, Timestamp, Transmit, Version,
 };
 
 /// The host controls the clock, and confirmations need stamps that only increase. The clock therefore
@@ -81,7 +81,7 @@ impl ArrayWriter {
     pub fn new(setup: WriterSetup, now: Timestamp) -> Self {
         let WriterSetup { genesis, key, data_key, seed, mut config } = setup;
         let geometry = genesis.geometry;
-        config.window = config.window.clamp(1, MAX_WINDOW);
+        config.window = config.window.clamp(1, config.limits.provisional_writes);
         config.commit_quorum = config.commit_quorum.min(geometry.read_quorum()).max(geometry.write_quorum());
         config.eager_count = config.eager_count.max(config.commit_quorum);
         config.max_open_entries = config.max_open_entries.max(1);
@@ -97,7 +97,7 @@ impl ArrayWriter {
                 code: ErasureCode::new(geometry),
             }),
             code: ErasureCode::new(geometry),
-            nonces: ChaCha20Rng::from_seed(seed),
+            nonces: ChaCha20Rng::from_seed(derive_key(&seed, KeyPurpose::SectorNonces)),
             now,
             state: attach::State::Idle,
             spares_version_1_owner: false,

@@ -5,17 +5,15 @@ use std::sync::Arc;
 
 use ramvault_codec::StripeId;
 
-use super::ArrayWriter;
 use super::log::SectorWrite;
+use super::{ArrayWriter, WriterConfig};
 use crate::backoff::{compute_backoff, find_earliest};
 use crate::gather::{Gather, Resolution};
-use crate::message::{Body, MAX_FETCH_SECTORS};
+use crate::message::Body;
 use crate::{
-    ArrayEvent, Plaintext, ReadError, SectorIndex, ShardBatch, Slot, SlotSet, StoredValue, Timestamp, Version,
+    ArrayEvent, Cap, Plaintext, ReadError, SectorIndex, ShardBatch, Slot, SlotSet, StoredValue, Timestamp,
+    Version,
 };
-
-/// Bounds the replies in flight to about 1 MB for each member. Further reads wait in the queue.
-const MAX_OPEN_BATCHES: usize = 16;
 
 struct Read {
     token: u64,
@@ -54,11 +52,12 @@ impl Reads {
         self.batches.iter().filter(|batch| batch.retry_count == 0).count()
     }
 
-    /// A partial batch waits behind `open_limit` others, so batches grow with the round trip.
-    fn can_start_batch(&self, open_limit: usize) -> bool {
+    /// A partial batch waits behind `max_open_entries` others, so batches grow with the round trip.
+    fn can_start_batch(&self, config: &WriterConfig) -> bool {
         !self.queue.is_empty()
-            && self.batches.len() < MAX_OPEN_BATCHES
-            && (self.queue.len() >= MAX_FETCH_SECTORS || self.count_open_batches() < open_limit)
+            && !Cap::ReadBatches.mark_if(self.batches.len() >= config.limits.read_batches)
+            && (self.queue.len() >= config.limits.fetch_sectors
+                || self.count_open_batches() < config.max_open_entries)
     }
 
     pub fn record_commit(&mut self, writes: &[SectorWrite]) {
@@ -99,8 +98,9 @@ impl ArrayWriter {
             let batch = self.reads.batches.swap_remove(index);
             self.retry_batch(batch);
         }
-        while self.reads.can_start_batch(self.config.max_open_entries) {
-            let read_count = self.reads.queue.len().min(MAX_FETCH_SECTORS);
+        while self.reads.can_start_batch(&self.config) {
+            let read_count =
+                Cap::ReadSectors.truncate(self.reads.queue.len(), self.config.limits.fetch_sectors);
             let mut reads: Vec<_> = self.reads.queue.drain(..read_count).collect();
             reads.sort_by_key(|read| read.sector);
             let mut sectors: Vec<_> = reads.iter().map(|read| read.sector).collect();

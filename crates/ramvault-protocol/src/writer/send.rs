@@ -5,8 +5,8 @@ use super::ArrayWriter;
 use super::link::Link;
 use super::log::LogEntry;
 use crate::backoff::{compute_backoff, find_earliest, is_due};
-use crate::message::{Body, TARGET_MESSAGE_BYTES, Write};
-use crate::{Destination, Slot, SlotSet, Timestamp, Version};
+use crate::message::{Body, Write};
+use crate::{Cap, Destination, Slot, SlotSet, Timestamp, Version};
 
 /// The members that get entries and confirmation requests without delay.
 #[derive(Clone, Copy)]
@@ -151,7 +151,9 @@ impl ArrayWriter {
         let tally = &mut self.links[slot.index()].tally;
         let start_index = self.log.find_index(first).unwrap_or(self.log.tail.len());
         for entry in self.log.tail.range(start_index..) {
-            if entry.source.version > last || byte_count >= TARGET_MESSAGE_BYTES {
+            if entry.source.version > last
+                || Cap::WriteBytes.mark_if(byte_count >= self.config.limits.message_bytes)
+            {
                 break;
             }
             let part = entry.get_part(slot);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::link::Link;
 use super::{ArrayWriter, SparePolicy};
-use crate::{Timestamp, Version};
+use crate::{Cap, Timestamp, Version};
 
 /// Times the slowest member against a write quorum, so that a delay common to all makes none late.
 #[derive(Default)]
@@ -90,9 +90,12 @@ impl ArrayWriter {
         self.log.trim_tail(|entry, committed_weight| match entry.source.version {
             version if version <= stable => true,
             version if entry.omits_spares && version > protected => {
-                committed_weight > tail_limit + 2 * window
+                Cap::TailWritesWithoutSpares.mark_if(committed_weight > tail_limit + 2 * window)
             }
-            version => version <= held_by_all && !entry.omits_spares || committed_weight > tail_limit,
+            version => {
+                version <= held_by_all && !entry.omits_spares
+                    || Cap::TailWrites.mark_if(committed_weight > tail_limit)
+            }
         });
     }
 }

@@ -1,63 +1,95 @@
 //! Faults in a member's memory.
 
-use ramvault_protocol::{CellLayout, Role};
+use ramvault_protocol::Role;
 
-use super::{Adversary, count_down_slots_with};
-use crate::simulator::{Cluster, Corruption, FaultLimit, NodeId};
+use super::Adversary;
+use crate::simulator::{Cluster, Corruption, NodeId};
+
+/// The cells of one sector on every member of an array, at one time.
+pub(super) struct Snapshot {
+    array: usize,
+    sector: u32,
+    /// Each member's table cell, followed by its spare and provisional cells.
+    cells: Vec<(NodeId, Vec<Vec<u8>>)>,
+}
 
 impl Adversary {
     pub(super) fn corrupt_sector(&mut self, cluster: &mut Cluster, array: usize, slot: usize) {
-        let member = cluster.get_members(array)[slot];
-        let sector_count = cluster.get_config().sector_counts[array] as usize;
-        let is_lost = !cluster.get_oracle(array).get_lost_sectors().is_empty() && self.random.draw_bool(0.8);
-        if !cluster.is_alive(member) || cluster.get_member(member).role() == Role::Blank {
-            return;
-        }
-        let sector = if is_lost { 0 } else { self.random.draw_index(sector_count) as u32 };
-        let other_sector = self.random.draw_index(sector_count) as u32;
-        // The stride is odd, so no bit repeats. A second flip would restore an old cell.
-        self.last_bit += 37;
-        let bit = self.last_bit;
-        let is_written = |cell: Vec<u8>| cell[..CellLayout::HEADER_BYTES].iter().any(|&byte| byte != 0);
-        // Moving a never-written cell erases one, which is a stale cell and has a tighter limit.
-        let can_swap = !is_lost
-            && [sector, other_sector].into_iter().all(|sector| is_written(cluster.copy_cell(member, sector)));
-        let corruption = match self.random.draw_index(4) {
-            // A second swap could restore an old cell.
-            0 if can_swap && !self.swapped_members.contains(&member) => {
-                self.swapped_members.push(member);
-                Corruption::SwapWith(other_sector)
-            }
+        let (member, sector) = (cluster.get_members(array)[slot], self.draw_sector(cluster, array));
+        // Few distinct bits, so that a later flip often undoes an earlier one.
+        let bit = self.random.choose(&self.flipped_bits);
+        let is_lost = is_lost_sector(cluster, array, sector);
+        let corruption = match self.random.draw_index(5) {
+            0 if !is_lost => Corruption::SwapWith(self.draw_sector(cluster, array)),
             1 => Corruption::FlipLogBit(bit),
+            2 => Corruption::FlipBitAndRetag(bit),
             _ => Corruption::FlipBit(bit),
         };
-        if is_lost || self.may_corrupt(cluster, array, slot, self.has_restored_cell) {
+        self.corrupt_within_limit(cluster, member, sector, corruption);
+    }
+
+    /// Records a sector's cells, or writes recorded or zeroed cells to as many members as the limit allows.
+    pub(super) fn restore_cells(&mut self, cluster: &mut Cluster, array: usize) {
+        let Some(Snapshot { array, sector, cells }) = self.snapshot.take() else {
+            self.snapshot = Some(take_snapshot(cluster, array, self.draw_sector(cluster, array)));
+            return;
+        };
+        let member_probability = self.random.choose(&[0.2, 0.8, 1.0]);
+        let zero_probability = self.random.choose(&[0.0, 0.0, 0.5, 1.0]);
+        let log_probability = self.random.choose(&[0.0, 0.5, 1.0]);
+        for (member, recorded) in &cells {
+            if !self.random.draw_bool(member_probability) {
+                continue;
+            }
+            let index = self.random.draw_index(recorded.len()) * self.random.draw_index(2);
+            let mut cell = recorded[index].clone();
+            if self.random.draw_bool(zero_probability) {
+                cell.fill(0);
+            }
+            let is_for_log = self.random.draw_bool(log_probability);
+            let corruption =
+                if is_for_log { Corruption::ReplaceLog(cell) } else { Corruption::Replace(cell) };
+            self.corrupt_within_limit(cluster, *member, sector, corruption);
+        }
+        // The same cells may go into the log now and into the table later.
+        self.snapshot = self.random.draw_bool(0.5).then_some(Snapshot { array, sector, cells });
+    }
+
+    fn draw_sector(&mut self, cluster: &Cluster, array: usize) -> u32 {
+        let lost_sector = cluster.get_oracle(array).get_lost_sectors().first();
+        match lost_sector.filter(|_| self.random.draw_bool(0.8)) {
+            Some(sector) => sector.0,
+            None => self.random.draw_index(cluster.get_config().sector_counts[array] as usize) as u32,
+        }
+    }
+
+    fn corrupt_within_limit(
+        &self,
+        cluster: &mut Cluster,
+        member: NodeId,
+        sector: u32,
+        corruption: Corruption,
+    ) {
+        let (array, slot) = (cluster.get_array(member), cluster.get_slot(member).expect("it is a member"));
+        // A retired member has wiped itself and exits, so the cell would only be the host's own copy.
+        let is_listed = matches!(cluster.get_member(member).role(), Role::Refilling | Role::Voter);
+        let is_allowed =
+            is_lost_sector(cluster, array, sector) || self.may_take_down(cluster, array, slot.index());
+        if cluster.is_alive(member) && is_listed && is_allowed {
             cluster.corrupt(member, sector, corruption);
         }
     }
+}
 
-    /// A read quorum and a write quorum share `decode_quorum` members, and one of them must be truthful.
-    fn may_corrupt(&self, cluster: &Cluster, array: usize, slot: usize, has_stale_cell: bool) -> bool {
-        let is_outvoted =
-            count_down_slots_with(cluster, array, slot) < cluster.get_config().geometry.decode_quorum();
-        self.may_take_down(cluster, array, slot) && (is_outvoted || !has_stale_cell)
-    }
+fn is_lost_sector(cluster: &Cluster, array: usize, sector: u32) -> bool {
+    cluster.get_oracle(array).get_lost_sectors().iter().any(|lost| lost.0 == sector)
+}
 
-    pub(super) fn restore_cell(&mut self, cluster: &mut Cluster, member: NodeId) {
-        let Some((member, sector, cell)) = self.old_cells.pop() else {
-            let sector_count = cluster.get_config().sector_counts[cluster.get_array(member)];
-            let sector = self.random.draw_index(sector_count as usize) as u32;
-            return self.old_cells.push((member, sector, cluster.copy_cell(member, sector)));
-        };
-        let (array, slot) =
-            (cluster.get_array(member), cluster.get_slot(member).expect("it is a member").index());
-        let is_within_limit =
-            self.fault_limit == FaultLimit::Parity && cluster.get_oracle(array).get_lost_sectors().is_empty();
-        // A retired member has wiped itself and exits, so the cell would only be the host's own copy.
-        let is_running = cluster.is_alive(member) && cluster.get_status(member).role != Role::Retired;
-        if is_within_limit && is_running && self.may_corrupt(cluster, array, slot, true) {
-            self.has_restored_cell = true;
-            cluster.corrupt(member, sector, Corruption::Replace(cell));
-        }
-    }
+fn take_snapshot(cluster: &mut Cluster, array: usize, sector: u32) -> Snapshot {
+    let cells = cluster.get_members(array).into_iter().map(|member| {
+        let mut cells = vec![cluster.copy_cell(member, sector)];
+        cells.extend(cluster.copy_log_cells(member, sector));
+        (member, cells)
+    });
+    Snapshot { array, sector, cells: cells.collect() }
 }

@@ -37,7 +37,7 @@ pub(super) enum Fault {
     AdvanceClock,
     FreezeClock,
     Corrupt,
-    /// Puts an old cell back, with its old tag.
+    /// Puts old cells back, with their old tags, or zeroes them.
     RestoreCell,
     RaiseMinRelease,
     /// Tells a writer that a connection has changed, truthfully or not.
@@ -92,11 +92,8 @@ pub(super) struct Adversary {
     fault_limit: FaultLimit,
     max_outage: Duration,
     expiries: Vec<(Timestamp, Expiry)>,
-    /// (member, sector, cell)
-    old_cells: Vec<(NodeId, u32, Vec<u8>)>,
-    has_restored_cell: bool,
-    last_bit: usize,
-    swapped_members: Vec<NodeId>,
+    snapshot: Option<memory::Snapshot>,
+    flipped_bits: [usize; 3],
     leaving_members: Vec<NodeId>,
     /// The release of the enclaves that the host starts.
     release: Release,
@@ -113,11 +110,9 @@ impl Adversary {
             fault_limit: scenario.fault_limit,
             max_outage: scenario.max_outage,
             expiries: Vec::new(),
-            old_cells: Vec::new(),
-            has_restored_cell: false,
-            swapped_members: Vec::new(),
+            snapshot: None,
+            flipped_bits: [0, 16, 32].map(|shift| usize::from((seed >> shift) as u16)),
             leaving_members: Vec::new(),
-            last_bit: seed as u16 as usize,
             release: FIRST_RELEASE + 1,
         }
     }
@@ -191,7 +186,7 @@ impl Adversary {
                 self.schedule_expiry(cluster, Expiry::FrozenClock(node));
             }
             Fault::Corrupt => self.corrupt_sector(cluster, array, slot),
-            Fault::RestoreCell => self.restore_cell(cluster, member),
+            Fault::RestoreCell => self.restore_cells(cluster, array),
             Fault::RaiseMinRelease => {
                 // Continues a rolling upgrade, because `min_release` only rises once all have the build.
                 let record = cluster.get_record(array).clone();
@@ -216,8 +211,7 @@ impl Adversary {
     }
 
     fn may_take_down(&self, cluster: &Cluster, array: usize, slot: usize) -> bool {
-        // With a stale cell, freshness itself depends on the limit: no quorum can tell it from a lagging one.
-        (self.fault_limit == FaultLimit::Unlimited && !self.has_restored_cell)
+        self.fault_limit == FaultLimit::Unlimited
             || count_down_slots_with(cluster, array, slot) <= cluster.get_config().geometry.parity_count()
     }
 

@@ -16,10 +16,14 @@ pub enum Corruption {
     FlipBit(usize),
     /// Flips this bit of each spare and provisional cell of the sector.
     FlipLogBit(usize),
+    /// Flips this bit of the table's shard and gives the cell a valid tag. Only the member itself could.
+    FlipBitAndRetag(usize),
     /// Exchanges the table's cell with that of another sector.
     SwapWith(u32),
     /// Overwrites the table's cell, for example with an old result of [`Cluster::copy_cell`].
     Replace(Vec<u8>),
+    /// Overwrites each spare and provisional cell of the sector.
+    ReplaceLog(Vec<u8>),
 }
 
 impl Cluster {
@@ -226,8 +230,8 @@ impl Cluster {
         if let Corruption::SwapWith(other) = corruption {
             self.arrays[array].oracle.observe_corruption(view_index, SectorIndex(other));
         }
-        if let Corruption::Replace(_) = corruption {
-            self.arrays[array].oracle.observe_stale_cell(SectorIndex(sector));
+        if let Corruption::FlipBitAndRetag(_) = corruption {
+            self.arrays[array].oracle.observe_retag(view_index, SectorIndex(sector));
         }
         let member = self.get_member_mut(id).0;
         let offset = sector as usize * cell_bytes;
@@ -237,6 +241,11 @@ impl Cluster {
             Corruption::FlipLogBit(bit) => {
                 let cells = member.iter_log_cells_mut().filter(|(other, _)| other.0 == sector);
                 cells.for_each(|(_, cell)| flip_bit(cell, bit));
+            }
+            Corruption::FlipBitAndRetag(bit) => member.flip_bit_and_retag(SectorIndex(sector), bit),
+            Corruption::ReplaceLog(replacement) => {
+                let cells = member.iter_log_cells_mut().filter(|(other, _)| other.0 == sector);
+                cells.for_each(|(_, cell)| cell.copy_from_slice(&replacement));
             }
             Corruption::SwapWith(other) => {
                 let other_offset = other as usize * cell_bytes;

@@ -131,7 +131,11 @@ impl Cluster {
                 .map(|node| Identity { key: node.get_key(), release: FIRST_RELEASE })
                 .collect(),
         };
-        let oracle = ArrayOracle::new(&genesis, SectorCipher::new(&self.data_key, genesis.compute_id().0));
+        let oracle = ArrayOracle::new(
+            &genesis,
+            self.config.member.limits,
+            SectorCipher::new(&self.data_key, genesis.compute_id().0),
+        );
         self.arrays.push(Array { genesis, oracle, routes });
         let array = self.arrays.len() - 1;
         for slot in 0..geometry.slot_count() {

@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use ramvault_protocol::{
-    HeldShard, MAX_WINDOW, Member, MemberStatus, NodeKey, Role, SectorIndex, ShardLocation, Slot, SlotSet,
-    Version,
+    HeldShard, Member, MemberStatus, NodeKey, Role, SectorIndex, ShardLocation, Slot, SlotSet, Version,
 };
 
 use super::ArrayOracle;
@@ -32,6 +31,8 @@ pub(super) struct MemberView {
     invalid_sectors: Vec<SectorIndex>,
     /// Sectors that were ever in `corrupted` or `invalid_sectors`.
     altered_sectors: BTreeSet<SectorIndex>,
+    /// Table cells that were given a wrong shard with a valid tag.
+    retagged: Vec<(SectorIndex, Version)>,
     is_damaged: bool,
 }
 
@@ -42,20 +43,19 @@ impl MemberView {
         shards.filter(is_committed).map(|held| (held.sector, held.version))
     }
 
-    /// The host can put an old cell back. It can also change the version by which an overwrite finds the
-    /// old spare, which then lasts until the member learns that `stable` has passed it.
+    /// The host can change the version by which an overwrite finds the old spare, which then lasts until
+    /// the member learns that `stable` has passed it. And a member cannot tell that a peer's delayed answer is
+    /// old while its own cell is damaged.
     fn is_kept_by_host(&self, held: &Holding) -> bool {
         let is_detached_spare =
             held.location == ShardLocation::Spare && self.altered_sectors.contains(&held.sector);
-        self.is_corrupted(held.sector) || (is_detached_spare && held.version > self.status.stable)
+        let is_corrupted = || self.corrupted.iter().any(|&(sector, _)| sector == held.sector);
+        (is_detached_spare && held.version > self.status.stable)
+            || (held.location == ShardLocation::Buffer && is_corrupted())
     }
 
     fn find_table_cell(&self, sector: SectorIndex) -> Option<&Holding> {
         self.holdings.iter().find(|held| held.location == ShardLocation::Table && held.sector == sector)
-    }
-
-    fn is_corrupted(&self, sector: SectorIndex) -> bool {
-        self.corrupted.iter().any(|&(corrupted, _)| corrupted == sector)
     }
 }
 
@@ -76,6 +76,7 @@ impl ArrayOracle {
             corrupted,
             invalid_sectors,
             altered_sectors: BTreeSet::new(),
+            retagged: Vec::new(),
             is_damaged: false,
         });
         self.needs_check = true;
@@ -87,8 +88,10 @@ impl ArrayOracle {
         self.needs_check = true;
     }
 
-    pub fn observe_stale_cell(&mut self, sector: SectorIndex) {
-        self.stale_sectors.push(sector);
+    /// Call this before the table's cell of `sector` gets a wrong shard with a valid tag.
+    pub fn observe_retag(&mut self, index: usize, sector: SectorIndex) {
+        let view = &mut self.views[index];
+        view.retagged.extend(view.find_table_cell(sector).map(|cell| (sector, cell.version)));
     }
 
     /// Call this before the corruption, and `observe_member` after it.
@@ -121,7 +124,7 @@ impl ArrayOracle {
         self.observe_record(&status.record);
         if matches!(status.role, Role::Refilling | Role::Voter) {
             self.observe_commit(status.record.segment, status.commit);
-            self.observe_stable(status.stable);
+            self.observe_stable(member.progress().stable);
         }
         let is_promoted = (self.views[index].status.role, status.role) == (Role::Refilling, Role::Voter);
         self.views[index].status = status;
@@ -140,7 +143,7 @@ impl ArrayOracle {
         holdings.clear();
         member.visit_shards(|held| {
             let HeldShard { location, sector, version, is_discard, .. } = held;
-            if held.is_valid {
+            if held.is_valid && !self.is_retagged(&self.views[index], held) {
                 self.check_integrity(&self.views[index], held);
                 holdings.push(Holding {
                     location,
@@ -186,6 +189,13 @@ impl ArrayOracle {
         view.invalid_sectors = invalid_sectors;
     }
 
+    fn is_retagged(&self, view: &MemberView, held: HeldShard<'_>) -> bool {
+        let write = || self.log.get_write(held.sector, held.version);
+        held.location == ShardLocation::Table
+            && view.retagged.contains(&(held.sector, held.version))
+            && write().is_some_and(|write| !write.matches_shard(self.geometry, held.shard_index, held.bytes))
+    }
+
     /// A cell with a valid tag has exactly the bytes that the writer encoded. So no rolled-back shard
     /// survives an install, and no refill or repair copies a corrupt one.
     fn check_integrity(&self, view: &MemberView, held: HeldShard<'_>) {
@@ -214,7 +224,10 @@ impl ArrayOracle {
             "erasure: {key:?} is {:?} and holds shards",
             status.role
         );
-        assert!(status.provisional_count <= MAX_WINDOW as u64, "bounds: {key:?} has {status:?}");
+        assert!(
+            status.provisional_count <= self.limits.provisional_writes as u64,
+            "bounds: {key:?} has {status:?}"
+        );
         for spare in view.holdings.iter().filter(|held| held.location == ShardLocation::Spare) {
             let is_current =
                 view.find_table_cell(spare.sector).is_some_and(|cell| cell.version == spare.version);
@@ -269,7 +282,7 @@ impl ArrayOracle {
             let expected = self.log.find_newest_version(sector, applied);
             let actual = view.find_table_cell(sector).map(|cell| cell.version).unwrap_or_default();
             assert!(
-                actual >= expected || view.is_corrupted(sector) || view.invalid_sectors.contains(&sector),
+                actual >= expected || view.invalid_sectors.contains(&sector),
                 "freshness: voter {:?} has applied {applied}, but holds version {actual} of sector {sector}, expected {expected}",
                 view.key
             );
@@ -295,13 +308,11 @@ impl ArrayOracle {
     pub(super) fn check_erasure(&self, view: &MemberView) {
         for held in view.holdings.iter().filter(|held| held.has_shard && held.version < self.stable) {
             let newest = self.log.find_newest_version(held.sector, self.stable);
-            let is_from_stale_cell =
-                held.location == ShardLocation::Buffer && self.stale_sectors.contains(&held.sector);
             // A member that missed an install may hold a rolled-back entry with any number.
             let is_rolled_back =
                 held.location == ShardLocation::Provisional && view.status.record != *self.get_record();
             assert!(
-                held.version >= newest || is_rolled_back || is_from_stale_cell || view.is_kept_by_host(held),
+                held.version >= newest || is_rolled_back || view.is_kept_by_host(held),
                 "erasure: {:?} has {held:?}, although version {newest} is at or below stable {}",
                 view.key,
                 self.stable

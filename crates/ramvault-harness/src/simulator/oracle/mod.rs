@@ -13,7 +13,7 @@ use std::sync::Arc;
 use ramvault_codec::{Geometry, SectorCipher};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
-    ArrayCommand, ArrayEvent, ArrayWriter, Genesis, Message, NodeKey, Plaintext, Record, SectorIndex,
+    ArrayCommand, ArrayEvent, ArrayWriter, Genesis, Limits, Message, NodeKey, Plaintext, Record, SectorIndex,
     Segment, Slot, SlotSet, Version,
 };
 
@@ -24,6 +24,7 @@ use self::members::MemberView;
 pub(super) struct ArrayOracle {
     geometry: Geometry,
     sector_count: u32,
+    limits: Limits,
     /// Indexed by segment.
     records: Vec<Arc<Record>>,
     log: ReferenceLog,
@@ -42,18 +43,17 @@ pub(super) struct ArrayOracle {
     /// Sectors that were corrupted on purpose on more members than parity covers.
     lost_sectors: Vec<SectorIndex>,
     has_corruption: bool,
-    /// Sectors of which the host has put an old cell back, which peers may then buffer.
-    stale_sectors: Vec<SectorIndex>,
     /// Acknowledgments and shards that a member sent after a record had replaced it.
     replaced_answer_count: u64,
     needs_check: bool,
 }
 
 impl ArrayOracle {
-    pub fn new(genesis: &Genesis, cipher: SectorCipher) -> Self {
+    pub fn new(genesis: &Genesis, limits: Limits, cipher: SectorCipher) -> Self {
         Self {
             geometry: genesis.geometry,
             sector_count: genesis.sector_count,
+            limits,
             records: vec![Arc::new(genesis.create_first_record())],
             log: ReferenceLog::new(genesis.geometry, genesis.sector_count, cipher),
             stable: Version(0),
@@ -65,7 +65,6 @@ impl ArrayOracle {
             has_exceeded_limit: false,
             lost_sectors: Vec::new(),
             has_corruption: false,
-            stale_sectors: Vec::new(),
             replaced_answer_count: 0,
             needs_check: false,
         }

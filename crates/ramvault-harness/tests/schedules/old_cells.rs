@@ -1,0 +1,96 @@
+//! No number of old or zeroed cells brings a value back, although their tags are valid or not needed.
+
+use ramvault_harness::simulator::ReadValue::{Corrupt, Written};
+use ramvault_harness::simulator::{Corruption, MessageKind, NodeId, ReadValue};
+use ramvault_protocol::{CellLayout, ShardLocation};
+
+use crate::script::*;
+
+fn copy_cells(script: &mut Script, members: &[NodeId]) -> Vec<Vec<u8>> {
+    members.iter().map(|&member| script.copy_cell(member, SECTOR)).collect()
+}
+
+/// Puts `cells` into the tables of the first founders, and returns what a new signer reads.
+fn read_after_replacing_cells(script: &mut Script, cells: Vec<Vec<u8>>) -> ReadValue {
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.declare_sector_lost(0, SECTOR);
+    script.kill(writer);
+    for (member, cell) in founders.into_iter().zip(cells) {
+        script.corrupt(member, SECTOR, Corruption::Replace(cell));
+    }
+    let successor = script.attach(0);
+    script.read(successor, SECTOR)
+}
+
+fn overwrite_and_resume_service(mut script: Script) {
+    let writer = script.attach(0);
+    script.write(writer, SECTOR, V3);
+    script.resume_service(Written(V3));
+}
+
+#[test]
+fn zeroed_cells_are_not_read_as_never_written() {
+    for member_count in [10, SLOT_COUNT] {
+        let mut script = Script::start();
+        let zeros = vec![0; CellLayout::get_cell_bytes(script.get_config().geometry)];
+        assert_eq!(read_after_replacing_cells(&mut script, vec![zeros; member_count]), Corrupt);
+        overwrite_and_resume_service(script);
+    }
+}
+
+#[test]
+fn old_cells_on_ten_members_do_not_roll_a_sector_back() {
+    for member_count in [10, SLOT_COUNT] {
+        let mut script = Script::start();
+        let (writer, founders) = (script.writer, script.founders.clone());
+        let old_cells = copy_cells(&mut script, &founders[..member_count]);
+        script.write(writer, SECTOR, V2);
+        script.wait_until_at_rest();
+        assert_eq!(read_after_replacing_cells(&mut script, old_cells), Corrupt);
+        overwrite_and_resume_service(script);
+    }
+}
+
+/// A member that took the table's counter from the bytes of the provisional cell would accept the old cell again.
+#[test]
+fn old_cells_put_over_provisional_cells_do_not_roll_a_sector_back() {
+    for is_zeroed in [false, true] {
+        let mut script = Script::start();
+        let (writer, founders) = (script.writer, script.founders.clone());
+        let mut old_cells = copy_cells(&mut script, &founders);
+        old_cells.iter_mut().filter(|_| is_zeroed).for_each(|cell| cell.fill(0));
+        script.declare_sector_lost(0, SECTOR);
+        script.write(writer, SECTOR, V2);
+        for (&member, cell) in founders.iter().zip(&old_cells) {
+            assert_eq!(script.get_status(member).provisional_count, 1);
+            script.corrupt(member, SECTOR, Corruption::ReplaceLog(cell.clone()));
+        }
+        script.wait_until_stable(writer);
+        assert_eq!(read_after_replacing_cells(&mut script, old_cells), Corrupt);
+        overwrite_and_resume_service(script);
+    }
+}
+
+/// A member skips a late write over a damaged cell. The host then undoes the damage.
+#[test]
+fn a_cell_that_missed_a_write_while_damaged_stays_invalid() {
+    let mut script = Script::start();
+    let (writer, member, version) = (script.writer, script.founders[0], script.get_next_version());
+    let old_cell = script.copy_cell(member, SECTOR);
+    script
+        .drop_messages(move |envelope| envelope.from == member && envelope.get_kind() == MessageKind::Fetch);
+    let late_write =
+        script.hold_messages(move |envelope| envelope.to == member && carries_entry(envelope, version));
+    script.write(writer, SECTOR, V2);
+    script.write(writer, 1, V1);
+    script.wait_until("the later write is applied", |cluster| cluster.get_status(member).commit > version);
+    script.corrupt(member, SECTOR, Corruption::FlipBit(8 * CellLayout::HEADER_BYTES));
+    script.release(late_write);
+    script.wait_until("the late write is skipped", |cluster| cluster.get_status(member).last > version);
+
+    script.corrupt(member, SECTOR, Corruption::Replace(old_cell));
+    let shards = list_shards(&script, member);
+    let cell = shards.iter().find(|held| (held.location, held.sector.0) == (ShardLocation::Table, SECTOR));
+    assert!(!cell.unwrap().is_valid);
+    script.resume_service(Written(V2));
+}

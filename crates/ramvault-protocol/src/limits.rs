@@ -1,0 +1,110 @@
+//! The caps, windows and batch sizes of the protocol. `docs/limits.md` lists what happens at each.
+//!
+//! The simulator draws every cap small enough to be reached, and a sweep fails unless it reaches each [`Cap`].
+
+use std::cell::Cell;
+
+/// The caps that are not settings. Deserialization skips them, so the host cannot change one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// The sector writes above `commit` that a member stores, and the largest window of a writer.
+    /// It must hold the largest batch.
+    pub provisional_writes: usize,
+    /// The separate runs of entries that a member stores beyond a gap. Catch-up fetches the others.
+    pub entry_runs: usize,
+    /// The spares that a member erases in one step, so that a large backlog causes no long pause.
+    pub spare_removal_step: usize,
+    /// The floor of the default spare limit, which leaves room for the extra spares of damaged sectors.
+    pub min_spare_limit: u64,
+    /// The sectors of one range of refill or scrub, of one repair, and of one read.
+    pub fetch_sectors: usize,
+    /// A small array still gets this many ranges, so that every voter shares the work.
+    pub min_range_count: u32,
+    /// Bounds a decoder's memory, at about 0.6 MB for each 128 sectors. A joiner retries what is refused.
+    pub refill_gathers: u32,
+    /// A write or a catch-up reply takes no further entry once it has this many bytes.
+    pub message_bytes: usize,
+    /// A writer packs queued writes into one entry up to this many sectors.
+    pub entry_writes: usize,
+    /// Bounds a writer's read replies in flight to about 1 MB for each member. Further reads wait in the queue.
+    pub read_batches: usize,
+    /// The bodies whose release a volume defers to its caller. It releases further ones itself.
+    pub released_bodies: usize,
+    /// Bounds the time of one insertion into the read cache when every entry is referenced.
+    pub second_chances: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            provisional_writes: crate::MAX_WINDOW,
+            entry_runs: 1024,
+            spare_removal_step: 2048,
+            min_spare_limit: 1 << 18,
+            fetch_sectors: crate::message::MAX_FETCH_SECTORS,
+            min_range_count: 16,
+            refill_gathers: 64,
+            message_bytes: crate::message::TARGET_MESSAGE_BYTES,
+            entry_writes: crate::MAX_ENTRY_WRITES,
+            read_batches: 16,
+            released_bodies: 8192,
+            second_chances: 128,
+        }
+    }
+}
+
+macro_rules! define_caps {
+    ($($variant:ident => $name:literal,)*) => {
+        /// A coverage mark for each place where a cap of [`Limits`] or of a setting refuses or defers work.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Cap {
+            $($variant,)*
+        }
+
+        const CAP_NAMES: &[&str] = &[$(concat!("cap_", $name),)*];
+    };
+}
+
+define_caps! {
+    ProvisionalWrites => "provisional_writes",
+    EntryRuns => "entry_runs",
+    SpareRemovalStep => "spare_removal_step",
+    SpareLimit => "spare_limit",
+    RangeSectors => "range_sectors",
+    WriteBytes => "write_bytes",
+    EntryWrites => "entry_writes",
+    WriterWindow => "writer_window",
+    OpenEntries => "open_entries",
+    TailWrites => "tail_writes",
+    TailWritesWithoutSpares => "tail_writes_without_spares",
+    ReadSectors => "read_sectors",
+    ReadBatches => "read_batches",
+}
+
+thread_local! {
+    /// The protocol never reads these. A simulated run stays on one thread, so they also cover nodes that it drops.
+    static HIT_COUNTS: [Cell<u64>; CAP_NAMES.len()] = const { [const { Cell::new(0) }; CAP_NAMES.len()] };
+}
+
+impl Cap {
+    /// Returns `is_hit`, and counts it if true.
+    #[inline]
+    pub(crate) fn mark_if(self, is_hit: bool) -> bool {
+        if is_hit {
+            HIT_COUNTS.with(|counts| counts[self as usize].update(|count| count.wrapping_add(1)));
+        }
+        is_hit
+    }
+
+    /// Returns at most `limit`, and counts a hit if `count` is more.
+    #[inline]
+    pub(crate) fn truncate<T: Ord + Copy>(self, count: T, limit: T) -> T {
+        if self.mark_if(count > limit) { limit } else { count }
+    }
+
+    /// Returns how often this thread hit each cap since the last call.
+    #[cfg(feature = "inspection")]
+    pub fn take_hit_counts() -> impl Iterator<Item = (&'static str, u64)> {
+        CAP_NAMES.iter().copied().zip(HIT_COUNTS.with(|counts| counts.each_ref().map(Cell::take)))
+    }
+}
