@@ -3,7 +3,9 @@
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use ramvault::Credential;
+use ramvault_protocol::ArrayId;
 
 use crate::Layout;
 use crate::files::{load_json, remove_path};
@@ -64,14 +66,25 @@ impl ClusterDirectory {
         self.0.join("builds")
     }
 
-    /// Removes the operator's files of a volume that no longer exists. Keys and logs stay.
-    pub(crate) fn remove_volume_files(&self) -> Result<()> {
-        let paths = [
-            self.get_credential_path(),
-            self.get_addresses_path(),
-            self.get_builds_path(),
-            self.get_layout_path(),
-        ];
+    /// Returns the id of the volume that the credential opens.
+    pub(crate) fn find_credential_id(&self) -> Option<ArrayId> {
+        Some(Credential::load(self.get_credential_path()).ok()?.homes().first()?.compute_id())
+    }
+
+    /// Removes the operator's files of a volume that no longer exists. Keys and logs stay. Nothing can restore
+    /// a credential, so any but that of `erased_id` is renamed to `credential.old.N`.
+    pub(crate) fn remove_volume_files(&self, erased_id: Option<ArrayId>) -> Result<()> {
+        let credential_path = self.get_credential_path();
+        if erased_id.is_some() && self.find_credential_id() == erased_id {
+            remove_path(&credential_path)?;
+        } else if credential_path.exists() {
+            let mut paths = (1u64..).map(|number| credential_path.with_extension(format!("old.{number}")));
+            let old_path = paths.find(|path| !path.exists()).expect("a directory has finitely many files");
+            std::fs::rename(&credential_path, &old_path).with_context(|| {
+                format!("cannot rename {} to {}", credential_path.display(), old_path.display())
+            })?;
+        }
+        let paths = [self.get_addresses_path(), self.get_builds_path(), self.get_layout_path()];
         paths.iter().try_for_each(|path| remove_path(path))
     }
 }

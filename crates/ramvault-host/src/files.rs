@@ -99,6 +99,15 @@ pub(crate) fn remove_path(path: &Path) -> Result<()> {
 /// Takes an exclusive lock that lasts until the file is dropped. Returns `None` if it is held.
 pub(crate) fn try_lock_file(path: &Path) -> Result<Option<File>> {
     let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+    try_lock(file, path)
+}
+
+/// Like [`try_lock_file`], for a directory that exists. It needs no disk space.
+pub(crate) fn try_lock_directory(path: &Path) -> Result<Option<File>> {
+    try_lock(File::open(path).with_context(|| format!("cannot open {}", path.display()))?, path)
+}
+
+fn try_lock(file: File, path: &Path) -> Result<Option<File>> {
     match file.try_lock() {
         Ok(()) => Ok(Some(file)),
         Err(std::fs::TryLockError::WouldBlock) => Ok(None),

@@ -1,44 +1,156 @@
 //! A cluster of one host on loopback.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::fs::File;
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use ramvault::{Addresses, Credential, ProbeReport, Volume, block_on};
 
-use crate::files::{create_private_directory, remove_path};
+use crate::control::{ChannelError, HostClient, Keyring, Request};
+use crate::files::{create_private_directory, load_json, remove_path, try_lock_directory};
 use crate::{
-    AddressTranslator, Build, Cluster, ClusterDirectory, Deployment, Host, KeyKind, PortReservation,
-    Supervisor, VolumeOptions,
+    AddressTranslator, Build, Cluster, ClusterDirectory, Deployment, Host, HostConfig, KeyKind, Layout,
+    PortReservation, Supervisor, VolumeOptions,
 };
 
 pub const LOCAL_HOST_NAME: &str = "local";
+/// A loopback port refuses or accepts at once, unless its backlog is full.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Writes the keys and the deployment file of a local cluster, and removes what a dead one left.
-/// Keep the returned reservations until the host listens.
-pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<[PortReservation; 2]> {
+/// A directory in which the local host can start. Keep it until the host listens.
+pub struct LocalPreparation {
+    /// The control address.
+    pub address: SocketAddr,
+    /// The enclaves of a dead host still run, so the host will adopt them, and no volume may be created.
+    pub has_volume: bool,
+    _reservations: Vec<PortReservation>,
+}
+
+/// Writes the keys and the deployment file of a local cluster, and removes what a dead one left. It changes
+/// no file of a volume that may be alive. The caller holds [`ClusterDirectory::lock_local_cluster`].
+pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<LocalPreparation> {
     let (deployment_path, shown_path) = (directory.get_deployment_path(), directory.path().display());
+    let deployment = deployment_path.exists().then(|| Deployment::load(&deployment_path)).transpose()?;
     ensure!(
-        !directory.is_host_running(LOCAL_HOST_NAME)? && directory.find_enclaves(LOCAL_HOST_NAME)?.is_empty(),
+        deployment.as_ref().is_none_or(|deployment| deployment.local),
+        "{shown_path} describes a deployment on other machines; use `ramvault create`, or another --dir"
+    );
+    ensure!(
+        !directory.is_local_host_alive()?,
         "a cluster is already running in {shown_path}; `ramvault down` stops it"
     );
-    if deployment_path.exists() {
+    let has_volume = !directory.find_enclaves(LOCAL_HOST_NAME)?.is_empty();
+    if has_volume {
         ensure!(
-            Deployment::load(&deployment_path)?.local,
-            "{shown_path} describes a deployment on other machines; use `ramvault create`, or another --dir"
+            directory.find_local_layout().is_some(),
+            "enclaves of {shown_path} are running, but their layout is missing; `ramvault down --force` erases them"
         );
-        // No enclave runs, so the old volume cannot be recovered.
-        directory.remove_volume_files()?;
-        remove_path(&directory.get_host_state_path(LOCAL_HOST_NAME))?;
+    } else {
+        let paths = [directory.get_credential_path(), directory.get_layout_path()];
+        if let Some(path) = paths.iter().find(|path| path.exists() && deployment.is_none()) {
+            bail!(
+                "{} exists, and without hosts.toml its volume may be running on other machines; use another --dir",
+                path.display()
+            );
+        }
+        directory.check_local_volume_is_dead()?;
+        // Nobody saw the volume erased, so its credential is renamed, not deleted.
+        directory.remove_volume_files(None)?;
+        directory.remove_local_host_state()?;
+        KeyKind::ALL.into_iter().try_for_each(|kind| directory.generate_key(kind).map(drop))?;
     }
     create_private_directory(&directory.get_host_path(LOCAL_HOST_NAME))?;
-    for kind in KeyKind::ALL {
-        directory.generate_key(kind)?;
+    if let Some(deployment) = deployment.filter(|_| has_volume) {
+        let address = deployment.get_host(LOCAL_HOST_NAME)?.resolve_address(None)?;
+        return Ok(LocalPreparation { address, has_volume, _reservations: Vec::new() });
     }
     let reserve_port = || PortReservation::reserve_address(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
     let [control, metrics] = [reserve_port()?, reserve_port()?];
     Deployment::new_local(control.address(), metrics.address()).save(&deployment_path)?;
-    Ok([control, metrics])
+    Ok(LocalPreparation { address: control.address(), has_volume, _reservations: vec![control, metrics] })
+}
+
+impl ClusterDirectory {
+    /// Excludes another `up` or `down` until the result is dropped. Deleting a file does not lift it.
+    pub fn lock_local_cluster(&self) -> Result<File> {
+        let path = self.path().join("hosts");
+        create_private_directory(&path)?;
+        try_lock_directory(&path)?.with_context(|| {
+            format!("`ramvault up` or `down` is already running in {}", self.path().display())
+        })
+    }
+
+    /// Also finds a host that the locks do not show: one of an older release whose lock file is deleted, or
+    /// the host of the directory that this one is a copy of.
+    pub(crate) fn is_local_host_alive(&self) -> Result<bool> {
+        if self.is_host_running(LOCAL_HOST_NAME)? {
+            return Ok(true);
+        }
+        if !self.get_deployment_path().exists() {
+            return Ok(false);
+        }
+        let host = Deployment::load(&self.get_deployment_path())?.hosts.remove(0);
+        let is_listening = |host: &HostConfig| -> Result<bool> {
+            Ok(host.resolve_public_addresses()?.iter().any(is_port_open))
+        };
+        if !is_listening(&host)? {
+            return Ok(false);
+        }
+        // Only a failed handshake shows that another program has taken the port.
+        let Ok(keyring) = Keyring::load_for_operator(self) else { return Ok(true) };
+        let client = HostClient { host, keyring, volume_id: None };
+        match client.send_request::<Option<Layout>>(Request::GetLayout { known_generation: u64::MAX }) {
+            Ok(_) => Ok(true),
+            Err(error) if matches!(error.downcast_ref(), Some(ChannelError::Handshake)) => Ok(false),
+            Err(_) => is_listening(&client.host),
+        }
+    }
+
+    /// Returns the host's own layout, or else the operator's copy.
+    pub(crate) fn find_local_layout(&self) -> Option<Layout> {
+        let paths = [self.get_host_state_path(LOCAL_HOST_NAME), self.get_layout_path()];
+        paths
+            .iter()
+            .find_map(|path| load_json::<Layout>(path).ok().filter(|layout| layout.validate().is_ok()))
+    }
+
+    /// Asks the members directly, with the credential. Returns `None` unless they can serve it.
+    pub(crate) fn probe_local_volume(&self) -> Option<ProbeReport> {
+        let credential = Credential::load(self.get_credential_path()).ok()?;
+        let addresses: Addresses = match self.find_local_layout() {
+            Some(layout) => layout.get_addresses(&Deployment::new_local(UNUSED_ADDRESS, UNUSED_ADDRESS)),
+            None => load_json(&self.get_addresses_path()).ok()?,
+        };
+        // A probe of a dead volume lasts until its timeout, and other programs may have taken a few ports.
+        let members = addresses.cache.as_ref().or(addresses.homes.first())?;
+        let open_count = members.iter().filter_map(|address| address.as_tcp()).filter(is_port_open).count();
+        (open_count > members.len() / 2).then(|| block_on(Volume::probe(&credential, &addresses)).ok())?
+    }
+
+    /// Enclaves are found by the path of their directory, so those of a moved or copied one need this check.
+    pub(crate) fn check_local_volume_is_dead(&self) -> Result<()> {
+        ensure!(
+            self.probe_local_volume().is_none(),
+            "the volume of {} is alive, but its enclaves were started from another path; run the command there",
+            self.get_credential_path().display()
+        );
+        Ok(())
+    }
+
+    pub(crate) fn remove_local_host_state(&self) -> Result<()> {
+        remove_path(&self.get_host_state_path(LOCAL_HOST_NAME))
+    }
+}
+
+/// The addresses of a layout depend on the deployment only for relays, and a local host has none.
+const UNUSED_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+fn is_port_open(address: &SocketAddr) -> bool {
+    !TcpStream::connect_timeout(address, CONNECT_TIMEOUT)
+        .is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused)
 }
 
 /// A local cluster whose host runs inside this process. Dropping it kills the enclaves.
@@ -56,7 +168,13 @@ impl LocalCluster {
         translator: Option<Arc<dyn AddressTranslator>>,
     ) -> Result<Self> {
         let directory = ClusterDirectory::new(directory);
-        let _reservations = prepare_local_directory(&directory)?;
+        let _lock = directory.lock_local_cluster()?;
+        let preparation = prepare_local_directory(&directory)?;
+        ensure!(
+            !preparation.has_volume,
+            "enclaves of {} are running; `ramvault down` erases them",
+            directory.path().display()
+        );
         let host = Host::start(&directory, LOCAL_HOST_NAME, translator)?;
         let build = Build::sign(enclave_path, 1, &directory.load_release_key()?)?;
         let cluster = Cluster::create(&directory, options, &build, &|_, _, _| ())?;

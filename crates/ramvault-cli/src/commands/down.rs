@@ -3,7 +3,7 @@
 use std::io::IsTerminal;
 
 use anyhow::ensure;
-use ramvault_host::{Cluster, Deployment};
+use ramvault_host::{Cluster, Deployment, LOCAL_HOST_NAME};
 
 use crate::arguments::ClusterArguments;
 
@@ -15,12 +15,22 @@ pub struct Arguments {
     /// Do not ask. Without a terminal, only a local cluster is stopped without this
     #[arg(long, short)]
     yes: bool,
+
+    /// Erase even if a signer is or may be connected
+    #[arg(long)]
+    force: bool,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let directory = arguments.cluster.get_directory();
     let (deployment_path, shown_path) = (directory.get_deployment_path(), directory.path().display());
-    ensure!(deployment_path.exists(), "{shown_path} has no cluster");
+    ensure!(
+        deployment_path.exists()
+            || directory.is_host_running(LOCAL_HOST_NAME)?
+            || !directory.find_enclaves(LOCAL_HOST_NAME)?.is_empty(),
+        "{shown_path} has no cluster"
+    );
+    let is_local = !deployment_path.exists() || Deployment::load(&deployment_path)?.local;
     if !arguments.yes && std::io::stdin().is_terminal() {
         eprint!("Stopping the cluster in {shown_path} erases all of its data. Continue? [y/N] ");
         let mut answer = String::new();
@@ -30,13 +40,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             "cancelled; nothing has changed"
         );
     } else if !arguments.yes {
-        let is_local = Deployment::load(&deployment_path)?.local;
         ensure!(
             is_local,
             "stopping the deployment in {shown_path} erases all of its data; pass --yes to confirm"
         );
     }
-    Cluster::erase(&directory)?;
-    println!("stopped; the volume is erased");
+    let _lock = is_local.then(|| directory.lock_local_cluster()).transpose()?;
+    match Cluster::erase(&directory, arguments.force)? {
+        true => println!("stopped; the volume is erased"),
+        false => println!("stopped; no volume was found"),
+    }
     Ok(())
 }

@@ -33,10 +33,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         rates.parse::<FaultRates>().context("invalid --hostile")?;
     }
     let directory = ClusterDirectory::new(std::path::absolute(&arguments.cluster.directory)?);
-    let reservations = prepare_local_directory(&directory)?;
-    start_host(&directory, reservations[0].address(), arguments.hostile.as_deref())?;
+    let _lock = directory.lock_local_cluster()?;
+    let preparation = prepare_local_directory(&directory)?;
+    if preparation.has_volume {
+        ensure!(
+            arguments.hostile.is_none(),
+            "--hostile needs a new volume, and enclaves of this directory are running"
+        );
+        start_host(&directory, preparation.address, None)?;
+        println!("restarted the host; the volume and its data are kept, and no new one was created");
+        return Ok(());
+    }
+    start_host(&directory, preparation.address, arguments.hostile.as_deref())?;
     arguments.volume.create_volume(&directory).inspect_err(|_| {
-        if let Err(error) = Cluster::erase(&directory) {
+        // The directory was empty under the lock, so this can erase only what this command has started.
+        if let Err(error) = Cluster::erase(&directory, true) {
             eprintln!("warning: cannot stop the host: {error:#}");
         }
     })

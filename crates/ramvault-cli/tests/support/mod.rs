@@ -194,7 +194,7 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
-        self.run(&["down", "--yes"]);
+        self.run(&["down", "--yes", "--force"]);
     }
 }
 

@@ -1,44 +1,186 @@
 //! Stops every enclave of a cluster, which erases its volume.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use ramvault_protocol::ArrayId;
 
-use super::{Cluster, HostSet, load_layout};
-use crate::control::{REQUEST_TIMEOUT, Request, query_hosts};
-use crate::files::remove_path;
-use crate::{ClusterDirectory, LOCAL_HOST_NAME};
+use super::{Cluster, HostSet, POLL_INTERVAL, load_layout};
+use crate::control::{Access, HostClient, HostReport, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::{ArrayRole, ClusterDirectory, ClusterStatus, Deployment, LOCAL_HOST_NAME, Layout};
 
 const HOST_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long members get to notice that a signer's connections have closed.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const SIGNER_CONNECTED: &str = "a signer is connected to the volume";
+const SIGNER_UNKNOWN: &str = "too few members answer to tell whether a signer is connected";
 
 impl Cluster {
-    /// Erases the volume, even a partly created one, and removes its credential.
+    /// Erases the volume, even a partly created one, and then removes its credential. Unless `is_forced`,
+    /// it erases nothing while a signer is or may be connected.
     ///
     /// If a host does not answer, the others are still erased, and the files stay for another attempt.
-    pub fn erase(directory: &ClusterDirectory) -> Result<()> {
-        let hosts = HostSet::load(directory, load_layout(directory)?.map(|layout| layout.volume_id))?;
-        let is_local = hosts.deployment.local;
-        if !is_local || directory.is_host_running(LOCAL_HOST_NAME)? {
-            let results = query_hosts(hosts.create_clients(|_| true), REQUEST_TIMEOUT, |client| {
-                client.send_request::<()>(Request::EraseVolume)
-            });
-            let errors: Vec<_> =
-                results.iter().filter_map(|result| Some(format!("{:#}", result.as_ref().err()?))).collect();
-            ensure!(errors.is_empty(), "not every host was erased: {}", errors.join("; "));
+    /// Returns whether there was a volume. In a local cluster, hold [`ClusterDirectory::lock_local_cluster`].
+    pub fn erase(directory: &ClusterDirectory, is_forced: bool) -> Result<bool> {
+        let path = directory.get_deployment_path();
+        let layout = if path.exists() && !Deployment::load(&path)?.local {
+            erase_on_hosts(directory, is_forced)?
+        } else {
+            erase_local_cluster(directory, is_forced)?
+        };
+        directory.remove_volume_files(layout.as_ref().map(|layout| layout.volume_id))?;
+        Ok(layout.is_some())
+    }
+}
+
+/// Returns the layout of the erased volume.
+fn erase_local_cluster(directory: &ClusterDirectory, is_forced: bool) -> Result<Option<Arc<Layout>>> {
+    let layout = if directory.is_local_host_alive()? {
+        ensure!(
+            directory.get_deployment_path().exists(),
+            "the host of {} runs, but hosts.toml is missing; end the `ramvault host` process, and run `down` again",
+            directory.path().display()
+        );
+        let layout = erase_on_hosts(directory, is_forced)?;
+        let start = Instant::now();
+        while directory.is_local_host_alive()? {
+            ensure!(
+                start.elapsed() < HOST_EXIT_TIMEOUT,
+                "the host did not exit within {HOST_EXIT_TIMEOUT:?}"
+            );
+            std::thread::sleep(Duration::from_millis(5));
         }
-        if is_local {
-            let start = Instant::now();
-            while directory.is_host_running(LOCAL_HOST_NAME)? {
-                ensure!(
-                    start.elapsed() < HOST_EXIT_TIMEOUT,
-                    "the host did not exit within {HOST_EXIT_TIMEOUT:?}"
-                );
-                std::thread::sleep(Duration::from_millis(5));
-            }
-            // They outlive a host that was killed.
-            directory.erase_enclaves(LOCAL_HOST_NAME)?;
-            remove_path(&directory.get_host_state_path(LOCAL_HOST_NAME))?;
+        layout
+    } else {
+        if !is_forced && !directory.find_enclaves(LOCAL_HOST_NAME)?.is_empty() {
+            refuse_under_signer(|| match directory.probe_local_volume() {
+                Some(report) => report.is_signer_connected.then_some(SIGNER_CONNECTED),
+                None => Some(
+                    "the host is not running, and its enclaves do not tell whether a signer is connected",
+                ),
+            })?;
         }
-        directory.remove_volume_files()
+        directory.find_local_layout().map(Arc::new)
+    };
+    directory.erase_enclaves(LOCAL_HOST_NAME)?;
+    directory.check_local_volume_is_dead()?;
+    directory.remove_local_host_state()?;
+    Ok(layout)
+}
+
+/// Returns the layout of the erased volume.
+fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Option<Arc<Layout>>> {
+    let mut hosts = HostSet::load(directory, None)?;
+    hosts.keyring.select_key(Access::Change)?;
+    let Some(layout) = hosts.find_erased_layout() else {
+        // Without a volume id, only the founders of an interrupted `create` can be erased.
+        hosts.erase_hosts()?;
+        return Ok(None);
+    };
+    hosts.volume_id = Some(layout.volume_id);
+    let cluster = Cluster { hosts, layout: Mutex::new(Arc::new(layout)) };
+    let get_obstacle = || find_signer_obstacle(&cluster.get_status(), &cluster.get_layout());
+    if is_forced {
+        // The newest layout names the hosts that must be erased.
+        cluster.get_status();
+    } else {
+        refuse_under_signer(get_obstacle)?;
+    }
+    let layout = cluster.get_layout();
+    let is_unlisted = |name: &&str| cluster.deployment().get_host(name).is_err();
+    let unlisted_hosts: BTreeSet<_> =
+        layout.iter_members().map(|(_, member)| member.host.as_str()).filter(is_unlisted).collect();
+    ensure!(
+        is_forced || unlisted_hosts.is_empty(),
+        "hosts {unlisted_hosts:?} have slots but are not in hosts.toml; nothing was erased. List them, or pass \
+         --force to erase the other hosts"
+    );
+    cluster.hosts.erase_hosts()?;
+    ensure!(
+        unlisted_hosts.is_empty(),
+        "hosts {unlisted_hosts:?} were not erased, because they are not in hosts.toml; list them and run `down` \
+         again. If they are gone for good, delete {} instead",
+        directory.get_layout_path().display()
+    );
+    Ok(Some(layout))
+}
+
+fn refuse_under_signer(get_obstacle: impl Fn() -> Option<&'static str>) -> Result<()> {
+    let start = Instant::now();
+    while let Some(obstacle) = get_obstacle() {
+        if start.elapsed() >= DISCONNECT_TIMEOUT {
+            bail!("{obstacle}; nothing was erased. Pass --force to erase the volume anyway");
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
+fn find_signer_obstacle(status: &ClusterStatus, layout: &Layout) -> Option<&'static str> {
+    if status.is_signer_connected() {
+        return Some(SIGNER_CONNECTED);
+    }
+    // After an incomplete `down`, too few enclaves may be left for any signer to work.
+    let index = layout.arrays.iter().position(|array| array.role == ArrayRole::Cache).unwrap_or(0);
+    let members = status.arrays[index].members.iter();
+    let running_count =
+        members.filter(|member| member.pid.is_some() || !super::is_reachable(status, &member.host)).count();
+    let can_serve = running_count >= layout.arrays[index].genesis.geometry.read_quorum();
+    (can_serve && !status.can_rule_out_signer()).then_some(SIGNER_UNKNOWN)
+}
+
+impl HostSet {
+    /// Returns the layout of the volume that the directory stands for. A deployment's directory must name it
+    /// by `layout.json` or by its credential, so that a copied `hosts.toml` and key erase nothing by accident.
+    fn find_erased_layout(&self) -> Option<Layout> {
+        let is_local = self.deployment.local;
+        let saved = if is_local {
+            self.directory.find_local_layout()
+        } else {
+            load_layout(&self.directory).ok().flatten()
+        };
+        let credential_id = self.directory.find_credential_id();
+        let is_own = |volume_id: ArrayId| is_local || credential_id == Some(volume_id);
+        saved.or_else(|| {
+            let layouts = self.query_layouts().into_iter();
+            layouts
+                .filter(|layout| is_own(layout.volume_id) && self.keyring.verify_layout(layout).is_ok())
+                .max_by_key(|layout| layout.generation)
+        })
+    }
+
+    /// Returns once every host has reported that it erased its slots, and that it runs no enclave.
+    fn erase_hosts(&self) -> Result<()> {
+        self.run_on_every_host(|client| client.send_request::<()>(Request::EraseVolume))?;
+        if self.deployment.local {
+            // The host exits now, and the caller looks for its enclaves.
+            return Ok(());
+        }
+        // A host that restarted meanwhile may have taken the layout from one that was erased later.
+        self.run_on_every_host(|client| {
+            let report: HostReport = client.send_request(Request::GetStatus { known_generation: 0 })?;
+            let count = report.slots.iter().filter(|slot| slot.pid.is_some()).count();
+            ensure!(
+                count == 0 && report.newer_layout.is_none(),
+                "host {} runs {count} enclaves again",
+                client.host.name
+            );
+            Ok(())
+        })
+    }
+
+    fn run_on_every_host(
+        &self,
+        task: impl Fn(&HostClient) -> Result<()> + Send + Sync + 'static,
+    ) -> Result<()> {
+        let results = query_hosts(self.create_clients(|_| true), REQUEST_TIMEOUT, task);
+        let errors: Vec<_> =
+            results.iter().filter_map(|result| Some(format!("{:#}", result.as_ref().err()?))).collect();
+        errors.is_empty().then_some(()).with_context(|| {
+            format!("not every host was erased, so the credential is kept: {}", errors.join("; "))
+        })
     }
 }

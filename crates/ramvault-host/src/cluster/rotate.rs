@@ -116,7 +116,7 @@ impl HostSet {
         collect_newest_digests(&layouts)
     }
 
-    fn query_layouts(&self) -> Vec<Layout> {
+    pub(super) fn query_layouts(&self) -> Vec<Layout> {
         let layouts: Vec<Option<_>> = self.broadcast_request(|| Request::GetLayout { known_generation: 0 }).0;
         layouts.into_iter().flatten().collect()
     }

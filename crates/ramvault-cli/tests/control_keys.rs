@@ -1,0 +1,234 @@
+//! Who may control running hosts: the control and status keys, their rotation, and signed layouts.
+
+mod support;
+
+use std::fs;
+use std::path::Path;
+use std::process::{Output, Stdio};
+use std::time::Duration;
+
+use ramvault_host::Cluster;
+use serde_json::{Value, json};
+use support::deployment::{TestDeployment, TestHost};
+use support::{TestCluster, assert_refusal, assert_success, create_command, wait_until};
+use tempfile::TempDir;
+
+const DOMAINS: [&str; 5] = ["a", "b", "c", "d", "e"];
+
+fn start_cluster() -> (TestCluster, Vec<TestHost>) {
+    TestDeployment::start(&DOMAINS, "").create_volume(&["--arrays", "1", "--sectors", "64"])
+}
+
+/// Returns a directory with `hosts.toml` and the key `file_name` of `source`.
+fn copy_directory(source: &Path, file_name: &str) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir(directory.path().join("keys")).unwrap();
+    for file in ["hosts.toml", &format!("keys/{file_name}")] {
+        fs::copy(source.join(file), directory.path().join(file)).unwrap();
+    }
+    directory
+}
+
+fn run_command(directory: &Path, arguments: &[&str]) -> Output {
+    create_command(arguments[0], directory).args(&arguments[1..]).output().unwrap()
+}
+
+fn read_json(path: &Path) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+/// Returns the generation of the newest keys that the host has saved.
+fn get_key_generation(host: &TestHost) -> u64 {
+    let path = host.directory().get_host_path(&host.name).join("keys.json");
+    let chain = path.exists().then(|| read_json(&path)["key_chain"].take());
+    chain.map_or(0, |chain| chain.as_array().unwrap().last().unwrap()["generation"].as_u64().unwrap())
+}
+
+#[test]
+fn the_status_key_serves_only_status_until_it_is_rotated() {
+    let (cluster, _hosts) = start_cluster();
+    let monitor = copy_directory(cluster.directory(), "status.key");
+    assert_success(run_command(monitor.path(), &["status"]));
+    assert_refusal(run_command(monitor.path(), &["down", "--yes", "--force"]), "read-only");
+    assert_refusal(run_command(monitor.path(), &["rotate-key"]), "control.key");
+
+    assert_success(cluster.run(&["rotate-key"]));
+    assert_success(run_command(monitor.path(), &["status"]));
+    let operator = copy_directory(cluster.directory(), "control.key");
+    assert_success(cluster.run(&["rotate-key", "status"]));
+    let output = run_command(monitor.path(), &["status"]);
+    let report = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(!output.status.success() && report.contains("status.key is retired"), "{report}");
+    for directory in [operator, copy_directory(cluster.directory(), "status.key")] {
+        assert_success(run_command(directory.path(), &["status"]));
+    }
+}
+
+#[test]
+fn a_rotation_retires_the_key_that_the_hosts_of_the_first_release_hold() {
+    let mut deployment = TestDeployment::start(&DOMAINS, "");
+    let keys_path = deployment.directory.path().join("keys");
+    let secret_key = read_json(&keys_path.join("control.key"))["secret_key"].take();
+    let key_file = json!({"format_version": 1, "kind": "control", "secret_key": secret_key});
+    fs::write(keys_path.join("control.key"), key_file.to_string()).unwrap();
+    ["control.pub", "status.key"].iter().for_each(|name| fs::remove_file(keys_path.join(name)).unwrap());
+    for host in &mut deployment.hosts {
+        host.kill();
+        fs::remove_file(host.directory().path().join("keys/control.pub")).unwrap();
+        fs::copy(keys_path.join("control.key"), host.directory().path().join("keys/control.key")).unwrap();
+        host.start();
+    }
+    let (cluster, mut hosts) = deployment.create_volume(&["--arrays", "1", "--sectors", "64"]);
+    let host_directory = hosts[0].directory();
+    for directory in [host_directory.path(), copy_directory(cluster.directory(), "control.key").path()] {
+        assert_success(run_command(directory, &["status"]));
+    }
+
+    let pids: Vec<_> = cluster.get_status().iter_members().map(|member| member.pid).collect();
+    assert_success(cluster.run(&["rotate-key"]));
+    assert_refusal(run_command(host_directory.path(), &["down", "--yes", "--force"]), "is retired");
+    assert_refusal(run_command(host_directory.path(), &["rotate-key"]), "is retired");
+    assert!(cluster.get_status().iter_members().map(|member| member.pid).eq(pids));
+    assert_success(run_command(copy_directory(cluster.directory(), "status.key").path(), &["status"]));
+
+    // A reinstalled host starts from the retired key, and must verify a layout that this key signed.
+    hosts[1].kill();
+    hosts[1].remove_state();
+    hosts[1].start();
+    cluster.wait_until_healthy();
+    assert_eq!(get_key_generation(&hosts[1]), 1);
+}
+
+#[test]
+fn a_host_that_was_down_learns_the_rotations_from_the_others() {
+    let (cluster, mut hosts) = start_cluster();
+    hosts[0].kill_daemon();
+    for _ in 0..2 {
+        let output = cluster.run(&["rotate-key"]);
+        assert!(String::from_utf8_lossy(&output.stderr).contains("host h0"));
+        assert_success(output);
+    }
+    hosts[0].start();
+    wait_until("the host has the keys", || get_key_generation(&hosts[0]) == 2);
+    assert_success(cluster.run(&["down", "--yes"]));
+}
+
+#[test]
+fn a_rotation_without_a_majority_changes_nothing_and_blocks_no_later_one() {
+    let TestDeployment { directory, mut hosts } = TestDeployment::start(&DOMAINS, "");
+    let (key_path, other) =
+        (directory.path().join("keys/control.key"), copy_directory(directory.path(), "control.key"));
+    let key = fs::read(&key_path).unwrap();
+    hosts[..3].iter_mut().for_each(TestHost::kill);
+    assert_refusal(run_command(directory.path(), &["rotate-key"]), "only 2 of 5 hosts");
+    assert_eq!(fs::read(&key_path).unwrap(), key);
+
+    // For all that the other directory knows, the first rotation has committed on the host that is down.
+    hosts[..2].iter_mut().for_each(TestHost::start);
+    assert_refusal(run_command(other.path(), &["rotate-key"]), "another rotation has started");
+    hosts[2].start();
+    assert_success(run_command(other.path(), &["rotate-key"]));
+    assert_refusal(run_command(directory.path(), &["rotate-key"]), "is retired");
+    fs::copy(other.path().join("keys/control.key"), &key_path).unwrap();
+    assert_success(run_command(directory.path(), &["rotate-key"]));
+    assert!(hosts.iter().all(|host| get_key_generation(host) == 2));
+}
+
+#[test]
+fn a_killed_rotation_never_locks_its_directory_out() {
+    let (cluster, hosts) = start_cluster();
+    let pending_path = cluster.directory().join("keys/rotation.json");
+    for delay_us in (0..12).map(|step| step * step * 250) {
+        let mut rotation = cluster.command("rotate-key").stdout(Stdio::null()).spawn().unwrap();
+        while !pending_path.exists() && rotation.try_wait().unwrap().is_none() {
+            std::thread::yield_now();
+        }
+        std::thread::sleep(Duration::from_micros(delay_us));
+        rotation.kill().unwrap();
+        rotation.wait().unwrap();
+        Cluster::open(cluster.directory()).unwrap().wait_until_healthy(support::TIMEOUT).unwrap();
+    }
+    assert_success(cluster.run(&["rotate-key"]));
+    assert!(!pending_path.exists());
+    assert!(hosts.iter().all(|host| get_key_generation(host) == get_key_generation(&hosts[0])));
+    assert_success(run_command(copy_directory(cluster.directory(), "control.key").path(), &["status"]));
+}
+
+#[test]
+fn of_concurrent_rotations_one_key_controls_every_host() {
+    let TestDeployment { directory: mut winner, hosts } = TestDeployment::start(&DOMAINS, "");
+    for generation in 1..=8 {
+        let mut directories = vec![
+            copy_directory(winner.path(), "control.key"),
+            copy_directory(winner.path(), "control.key"),
+            winner,
+        ];
+        let outputs: Vec<_> = std::thread::scope(|scope| {
+            let spawn_rotation = |directory: &TempDir| {
+                let path = directory.path().to_owned();
+                scope.spawn(move || run_command(&path, &["rotate-key"]))
+            };
+            Vec::from_iter(directories.iter().map(spawn_rotation))
+                .into_iter()
+                .map(|thread| thread.join().unwrap())
+                .collect()
+        });
+        let winners: Vec<_> = (0..outputs.len()).filter(|&index| outputs[index].status.success()).collect();
+        assert!(winners.len() <= 1, "{outputs:?}");
+        winner = directories.swap_remove(winners.first().copied().unwrap_or(0));
+        if winners.is_empty() {
+            assert_success(run_command(winner.path(), &["rotate-key"]));
+        }
+        // It asks every host with the winner's key.
+        assert_success(run_command(winner.path(), &["down", "--yes"]));
+        assert!(hosts.iter().all(|host| get_key_generation(host) == generation));
+    }
+}
+
+#[test]
+fn neither_a_host_nor_a_command_adopts_a_layout_that_a_host_made() {
+    let (cluster, mut hosts) = start_cluster();
+    let state_path = |host: &TestHost| host.directory().get_host_path(&host.name).join("state.json");
+    let generation = read_json(&state_path(&hosts[0]))["generation"].take();
+    hosts[0].kill_daemon();
+    let mut state = read_json(&state_path(&hosts[0]));
+    state["generation"] = json!(100);
+    fs::write(state_path(&hosts[0]), state.to_string()).unwrap();
+    hosts[0].start();
+
+    // A starting host asks all others for their layouts.
+    hosts[1].kill_daemon();
+    hosts[1].start();
+    let log_path = hosts[1].directory().get_log_path("h1");
+    wait_until("the layout is refused", || {
+        fs::read_to_string(&log_path).unwrap().contains("generation 100 is refused")
+    });
+    assert_eq!(read_json(&state_path(&hosts[1]))["generation"], generation);
+    let new_directory = copy_directory(cluster.directory(), "control.key");
+    for directory in [cluster.directory(), new_directory.path()] {
+        run_command(directory, &["status"]);
+        assert_eq!(read_json(&directory.join("layout.json"))["generation"], generation);
+    }
+}
+
+#[test]
+fn the_log_names_who_asked() {
+    let (cluster, hosts) = start_cluster();
+    let mut command = cluster.command("down");
+    assert_success(
+        command.arg("--yes").env_remove("SUDO_USER").env("USER", "operator\n\"1").output().unwrap(),
+    );
+    let log_path = hosts[0].directory().get_log_path("h0");
+    let find_entry = || {
+        let log = fs::read_to_string(&log_path).unwrap();
+        log.lines().find(|line| line.contains("EraseVolume")).map(str::to_owned)
+    };
+    wait_until("the request is logged", || find_entry().is_some());
+    let chain = read_json(&cluster.directory().join("keys/control.pub"));
+    let fingerprint = &chain["key_chain"][0]["control_key"].as_str().unwrap()[..16];
+    let entry = find_entry().unwrap();
+    assert!(
+        [r#""operator\n\"1@"#, fingerprint, "127.0.0.1:"].iter().all(|text| entry.contains(text)),
+        "{entry}"
+    );
+}

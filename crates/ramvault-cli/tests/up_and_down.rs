@@ -1,0 +1,197 @@
+//! `up` and `down` lose no volume by accident.
+
+mod support;
+
+use std::fs;
+use std::path::Path;
+use std::process::Output;
+
+use ramvault::block_on;
+use ramvault_host::{ClusterDirectory, LOCAL_HOST_NAME};
+use support::deployment::TestDeployment;
+use support::{Signal, TestCluster, assert_refusal, assert_success, create_command, send_signal, wait_until};
+
+const DOMAINS: [&str; 5] = ["a", "b", "c", "d", "e"];
+const SMALL_VOLUME: [&str; 4] = ["--arrays", "1", "--sectors", "64"];
+
+fn start_with_marker() -> TestCluster {
+    let cluster = TestCluster::start(1, 64);
+    assert_success(cluster.write_sector(7, b"marker"));
+    cluster
+}
+
+#[track_caller]
+fn assert_marker(cluster: &TestCluster) {
+    assert!(assert_success(cluster.read_sector(7)).starts_with(b"marker"));
+}
+
+fn count_enclaves(cluster: &TestCluster) -> usize {
+    cluster.cluster().directory().find_enclaves(LOCAL_HOST_NAME).unwrap().len()
+}
+
+fn kill_host(cluster: &TestCluster) {
+    send_signal(cluster.get_status().hosts[0].pid.unwrap(), Signal::KILL);
+    wait_until("the host exits", || !cluster.cluster().directory().is_host_running(LOCAL_HOST_NAME).unwrap());
+}
+
+fn run_up(directory: &Path) -> Output {
+    create_command("up", directory).args(SMALL_VOLUME).output().unwrap()
+}
+
+/// Runs `task` while `files` of the cluster's directory are missing, and then restores those that still are.
+fn hide_files(cluster: &TestCluster, files: &[&str], task: impl FnOnce()) {
+    let hidden = tempfile::tempdir().unwrap();
+    let get_paths = |(index, file): (usize, &&str)| {
+        (cluster.directory().join(file), hidden.path().join(index.to_string()))
+    };
+    let paths: Vec<_> = files.iter().enumerate().map(get_paths).collect();
+    paths.iter().for_each(|(path, hidden_path)| fs::rename(path, hidden_path).unwrap());
+    task();
+    for (path, hidden_path) in paths.iter().filter(|(path, _)| !path.exists()) {
+        fs::rename(hidden_path, path).unwrap();
+    }
+}
+
+/// It must not, whichever files are missing.
+#[test]
+fn up_deletes_live_credential() {
+    let cluster = start_with_marker();
+    let files =
+        ["hosts/local/lock", "hosts/local/state.json", "hosts.toml", "layout.json", "addresses.json", "keys"];
+    for files in files.chunks(1).chain([&files[..]]) {
+        hide_files(&cluster, files, || assert_refusal(run_up(cluster.directory()), "already running"));
+        assert_marker(&cluster);
+    }
+}
+
+#[test]
+fn up_keeps_the_volume_of_a_dead_host() {
+    let cluster = start_with_marker();
+    let pids: Vec<_> = cluster.get_status().iter_members().map(|member| member.pid).collect();
+    kill_host(&cluster);
+    hide_files(&cluster, &["layout.json", "hosts/local/state.json"], || {
+        assert_refusal(run_up(cluster.directory()), "their layout is missing");
+    });
+    for file in ["hosts/local/state.json", "layout.json", "hosts.toml"] {
+        hide_files(&cluster, &[file], || {
+            let output = String::from_utf8(assert_success(run_up(cluster.directory()))).unwrap();
+            assert!(output.contains("restarted"), "{output}");
+        });
+        assert_marker(&cluster);
+        let status = ramvault_host::Cluster::open(cluster.directory()).unwrap().get_status();
+        assert_eq!(Vec::from_iter(status.iter_members().map(|member| member.pid)), pids);
+        if file != "hosts.toml" {
+            kill_host(&cluster);
+        }
+    }
+}
+
+#[test]
+fn up_and_down_leave_the_credential_of_a_copied_or_a_signers_directory() {
+    let cluster = start_with_marker();
+    let copy = tempfile::tempdir().unwrap();
+    let copy_file = |name| fs::copy(cluster.directory().join(name), copy.path().join(name)).unwrap();
+    copy_file("credential");
+    assert_refusal(run_up(copy.path()), "may be running on other machines");
+    copy_file("hosts.toml");
+    copy_file("addresses.json");
+    assert_refusal(run_up(copy.path()), "already running");
+    kill_host(&cluster);
+    assert_refusal(run_up(copy.path()), "is alive");
+    assert_refusal(create_command("down", copy.path()).arg("--force").output().unwrap(), "is alive");
+    assert!(copy.path().join("credential").exists());
+}
+
+#[test]
+fn up_renames_the_credential_of_a_volume_that_it_did_not_see_erased() {
+    let cluster = TestCluster::start(1, 64);
+    let credential = fs::read(cluster.directory().join("credential")).unwrap();
+    kill_host(&cluster);
+    cluster.cluster().directory().erase_enclaves(LOCAL_HOST_NAME).unwrap();
+    assert_success(run_up(cluster.directory()));
+    assert_eq!(fs::read(cluster.directory().join("credential.old.1")).unwrap(), credential);
+}
+
+#[test]
+fn of_two_concurrent_ups_one_creates_the_volume() {
+    let directory = tempfile::tempdir().unwrap();
+    let outputs = std::thread::scope(|scope| {
+        [(); 2].map(|()| scope.spawn(|| run_up(directory.path()))).map(|thread| thread.join().unwrap())
+    });
+    let cluster = TestCluster::adopt(directory);
+    assert_eq!(outputs.iter().filter(|output| output.status.success()).count(), 1, "{outputs:?}");
+    assert_success(cluster.write_sector(1, b"data"));
+}
+
+#[test]
+fn local_layout_deleted() {
+    for files in [&["layout.json"][..], &["layout.json", "hosts/local/state.json", "credential"]] {
+        let cluster = TestCluster::start(1, 64);
+        files.iter().for_each(|file| fs::remove_file(cluster.directory().join(file)).unwrap());
+        assert_success(cluster.run(&["down"]));
+        assert_eq!(count_enclaves(&cluster), 0);
+        assert!(!cluster.directory().join("credential").exists());
+    }
+}
+
+#[test]
+fn down_refuses_under_a_signer_with_or_without_the_host() {
+    for is_host_dead in [false, true] {
+        let cluster = TestCluster::start(1, 64);
+        let volume = cluster.attach();
+        if is_host_dead {
+            kill_host(&cluster);
+        }
+        assert_refusal(cluster.run(&["down", "--yes"]), "a signer is connected");
+        volume.write(7, b"marker").wait().unwrap();
+        assert_success(cluster.run(&["down", "--force"]));
+        assert_eq!(count_enclaves(&cluster), 0);
+    }
+}
+
+#[test]
+fn down_erases_the_enclaves_of_a_dead_host() {
+    let cluster = TestCluster::start(1, 64);
+    block_on(cluster.attach().close()).unwrap();
+    kill_host(&cluster);
+    assert_success(cluster.run(&["down"]));
+    assert_eq!(count_enclaves(&cluster), 0);
+    assert!(!cluster.directory().join("credential").exists());
+}
+
+#[test]
+fn down_refuses_when_it_cannot_rule_out_a_signer() {
+    let cluster = start_with_marker();
+    let pids: Vec<_> = cluster.get_status().iter_members().filter_map(|member| member.pid).collect();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    let output = cluster.run(&["down", "--yes"]);
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    assert_refusal(output, "too few members answer");
+    assert_marker(&cluster);
+}
+
+#[test]
+fn down_keeps_the_credential_until_it_has_seen_every_host_erased() {
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    let count_enclaves = |directory: ClusterDirectory| directory.find_enclaves("h4").unwrap().len();
+    let (credential_path, deployment_path) =
+        (cluster.directory().join("credential"), cluster.directory().join("hosts.toml"));
+    let deployment = fs::read_to_string(&deployment_path).unwrap();
+    fs::write(&deployment_path, deployment.rsplit_once("[[host]]").unwrap().0).unwrap();
+    assert_refusal(cluster.run(&["down", "--yes"]), "nothing was erased");
+    assert!(cluster.get_status().is_healthy());
+
+    fs::write(&deployment_path, &deployment).unwrap();
+    hosts[4].kill_daemon();
+    assert_refusal(cluster.run(&["down", "--yes"]), "host h4");
+    fs::write(&deployment_path, deployment.rsplit_once("[[host]]").unwrap().0).unwrap();
+    assert_refusal(cluster.run(&["down", "--yes", "--force"]), "were not erased");
+    assert!(credential_path.exists() && count_enclaves(hosts[4].directory()) > 0);
+
+    // The credential names the volume, so the layout can come from the host.
+    fs::write(&deployment_path, &deployment).unwrap();
+    fs::remove_file(cluster.directory().join("layout.json")).unwrap();
+    hosts[4].start();
+    assert_success(cluster.run(&["down", "--yes"]));
+    assert!(!credential_path.exists() && count_enclaves(hosts[4].directory()) == 0);
+}
