@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use indicatif::{HumanBytes, HumanCount};
-use ramvault_host::{ArrayRole, ArrayState, ArrayStatus, ClusterStatus, HostStatus, MemberState, SlotStatus};
+use ramvault_host::{
+    ArrayRole, ArrayState, ArrayStatus, ClusterStatus, HostStatus, LifecycleState, MemberState, SlotStatus,
+};
 
 use crate::output::format_count;
 
@@ -40,7 +42,11 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     let resident_bytes = HumanBytes(status.iter_members().map(|member| member.resident_bytes).sum());
     let mut lines = vec![
         format_summary(status),
-        format!("signer {signer}, release {}, {resident_bytes} resident", releases.join(" and ")),
+        format!(
+            "signer {signer}, release {}, {resident_bytes} resident, volume {}",
+            releases.join(" and "),
+            status.volume
+        ),
         String::new(),
         format!(
             "{:7} {:5} {:11} {:>8}  {:16} {:>11} {:>9}",
@@ -71,6 +77,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     lines.extend(lost.map(|(index, _)| {
         format!("error: array {index} is lost: too few members have their shards for a refill")
     }));
+    lines.extend(format_lifecycles(status));
     lines.extend(format_isolation_warnings(status));
     lines.extend(status.hosts.iter().filter_map(|host| Some(format!("warning: {}", host.error.as_ref()?))));
     lines.extend(status.iter_members().filter_map(|member| {
@@ -83,6 +90,20 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     );
     lines.extend(format_memory_warning(status));
     lines.join("\n") + "\n"
+}
+
+/// Returns one line for each lifecycle that refuses signers. An interrupted migration can leave arrays behind.
+fn format_lifecycles(status: &ClusterStatus) -> Vec<String> {
+    let mut counts = BTreeMap::<&str, usize>::new();
+    let lifecycles = status.arrays.iter().filter_map(|array| array.lifecycle.as_ref());
+    for lifecycle in lifecycles.filter(|lifecycle| lifecycle.state != LifecycleState::Active) {
+        *counts.entry(&lifecycle.description).or_default() += 1;
+    }
+    let format_line = |(description, count)| {
+        let arrays = format_count(status.arrays.len(), "array");
+        format!("warning: the volume is {description} ({count} of {arrays}), and refuses signers")
+    };
+    counts.into_iter().map(format_line).collect()
 }
 
 fn format_host_row(status: &ClusterStatus, host: &HostStatus) -> String {

@@ -37,6 +37,9 @@ pub use keys::KeyKind;
 pub use layout::{ArrayLayout, ArrayRole, Layout, MemberLayout, SlotId};
 pub use local::{LOCAL_HOST_NAME, LocalCluster, LocalPreparation, prepare_local_directory};
 pub use logging::{close_log, initialize_logging};
-pub use status::{ArrayState, ArrayStatus, ClusterStatus, HostStatus, MemberReport, MemberState, SlotStatus};
+pub use status::{
+    ArrayState, ArrayStatus, ClusterStatus, HostStatus, LifecycleState, LifecycleStatus, MemberReport,
+    MemberState, SlotStatus,
+};
 pub use supervisor::{AddressTranslator, Enclave, LeaveCause, PendingLeave, Supervisor};
 pub use system::{PortReservation, raise_descriptor_limit};

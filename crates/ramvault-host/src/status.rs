@@ -2,6 +2,7 @@
 
 mod array;
 mod collection;
+mod lifecycle;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -10,8 +11,9 @@ use std::net::SocketAddr;
 use anyhow::Result;
 use array::Observations;
 pub(crate) use collection::{STATUS_TIMEOUT, StatusSources};
+pub use lifecycle::{LifecycleState, LifecycleStatus};
 use ramvault_enclave::control::{EnclaveStatus, MemoryLock, PeerAnswer};
-use ramvault_protocol::{Epoch, Release, Role, Slot};
+use ramvault_protocol::{Epoch, Release, Role, Slot, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use crate::control::HostReport;
@@ -19,6 +21,9 @@ use crate::{ArrayRole, HostConfig, Layout, PendingLeave, SlotId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
+    /// The name by which the lifecycle of another volume refers to this one.
+    #[serde(default)]
+    pub volume: String,
     pub capacity: u64,
     pub hosts: Vec<HostStatus>,
     pub arrays: Vec<ArrayStatus>,
@@ -56,6 +61,8 @@ pub struct ArrayStatus {
     pub state: ArrayState,
     /// The healthy members beyond a read quorum. Negative while there are fewer.
     pub loss_tolerance: i32,
+    /// From the newest record. Absent if no member answers.
+    pub lifecycle: Option<LifecycleStatus>,
     pub members: Vec<SlotStatus>,
 }
 
@@ -115,6 +122,7 @@ pub struct MemberReport {
     pub segment: u64,
     pub epoch: Epoch,
     pub min_release: Release,
+    pub lifecycle: Option<LifecycleStatus>,
     pub commit: u64,
     pub last: u64,
     pub stable: u64,
@@ -161,6 +169,7 @@ impl From<EnclaveStatus> for MemberReport {
             segment: record.segment.0,
             epoch: record.get_epoch(),
             min_release: record.min_release,
+            lifecycle: Some(record.lifecycle.into()),
             commit: member.commit.0,
             last: member.last.0,
             stable: member.stable.0,
@@ -291,7 +300,12 @@ impl ClusterStatus {
                 &seen.unwrap_or_default(),
             )
         });
-        Self { capacity: layout.capacity, hosts, arrays: arrays.collect() }
+        Self {
+            volume: VolumeId(layout.volume_id).to_string(),
+            capacity: layout.capacity,
+            hosts,
+            arrays: arrays.collect(),
+        }
     }
 
     /// Returns the state of the worst array.

@@ -26,7 +26,9 @@ impl ArrayStatus {
         members: Vec<SlotStatus>,
         seen: &Observations,
     ) -> Self {
-        let mut array = Self { role, state: ArrayState::Healthy, loss_tolerance: 0, members };
+        let mut array =
+            Self { role, state: ArrayState::Healthy, loss_tolerance: 0, lifecycle: None, members };
+        array.lifecycle = array.find_newest_member().and_then(|member| member.report.lifecycle.clone());
         array.adopt_peer_answers(&seen.peer_answers);
         array.exclude_replaced_voters();
         let lost_slots = array.find_lost_slots(data_count, seen.displaced_slots);

@@ -1,0 +1,253 @@
+//! `ramvault migrate` and `Volume::retire` on real processes. The simulator's schedules cover every step.
+
+mod support;
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use ramvault::{Error, InvalidArgument, Lifecycle, Options, Sector, SectorState, Volume, block_on};
+use support::{
+    HOSTILE_RATES, RAMVAULT, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command,
+    send_signal, wait_until,
+};
+
+const CAPACITY: u64 = 600;
+
+/// What `migrate` prints when it begins each step.
+const STEPS: [&str; 9] = [
+    "probing the source",
+    "attaching the target",
+    "checking the target",
+    "reserving the target",
+    "attaching the source",
+    "copying",
+    "verifying",
+    "retiring the source",
+    "activating the target",
+];
+
+fn create_migration(source: &TestCluster, target: &TestCluster) -> Command {
+    let mut command = source.command("migrate");
+    command.arg("--to").arg(target.directory());
+    command
+}
+
+/// Returns once the command has begun `step`, or has exited.
+fn run_migration_until(source: &TestCluster, target: &TestCluster, step: &str) -> Child {
+    let mut command = create_migration(source, target);
+    let mut child = command.arg("--force").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    BufReader::new(child.stderr.as_mut().unwrap()).lines().find(|line| line.as_ref().unwrap() == step);
+    child
+}
+
+fn try_attach(cluster: &TestCluster) -> Result<Volume, Error> {
+    cluster.attach_with_options(Options {
+        attach_timeout: TIMEOUT,
+        operation_timeout: TIMEOUT,
+        ..Options::default()
+    })
+}
+
+fn read_sectors(volume: &Volume) -> Result<Vec<Sector>, Error> {
+    let reads: Vec<_> = (0..CAPACITY).map(|sector| volume.read(sector)).collect();
+    reads.into_iter().map(|read| read.wait()).collect()
+}
+
+/// Writes a third of the sectors, discards a third, and returns all.
+fn fill_volume(volume: &Volume, generation: u64) -> Result<Vec<Sector>, Error> {
+    let writes = (0..CAPACITY).step_by(3).flat_map(|sector| {
+        [volume.write(sector, &(generation * CAPACITY + sector).to_le_bytes()), volume.discard(sector + 1)]
+    });
+    writes.collect::<Vec<_>>().into_iter().try_for_each(|write| write.wait().map(drop))?;
+    read_sectors(volume)
+}
+
+#[track_caller]
+fn assert_copy(volume: &Volume, expected: &[Sector]) {
+    for (index, (actual, expected)) in read_sectors(volume).unwrap().iter().zip(expected).enumerate() {
+        assert_eq!((actual.state(), actual.data()), (expected.state(), expected.data()), "sector {index}");
+        let has_grown = actual.version() > expected.version();
+        assert_eq!(has_grown, expected.state() != SectorState::Unwritten, "sector {index}");
+    }
+}
+
+#[track_caller]
+fn get_refusing_lifecycle(error: &Error) -> Lifecycle {
+    assert!(!error.is_retryable());
+    match error {
+        Error::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }) => *lifecycle,
+        error => panic!("expected an inactive volume: {error}"),
+    }
+}
+
+fn get_retirement(target: &TestCluster) -> Lifecycle {
+    Lifecycle::Retired { successor: Some(target.cluster().load_credential().unwrap().compute_volume_id()) }
+}
+
+#[test]
+fn a_migration_refuses_bad_arguments_and_then_moves_every_sector() {
+    let (source, target) = (TestCluster::start(2, CAPACITY), TestCluster::start(1, 2 * CAPACITY));
+    let other = TestCluster::start_with(&["--arrays", "1", "--sectors", "599", "--no-cache"]);
+    let signer = source.attach();
+    let expected = fill_volume(&signer, 1).unwrap();
+    let run_forced = |source, target| create_migration(source, target).arg("--force").output().unwrap();
+    assert_refusal(create_migration(&source, &target).output().unwrap(), "a signer is connected");
+    assert_refusal(run_forced(&source, &source), "the same volume");
+    assert_refusal(run_forced(&source, &other), "599 sectors, expected at least the source's 600");
+    assert_refusal(run_forced(&other, &source), "the target is not empty");
+    let list_path = target.directory().join("sectors.txt");
+    for (list, cause) in
+        [("1\nseven\n", "line 2 is not a sector index"), ("600\n", "sector 600 cannot be discarded")]
+    {
+        std::fs::write(&list_path, list).unwrap();
+        let output = create_migration(&source, &target)
+            .args(["--force", "--discard-sectors"])
+            .arg(&list_path)
+            .output();
+        assert_refusal(output.unwrap(), cause);
+    }
+    assert_eq!(read_sectors(&signer).unwrap(), expected, "a refusal fenced the signer");
+
+    let summary = String::from_utf8(assert_success(run_forced(&source, &target))).unwrap();
+    assert!(summary.contains("200 written, 200 discarded and 200 never written"), "{summary}");
+    assert!(signer.write(0, b"spent twice").wait().unwrap_err().is_fenced());
+    assert_eq!(get_refusing_lifecycle(&try_attach(&source).unwrap_err()), get_retirement(&target));
+    assert_refusal(source.run(&["read", "0", "--force"]), "retired in favor of volume");
+    let status = String::from_utf8(source.run(&["status"]).stdout).unwrap();
+    assert!(status.contains(&get_retirement(&target).to_string()), "{status}");
+
+    let signer = target.attach();
+    assert_copy(&signer, &expected);
+    assert_eq!(signer.read(CAPACITY).wait().unwrap().state(), SectorState::Unwritten);
+    let expected = fill_volume(&signer, 2).unwrap();
+    assert_success(run_forced(&source, &target));
+    assert_eq!(read_sectors(&signer).unwrap(), expected, "a repetition changed or fenced the target");
+}
+
+#[test]
+fn a_migration_that_is_killed_in_each_step_under_a_hostile_host_never_lets_both_volumes_serve() {
+    let start_cluster =
+        || TestCluster::start_with(&["--arrays", "1", "--sectors", "600", "--hostile", HOSTILE_RATES]);
+    let (source, target) = (start_cluster(), start_cluster());
+    let mut expected = fill_volume(&source.attach(), 0).unwrap();
+    for (generation, step) in (1..).zip(STEPS) {
+        let mut child = run_migration_until(&source, &target, step);
+        let random_bytes = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), step);
+        let delay = Duration::from_micros(random_bytes % 20_000);
+        println!("killing the command {delay:?} after it began {step}");
+        std::thread::sleep(delay);
+        child.kill().unwrap();
+        child.wait().unwrap();
+
+        match try_attach(&source).and_then(|signer| fill_volume(&signer, generation)) {
+            Ok(sectors) => {
+                expected = sectors;
+                match try_attach(&target).and_then(|signer| read_sectors(&signer)) {
+                    Ok(sectors) => {
+                        assert!(sectors.iter().all(|sector| sector.state() == SectorState::Unwritten))
+                    }
+                    Err(error) => {
+                        assert!(matches!(get_refusing_lifecycle(&error), Lifecycle::Importing { .. }))
+                    }
+                }
+            }
+            Err(error) => assert_eq!(get_refusing_lifecycle(&error), get_retirement(&target)),
+        }
+    }
+    assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
+    assert_copy(&target.attach(), &expected);
+    assert_eq!(get_refusing_lifecycle(&try_attach(&source).unwrap_err()), get_retirement(&target));
+}
+
+#[test]
+fn a_stopped_migration_cannot_activate_its_target_after_another_one_has_finished() {
+    let start_cluster = || TestCluster::start_with(&["--arrays", "1", "--sectors", "600", "--no-cache"]);
+    let (source, target, stale_target) = (start_cluster(), start_cluster(), start_cluster());
+    fill_volume(&source.attach(), 1).unwrap();
+    // The copy cannot end while four of the source's members are stopped, so the signal is never late.
+    let mut stale = run_migration_until(&source, &stale_target, "probing the target");
+    let members = [0, 1, 2, 3].map(|slot| source.get_pid(0, slot));
+    members.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    BufReader::new(stale.stderr.as_mut().unwrap())
+        .lines()
+        .find(|line| line.as_ref().unwrap() == "attaching the source");
+    send_signal(stale.id(), Signal::STOP);
+    members.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+
+    let expected = fill_volume(&source.attach(), 2).unwrap();
+    assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
+    send_signal(stale.id(), Signal::CONT);
+    assert_refusal(stale.wait_with_output().unwrap(), "failed");
+    assert!(matches!(
+        get_refusing_lifecycle(&try_attach(&stale_target).unwrap_err()),
+        Lifecycle::Importing { .. }
+    ));
+    assert_refusal(
+        create_migration(&source, &stale_target).arg("--force").output().unwrap(),
+        "the source is retired",
+    );
+    assert_copy(&target.attach(), &expected);
+}
+
+#[test]
+fn the_sectors_of_a_lost_home_are_listed_and_given_up_only_on_request() {
+    let (source, target) = (TestCluster::start(2, CAPACITY), TestCluster::start(1, CAPACITY));
+    let signer = source.attach();
+    let expected = fill_volume(&signer, 1).unwrap();
+    block_on(signer.close()).unwrap();
+    source.kill_members(&[(1, 0), (1, 1), (1, 2), (1, 3)]);
+    let run_migration =
+        |arguments: &[&Path]| create_migration(&source, &target).arg("--force").args(arguments).output();
+    assert_refusal(run_migration(&[]).unwrap(), "and 280 more: lost");
+
+    let list_path = target.directory().join("uncopied-sectors.txt");
+    assert_success(run_migration(&[Path::new("--discard-sectors"), &list_path]).unwrap());
+    let list = std::fs::read_to_string(list_path).unwrap();
+    let lost_sectors: Vec<usize> = list.lines().map(|line| line.parse().unwrap()).collect();
+    assert_eq!(lost_sectors.len(), 300);
+    for (index, actual) in read_sectors(&target.attach()).unwrap().iter().enumerate() {
+        match lost_sectors.contains(&index) {
+            true => assert_eq!(actual.state(), SectorState::Discarded),
+            false => {
+                assert_eq!((actual.state(), actual.data()), (expected[index].state(), expected[index].data()))
+            }
+        }
+    }
+}
+
+#[test]
+fn only_the_current_signer_can_retire_a_volume_and_restarts_do_not_undo_it() {
+    let cluster = TestCluster::start(1, CAPACITY);
+    let (stale, signer) = (cluster.attach(), cluster.attach());
+    assert!(block_on(stale.retire()).unwrap_err().is_fenced());
+    signer.write(0, b"still serving").wait().unwrap();
+    block_on(signer.retire()).unwrap();
+    let retired = Lifecycle::Retired { successor: None };
+    assert_eq!(get_refusing_lifecycle(&signer.read(0).wait().unwrap_err()), retired);
+    cluster.wait_until_healthy();
+    cluster.kill_slots(&[0, 1, 2]);
+    cluster.wait_until_healthy();
+    assert_eq!(get_refusing_lifecycle(&try_attach(&cluster).unwrap_err()), retired);
+    wait_until("status shows the retirement", || {
+        let status: serde_json::Value =
+            serde_json::from_slice(&cluster.run(&["status", "--json"]).stdout).unwrap();
+        status["arrays"].as_array().unwrap().iter().all(|array| array["lifecycle"]["state"] == "retired")
+    });
+}
+
+#[test]
+fn the_documented_trial_runs_as_pasted() {
+    let page = include_str!("../../../docs/migration.md");
+    let script = page.split("```sh\n").nth(1).unwrap().split("```").next().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let path =
+        format!("{}:{}", Path::new(RAMVAULT).parent().unwrap().display(), std::env::var("PATH").unwrap());
+    let output = Command::new("sh").args(["-ec", script]).env("PATH", path).current_dir(&directory).output();
+    for name in ["old", "new"] {
+        create_command("down", &directory.path().join(name)).arg("--yes").output().unwrap();
+    }
+    let output = String::from_utf8(assert_success(output.unwrap())).unwrap();
+    assert!(output.contains("1 written, 1 discarded") && output.contains("counter=7"), "{output}");
+}
