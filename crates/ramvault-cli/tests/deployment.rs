@@ -172,7 +172,7 @@ fn a_retiring_host_gives_up_one_slot_per_array_at_a_time() {
     let stale_copy = Cluster::open(cluster.directory()).unwrap();
     let load = UpdateLoad::start(cluster.attach());
     let before = cluster.get_status();
-    assert_success(cluster.run(&["move", "--from", "h2"]));
+    assert_success(cluster.run(&["move", "--from", "h2", "--margin", "2"]));
     for (before, after) in before.arrays.iter().zip(&cluster.wait_until_healthy().arrays) {
         support::assert_separate_joins(
             after,
@@ -196,7 +196,7 @@ fn a_retiring_host_keeps_its_slots_while_another_host_is_unreachable() {
     let generation = cluster.cluster().get_layout().generation;
     hosts[6].kill();
     assert_refusal(
-        cluster.run(&["move", "--from", "h0", "--timeout-seconds", "1"]),
+        cluster.run(&["move", "--from", "h0", "--margin", "2", "--timeout-seconds", "1"]),
         "on host h6 is not a voter",
     );
     assert_eq!(Cluster::open(cluster.directory()).unwrap().get_layout().generation, generation);

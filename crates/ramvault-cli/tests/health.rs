@@ -179,11 +179,11 @@ fn move_refuses_a_target_that_is_cut_off_in_either_direction() {
     run_in_namespaces(|| {
         let fleet = create_fleet(&["a", "b", "c", "d", "e", "f"]);
         let cluster = create_volume(&fleet);
-        assert_success(run_command(&fleet, "move", &["--from", "h5"]));
+        assert_success(run_command(&fleet, "move", &["--from", "h5", "--margin", "2"]));
         let list_pids =
             |status: ClusterStatus| Vec::from_iter(status.iter_members().map(|member| member.pid));
         let pids = list_pids(wait_for_status(&cluster, ClusterStatus::is_healthy));
-        let move_slots = || run_command(&fleet, "move", &["--from", "h0", "--to", "h5"]);
+        let move_slots = || run_command(&fleet, "move", &["--from", "h0", "--to", "h5", "--margin", "2"]);
         for (rule, cause) in [(INBOUND_RULE, "cannot reach host h5"), (OUTBOUND_RULE, "host h5 cannot reach")]
         {
             fleet.machines[5].add_input_rule(rule).unwrap();

@@ -122,7 +122,11 @@ fn a_retired_build_is_refused_and_receives_no_shard() {
     let old_build = Build::sign(Path::new(ENCLAVE), 1, &key).unwrap();
     let new_build = Build::sign(&write_binary(directory.path(), "second"), 2, &key).unwrap();
     cluster
-        .upgrade(&new_build, &UpgradeOptions { keep_min_release: false, timeout: TIMEOUT }, &|_, _, _| ())
+        .upgrade(
+            &new_build,
+            &UpgradeOptions { keep_min_release: false, margin: None, timeout: TIMEOUT },
+            &|_, _, _| (),
+        )
         .unwrap();
 
     let id = SlotId { array: 0, slot: 6 };

@@ -39,7 +39,7 @@ impl fmt::Display for ArrayRole {
     }
 }
 
-/// Holds no secret. Every host stores all of it, and the highest `generation` wins.
+/// Holds no secret. Every host stores all of it, and a majority of them decides each `generation`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Layout {
     /// The id of array 0.
@@ -120,8 +120,11 @@ impl Layout {
 
     /// Returns how many further losses the array must survive once the slot's previous enclave has left.
     pub fn get_leave_margin(&self, id: SlotId) -> u8 {
-        let array = &self.arrays[id.array];
-        array.members[usize::from(id.slot)].leave_margin.unwrap_or(array.get_max_leave_margin())
+        self.get_member(id).leave_margin.unwrap_or(self.arrays[id.array].get_max_leave_margin())
+    }
+
+    pub(crate) fn get_member(&self, id: SlotId) -> &MemberLayout {
+        &self.arrays[id.array].members[usize::from(id.slot)]
     }
 
     pub(crate) fn get_member_mut(&mut self, id: SlotId) -> &mut MemberLayout {

@@ -6,6 +6,7 @@
 //! control listeners. A [`LocalCluster`] is both, with one host on loopback.
 
 mod affinity;
+mod agreement;
 mod builds;
 mod cluster;
 mod control;

@@ -40,6 +40,9 @@ pub struct HostStatus {
     pub version: Option<String>,
     /// Also absent while the host has no layout.
     pub layout_generation: Option<u64>,
+    /// A drain is under way or has finished, so the host starts no member.
+    #[serde(default)]
+    pub is_drained: bool,
     pub available_memory_bytes: u64,
     /// Used by the host process and all its enclaves so far, including those that have exited.
     pub cpu_seconds: f64,
@@ -237,6 +240,7 @@ impl HostStatus {
                 pid: Some(report.pid),
                 version: report.version.clone(),
                 layout_generation: report.layout_generation,
+                is_drained: report.is_drained,
                 available_memory_bytes: report.available_memory_bytes,
                 cpu_seconds: report.cpu_seconds,
                 ..status

@@ -3,6 +3,9 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{
@@ -14,6 +17,7 @@ use socket2::{Domain, Socket, Type};
 const DESCRIPTORS_PER_ENCLAVE: u64 = 4;
 /// Control connections, logs, and the descriptors of processes that are being spawned.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
+const PROGRAM_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Keeps a TCP port while no process listens on it.
 ///
@@ -93,6 +97,24 @@ pub(crate) fn set_nice_offset(offset: i32) {
 /// Returns the memory that new processes can use without swapping, within the limits of the host's cgroups.
 pub(crate) fn get_available_memory() -> u64 {
     ramvault_enclave::read_available_bytes().unwrap_or(0)
+}
+
+/// Runs a program that should print little and exit at once. Returns its output if it succeeded.
+pub(crate) fn query_program(path: &Path, arguments: &[&str]) -> Result<Option<String>> {
+    let mut command = Command::new(path);
+    command.args(arguments).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null());
+    let (mut child, start) = (command.spawn()?, Instant::now());
+    // The pipe's capacity bounds the output: a program that prints more blocks until the timeout.
+    while child.try_wait()?.is_none() {
+        if start.elapsed() >= PROGRAM_TIMEOUT {
+            child.kill()?;
+            child.wait()?;
+            anyhow::bail!("it did not exit within {PROGRAM_TIMEOUT:?}");
+        }
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    let output = child.wait_with_output()?;
+    Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned()))
 }
 
 pub(crate) fn get_resident_bytes(pid: u32) -> Option<u64> {

@@ -13,6 +13,7 @@ mod keygen;
 mod migrate;
 mod move_slots;
 mod nbd;
+mod restart_host;
 mod rotate_key;
 mod sector;
 mod sign;
@@ -57,7 +58,9 @@ pub enum Command {
     Migrate(migrate::Arguments),
     /// Replace every enclave with a new build, without stopping
     Upgrade(upgrade::Arguments),
-    /// Tell whether hosts are safe to restart; fails unless they are
+    /// Restart or upgrade a host's daemon, or drain the host for a reboot
+    RestartHost(restart_host::Arguments),
+    /// Tell whether the arrays could lose these hosts at the moment; reserves nothing
     CheckRestart(check_restart::Arguments),
     /// Run the protocol under a seeded, simulated hostile host
     Simulate(simulate::Arguments),
@@ -91,6 +94,7 @@ impl Command {
             Self::Move(arguments) => move_slots::run(arguments),
             Self::Migrate(arguments) => migrate::run(arguments),
             Self::Upgrade(arguments) => upgrade::run(arguments),
+            Self::RestartHost(arguments) => restart_host::run(arguments),
             Self::CheckRestart(arguments) => check_restart::run(arguments),
             Self::Chaos(arguments) => chaos::run(arguments),
             Self::ChaosSigner(arguments) => chaos_signer::run(arguments),

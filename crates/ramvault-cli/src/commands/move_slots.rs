@@ -25,6 +25,10 @@ pub struct Arguments {
     #[arg(long)]
     dead: bool,
 
+    /// Further losses that every array must survive while a member is out [default: its largest failure domain]
+    #[arg(long, value_name = "N")]
+    margin: Option<u8>,
+
     /// Stop if no member can be replaced for this long
     #[arg(long, value_name = "N", default_value_t = 1800)]
     timeout_seconds: u32,
@@ -33,8 +37,13 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = arguments.cluster.open()?;
     let timeout = Duration::from_secs(arguments.timeout_seconds.into());
-    let options =
-        MoveOptions { source: arguments.from, targets: arguments.to, is_dead: arguments.dead, timeout };
+    let options = MoveOptions {
+        source: arguments.from,
+        targets: arguments.to,
+        is_dead: arguments.dead,
+        margin: arguments.margin,
+        timeout,
+    };
     let moved_count = cluster.move_slots(&options, &create_step_reporter())?;
     println!("moved {}; host {} holds none", format_count(moved_count, "slot"), options.source);
     Ok(())

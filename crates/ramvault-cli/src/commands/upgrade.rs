@@ -21,6 +21,10 @@ pub struct Arguments {
     #[arg(long)]
     keep_min_release: bool,
 
+    /// Further losses that every array must survive while a member is out [default: its largest failure domain]
+    #[arg(long, value_name = "N")]
+    margin: Option<u8>,
+
     /// Stop if no member can be replaced for this long
     #[arg(long, value_name = "N", default_value_t = 1800)]
     timeout_seconds: u32,
@@ -29,7 +33,8 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (cluster, build) = (arguments.cluster.open()?, Build::load(&arguments.binary)?);
     let timeout = Duration::from_secs(arguments.timeout_seconds.into());
-    let options = UpgradeOptions { keep_min_release: arguments.keep_min_release, timeout };
+    let options =
+        UpgradeOptions { keep_min_release: arguments.keep_min_release, margin: arguments.margin, timeout };
     let replaced_count = cluster.upgrade(&build, &options, &create_step_reporter())?;
     let older_releases =
         if options.keep_min_release { "min_release is unchanged" } else { "older releases are retired" };

@@ -204,3 +204,13 @@ pub fn assert_separate_joins(array: &ArrayStatus, expected_count: usize) {
     let joins = array.members[0].report.join_segments.iter().flatten().filter(|&&segment| segment > 0);
     assert_eq!(joins.collect::<std::collections::BTreeSet<_>>().len(), expected_count);
 }
+
+/// Runs `task` for all `inputs` at once, each on a thread of its own.
+pub fn run_together<T: Send, const N: usize>(
+    inputs: [T; N],
+    task: impl Fn(T) -> Output + Sync,
+) -> [Output; N] {
+    std::thread::scope(|scope| {
+        inputs.map(|input| scope.spawn(|| task(input))).map(|thread| thread.join().unwrap())
+    })
+}

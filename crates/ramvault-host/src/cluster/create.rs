@@ -8,18 +8,20 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use ramvault::{ArraySpec, Geometry, VolumeSpec};
 use ramvault_enclave::MAX_TABLE_BYTES;
-use ramvault_protocol::{CellLayout, Genesis, MemberConfig};
+use ramvault_protocol::{CellLayout, Genesis, MemberConfig, MemoryPlan};
 
-use super::{Cluster, HostSet, Progress, create_candidate, estimate_member_bytes, save_layout};
+use super::{Cluster, HostSet, MEMBER_OVERHEAD_BYTES, Progress, create_candidate, save_layout};
 use crate::affinity::CpuPlan;
 use crate::control::{Founder, HostClient, HostReport, Request};
-use crate::placement::Planner;
+use crate::placement::{PlacementError, Planner};
 use crate::{ArrayLayout, ArrayRole, Build, ClusterDirectory, KeyKind, Layout, MemberLayout, SlotId};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
 const CACHE_REFILL_DURATION: Duration = Duration::from_millis(500);
 /// Longer than the time between rounds at 20,000 writes/s.
 const SHARED_CPU_POLLING_US: u64 = 400;
+/// Hosts that cannot hold a spare for every sector get the largest of these fractions that fits.
+const SPARE_DIVISORS: [u64; 5] = [2, 4, 8, 16, 32];
 /// Founders per request, which sets the steps of the progress bar.
 const FOUNDER_BATCH_SIZE: usize = 64;
 
@@ -92,6 +94,8 @@ impl Cluster {
         build: &Build,
         progress: Progress,
     ) -> Result<Self> {
+        let mut hosts = HostSet::load(directory, None)?;
+        let _lock = hosts.lock_directory()?;
         for path in [directory.get_layout_path(), directory.get_credential_path()] {
             ensure!(
                 !path.exists(),
@@ -99,24 +103,20 @@ impl Cluster {
                 path.display()
             );
         }
-        let mut hosts = HostSet::load(directory, None)?;
         build.check_signer(&directory.load_public_key(KeyKind::Release)?)?;
-        let placement = hosts.plan_placement(options)?;
-        let mut slot_counts = BTreeMap::new();
-        placement.iter().flatten().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
-        hosts.check_reachability(&slot_counts, None)?;
-        directory.store_executable(build.executable())?;
-        progress("uploading the build", 0, 1);
-        hosts.distribute_build(build.certificate().measurement, |_| true)?;
-
-        let layout = hosts.found_volume(options, build, &placement, progress).inspect_err(|_| {
-            // The first error is the one to report. Whoever started a local host also stops it.
-            if !hosts.deployment.local {
-                hosts.run_on_hosts(|_| true, |client| client.send_request::<()>(Request::EraseVolume)).ok();
-            }
+        let (options, placement) = hosts.plan_placement(options)?;
+        let (layout, creation_id) = hosts.run_with_claim(|creation_id| {
+            let mut slot_counts = BTreeMap::new();
+            placement.iter().flatten().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
+            hosts.check_reachability(&slot_counts, None)?;
+            directory.store_executable(build.executable())?;
+            progress("uploading the build", 0, 1);
+            hosts.distribute_build(build.certificate().measurement, |_| true)?;
+            let founders = hosts.start_founders(build, &placement, creation_id, progress)?;
+            Ok((hosts.found_volume(&options, build, &placement, &founders)?, creation_id))
         })?;
         hosts.volume_id = Some(layout.volume_id);
-        hosts.send_layout(layout.clone(), |_| true)?;
+        hosts.publish_first_layout(layout.clone(), creation_id)?;
         let cluster = Self { hosts, layout: Mutex::new(layout) };
         cluster.wait_for_voters(HEALTH_TIMEOUT, progress, |_| true)?;
         Ok(cluster)
@@ -124,37 +124,53 @@ impl Cluster {
 }
 
 impl HostSet {
-    /// Returns the host of each slot of each array.
-    fn plan_placement(&self, options: &VolumeOptions) -> Result<Vec<Vec<String>>> {
+    /// Returns the host of each slot of each array, and `options` with a `spare_limit` that fits the hosts.
+    fn plan_placement(&self, options: &VolumeOptions) -> Result<(VolumeOptions, Vec<Vec<String>>)> {
         let shapes = options.get_array_shapes()?;
-        let place_arrays = |available_bytes: Vec<u64>| -> Result<Vec<Vec<String>>> {
-            let hosts = self.deployment.hosts.iter().zip(available_bytes);
-            let candidates = hosts.map(|(host, bytes)| create_candidate(host, bytes)).collect();
-            let mut planner = Planner { candidates, domain_limit: 0 };
-            let place_array = |&(geometry, sector_count): &(Geometry, u32)| {
-                planner.domain_limit = self.get_domain_limit(geometry);
-                let member_bytes = estimate_member_bytes(geometry, sector_count);
-                Ok(planner.place_array(geometry.slot_count(), member_bytes)?)
+        let place_arrays =
+            |available_bytes: &[u64], config: &MemberConfig| -> Result<Vec<Vec<String>>, PlacementError> {
+                let hosts = self.deployment.hosts.iter().zip(available_bytes);
+                let candidates = hosts.map(|(host, &bytes)| create_candidate(host, bytes)).collect();
+                let mut planner = Planner { candidates, domain_limit: 0 };
+                let place_array = |&(geometry, sector_count): &(Geometry, u32)| {
+                    planner.domain_limit = self.get_domain_limit(geometry);
+                    let member_bytes = MemoryPlan::new(geometry, sector_count, config).get_total_bytes()
+                        + MEMBER_OVERHEAD_BYTES;
+                    planner.place_array(geometry.slot_count(), member_bytes)
+                };
+                shapes.iter().map(place_array).collect()
             };
-            shapes.iter().map(place_array).collect()
+        let home_sector_count = u64::from(shapes[0].1);
+        let lower_limits = SPARE_DIVISORS.map(|divisor| Some(home_sector_count.div_ceil(divisor)));
+        let fit_volume = |available_bytes: &[u64]| -> Result<_> {
+            let mut fitted = options.clone();
+            let mut result = place_arrays(available_bytes, &fitted.member_config);
+            for spare_limit in
+                lower_limits.into_iter().filter(|_| options.member_config.spare_limit.is_none())
+            {
+                if matches!(result, Err(PlacementError::OutOfMemory { .. })) {
+                    fitted.member_config.spare_limit = spare_limit;
+                    result = place_arrays(available_bytes, &fitted.member_config);
+                }
+            }
+            Ok((fitted, result?))
         };
         // An impossible file is refused without needing any host to run.
-        place_arrays(vec![u64::MAX; self.deployment.hosts.len()])?;
+        fit_volume(&vec![u64::MAX; self.deployment.hosts.len()])?;
         let get_report =
             |client: &HostClient| client.send_request(Request::GetStatus { known_generation: 0 });
         let reports: Vec<HostReport> = self.run_on_hosts(|_| true, get_report)?;
-        place_arrays(reports.iter().map(|report| report.available_memory_bytes).collect())
+        fit_volume(&Vec::from_iter(reports.iter().map(|report| report.available_memory_bytes)))
     }
 
-    /// Starts the founders, and saves the credential and the first layout.
+    /// Saves the credential and the first layout.
     fn found_volume(
         &self,
         options: &VolumeOptions,
         build: &Build,
         placement: &[Vec<String>],
-        progress: Progress,
+        founders: &[Vec<Founder>],
     ) -> Result<Arc<Layout>> {
-        let founders = self.start_founders(build, placement, progress)?;
         let create_spec = |array: usize, geometry| ArraySpec {
             geometry,
             founders: founders[array]
@@ -222,6 +238,7 @@ impl HostSet {
         &self,
         build: &Build,
         placement: &[Vec<String>],
+        creation_id: u64,
         progress: Progress,
     ) -> Result<Vec<Vec<Founder>>> {
         let get_slots =
@@ -239,6 +256,7 @@ impl HostSet {
                 client.send_request::<Vec<Founder>>(Request::StartFounders {
                     slots,
                     certificate: certificate.clone(),
+                    creation_id,
                 })
             };
             let started = self.run_on_hosts(|_| true, start_batch)?.into_iter().flatten();

@@ -1,5 +1,6 @@
 //! Requests to several hosts at once.
 
+use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -9,6 +10,7 @@ use ramvault_protocol::ArrayId;
 
 use super::{STATUS_TIMEOUT, save_layout};
 use crate::control::{HostClient, Keyring, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::files::try_lock_file;
 use crate::{ClusterDirectory, Deployment, HostConfig, Layout};
 
 /// The hosts of a cluster directory, with or without a volume.
@@ -48,19 +50,18 @@ impl HostSet {
         query_hosts(self.create_clients(filter), REQUEST_TIMEOUT, task).into_iter().collect()
     }
 
-    pub fn send_layout(&self, layout: Arc<Layout>, filter: impl Fn(&HostConfig) -> bool) -> Result<()> {
-        let apply_layout = move |client: &HostClient| {
-            client.send_request::<()>(Request::ApplyLayout { layout: layout.clone() })
-        };
-        self.run_on_hosts(filter, apply_layout).map(drop)
+    /// Excludes other commands that change the layout from this directory, whose files they would share.
+    pub fn lock_directory(&self) -> Result<File> {
+        let path = self.directory.path().join("lock");
+        try_lock_file(&path)?
+            .with_context(|| format!("another `create`, `move` or `upgrade` holds {}", path.display()))
     }
 
-    /// Saves the newest layout that a deployed host reports, so that a volume outlives its operator's directory.
+    /// Saves the newest layout that a host reports, so that a volume outlives its operator's directory.
     pub fn restore_layout(&self) -> Result<()> {
-        let results =
-            query_hosts(self.create_clients(|_| !self.deployment.local), STATUS_TIMEOUT, |client| {
-                client.send_request::<Option<Layout>>(Request::GetLayout { known_generation: 0 })
-            });
+        let results = query_hosts(self.create_clients(|_| true), STATUS_TIMEOUT, |client| {
+            client.send_request::<Option<Layout>>(Request::GetLayout { known_generation: 0 })
+        });
         let layouts = results.into_iter().flatten().flatten();
         let newest = layouts
             .filter(|layout| self.keyring.verify_layout(layout).is_ok())

@@ -1,11 +1,16 @@
 //! The operator's side of a cluster. It works from any machine that has the cluster directory.
 
+mod claim;
+mod commit;
+mod compatibility;
 mod create;
 mod erase;
 mod host_set;
+mod margin;
 mod reachability;
 mod relocate;
 mod replace;
+mod restart;
 mod rotate;
 mod upgrade;
 
@@ -13,12 +18,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 pub use create::VolumeOptions;
 use host_set::HostSet;
 use parking_lot::Mutex;
-use ramvault::{Addresses, Credential, Geometry};
-use ramvault_protocol::CellLayout;
+use ramvault::{Addresses, Credential};
 pub use relocate::MoveOptions;
 pub use rotate::RotationReport;
 pub use upgrade::UpgradeOptions;
@@ -28,8 +32,10 @@ use crate::placement::Candidate;
 use crate::status::{STATUS_TIMEOUT, StatusSources};
 use crate::{ClusterDirectory, ClusterStatus, Deployment, HostConfig, Layout, SlotId, SlotStatus};
 
+/// A host reports a missing or damaged build as a crash loop until it has downloaded it.
+const CRASH_LOOP_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// An enclave's memory besides its table: code, buffers and a working set of spare shards.
+/// An enclave's memory besides its `MemoryPlan`: code and buffers.
 const MEMBER_OVERHEAD_BYTES: u64 = 4 << 20;
 
 /// Receives the name of the current step, and its completed and total counts.
@@ -109,7 +115,7 @@ impl Cluster {
         progress: Progress,
         filter: impl Fn(SlotId) -> bool,
     ) -> Result<ClusterStatus> {
-        let start = Instant::now();
+        let (start, mut crash_loops) = (Instant::now(), CrashLoopMonitor::default());
         loop {
             let status = self.get_status();
             let members = || status.iter_members().filter(|member| filter(member.get_id()));
@@ -119,7 +125,7 @@ impl Cluster {
             if voter_count == member_count {
                 return Ok(status);
             }
-            members().try_for_each(check_crash_loop)?;
+            crash_loops.check_members(members())?;
             ensure!(
                 start.elapsed() < timeout,
                 "only {voter_count} of {member_count} members are voters after {timeout:?}; see `ramvault status`"
@@ -136,25 +142,29 @@ impl Cluster {
         *current = layout;
         save_layout(&self.hosts, &current)
     }
-
-    /// Sends the current layout to every host that `status` reached. The others fetch it when they return.
-    fn publish_layout(&self, status: &ClusterStatus) -> Result<()> {
-        self.hosts.send_layout(self.get_layout(), |host| is_reachable(status, &host.name))
-    }
-
-    /// Makes `layout` the next generation. It is saved first, so that running a command again completes it.
-    fn commit_layout(&self, mut layout: Layout, status: &ClusterStatus) -> Result<()> {
-        layout.generation += 1;
-        self.hosts.keyring.sign_layout(&mut layout)?;
-        self.adopt_layout(Arc::new(layout))?;
-        self.publish_layout(status)
-    }
 }
 
-fn check_crash_loop(member: &SlotStatus) -> Result<()> {
-    match &member.crash_loop_cause {
-        Some(cause) => bail!("{} on host {} does not start: {cause}", member.get_id(), member.host),
-        None => Ok(()),
+/// Ends a wait for members that keep failing to start.
+#[derive(Default)]
+struct CrashLoopMonitor {
+    first_report: Option<Instant>,
+}
+
+impl CrashLoopMonitor {
+    fn check_members<'a>(&mut self, mut members: impl Iterator<Item = &'a SlotStatus>) -> Result<()> {
+        let Some((member, cause)) =
+            members.find_map(|member| Some((member, member.crash_loop_cause.as_ref()?)))
+        else {
+            self.first_report = None;
+            return Ok(());
+        };
+        ensure!(
+            self.first_report.get_or_insert_with(Instant::now).elapsed() < CRASH_LOOP_TIMEOUT,
+            "{} on host {} does not start: {cause}",
+            member.get_id(),
+            member.host
+        );
+        Ok(())
     }
 }
 
@@ -175,10 +185,6 @@ fn load_layout(directory: &ClusterDirectory) -> Result<Option<Layout>> {
 fn save_layout(HostSet { directory, deployment, .. }: &HostSet, layout: &Layout) -> Result<()> {
     save_json(&directory.get_addresses_path(), &layout.get_addresses(deployment), 0o644)?;
     save_json(&directory.get_layout_path(), layout, 0o644)
-}
-
-fn estimate_member_bytes(geometry: Geometry, sector_count: u32) -> u64 {
-    CellLayout::get_cell_bytes(geometry) as u64 * u64::from(sector_count) + MEMBER_OVERHEAD_BYTES
 }
 
 /// Describes a host that holds nothing yet.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 
 use super::HostSet;
-use crate::control::{HostClient, HostReport, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::control::{HostClient, HostReport, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts};
 use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure};
 use crate::status::STATUS_TIMEOUT;
 use crate::{HostConfig, Layout};
@@ -44,10 +44,14 @@ impl HostSet {
         }
         let is_target =
             |host: &HostConfig| probers.contains(&host.name) && new_slot_counts.contains_key(&host.name);
+        let check_id = generate_random_id();
         let open_ports = |counts: BTreeMap<String, usize>| {
             self.run_on_hosts(is_target, move |client| {
                 let count = counts.get(&client.host.name).copied().unwrap_or(0);
-                Ok((client.host.name.clone(), client.send_request(Request::OpenProbePorts { count })?))
+                Ok((
+                    client.host.name.clone(),
+                    client.send_request(Request::OpenProbePorts { check_id, count })?,
+                ))
             })
         };
         let result = open_ports(new_slot_counts.clone())

@@ -1,14 +1,16 @@
 //! Moves all slots of one host to others.
 
 use std::collections::{BTreeMap, HashSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use ramvault_protocol::MemoryPlan;
 
-use super::{Cluster, Progress, create_candidate, estimate_member_bytes, is_reachable};
+use super::replace::{Replacement, is_down};
+use super::{Cluster, MEMBER_OVERHEAD_BYTES, POLL_INTERVAL, Progress, create_candidate, is_reachable};
 use crate::control::Request;
 use crate::placement::{Candidate, Location, Planner};
-use crate::{ClusterStatus, HostConfig, Layout, SlotId};
+use crate::{ArrayLayout, ClusterStatus, HostConfig, Layout, MemberState, SlotId, SlotStatus};
 
 pub struct MoveOptions {
     pub source: String,
@@ -16,6 +18,8 @@ pub struct MoveOptions {
     pub targets: Vec<String>,
     /// The source is unreachable, and its members are given up all at once.
     pub is_dead: bool,
+    /// The further losses that each array must survive meanwhile. `None` means its largest failure domain.
+    pub margin: Option<u8>,
     /// The longest wait for one member to become a voter.
     pub timeout: Duration,
 }
@@ -23,24 +27,30 @@ pub struct MoveOptions {
 impl Cluster {
     /// Returns the number of moved slots. Running it again continues an interrupted move.
     pub fn move_slots(&self, options: &MoveOptions, progress: Progress) -> Result<usize> {
-        let _lock = self.lock_layout()?;
-        let status = self.get_status();
+        let _lock = self.hosts.lock_directory()?;
+        let status = self.settle_layout()?;
         let (layout, source) = (self.get_layout(), options.source.to_lowercase());
         let slots = layout.get_host_slots(&source);
         if slots.is_empty() {
             self.deployment().get_host(&source)?;
-            return self.publish_layout(&status).map(|()| 0);
+        } else {
+            check_source(&status, &source, options.is_dead)?;
         }
-        check_source(&status, &source, options.is_dead)?;
-        let targets = self.plan_move(&layout, &status, &source, &options.targets)?;
+        let targets = self.plan_move(&layout, &status, &source, options)?;
+        if !options.is_dead {
+            self.check_move_margins(&layout, &status, &targets, options.margin)?;
+        }
+        let mut slot_counts = BTreeMap::new();
+        targets.values().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
+        self.hosts.check_reachability(&slot_counts, Some(&layout))?;
         let measurements: HashSet<_> =
-            layout.iter_members().map(|(_, member)| member.certificate.measurement).collect();
+            targets.keys().map(|&id| layout.get_member(id).certificate.measurement).collect();
         for measurement in measurements {
             self.hosts.restore_build(measurement, |host| is_reachable(&status, &host.name))?;
             self.hosts
                 .distribute_build(measurement, |host| targets.values().any(|name| *name == host.name))?;
         }
-        self.publish_layout(&status)?;
+        self.publish_layout(&status, Vec::new())?;
 
         let move_slot = |layout: &mut Layout, slot: SlotId| -> Result<()> {
             let target = self.hosts.create_client(self.deployment().get_host(&targets[&slot])?);
@@ -50,15 +60,70 @@ impl Cluster {
             Ok(())
         };
         if options.is_dead {
-            let mut layout = Layout::clone(&layout);
-            slots.iter().try_for_each(|&slot| move_slot(&mut layout, slot))?;
-            self.commit_layout(layout, &status)?;
+            let mut next_layout = Layout::clone(&layout);
+            for &id in &slots {
+                move_slot(&mut next_layout, id)?;
+            }
+            for &id in &slots {
+                let margin = self.get_attainable_margin(&next_layout, id, options.margin)?;
+                let member = next_layout.get_member_mut(id);
+                member.leave_margin = Some(margin);
+                member.abandoned_join_segment = status.arrays[id.array].find_join_segment(id.slot);
+            }
+            if !slots.is_empty() {
+                self.commit_layout(&layout, next_layout, &status)?;
+            }
             // Only these slots: another dead host may still be waiting for its own move.
             self.wait_for_voters(options.timeout, progress, |id| slots.contains(&id))?;
         } else {
-            self.replace_members(&slots, options.timeout, progress, move_slot)?;
+            // The last successors of an interrupted move are no longer among `slots`.
+            let is_awaited = &|member: &SlotStatus| member.report.state == MemberState::Refilling;
+            let replacement =
+                Replacement { slots: &slots, margin: options.margin, timeout: options.timeout, is_awaited };
+            self.replace_members(layout.generation, replacement, progress, move_slot)?;
+            if is_reachable(&status, &source) {
+                self.wait_for_empty_host(&source, options.timeout)?;
+            }
         }
         Ok(slots.len())
+    }
+
+    /// Follows the order of `replace_members`, in which members that are down move first and cost nothing.
+    fn check_move_margins(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        targets: &BTreeMap<SlotId, String>,
+        margin: Option<u8>,
+    ) -> Result<()> {
+        let mut layout = layout.clone();
+        let mut members: Vec<_> =
+            status.iter_members().filter(|member| targets.contains_key(&member.get_id())).collect();
+        members.sort_by_key(|member| !is_down(status, member));
+        for member in members {
+            let id = member.get_id();
+            if !is_down(status, member) {
+                self.plan_margin(&layout, id.array, &[id.slot], margin)
+                    .with_context(|| format!("cannot move {id}"))?;
+            }
+            layout.get_member_mut(id).host = targets[&id].clone();
+        }
+        Ok(())
+    }
+
+    /// The layout may no longer list a member that has yet to leave.
+    fn wait_for_empty_host(&self, name: &str, timeout: Duration) -> Result<()> {
+        let start = Instant::now();
+        while let Some(member) = self.list_host_enclaves(name)?.first() {
+            ensure!(
+                start.elapsed() < timeout,
+                "host {name} still runs {} after {timeout:?}, so keep it running; {}",
+                member.get_id(),
+                self.find_leave_obstacle(name).as_deref().unwrap_or("see its log")
+            );
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
     }
 
     /// Returns the new host of every slot of `source`, or refuses before anything has changed.
@@ -67,27 +132,56 @@ impl Cluster {
         layout: &Layout,
         status: &ClusterStatus,
         source: &str,
-        target_names: &[String],
+        options: &MoveOptions,
     ) -> Result<BTreeMap<SlotId, String>> {
+        let place_slots = |get_bytes| self.place_slots(layout, status, source, &options.targets, get_bytes);
+        match place_slots(MemoryPlan::get_total_bytes) {
+            // A member without room for all its spares protects the array better than none.
+            Err(_) if options.is_dead => place_slots(MemoryPlan::get_resting_bytes),
+            result => result,
+        }
+    }
+
+    fn place_slots(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        source: &str,
+        target_names: &[String],
+        get_bytes: fn(MemoryPlan) -> u64,
+    ) -> Result<BTreeMap<SlotId, String>> {
+        let get_member_bytes = |array: &ArrayLayout| {
+            let plan =
+                MemoryPlan::new(array.genesis.geometry, array.genesis.sector_count, &array.member_config);
+            get_bytes(plan) + MEMBER_OVERHEAD_BYTES
+        };
+        let member_bytes: Vec<_> = layout.arrays.iter().map(get_member_bytes).collect();
         for name in target_names {
             let name = &self.deployment().get_host(name)?.name;
             ensure!(name != source, "host {name} is both the source and a target");
             ensure!(is_reachable(status, name), "target host {name} is unreachable; see `ramvault status`");
+            ensure!(
+                !is_drained(status, name),
+                "target host {name} is drained; see `ramvault restart-host --undrain`"
+            );
         }
         let is_target = |host: &&HostConfig| {
             let is_named = target_names.iter().any(|name| name.eq_ignore_ascii_case(&host.name));
-            host.name != source && is_reachable(status, &host.name) && (is_named || target_names.is_empty())
+            let is_available = is_reachable(status, &host.name) && !is_drained(status, &host.name);
+            host.name != source && is_available && (is_named || target_names.is_empty())
         };
         let hosts = self.deployment().hosts.iter().filter(is_target);
-        let candidates: Vec<_> = hosts.map(|host| describe_target(host, layout, status)).collect();
-        ensure!(!candidates.is_empty(), "no other host is reachable");
+        let candidates: Vec<_> = hosts.map(|host| describe_target(host, &member_bytes, status)).collect();
+        ensure!(
+            !candidates.is_empty() || layout.get_host_slots(source).is_empty(),
+            "no other host is reachable and undrained"
+        );
         let mut planner = Planner { candidates, domain_limit: 0 };
 
         let mut targets = BTreeMap::new();
         for (array, array_layout) in layout.arrays.iter().enumerate() {
             let genesis = &array_layout.genesis;
             planner.domain_limit = self.hosts.get_domain_limit(genesis.geometry);
-            let member_bytes = estimate_member_bytes(genesis.geometry, genesis.sector_count);
             let mut siblings = Vec::new();
             for member in array_layout.members.iter().filter(|member| member.host != source) {
                 let domain = self.deployment().get_host(&member.host)?.domain.clone();
@@ -96,7 +190,7 @@ impl Cluster {
             for (slot, _) in (0..).zip(&array_layout.members).filter(|(_, member)| member.host == source) {
                 let id = SlotId { array, slot };
                 let location = planner
-                    .place_member(&siblings, member_bytes)
+                    .place_member(&siblings, member_bytes[array])
                     .with_context(|| format!("cannot move {id}"))?;
                 targets.insert(id, location.host.clone());
                 siblings.push(location);
@@ -104,6 +198,10 @@ impl Cluster {
         }
         Ok(targets)
     }
+}
+
+fn is_drained(status: &ClusterStatus, host_name: &str) -> bool {
+    status.hosts.iter().any(|host| host.name == host_name && host.is_drained)
 }
 
 fn check_source(status: &ClusterStatus, source: &str, is_dead: bool) -> Result<()> {
@@ -130,16 +228,14 @@ fn check_source(status: &ClusterStatus, source: &str, is_dead: bool) -> Result<(
 }
 
 /// Tables become resident as they are written, so a host's members are charged their final size.
-fn describe_target(host: &HostConfig, layout: &Layout, status: &ClusterStatus) -> Candidate {
+fn describe_target(host: &HostConfig, member_bytes: &[u64], status: &ClusterStatus) -> Candidate {
     let reported = status.hosts.iter().find(|other| other.name == host.name);
     let members = || status.iter_members().filter(|member| member.host == host.name);
     let resident_bytes: u64 = members().map(|member| member.resident_bytes).sum();
     let mut candidate =
         create_candidate(host, reported.map_or(0, |host| host.available_memory_bytes) + resident_bytes);
-    for genesis in members().map(|member| &layout.arrays[member.array].genesis) {
-        candidate.free_bytes = candidate
-            .free_bytes
-            .saturating_sub(estimate_member_bytes(genesis.geometry, genesis.sector_count));
+    for member in members() {
+        candidate.free_bytes = candidate.free_bytes.saturating_sub(member_bytes[member.array]);
         candidate.free_port_count = candidate.free_port_count.saturating_sub(1);
         candidate.slot_count += 1;
     }

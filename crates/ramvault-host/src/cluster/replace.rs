@@ -1,81 +1,194 @@
 //! Rolling replacement of members, which `move` and `upgrade` share.
+//!
+//! The status only paces the work. A voter ends when its array grants the margin that the layout carries.
 
-use std::collections::BTreeSet;
-use std::fs::File;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 
-use super::{Cluster, POLL_INTERVAL, Progress, check_crash_loop, is_reachable};
-use crate::files::try_lock_file;
-use crate::{ArrayStatus, Layout, SlotId};
+use super::commit::{CONFLICT_MESSAGE, is_legacy_host};
+use super::{Cluster, CrashLoopMonitor, POLL_INTERVAL, Progress, is_reachable};
+use crate::control::{HostReport, Request};
+use crate::{ArrayStatus, ClusterStatus, Layout, MemberState, SlotId, SlotStatus};
 
-/// Returns a slot of `pending` whose restart leaves all other members of `array` voting.
+/// How long a successor may make no progress while its array receives messages that it cannot decode.
+const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct Replacement<'a> {
+    pub slots: &'a [SlotId],
+    pub margin: Option<u8>,
+    /// The longest time without a change of the layout.
+    pub timeout: Duration,
+    /// Selects the members that must have settled at the end, besides `slots`.
+    pub is_awaited: &'a dyn Fn(&SlotStatus) -> bool,
+}
+
+/// Returns whether the member is healthy, and is the one that `layout` describes.
+fn is_settled(layout: &Layout, member: &SlotStatus) -> bool {
+    let release = layout.get_member(member.get_id()).certificate.release;
+    member.is_healthy()
+        && member.has_answered()
+        && member.pending_leave.is_none()
+        && member.release == release
+}
+
+/// Returns whether replacing the member costs its array nothing. A host of release 0.1.0 would end a member that
+/// is only slow to answer.
+pub(super) fn is_down(status: &ClusterStatus, member: &SlotStatus) -> bool {
+    let asks_permission = is_reachable(status, &member.host) && !is_legacy_host(status, &member.host);
+    member.crash_loop_cause.is_some() || (!member.is_voter() && asks_permission && !member.is_legacy)
+}
+
+/// Returns the members of `array` beside which all others have settled.
 ///
-/// The slot itself need not be a voter, so that a build that cannot start can be replaced again.
-fn select_slot(array: &ArrayStatus, pending: &BTreeSet<SlotId>) -> Option<SlotId> {
-    let voter_count = array.count_voters();
-    let members = array.members.iter();
-    let mut safe =
-        members.filter(|member| voter_count - usize::from(member.is_voter()) + 1 == array.members.len());
-    safe.find(|member| pending.contains(&member.get_id())).map(|member| member.get_id())
+/// The member itself need not be a voter, so that a build that cannot join can be replaced again.
+fn iter_replaceable<'a>(layout: &Layout, array: &'a ArrayStatus) -> impl Iterator<Item = &'a SlotStatus> {
+    let unsettled: Vec<_> =
+        array.members.iter().filter(|member| !is_settled(layout, member)).map(|member| member.slot).collect();
+    array.members.iter().filter(move |member| unsettled.iter().all(|&slot| slot == member.slot))
+}
+
+fn select_slots(layout: &Layout, status: &ClusterStatus, pending: &BTreeSet<SlotId>) -> Vec<SlotId> {
+    // A host of release 0.1.0 that missed a layout would later restart its slot on top of the next one.
+    let are_hosts_reachable = status.iter_members().all(|member| is_reachable(status, &member.host));
+    let is_pending = |member: &&SlotStatus| pending.contains(&member.get_id());
+    let down = status.iter_members().filter(is_pending).filter(|member| is_down(status, member));
+    let arrays = status.arrays.iter().filter(|_| are_hosts_reachable);
+    let next = arrays.filter_map(|array| iter_replaceable(layout, array).find(is_pending));
+    BTreeSet::from_iter(down.chain(next).map(SlotStatus::get_id)).into_iter().collect()
 }
 
 impl Cluster {
-    /// Excludes other commands that change the layout from this directory.
-    pub(super) fn lock_layout(&self) -> Result<File> {
-        let path = self.directory().path().join("lock");
-        try_lock_file(&path)?.with_context(|| format!("another `move` or `upgrade` holds {}", path.display()))
-    }
-
-    /// Applies `change` to each of `slots`, one per array at a time, and returns when all are voters again.
-    /// Arrays advance independently. It fails if no member advances for `timeout`.
+    /// Applies `change` to each slot, one voter per array at a time, and returns when the successors vote.
+    /// Arrays advance independently. `base_generation` is the generation that the caller has planned for.
     pub(super) fn replace_members(
         &self,
-        slots: &[SlotId],
-        timeout: Duration,
+        base_generation: u64,
+        replacement: Replacement,
         progress: Progress,
         mut change: impl FnMut(&mut Layout, SlotId) -> Result<()>,
     ) -> Result<()> {
+        let Replacement { slots, margin, timeout, is_awaited } = replacement;
         let mut pending: BTreeSet<_> = slots.iter().copied().collect();
-        let mut last_change = Instant::now();
-        let mut generation = self.get_layout().generation;
+        let (mut generation, mut last_change) = (base_generation, Instant::now());
+        let (mut joiners, mut crash_loops) = (JoinerMonitor::default(), CrashLoopMonitor::default());
         loop {
-            // Hosts acknowledge a layout only after the replaced processes have exited, so this
-            // status cannot count one of them.
-            let status = self.get_status();
-            let mut layout = Layout::clone(&self.get_layout());
-            ensure!(layout.generation == generation, "another command changed the layout");
-            if pending.is_empty() && status.is_healthy() {
-                return Ok(());
-            }
+            let (status, base) = (self.get_status(), self.get_layout());
+            ensure!(base.generation == generation, CONFLICT_MESSAGE);
             progress("replacing members", (slots.len() - pending.len()) as u64, slots.len() as u64);
-            // A host that missed a layout would later restart its slot on top of the next one.
-            let can_publish = status.iter_members().all(|member| is_reachable(&status, &member.host));
-            let arrays = status.arrays.iter().filter(|_| can_publish);
-            let selected: Vec<_> = arrays.filter_map(|array| select_slot(array, &pending)).collect();
-            if selected.is_empty() {
-                status.iter_members().try_for_each(check_crash_loop)?;
-                let blocker = status.iter_members().find(|member| !member.is_voter());
-                if let Some(blocker) = blocker.filter(|_| last_change.elapsed() >= timeout) {
-                    bail!(
-                        "stopped with {} members left to replace, because {} on host {} is not a voter after \
-                         {timeout:?}; run the command again to continue",
-                        pending.len(),
-                        blocker.get_id(),
-                        blocker.host
-                    );
+            let selected = select_slots(&base, &status, &pending);
+            if !selected.is_empty() {
+                let mut layout = Layout::clone(&base);
+                for id in selected {
+                    layout.get_member_mut(id).leave_margin =
+                        Some(self.get_attainable_margin(&layout, id, margin)?);
+                    change(&mut layout, id)?;
+                    pending.remove(&id);
                 }
-                std::thread::sleep(POLL_INTERVAL);
+                self.commit_layout(&base, layout, &status)?;
+                (generation, last_change) = (generation + 1, Instant::now());
                 continue;
             }
-            for id in selected {
-                change(&mut layout, id)?;
-                pending.remove(&id);
+
+            let is_relevant = |member: &&SlotStatus| {
+                !pending.is_empty() || slots.contains(&member.get_id()) || is_awaited(member)
+            };
+            let blockers: Vec<_> = status
+                .iter_members()
+                .filter(is_relevant)
+                .filter(|member| !is_settled(&base, member))
+                .collect();
+            if pending.is_empty() && blockers.is_empty() {
+                return Ok(());
             }
-            self.commit_layout(layout, &status)?;
-            generation += 1;
-            last_change = Instant::now();
+            crash_loops.check_members(blockers.iter().copied())?;
+            joiners.check_progress(&status)?;
+            if last_change.elapsed() >= timeout {
+                let cause = blockers
+                    .first()
+                    .map_or("a host does not answer".into(), |member| self.describe_blocker(&status, member));
+                bail!(
+                    "stopped after {timeout:?} with {} members left to replace, because {cause}; run the command again \
+                     to continue",
+                    pending.len()
+                );
+            }
+            self.replace_legacy_members(&base, &status)?;
+            std::thread::sleep(POLL_INTERVAL);
         }
+    }
+
+    /// An enclave of release 0.1.0 cannot ask to leave, so a newer host ends it on this check alone.
+    fn replace_legacy_members(&self, layout: &Layout, status: &ClusterStatus) -> Result<()> {
+        let replaceable = status.arrays.iter().flat_map(|array| iter_replaceable(layout, array));
+        let has_legacy_members = status.iter_members().any(|member| member.is_legacy);
+        let slots: Vec<_> =
+            replaceable.filter(|member| !is_settled(layout, member)).map(SlotStatus::get_id).collect();
+        if has_legacy_members && !slots.is_empty() { self.publish_layout(status, slots) } else { Ok(()) }
+    }
+
+    fn describe_blocker(&self, status: &ClusterStatus, member: &SlotStatus) -> String {
+        let condition = match member {
+            SlotStatus { crash_loop_cause: Some(cause), .. } => &format!("does not start: {cause}"),
+            _ if !is_reachable(status, &member.host) => "is not a voter that its host reports",
+            _ if !member.is_voter() => "is not a voter",
+            _ if !member.is_healthy() => "has damaged sectors, or its peers do not reach it",
+            _ => "has not left",
+        };
+        let hosts = status.hosts.iter().filter(|host| host.error.is_none());
+        let obstacle = hosts.into_iter().find_map(|host| self.find_leave_obstacle(&host.name));
+        let obstacle = obstacle.map(|obstacle| format!(", and {obstacle}")).unwrap_or_default();
+        format!("{} on host {} {condition}{obstacle}", member.get_id(), member.host)
+    }
+
+    /// Returns every enclave of a host. The cluster's status omits those whose slot has moved.
+    pub(super) fn list_host_enclaves(&self, host_name: &str) -> Result<Vec<SlotStatus>> {
+        let client = self.hosts.create_client(self.deployment().get_host(host_name)?);
+        Ok(client.send_request::<HostReport>(Request::GetStatus { known_generation: u64::MAX })?.slots)
+    }
+
+    pub(super) fn find_leave_obstacle(&self, host_name: &str) -> Option<String> {
+        self.list_host_enclaves(host_name).ok()?.into_iter().find_map(|member| {
+            let obstacle = member.pending_leave.as_ref()?.obstacle.as_ref()?;
+            Some(format!("{} cannot leave host {host_name}: {obstacle}", member.get_id()))
+        })
+    }
+}
+
+/// Detects a build that offers a common protocol version, but has another wire format.
+#[derive(Default)]
+struct JoinerMonitor(BTreeMap<(SlotId, Option<u32>), JoinerSample>);
+
+struct JoinerSample {
+    refill_progress: f64,
+    malformed_count: u64,
+    time: Instant,
+}
+
+impl JoinerMonitor {
+    fn check_progress(&mut self, status: &ClusterStatus) -> Result<()> {
+        let mut previous_samples = std::mem::take(&mut self.0);
+        for joiner in status.iter_members().filter(|member| member.report.state == MemberState::Refilling) {
+            let members = status.arrays[joiner.array].members.iter();
+            let malformed_count =
+                members.filter_map(|member| member.report.counters.get("malformed_count")).sum();
+            let (key, refill_progress) = ((joiner.get_id(), joiner.pid), joiner.report.refill_progress);
+            let sample =
+                previous_samples.remove(&key).filter(|sample| sample.refill_progress == refill_progress);
+            let sample =
+                sample.unwrap_or(JoinerSample { refill_progress, malformed_count, time: Instant::now() });
+            ensure!(
+                sample.time.elapsed() < INCOMPATIBILITY_TIMEOUT || malformed_count <= sample.malformed_count,
+                "{} on host {} cannot join: release {} and the other members cannot decode each other's messages ({} in \
+                 {INCOMPATIBILITY_TIMEOUT:?}); run `upgrade` with the previous build to restore the member",
+                joiner.get_id(),
+                joiner.host,
+                joiner.release,
+                malformed_count - sample.malformed_count
+            );
+            self.0.insert(key, sample);
+        }
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
+use super::replace::{Replacement, is_down};
 use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostClient, Request};
 use crate::{ArrayStatus, Build, Layout};
@@ -11,6 +12,8 @@ use crate::{ArrayStatus, Build, Layout};
 pub struct UpgradeOptions {
     /// Leaves older releases admissible, so that the upgrade can be reverted.
     pub keep_min_release: bool,
+    /// The further losses that each array must survive meanwhile. `None` means its largest failure domain.
+    pub margin: Option<u8>,
     /// The longest wait for one member to become a voter.
     pub timeout: Duration,
 }
@@ -18,8 +21,8 @@ pub struct UpgradeOptions {
 impl Cluster {
     /// Returns the number of replaced members. Running it again continues an interrupted upgrade.
     pub fn upgrade(&self, build: &Build, options: &UpgradeOptions, progress: Progress) -> Result<usize> {
-        let _lock = self.lock_layout()?;
-        let status = self.get_status();
+        let _lock = self.hosts.lock_directory()?;
+        let status = self.settle_layout()?;
         let (layout, certificate) = (self.get_layout(), build.certificate());
         let release = certificate.release;
         build.check_signer(&layout.arrays[0].genesis.release_key)?;
@@ -38,13 +41,27 @@ impl Cluster {
             );
         }
 
-        self.directory().store_executable(build.executable())?;
-        progress("uploading the build", 0, 1);
-        self.hosts.distribute_build(certificate.measurement, |host| is_reachable(&status, &host.name))?;
-        self.publish_layout(&status)?;
         let outdated = layout.iter_members().filter(|(_, member)| member.certificate != *certificate);
         let slots: Vec<_> = outdated.map(|(id, _)| id).collect();
-        self.replace_members(&slots, options.timeout, progress, |layout: &mut Layout, id| {
+        for member in status.iter_members().filter(|member| slots.contains(&member.get_id())) {
+            if !is_down(&status, member) {
+                self.plan_margin(&layout, member.array, &[member.slot], options.margin)?;
+            }
+        }
+        self.directory().store_executable(build.executable())?;
+        self.check_compatibility(certificate, &status)?;
+
+        progress("uploading the build", 0, 1);
+        self.hosts.distribute_build(certificate.measurement, |host| is_reachable(&status, &host.name))?;
+        self.publish_layout(&status, Vec::new())?;
+        // Raising `min_release` cuts off any member that still runs an older build.
+        let replacement = Replacement {
+            slots: &slots,
+            margin: options.margin,
+            timeout: options.timeout,
+            is_awaited: &|_| true,
+        };
+        self.replace_members(layout.generation, replacement, progress, |layout: &mut Layout, id| {
             layout.get_member_mut(id).certificate = certificate.clone();
             Ok(())
         })?;

@@ -2,6 +2,7 @@
 //! commands of adjacent versions ignore each other's new fields.
 
 mod authentication;
+mod change;
 mod channel;
 mod client;
 mod key_chain;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use authentication::{Caller, accept_request, get_requester};
+pub(crate) use change::{ChangeRequest, LEASE_DURATION, generate_random_id};
 pub(crate) use channel::{ChannelError, ControlChannel};
 pub(crate) use client::{HostClient, query_hosts};
 pub(crate) use key_chain::{Digest, KeyChain, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey};
@@ -47,8 +49,8 @@ pub(crate) enum Request {
     GetLayout { known_generation: u64 },
     /// `Vec<(usize, PeerAnswer)>`, by array: what the members in `slots` tell this host's members.
     SurveyMembers { slots: Vec<SlotId> },
-    /// `Vec<Probe>`: listens for 30 s, or until the next such request, where `count` new enclaves would.
-    OpenProbePorts { count: usize },
+    /// `Vec<Probe>`: listens for 30 s, or until the next such request of `check_id`, where `count` new enclaves would.
+    OpenProbePorts { check_id: u64, count: usize },
     /// `Vec<Result<(), ProbeFailure>>`.
     ProbeAddresses { probes: Vec<Probe> },
     /// `bool`.
@@ -58,11 +60,26 @@ pub(crate) enum Request {
     /// `()`, then the executable as a second message.
     GetBuild { measurement: Measurement },
     /// `Vec<Founder>`: starts blank enclaves for a new volume.
-    StartFounders { slots: Vec<SlotId>, certificate: ReleaseCertificate },
+    StartFounders {
+        slots: Vec<SlotId>,
+        certificate: ReleaseCertificate,
+        #[serde(default)]
+        creation_id: u64,
+    },
     /// `SocketAddr`: where the slot will be advertised once a layout moves it here.
     ReserveSlot { slot: SlotId },
-    /// `()`, once every enclave that the layout does not list has exited.
-    ApplyLayout { layout: Arc<Layout> },
+    /// `()`. The layout is decided, or is the first one of `creation_id`. The members that it replaces leave later,
+    /// except those of release 0.1.0 in `checked_slots`, for which the command has just checked the array.
+    ApplyLayout {
+        layout: Arc<Layout>,
+        creation_id: Option<u64>,
+        #[serde(default)]
+        checked_slots: Vec<SlotId>,
+    },
+    /// `Acceptor`: the host's votes on the next generation.
+    GetVotes,
+    /// See [`ChangeRequest`].
+    Change(ChangeRequest),
     /// `()`: passes the order to these slots' enclaves.
     RaiseMinRelease { slots: Vec<SlotId>, order: MinReleaseOrder },
     /// `()`, once every enclave has exited.
@@ -91,7 +108,7 @@ impl Request {
     pub fn get_access(&self) -> Access {
         match self {
             Self::GetStatus { .. } | Self::GetLayout { .. } | Self::SurveyMembers { .. } => Access::Read,
-            Self::HasBuild { .. } | Self::GetBuild { .. } => Access::Peer,
+            Self::HasBuild { .. } | Self::GetBuild { .. } | Self::GetVotes => Access::Peer,
             _ => Access::Change,
         }
     }
@@ -103,7 +120,11 @@ impl Request {
 
     /// Returns the name of the variant.
     pub fn get_name(&self) -> String {
-        match serde_json::to_value(self) {
+        let value = match self {
+            Self::Change(request) => serde_json::to_value(request),
+            _ => serde_json::to_value(self),
+        };
+        match value {
             Ok(serde_json::Value::String(name)) => name,
             Ok(serde_json::Value::Object(fields)) => fields.keys().map(String::as_str).collect(),
             _ => String::new(),
@@ -140,6 +161,8 @@ pub(crate) struct HostReport {
     pub pid: u32,
     pub available_memory_bytes: u64,
     pub cpu_seconds: f64,
+    #[serde(default)]
+    pub is_drained: bool,
     pub newer_layout: Option<Arc<Layout>>,
     pub version: Option<String>,
     pub layout_generation: Option<u64>,

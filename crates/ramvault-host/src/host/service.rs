@@ -1,7 +1,10 @@
 //! Answers control requests.
 
+mod creation;
 mod health;
+mod maintenance;
 mod synchronization;
+mod voting;
 
 use std::net::TcpStream;
 use std::sync::Arc;
@@ -9,13 +12,17 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use anyhow::{Result, bail, ensure};
+use creation::Creation;
+use maintenance::Drain;
 use parking_lot::Mutex;
 use serde_json::{Value, to_value};
 
+use crate::agreement::Acceptor;
 use crate::control::{
-    Access, Caller, ChannelError, Envelope, HostClient, Keyring, REQUEST_TIMEOUT, Request, accept_request,
+    Access, Caller, ChangeRequest, ChannelError, Envelope, Keyring, REQUEST_TIMEOUT, Request, accept_request,
+    generate_random_id,
 };
-use crate::files::{remove_path, save_json};
+use crate::files::remove_path;
 use crate::probe::{CHECK_TIMEOUT, run_probes};
 use crate::system::set_nice_offset;
 use crate::{ClusterDirectory, Deployment, HostConfig, Layout, Supervisor};
@@ -24,11 +31,17 @@ pub(super) struct Service {
     pub config: HostConfig,
     pub supervisor: Supervisor,
     pub refused_connection_count: AtomicU64,
+    instance_id: u64,
     directory: ClusterDirectory,
     deployment: Deployment,
     keyring: Arc<Keyring>,
     health: health::Health,
     layout: Mutex<Option<Arc<Layout>>>,
+    /// Saving `layout` has failed, and is retried.
+    is_layout_unsaved: AtomicBool,
+    acceptor: Mutex<Acceptor>,
+    creation: Mutex<Creation>,
+    drain: Mutex<Drain>,
     /// Serializes everything that starts or stops enclaves. Status requests do not take it.
     change_lock: Mutex<()>,
     next_peer_index: AtomicUsize,
@@ -53,6 +66,11 @@ impl Service {
             deployment,
             health: Default::default(),
             layout: Mutex::default(),
+            is_layout_unsaved: AtomicBool::new(false),
+            acceptor: Mutex::new(Acceptor::new_recovering()),
+            creation: Mutex::default(),
+            drain: Mutex::default(),
+            instance_id: generate_random_id(),
             change_lock: Mutex::default(),
             next_peer_index: AtomicUsize::new(0),
             is_bootstrapping: AtomicBool::new(true),
@@ -62,14 +80,6 @@ impl Service {
 
     pub fn get_layout(&self) -> Option<Arc<Layout>> {
         self.layout.lock().clone()
-    }
-
-    pub fn create_peer_clients(&self) -> Vec<HostClient> {
-        let volume_id = self.get_layout().map(|layout| layout.volume_id);
-        let peers = self.deployment.hosts.iter().filter(|host| host.name != self.config.name);
-        peers
-            .map(|host| HostClient { host: host.clone(), keyring: self.keyring.clone(), volume_id })
-            .collect()
     }
 
     pub fn wait_for_exit_request(&self) {
@@ -105,6 +115,7 @@ impl Service {
         }
         let is_download = matches!(envelope.request, Request::GetBuild { .. });
         let is_erasure = matches!(envelope.request, Request::EraseVolume);
+        let is_restart = matches!(envelope.request, Request::Change(ChangeRequest::Restart));
         let result = self.handle_request(envelope, &mut executable).map_err(|error| format!("{error:#}"));
         if let Err(error) = &result {
             tracing::warn!(error, requester, key, peer, "control request refused");
@@ -113,17 +124,26 @@ impl Service {
         if is_erasure && result.is_ok() && self.deployment.local {
             self.exit_request.set(()).ok();
         }
+        if is_restart && result.is_ok() {
+            self.restart_daemon();
+        }
         if is_download && result.is_ok() { channel.send_bytes(&executable) } else { sent }
     }
 
     /// `executable` is the input of `InstallBuild` and the output of `GetBuild`.
     fn handle_request(&self, envelope: Envelope, executable: &mut Vec<u8>) -> Result<Value> {
         let Envelope { host_name, volume_id, request } = envelope;
+        if let Request::Change(ChangeRequest::ClaimHost { creation_id }) = request
+            && self.renew_claim(creation_id)
+        {
+            return Ok(Value::Null);
+        }
         let is_query = matches!(
             request,
             Request::GetStatus { .. }
                 | Request::GetLayout { .. }
                 | Request::GetBuild { .. }
+                | Request::GetVotes
                 | Request::SurveyMembers { .. }
                 | Request::ProbeAddresses { .. }
         ) || request.is_rotation();
@@ -141,7 +161,7 @@ impl Service {
         Ok(match request {
             Request::GetStatus { known_generation } => to_value(self.create_report(known_generation)),
             Request::SurveyMembers { slots } => to_value(self.survey_members(&slots)),
-            Request::OpenProbePorts { count } => to_value(self.open_probe_ports(count)?),
+            Request::OpenProbePorts { check_id, count } => to_value(self.open_probe_ports(check_id, count)?),
             Request::ProbeAddresses { probes } => to_value(run_probes(&probes, CHECK_TIMEOUT)?),
             Request::GetLayout { known_generation } => to_value(get_newer_layout(known_generation)),
             Request::HasBuild { measurement } => to_value(self.directory.has_executable(measurement)),
@@ -150,13 +170,20 @@ impl Service {
                 *executable = self.directory.load_executable(measurement)?;
                 Ok(Value::Null)
             }
-            Request::StartFounders { slots, certificate } => {
-                ensure!(layout.is_none(), "the host already serves a volume");
-                self.is_bootstrapping.store(false, Ordering::Relaxed);
+            Request::StartFounders { slots, certificate, creation_id } => {
+                self.admit_founders(creation_id)?;
                 to_value(self.supervisor.start_founders(&slots, &certificate)?)
             }
             Request::ReserveSlot { slot } => to_value(self.supervisor.reserve_slot(slot)?),
-            Request::ApplyLayout { layout } => to_value(self.apply_layout(layout)?),
+            Request::ApplyLayout { layout, creation_id, checked_slots } => {
+                self.accept_layout(layout, creation_id)?;
+                if !checked_slots.is_empty() {
+                    self.supervisor.replace_legacy_members(&checked_slots)?;
+                }
+                Ok(Value::Null)
+            }
+            Request::GetVotes => to_value(&*self.acceptor.lock()),
+            Request::Change(request) => Ok(self.handle_change(request)?),
             Request::RaiseMinRelease { slots, order } => {
                 self.supervisor.raise_min_release(&slots, &order);
                 Ok(Value::Null)
@@ -170,32 +197,28 @@ impl Service {
         }?)
     }
 
-    /// The caller holds `change_lock`.
-    fn apply_layout(&self, layout: Arc<Layout>) -> Result<()> {
-        layout.validate()?;
-        if let Some(current) = self.get_layout() {
-            let is_repeated = layout.generation == current.generation && layout.has_same_members(&current);
-            ensure!(
-                layout.volume_id == current.volume_id
-                    && (layout.generation > current.generation || is_repeated),
-                "layout generation {} does not follow the host's generation {}; another command changed it",
-                layout.generation,
-                current.generation
-            );
+    fn handle_change(&self, request: ChangeRequest) -> Result<Value> {
+        match request {
+            ChangeRequest::CastVote { base, phase } => return Ok(to_value(self.cast_vote(base, phase)?)?),
+            ChangeRequest::RenewDrain { margins } => return Ok(self.renew_drain(margins)?.into()),
+            ChangeRequest::GetInstanceId => return Ok(self.instance_id.into()),
+            ChangeRequest::ClaimHost { creation_id } => self.claim_host(creation_id)?,
+            ChangeRequest::ReleaseHost { creation_id } => self.release_host(creation_id),
+            ChangeRequest::HoldDrain => self.hold_drain()?,
+            ChangeRequest::CancelDrain => self.cancel_drain(),
+            ChangeRequest::Undrain => self.undrain_host()?,
+            ChangeRequest::Restart => self.check_restart()?,
         }
-        save_json(&self.directory.get_host_state_path(&self.config.name), &layout, 0o600)?;
-        self.supervisor.apply_layout(&layout);
-        tracing::info!(generation = layout.generation, "layout applied");
-        *self.layout.lock() = Some(layout);
-        self.is_bootstrapping.store(false, Ordering::Relaxed);
-        Ok(())
+        Ok(Value::Null)
     }
 
     fn erase_volume(&self) -> Result<()> {
         remove_path(&self.directory.get_host_state_path(&self.config.name))?;
         *self.layout.lock() = None;
+        *self.creation.lock() = Creation::default();
         self.is_bootstrapping.store(false, Ordering::Relaxed);
         self.supervisor.stop_all()?;
+        self.undrain_host()?;
         tracing::warn!("volume erased");
         Ok(())
     }

@@ -245,6 +245,10 @@ impl Supervisor {
         table.build_checks.iter().filter(|(_, check)| check.is_err()).map(|(&build, _)| build).collect()
     }
 
+    pub(crate) fn has_independent_enclaves(&self) -> bool {
+        self.shared.launcher.socket_names.is_some()
+    }
+
     pub(crate) fn get_cpu_seconds(&self) -> f64 {
         self.shared.launcher.get_cpu_seconds()
     }
@@ -262,7 +266,7 @@ impl Supervisor {
 
     /// Ends the supervisor's threads, and the enclaves only if they end with the host.
     pub(crate) fn shut_down(&self) {
-        if self.shared.launcher.socket_names.is_none() && !self.shared.is_stopping.load(Ordering::Relaxed) {
+        if !self.has_independent_enclaves() && !self.shared.is_stopping.load(Ordering::Relaxed) {
             self.stop_all().ok();
         }
         self.shared.is_stopping.store(true, Ordering::Relaxed);

@@ -22,6 +22,8 @@ use crate::{ArrayState, ClusterStatus, Enclave, Layout, SlotId};
 const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
 /// Bounds the probes' cost while commands poll the status.
 const PROBE_LIFETIME: Duration = Duration::from_secs(1);
+/// One more closes the ports of the oldest.
+const MAX_CONCURRENT_CHECKS: usize = 4;
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(600);
 const SURVEY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const ENCLAVE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -30,7 +32,8 @@ const ENCLAVE_TIMEOUT: Duration = Duration::from_millis(100);
 pub(super) struct Health {
     /// When each address was last probed, and whether it answered.
     probes: Mutex<BTreeMap<SocketAddr, (Instant, bool)>>,
-    probe_ports: Mutex<Option<ProbePorts>>,
+    /// By the id of the command's check, oldest first.
+    probe_ports: Mutex<Vec<(u64, ProbePorts)>>,
     /// The last role and refilled range count of each slot's process.
     progress: Mutex<BTreeMap<SlotId, (u32, Role, u32)>>,
     /// The arrays whose loss has been logged.
@@ -55,6 +58,7 @@ impl Service {
             cpu_seconds: self.supervisor.get_cpu_seconds(),
             layout_generation: layout.as_ref().map(|layout| layout.generation),
             newer_layout: layout.filter(|layout| layout.generation > known_generation),
+            is_drained: self.is_drained(),
             slots,
             unreachable_addresses,
         }
@@ -113,22 +117,26 @@ impl Service {
         answers.into_iter().map(|((array, _), answer)| (array, answer)).collect()
     }
 
-    /// Closes the ports of the previous call, and listens on the next `count` ports that enclaves would get.
-    pub(super) fn open_probe_ports(&self, count: usize) -> Result<Vec<Probe>> {
+    /// Closes the previous ports of `check_id`, and listens on the next `count` ports that enclaves would get.
+    pub(super) fn open_probe_ports(&self, check_id: u64, count: usize) -> Result<Vec<Probe>> {
         ensure!(count <= MAX_PROBE_COUNT, "{count} probe ports exceed the limit of {MAX_PROBE_COUNT}");
         let mut open_ports = self.health.probe_ports.lock();
-        *open_ports = None;
+        open_ports.retain(|(id, _)| *id != check_id);
         if count == 0 {
             return Ok(Vec::new());
         }
         let advertised_ip = self.config.resolve_advertised_ip()?;
-        let ports =
-            open_ports.insert(ProbePorts::open((0..count).map(|_| self.supervisor.reserve_free_port()))?);
+        if open_ports.len() == MAX_CONCURRENT_CHECKS {
+            open_ports.remove(0);
+        }
+        let ports = ProbePorts::open((0..count).map(|_| self.supervisor.reserve_free_port()))?;
         let create_probe = |address: &SocketAddr| Probe {
             address: SocketAddr::new(advertised_ip.unwrap_or(address.ip()), address.port()),
             greeting: Some(ports.greeting),
         };
-        Ok(ports.addresses.iter().map(create_probe).collect())
+        let probes = ports.addresses.iter().map(create_probe).collect();
+        open_ports.push((check_id, ports));
+        Ok(probes)
     }
 
     /// Asks the hosts that share an array with this one, so the result is valid only for those arrays.

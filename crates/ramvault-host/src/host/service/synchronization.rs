@@ -1,97 +1,173 @@
 //! Keeps a host's layout equal to the cluster's newest, without an operator's command.
 
-use std::collections::HashSet;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 
 use super::Service;
+use super::creation::Creation;
+use crate::agreement::Acceptor;
 use crate::control::{HostClient, Request, query_hosts};
-use crate::files::load_json;
-use crate::{HostConfig, Layout};
+use crate::files::{load_json, save_json};
+use crate::{Deployment, Layout};
 
-const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Hosts asked per round, so that the cost of a round does not grow with the cluster.
 const PEERS_PER_ROUND: usize = 3;
 
+/// A damaged file counts as missing, because the other hosts have copies.
+fn load_saved_layout(path: &Path) -> Option<Arc<Layout>> {
+    let result = path
+        .exists()
+        .then(|| load_json(path))?
+        .and_then(|layout: Arc<Layout>| layout.validate().map(|()| layout));
+    result
+        .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "the saved layout is ignored"))
+        .ok()
+}
+
 impl Service {
     /// Starts the slots of the state file, except those that have moved while this host was down.
-    /// Without the file, it takes the layout and the builds from the other hosts.
+    /// Without the file, it takes the layout from the other hosts.
     pub fn resume_slots(&self) -> Result<()> {
-        let path = self.directory.get_host_state_path(&self.config.name);
-        let saved: Option<Arc<Layout>> = path.exists().then(|| load_json(&path)).transpose()?;
-        let newest = self.fetch_newer_layout(saved.as_deref(), self.deployment.hosts.len()).or(saved);
-        let _guard = self.change_lock.lock();
-        newest.map_or(Ok(()), |layout| self.apply_layout(layout))
+        let saved = load_saved_layout(&self.directory.get_host_state_path(&self.config.name));
+        if saved.is_some() {
+            *self.acceptor.lock() = self.load_acceptor();
+        }
+        let saved = saved.or_else(|| {
+            self.deployment.local.then(|| load_saved_layout(&self.directory.get_layout_path()))?
+        });
+        let newest = self.fetch_newer_layout(saved.as_deref(), usize::MAX).or(saved);
+        let guard = self.change_lock.lock();
+        self.resume_drain()?;
+        newest.into_iter().for_each(|layout| self.apply_layout(layout));
+        drop(guard);
+        self.recover_votes();
+        Ok(())
     }
 
-    /// Catches up with changes that this host missed behind a partition.
+    /// Catches up with changes that this host missed behind a partition, and retries what a fault interrupted.
     pub fn synchronize_layout(&self) {
+        self.catch_up();
+        self.recover_votes();
+        let _guard = self.change_lock.lock();
+        self.expire_drain();
+        if self.is_layout_unsaved.load(Relaxed) {
+            self.save_layout();
+        }
+    }
+
+    /// Returns a client for each other host. It reads `hosts.toml` again, so that a new host needs no restart here.
+    pub fn create_peer_clients(&self) -> Vec<HostClient> {
+        let deployment = Deployment::load(&self.directory.get_deployment_path())
+            .unwrap_or_else(|_| self.deployment.clone());
+        let volume_id = self.get_layout().map(|layout| layout.volume_id);
+        let peers = deployment.hosts.into_iter().filter(|host| host.name != self.config.name);
+        peers.map(|host| HostClient { host, keyring: self.keyring.clone(), volume_id }).collect()
+    }
+
+    /// Takes a layout from an operator's command. The caller holds `change_lock`.
+    pub(super) fn accept_layout(&self, layout: Arc<Layout>, creation_id: Option<u64>) -> Result<()> {
+        layout.validate()?;
+        match self.get_layout() {
+            Some(current)
+                if layout.volume_id == current.volume_id && layout.generation > current.generation => {}
+            // Applying it again would release the ports that a `move` has reserved.
+            Some(current) if layout.generation == current.generation && layout.has_same_members(&current) => {
+                return Ok(());
+            }
+            Some(current) => bail!(
+                "layout generation {} does not follow the host's generation {}; another command changed it",
+                layout.generation,
+                current.generation
+            ),
+            None => {
+                self.creation.lock().check_claim(creation_id)?;
+                *self.acceptor.lock() =
+                    if creation_id.is_some() { Acceptor::default() } else { Acceptor::new_recovering() };
+            }
+        }
+        self.apply_layout(layout);
+        Ok(())
+    }
+
+    /// The caller holds `change_lock`.
+    fn apply_layout(&self, layout: Arc<Layout>) {
+        self.acceptor.lock().advance_generation(layout.generation);
+        *self.creation.lock() = Creation::default();
+        self.supervisor.apply_layout(&layout);
+        tracing::info!(generation = layout.generation, "layout applied");
+        *self.layout.lock() = Some(layout);
+        self.is_bootstrapping.store(false, Relaxed);
+        self.save_layout();
+    }
+
+    /// A failure is no error: a host that restarts with an older layout ends no voter without permission.
+    fn save_layout(&self) {
+        let Some(layout) = self.get_layout() else { return };
+        let acceptor = self.acceptor.lock().clone();
+        // The votes go first, because a state file without them means that the host has never voted.
+        let result = save_json(&self.get_acceptor_path(), &acceptor, 0o600)
+            .and_then(|()| save_json(&self.directory.get_host_state_path(&self.config.name), &layout, 0o600));
+        self.is_layout_unsaved.store(result.is_err(), Relaxed);
+        if let Err(error) = result {
+            tracing::error!(error = format!("{error:#}"), "cannot save the layout");
+        }
+    }
+
+    /// An erased host must not take the volume back from one that `down` has yet to reach.
+    fn is_awaiting_volume(&self) -> bool {
+        self.is_bootstrapping.load(Relaxed) || self.creation.lock().founder_owner.is_some()
+    }
+
+    fn catch_up(&self) {
         let current = self.get_layout();
         let peer_count = match &current {
             Some(_) => PEERS_PER_ROUND,
-            None if self.is_bootstrapping.load(Relaxed) => self.deployment.hosts.len(),
-            // An erased host must not take the volume back from one that `down` has yet to reach.
+            None if self.is_awaiting_volume() => usize::MAX,
             None => return,
         };
         let Some(newer) = self.fetch_newer_layout(current.as_deref(), peer_count) else { return };
         let _guard = self.change_lock.lock();
-        let is_unchanged = match (&current, self.get_layout()) {
-            (Some(current), Some(layout)) => Arc::ptr_eq(current, &layout),
-            _ => self.is_bootstrapping.load(Relaxed),
-        };
-        if is_unchanged && let Err(error) = self.apply_layout(newer) {
-            tracing::error!(error = format!("{error:#}"), "cannot apply another host's layout");
+        match (current, self.get_layout()) {
+            (Some(current), Some(layout)) if Arc::ptr_eq(&current, &layout) => self.apply_layout(newer),
+            (None, None) if self.is_awaiting_volume() => {
+                *self.acceptor.lock() = Acceptor::new_recovering();
+                self.apply_layout(newer);
+            }
+            _ => {}
         }
     }
 
-    /// Asks the next `peer_count` hosts, and downloads the builds that their newest layout needs here.
+    /// Asks the next `peer_count` hosts.
     fn fetch_newer_layout(&self, current: Option<&Layout>, peer_count: usize) -> Option<Arc<Layout>> {
-        let mut peers: Vec<_> =
-            self.deployment.hosts.iter().filter(|host| host.name != self.config.name).collect();
-        let first_index = self.next_peer_index.fetch_add(peer_count, Relaxed).checked_rem(peers.len())?;
-        peers.rotate_left(first_index);
-        let create_client = |host: &HostConfig| HostClient {
-            host: host.clone(),
-            keyring: self.keyring.clone(),
-            volume_id: current.map(|layout| layout.volume_id),
-        };
-        let clients = peers.into_iter().take(peer_count).map(create_client).collect();
-        let known_generation = current.map_or(0, |layout| layout.generation);
+        let mut clients = self.create_peer_clients();
+        let first_index =
+            self.next_peer_index.fetch_add(PEERS_PER_ROUND, Relaxed).checked_rem(clients.len())?;
+        clients.rotate_left(first_index);
+        clients.truncate(peer_count);
+        let (volume_id, known_generation) =
+            (current.map(|layout| layout.volume_id), current.map_or(0, |layout| layout.generation));
+        clients.iter_mut().for_each(|client| client.volume_id = volume_id);
         let results = query_hosts(clients, PEER_TIMEOUT, move |client| {
             let layout: Option<Arc<Layout>> = client.send_request(Request::GetLayout { known_generation })?;
-            if let Some(Err(error)) = layout.as_ref().map(|layout| client.keyring.verify_layout(layout)) {
+            let check_layout = |layout: &Arc<Layout>| {
+                let is_newer =
+                    layout.generation > known_generation && volume_id.is_none_or(|id| id == layout.volume_id);
+                ensure!(is_newer, "it does not follow generation {known_generation}");
+                layout.validate().and_then(|()| client.keyring.verify_layout(layout))
+            };
+            layout.iter().try_for_each(check_layout).inspect_err(|error| {
                 tracing::warn!(peer = client.host.name, error = format!("{error:#}"), "invalid layout");
-                return Err(error);
-            }
-            Ok(layout
-                .map(|layout| (HostClient { volume_id: Some(layout.volume_id), ..client.clone() }, layout)))
+            })?;
+            Ok(layout)
         });
         if results.iter().all(|result| matches!(result, Ok(None))) {
             self.is_bootstrapping.store(false, Relaxed);
         }
-        let answers: Vec<_> = results.into_iter().flatten().flatten().collect();
-        let newest = answers.iter().map(|(_, layout)| layout).max_by_key(|layout| layout.generation)?;
-        let has_builds = answers.iter().any(|(client, _)| {
-            let result = self.download_builds(client, newest);
-            result
-                .inspect_err(|error| tracing::warn!(error = format!("{error:#}"), "cannot download a build"))
-                .is_ok()
-        });
-        has_builds.then(|| newest.clone())
-    }
-
-    fn download_builds(&self, peer: &HostClient, layout: &Layout) -> Result<()> {
-        let own_members = layout.iter_members().filter(|(_, member)| member.host == self.config.name);
-        let measurements: HashSet<_> =
-            own_members.map(|(_, member)| member.certificate.measurement).collect();
-        for measurement in measurements {
-            if !self.directory.get_executable_path(measurement).exists() {
-                self.directory.store_executable(&peer.download_build(measurement)?)?;
-            }
-        }
-        Ok(())
+        results.into_iter().flatten().flatten().max_by_key(|layout| layout.generation)
     }
 }

@@ -1,0 +1,228 @@
+//! `upgrade`, `move` and `restart-host` end a member only with its array's permission.
+
+mod support;
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::Command;
+
+use ramvault_host::ClusterStatus;
+use support::deployment::{TestDeployment, TestHost};
+use support::updates::UpdateLoad;
+use support::{
+    ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, run_with_input, send_signal, wait_until,
+};
+
+fn start_deployment(host_count: usize) -> (TestCluster, Vec<TestHost>) {
+    let domains = &["a", "b", "c", "d", "e", "f", "g"][..host_count];
+    TestDeployment::start(domains, "").create_volume(&["--arrays", "1", "--sectors", "1000"])
+}
+
+fn sign_second_release(cluster: &TestCluster, source: &Path) -> String {
+    let path = cluster.directory().join("second").to_str().unwrap().to_owned();
+    std::fs::write(&path, [std::fs::read(source).unwrap(), b"second".into()].concat()).unwrap();
+    assert_success(cluster.run(&["sign", &path, "--release", "2"]));
+    path
+}
+
+fn list_pids(status: &ClusterStatus) -> Vec<Option<u32>> {
+    status.iter_members().map(|member| member.pid).collect()
+}
+
+fn count_host_processes(cluster: &TestCluster, name: &str) -> usize {
+    cluster.get_status().iter_members().filter(|member| member.host == name && member.pid.is_some()).count()
+}
+
+#[test]
+fn planned_work_on_five_hosts_needs_an_explicit_margin() {
+    let (cluster, _hosts) = start_deployment(5);
+    let binary = sign_second_release(&cluster, Path::new(ENCLAVE));
+    let pids = list_pids(&cluster.get_status());
+    assert_refusal(
+        cluster.run(&["upgrade", &binary]),
+        "array 0 would have 12 of 13 members and needs 10, so it could lose 2 more, but not the 3 in failure \
+         domain b; pass --margin 2",
+    );
+    assert_refusal(cluster.run(&["upgrade", &binary, "--margin", "3"]), "pass --margin 2");
+    assert_refusal(cluster.run(&["restart-host", "h0", "--drain"]), "pass --margin 0");
+    assert_eq!(list_pids(&cluster.wait_until_healthy()), pids);
+    assert_eq!(cluster.cluster().get_layout().generation, 1);
+
+    let load = UpdateLoad::start(cluster.attach());
+    assert_success(cluster.run(&["upgrade", &binary, "--margin", "2"]));
+    assert!(cluster.get_status().iter_members().all(|member| member.release == 2));
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn a_move_is_refused_if_any_of_its_steps_lacks_the_margin() {
+    let (cluster, _hosts) = start_deployment(7);
+    // The first slot would make a domain of 3, which the array could not lose while the second slot moves.
+    assert_refusal(cluster.run(&["move", "--from", "h2", "--to", "h0,h1"]), "pass --margin 2");
+    assert_eq!(Some(1), cluster.get_status().hosts[0].layout_generation);
+    assert_success(cluster.run(&["move", "--from", "h2"]));
+}
+
+#[test]
+fn a_local_cluster_cannot_be_drained() {
+    let cluster = TestCluster::start(1, 64);
+    assert_refusal(
+        cluster.run(&["restart-host", "local", "--drain", "--margin", "0"]),
+        "would lose its data",
+    );
+}
+
+#[test]
+fn failed_upgrade_restarts_member_later() {
+    let (cluster, mut hosts) = start_deployment(5);
+    assert_success(cluster.write_sector(7, b"marker"));
+    let binary = sign_second_release(&cluster, Path::new(ENCLAVE));
+    // A directory in place of the file fails each write, as a full disk does.
+    let state_path = hosts[0].directory().get_host_path(&hosts[0].name).join("state.json");
+    std::fs::remove_file(&state_path).unwrap();
+    std::fs::create_dir(&state_path).unwrap();
+    let pid = cluster.get_pid(0, 0);
+    send_signal(pid, Signal::STOP);
+    assert_refusal(
+        cluster.run(&["upgrade", &binary, "--margin", "2", "--timeout-seconds", "1"]),
+        "array 0 slot 0",
+    );
+    wait_until("the other array has settled", || cluster.get_status().arrays[1].count_voters() == 13);
+
+    // The layout now replaces slot 0, which becomes one of the last 10 voters.
+    hosts[1].kill();
+    send_signal(pid, Signal::CONT);
+    std::fs::remove_dir(&state_path).unwrap();
+    wait_until("the array has refused, and the host has saved the layout", || {
+        let member = &cluster.get_status().arrays[0].members[0];
+        let obstacle = member.pending_leave.as_ref().and_then(|leave| leave.obstacle.as_ref());
+        member.is_voter() && obstacle.is_some_and(|obstacle| obstacle.contains("12")) && state_path.exists()
+    });
+    assert_eq!(cluster.get_pid(0, 0), pid);
+
+    hosts[1].start();
+    wait_until("the slot runs the new release", || cluster.get_status().arrays[0].members[0].release == 2);
+    cluster.wait_until_healthy();
+    assert!(assert_success(cluster.read_sector(7)).starts_with(b"marker"));
+}
+
+#[test]
+fn a_host_that_learns_a_layout_late_does_not_cause_a_fourth_loss() {
+    let (cluster, mut hosts) = start_deployment(6);
+    let volume = cluster.attach();
+    volume.write(1, b"before").wait().unwrap();
+    let status = cluster.get_status();
+    let members = status.iter_members().filter(|member| member.host == "h0");
+    let pids: Vec<_> = members.map(|member| member.pid.unwrap()).collect();
+    send_signal(hosts[0].pid(), Signal::STOP);
+    // The members of h0 still vote, so their successors cannot join.
+    assert_refusal(
+        cluster.run(&["move", "--from", "h0", "--dead", "--timeout-seconds", "2"]),
+        "are voters after",
+    );
+    hosts[1].kill();
+    volume.write(1, b"after the crash").wait().unwrap();
+
+    send_signal(hosts[0].pid(), Signal::CONT);
+    wait_until("h0 has the layout", || cluster.get_status().hosts[0].layout_generation == Some(2));
+    assert_refusal(cluster.run(&["move", "--from", "h0", "--timeout-seconds", "5"]), "cannot leave host h0");
+    assert!(pids.iter().all(|pid| Path::new(&format!("/proc/{pid}")).exists()));
+    volume.write(1, b"last").wait().unwrap();
+
+    hosts[1].start();
+    cluster.wait_until_healthy();
+    assert!(assert_success(cluster.run(&["read", "1", "--force"])).starts_with(b"last"));
+}
+
+#[test]
+fn move_crash_looping_host() {
+    let (cluster, mut hosts) = start_deployment(6);
+    assert_success(cluster.write_sector(7, b"marker"));
+    hosts[0].kill();
+    let (layout, mut listeners) = (cluster.cluster().get_layout(), Vec::new());
+    for (_, member) in layout.iter_members().filter(|(_, member)| member.host == "h0") {
+        wait_until("the port is free", || {
+            TcpListener::bind(member.address).map(|listener| listeners.push(listener)).is_ok()
+        });
+    }
+    hosts[0].start();
+    wait_until("its slots crash-loop", || {
+        cluster
+            .get_status()
+            .iter_members()
+            .all(|member| member.crash_loop_cause.is_some() == (member.host == "h0"))
+    });
+    assert_success(cluster.run(&["move", "--from", "h0"]));
+    assert!(cluster.wait_until_healthy().iter_members().all(|member| member.host != "h0"));
+    assert!(assert_success(cluster.read_sector(7)).starts_with(b"marker"));
+}
+
+#[test]
+fn a_restarted_daemon_keeps_its_enclaves() {
+    let (cluster, hosts) = start_deployment(5);
+    let load = UpdateLoad::start(cluster.attach());
+    let pids = list_pids(&cluster.get_status());
+    for host in &hosts {
+        assert_success(cluster.run(&["restart-host", &host.name]));
+    }
+    assert_eq!(list_pids(&cluster.wait_until_healthy()), pids);
+
+    std::fs::write(hosts[0].directory().get_deployment_path(), "[[").unwrap();
+    assert_refusal(cluster.run(&["restart-host", "h0"]), "invalid deployment file");
+    assert_refusal(cluster.run(&["restart-host", "h9"]), "no host named");
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn a_drain_outlasts_the_daemon_and_ends_with_a_reboot() {
+    let (cluster, mut hosts) = start_deployment(6);
+    let load = UpdateLoad::start(cluster.attach());
+    assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
+    hosts[0].kill();
+    hosts[0].start();
+    assert_refusal(cluster.run(&["move", "--from", "h1", "--to", "h0"]), "is drained");
+    assert_refusal(
+        cluster.run(&["restart-host", "h1", "--drain", "--margin", "0", "--timeout-seconds", "2"]),
+        "on host h0 is down",
+    );
+    assert_eq!(count_host_processes(&cluster, "h0"), 0);
+
+    hosts[0].kill();
+    let path = hosts[0].directory().get_host_path(&hosts[0].name).join("drain.json");
+    let mut file: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    file["boot_id"] = "that of the previous boot".into();
+    std::fs::write(&path, file.to_string()).unwrap();
+    hosts[0].start();
+    cluster.wait_until_healthy();
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn an_interrupted_drain_restores_the_redundancy() {
+    let (cluster, _hosts) = start_deployment(5);
+    // A paused member cannot leave, so the drain stays unfinished.
+    let pid = cluster.get_pid(0, 0);
+    send_signal(pid, Signal::STOP);
+    let mut process =
+        cluster.command("restart-host").args(["h0", "--drain", "--margin", "0"]).spawn().unwrap();
+    wait_until("the other members have left", || count_host_processes(&cluster, "h0") == 1);
+    process.kill().unwrap();
+    process.wait().unwrap();
+    wait_until("the drain has expired", || !cluster.get_status().hosts[0].is_drained);
+    send_signal(pid, Signal::CONT);
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_build_without_a_common_protocol_version_stops_no_member() {
+    let cluster = TestCluster::start(1, 64);
+    let path = cluster.directory().join("future");
+    let source = br#"fn main() { println!("900 901") }"#;
+    assert_success(run_with_input(Command::new("rustc").arg("-").arg("-o").arg(&path), source));
+    let pids = list_pids(&cluster.get_status());
+    assert_refusal(
+        cluster.run(&["upgrade", &sign_second_release(&cluster, &path)]),
+        "release 2 supports protocol versions 900..=901, and the running release 1 supports",
+    );
+    assert_eq!(list_pids(&cluster.wait_until_healthy()), pids);
+}

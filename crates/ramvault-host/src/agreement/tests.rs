@@ -1,0 +1,106 @@
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use super::*;
+use crate::files::load_json;
+
+const HOST_COUNT: usize = 5;
+
+/// Spreads array 0 over the hosts "0" to "4", which get 3, 3, 3, 2 and 2 votes.
+fn create_base() -> Layout {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1/layout.json");
+    let mut layout: Layout = load_json(&path).unwrap();
+    for (index, member) in layout.arrays[0].members.iter_mut().enumerate() {
+        member.host = (index % HOST_COUNT).to_string();
+    }
+    layout
+}
+
+/// Proposers that interrupt each other between any two votes, over a network that loses messages.
+struct Simulation {
+    base: Layout,
+    acceptors: RefCell<Vec<Acceptor>>,
+    choices: RefCell<std::vec::IntoIter<u8>>,
+    /// The `capacity` of each decided layout, which is the id of the proposer that made it.
+    decisions: RefCell<BTreeSet<u64>>,
+}
+
+impl Simulation {
+    fn new(choices: Vec<u8>) -> Self {
+        let base = create_base();
+        let acceptor = Acceptor { base_generation: base.generation, ..Acceptor::default() };
+        let acceptors = RefCell::new(vec![acceptor; HOST_COUNT]);
+        Self { base, acceptors, choices: RefCell::new(choices.into_iter()), decisions: RefCell::default() }
+    }
+
+    /// Returns 0, which injects no fault, once the choices are used up.
+    fn draw_choice(&self, limit: u8) -> u8 {
+        self.choices.borrow_mut().next().unwrap_or(0) % limit
+    }
+
+    fn run_proposer(&self, round: u64) -> BallotOutcome {
+        let proposer_id = self.choices.borrow().len() as u64;
+        let layout = Arc::new(Layout { capacity: proposer_id, ..self.base.clone() });
+        let request_vote = |index: usize, phase: &Phase| {
+            let choice = self.draw_choice(12);
+            if choice == 1 {
+                self.run_proposer(self.draw_choice(4).into());
+            }
+            let acceptor = &mut self.acceptors.borrow_mut()[index];
+            let vote = (choice < 9 && !acceptor.is_recovering).then(|| acceptor.cast_vote(phase.clone()));
+            vote.filter(|_| choice != 8).map(|vote| (index.to_string(), vote))
+        };
+        let outcome = run_ballot(&self.base, Ballot { round, proposer_id }, Some(layout), |phase| {
+            (0..HOST_COUNT).filter_map(|index| request_vote(index, &phase)).collect()
+        });
+        if let BallotOutcome::Decided(layout) = &outcome {
+            self.decisions.borrow_mut().insert(layout.capacity);
+        }
+        outcome
+    }
+
+    /// Erases a host's votes, and lets it recover from the peers for which `is_reachable` is true.
+    fn reinstall_host(&self, index: usize, is_reachable: impl Fn(usize) -> bool) {
+        let mut acceptors = self.acceptors.borrow_mut();
+        let peers = (0..HOST_COUNT).filter(|&peer| peer != index && is_reachable(peer));
+        let peers: Vec<_> = peers.map(|peer| (peer.to_string(), acceptors[peer].clone())).collect();
+        acceptors[index] = Acceptor::new_recovering();
+        acceptors[index].advance_generation(self.base.generation);
+        acceptors[index].recover_votes(&self.base, &index.to_string(), &peers);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 3000, rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn a_generation_has_one_content(choices in prop::collection::vec(any::<u8>(), 0..200)) {
+        let simulation = Simulation::new(choices);
+        while simulation.choices.borrow().len() > 0 {
+            simulation.run_proposer(simulation.draw_choice(4).into());
+            let index = usize::from(simulation.draw_choice(HOST_COUNT as u8));
+            simulation.reinstall_host(index, |_| simulation.draw_choice(3) != 1);
+            if simulation.acceptors.borrow()[index].is_recovering {
+                simulation.run_proposer(simulation.draw_choice(4).into());
+                simulation.reinstall_host(index, |_| true);
+            }
+        }
+        prop_assert!(matches!(simulation.run_proposer(4), BallotOutcome::Decided(_)));
+        prop_assert_eq!(simulation.decisions.borrow().len(), 1);
+    }
+}
+
+#[test]
+fn a_reinstalled_host_votes_only_after_a_majority_of_the_others_has_answered() {
+    let simulation = Simulation::new(Vec::new());
+    simulation.reinstall_host(4, |peer| peer < 2);
+    assert!(simulation.acceptors.borrow()[4].is_recovering, "6 of 13 votes");
+    simulation.reinstall_host(3, |peer| peer != 2);
+    assert!(simulation.acceptors.borrow()[3].is_recovering, "host 4 has no votes to report");
+    simulation.reinstall_host(4, |peer| peer < 3);
+    assert!(!simulation.acceptors.borrow()[4].is_recovering, "9 of 13 votes");
+}

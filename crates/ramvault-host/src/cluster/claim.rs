@@ -1,0 +1,62 @@
+//! Gives one `create` the hosts, when several run at once.
+
+use std::sync::Arc;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+
+use anyhow::{Context, Result};
+
+use super::{HostSet, STATUS_TIMEOUT};
+use crate::Layout;
+use crate::control::{ChangeRequest, HostClient, LEASE_DURATION, Request, generate_random_id, query_hosts};
+
+/// A claim survives several lost renewals.
+const RENEWALS_PER_LEASE: u32 = 5;
+
+impl HostSet {
+    /// Claims every host, and runs `task` with the claim's id. If that fails, its founders are stopped.
+    pub fn run_with_claim<T>(&self, task: impl FnOnce(u64) -> Result<T>) -> Result<T> {
+        let (creation_id, mut clients) = (generate_random_id(), self.create_clients(|_| true));
+        let claim_host = move |client: &HostClient| {
+            client.send_request::<()>(Request::Change(ChangeRequest::ClaimHost { creation_id }))
+        };
+        // In one order, so that the loser fails at the first host and holds none that the winner needs.
+        clients.sort_by(|left, right| left.host.name.cmp(&right.host.name));
+        let result = clients.iter().try_for_each(claim_host).and_then(|()| {
+            let (sender, receiver) = channel::<()>();
+            std::thread::scope(|scope| {
+                let clients = &clients;
+                scope.spawn(move || {
+                    while receiver.recv_timeout(LEASE_DURATION / RENEWALS_PER_LEASE)
+                        == Err(RecvTimeoutError::Timeout)
+                    {
+                        query_hosts(clients.clone(), STATUS_TIMEOUT, claim_host);
+                    }
+                });
+                let result = task(creation_id);
+                drop(sender);
+                result
+            })
+        });
+        // The first error is the one to report, and a claim that is not released expires.
+        result.inspect_err(|_| {
+            let request = ChangeRequest::ReleaseHost { creation_id };
+            self.run_on_hosts(
+                |_| true,
+                move |client| client.send_request::<()>(Request::Change(request.clone())),
+            )
+            .ok();
+        })
+    }
+
+    /// The volume exists once one host has the layout, because the others then take it from that host.
+    pub fn publish_first_layout(&self, layout: Arc<Layout>, creation_id: u64) -> Result<()> {
+        let apply_layout = move |client: &HostClient| {
+            let (layout, creation_id) = (layout.clone(), Some(creation_id));
+            client.send_request::<()>(Request::ApplyLayout { layout, creation_id, checked_slots: Vec::new() })
+        };
+        let result = self.run_on_hosts(|_| true, apply_layout).map(drop);
+        result.context(
+            "the volume may not have started; see `ramvault status`, and erase it with `ramvault down`",
+        )
+    }
+}

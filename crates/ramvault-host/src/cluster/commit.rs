@@ -1,0 +1,167 @@
+//! Decides the next generation of the layout with the hosts, and publishes it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+
+use super::{Cluster, is_reachable};
+use crate::agreement::{Ballot, BallotOutcome, Phase, Vote, is_acceptor, run_ballot};
+use crate::control::{ChangeRequest, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts};
+use crate::{ClusterStatus, Layout, SlotId};
+
+/// Covers a reinstalled host's recovery of its votes, which it tries every 5 s.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
+const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Competing commands wait a random time up to this before their next ballot.
+const MAX_BALLOT_BACKOFF: Duration = Duration::from_millis(300);
+
+pub(super) const CONFLICT_MESSAGE: &str =
+    "another command changed the layout; run this one again when that one has finished";
+
+impl Cluster {
+    /// Completes the generation that an interrupted command may have left accepted, so that a plan starts from it.
+    pub(super) fn settle_layout(&self) -> Result<ClusterStatus> {
+        let status = self.get_status();
+        match self.decide_layout(&self.get_layout(), None, &status)? {
+            Some(_) => Ok(self.get_status()),
+            None => Ok(status),
+        }
+    }
+
+    /// Makes `layout`, an edited copy of `base`, the next generation, unless another command's was chosen.
+    pub(super) fn commit_layout(
+        &self,
+        base: &Arc<Layout>,
+        mut layout: Layout,
+        status: &ClusterStatus,
+    ) -> Result<()> {
+        let mut addresses = BTreeSet::new();
+        // Another command's generation makes a host drop the ports that it had reserved for this one.
+        ensure!(layout.iter_members().all(|(_, member)| addresses.insert(member.address)), CONFLICT_MESSAGE);
+        layout.generation += 1;
+        self.hosts.keyring.sign_layout(&mut layout)?;
+        let layout = Arc::new(layout);
+        let decided = self.decide_layout(base, Some(layout.clone()), status)?;
+        ensure!(
+            decided.is_some_and(
+                |decided| (decided.generation, &decided.arrays) == (layout.generation, &layout.arrays)
+            ),
+            CONFLICT_MESSAGE
+        );
+        Ok(())
+    }
+
+    /// Sends the current layout to every host that `status` reached. A host that fails fetches it later, so that is
+    /// no error, except from release 0.1.0, which would then end its members unchecked.
+    pub(super) fn publish_layout(&self, status: &ClusterStatus, checked_slots: Vec<SlotId>) -> Result<()> {
+        let (layout, clients) =
+            (self.get_layout(), self.hosts.create_clients(|host| is_reachable(status, &host.name)));
+        let is_legacy: Vec<_> =
+            clients.iter().map(|client| is_legacy_host(status, &client.host.name)).collect();
+        let results = query_hosts(clients, REQUEST_TIMEOUT, move |client| {
+            let (layout, checked_slots) = (layout.clone(), checked_slots.clone());
+            client.send_request::<()>(Request::ApplyLayout { layout, creation_id: None, checked_slots })
+        });
+        results
+            .into_iter()
+            .zip(is_legacy)
+            .filter(|(_, is_legacy)| *is_legacy)
+            .try_for_each(|(result, _)| result)
+    }
+
+    /// Returns the decided layout after it has adopted and published it. Without `layout`, there may be none.
+    fn decide_layout(
+        &self,
+        base: &Arc<Layout>,
+        layout: Option<Arc<Layout>>,
+        status: &ClusterStatus,
+    ) -> Result<Option<Arc<Layout>>> {
+        let (start, mut ballot) = (Instant::now(), Ballot { round: 1, proposer_id: generate_random_id() });
+        loop {
+            let mut errors = Vec::new();
+            let request_votes = |phase| self.request_votes(base, phase, status, &mut errors);
+            match run_ballot(base, ballot, layout.clone(), request_votes) {
+                BallotOutcome::Undecided => return Ok(None),
+                BallotOutcome::Decided(decided) => {
+                    // The files are a cache, and the decision stands without them.
+                    let saved = self.adopt_layout(decided.clone());
+                    self.publish_layout(status, Vec::new())?;
+                    return saved.map(|()| Some(decided));
+                }
+                BallotOutcome::NoMajority { round }
+                    if round > ballot.round || start.elapsed() < AGREEMENT_TIMEOUT =>
+                {
+                    ensure!(start.elapsed() < 2 * AGREEMENT_TIMEOUT, CONFLICT_MESSAGE);
+                    ballot.round = round.saturating_add(1);
+                    std::thread::sleep(draw_backoff(MAX_BALLOT_BACKOFF));
+                }
+                BallotOutcome::NoMajority { .. } => {
+                    errors.extend(status.hosts.iter().filter_map(|host| host.error.clone()));
+                    bail!(
+                        "hosts with more than half of array 0's slots must agree to layout generation {}: {}",
+                        base.generation + 1,
+                        errors.join("; ")
+                    );
+                }
+            }
+        }
+    }
+
+    fn request_votes(
+        &self,
+        base: &Arc<Layout>,
+        phase: Phase,
+        status: &ClusterStatus,
+        errors: &mut Vec<String>,
+    ) -> Vec<(String, Vote)> {
+        let clients = self
+            .hosts
+            .create_clients(|host| is_acceptor(base, &host.name) && is_reachable(status, &host.name));
+        // Release 0.1.0 cannot vote. It takes the first layout of each generation, as it always has.
+        let (legacy_clients, clients): (Vec<_>, _) =
+            clients.into_iter().partition(|client| is_legacy_host(status, &client.host.name));
+        let mut votes: Vec<_> =
+            legacy_clients.into_iter().map(|client| (client.host.name, Vote::Granted(None))).collect();
+        let request = ChangeRequest::CastVote { base: base.clone(), phase };
+        let results = query_hosts(clients, VOTE_TIMEOUT, move |client| {
+            Ok((client.host.name.clone(), client.send_request(Request::Change(request.clone()))?))
+        });
+        for result in results {
+            match result.and_then(|(name, vote)| Ok((name, self.check_vote(base, vote)?))) {
+                Ok(vote) => votes.push(vote),
+                Err(error) => errors.push(format!("{error:#}")),
+            }
+        }
+        votes
+    }
+
+    fn check_vote(&self, base: &Layout, vote: Vote) -> Result<Vote> {
+        let check_layout = |layout: &Layout| {
+            ensure!(
+                layout.volume_id == base.volume_id && layout.generation > base.generation,
+                "a host sent an old layout"
+            );
+            layout.validate()?;
+            self.hosts.keyring.verify_layout(layout)
+        };
+        Ok(match vote {
+            Vote::Decided(layout) => check_layout(&layout).map(|()| Vote::Decided(layout))?,
+            // A proposal under a retired key can no longer be published, so no host will ever apply it.
+            Vote::Granted(accepted) => {
+                Vote::Granted(accepted.filter(|proposal| check_layout(&proposal.layout).is_ok()))
+            }
+            preempted => preempted,
+        })
+    }
+}
+
+/// Returns whether the host answered as release 0.1.0, which ends a member as soon as a layout changes its slot.
+pub(super) fn is_legacy_host(status: &ClusterStatus, host_name: &str) -> bool {
+    status.hosts.iter().any(|host| host.name == host_name && host.error.is_none() && host.version.is_none())
+}
+
+pub(super) fn draw_backoff(maximum: Duration) -> Duration {
+    maximum.mul_f64(generate_random_id() as f64 / u64::MAX as f64)
+}

@@ -1,0 +1,135 @@
+//! Restarts a host's daemon, or drains the host so that its machine can reboot.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::de::DeserializeOwned;
+
+use super::commit::{draw_backoff, is_legacy_host};
+use super::{Cluster, POLL_INTERVAL, Progress};
+use crate::ClusterStatus;
+use crate::control::{ChangeRequest, HostClient, Request};
+
+/// Two drains that have blocked each other both cancel, and each waits a random time up to this.
+const MAX_DRAIN_BACKOFF: Duration = Duration::from_secs(3);
+
+fn send_change<T: DeserializeOwned>(client: &HostClient, request: ChangeRequest) -> Result<T> {
+    client.send_request(Request::Change(request))
+}
+
+impl Cluster {
+    /// Makes the daemon execute its installed binary, and returns when it answers again. Its enclaves keep running.
+    pub fn restart_host(&self, name: &str, timeout: Duration) -> Result<()> {
+        let (client, start) = (self.create_maintenance_client(name)?, Instant::now());
+        let instance_id: u64 = send_change(&client, ChangeRequest::GetInstanceId)?;
+        send_change::<()>(&client, ChangeRequest::Restart)?;
+        loop {
+            let result = send_change(&client, ChangeRequest::GetInstanceId).and_then(|id: u64| {
+                ensure!(id != instance_id, "the previous daemon still answers");
+                Ok(())
+            });
+            if result.is_ok() || start.elapsed() >= timeout {
+                return result
+                    .with_context(|| format!("host {name} is not back after {timeout:?}; see its log"));
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Returns when every member of the host has left with its array's permission. The host then starts none until
+    /// its machine reboots, or until [`Self::undrain_host`]. After a failure, the members that left rejoin.
+    pub fn drain_host(
+        &self,
+        name: &str,
+        margin: Option<u8>,
+        timeout: Duration,
+        progress: Progress,
+    ) -> Result<()> {
+        let client = &self.create_maintenance_client(name)?;
+        let (name, start) = (&client.host.name, Instant::now());
+        let (mut is_requested, mut must_back_off) = (false, false);
+        loop {
+            let status = self.get_status();
+            let margins = self.plan_drain(name, margin)?;
+            // Only the members' permission is binding. This check keeps a drain that cannot finish from holding
+            // members out of other arrays.
+            let shortage = find_shortage(&status, name, &margins);
+            if shortage.is_some() {
+                must_back_off = true;
+                if std::mem::take(&mut is_requested) {
+                    send_change::<()>(client, ChangeRequest::CancelDrain)?;
+                }
+            } else if std::mem::take(&mut must_back_off) {
+                std::thread::sleep(draw_backoff(MAX_DRAIN_BACKOFF));
+                continue;
+            } else {
+                is_requested = true;
+                let running_count: usize = send_change(client, ChangeRequest::RenewDrain { margins })?;
+                if running_count == 0 {
+                    return send_change(client, ChangeRequest::HoldDrain);
+                }
+                let slot_count = self.get_layout().get_host_slots(name).len();
+                progress("draining", slot_count.saturating_sub(running_count) as u64, slot_count as u64);
+            }
+            if start.elapsed() >= timeout {
+                let cause = shortage.or_else(|| self.find_leave_obstacle(name));
+                if is_requested {
+                    // The lease ends the drain if this request is lost.
+                    send_change::<()>(client, ChangeRequest::CancelDrain).ok();
+                }
+                bail!(
+                    "host {name} is not drained after {timeout:?}, so do not reboot it: {}",
+                    cause.as_deref().unwrap_or("its members have not left")
+                );
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    pub fn undrain_host(&self, name: &str) -> Result<()> {
+        send_change(&self.create_maintenance_client(name)?, ChangeRequest::Undrain)
+    }
+
+    fn create_maintenance_client(&self, name: &str) -> Result<HostClient> {
+        let client = self.hosts.create_client(self.deployment().get_host(name)?);
+        ensure!(
+            !is_legacy_host(&self.get_status(), &client.host.name),
+            "host {name} runs release 0.1.0, whose enclaves exit with it; run `ramvault check-restart {name}`, \
+             and restart its service if that is safe"
+        );
+        Ok(client)
+    }
+
+    /// Covers every array, because the host may still run a member whose slot has moved.
+    fn plan_drain(&self, name: &str, margin: Option<u8>) -> Result<BTreeMap<usize, u8>> {
+        let layout = self.get_layout();
+        let host_slots = layout.get_host_slots(name);
+        let plan_array = |array: usize| {
+            let slots: Vec<_> = host_slots.iter().filter(|id| id.array == array).map(|id| id.slot).collect();
+            match slots.is_empty() {
+                true => Ok((array, layout.arrays[array].get_max_leave_margin())),
+                false => Ok((array, self.plan_margin(&layout, array, &slots, margin)?)),
+            }
+        };
+        (0..layout.arrays.len())
+            .map(plan_array)
+            .collect::<Result<_>>()
+            .with_context(|| format!("cannot drain host {name}"))
+    }
+}
+
+/// Describes an array that has a process on the host, and too few healthy members elsewhere.
+fn find_shortage(status: &ClusterStatus, name: &str, margins: &BTreeMap<usize, u8>) -> Option<String> {
+    status.arrays.iter().zip(margins).find_map(|(array, (index, &margin))| {
+        let is_affected = array.members.iter().any(|member| member.host == name && member.pid.is_some());
+        let tolerance = array.get_tolerance_without(|host| host == name);
+        let blocker = array.members.iter().find(|member| member.host != name && !member.is_healthy())?;
+        (is_affected && tolerance < margin.into()).then(|| {
+            format!(
+                "array {index} lacks the margin of {margin} while its slot {} on host {} is down",
+                blocker.slot, blocker.host
+            )
+        })
+    })
+}

@@ -1,0 +1,40 @@
+//! The operator's requests for agreement, creation and maintenance.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Layout;
+use crate::agreement::Phase;
+
+/// How long a claim or an unfinished drain outlasts the command that stopped renewing it.
+pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(10);
+
+/// The comments name each response.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum ChangeRequest {
+    /// `Vote` on the generation after `base`, which a lagging host applies first.
+    CastVote { base: Arc<Layout>, phase: Phase },
+    /// `()`: takes or renews the exclusive right to create a volume on this host.
+    ClaimHost { creation_id: u64 },
+    /// `()`: ends a failed creation, and stops its founders.
+    ReleaseHost { creation_id: u64 },
+    /// `usize`, the number of enclaves that still run: starts or renews a drain, with a margin for each array.
+    RenewDrain { margins: BTreeMap<usize, u8> },
+    /// `()`: keeps a finished drain until the machine reboots.
+    HoldDrain,
+    /// `()`: ends a drain that is not held.
+    CancelDrain,
+    /// `()`: ends any drain.
+    Undrain,
+    /// `u64`: a random number that changes when the daemon restarts.
+    GetInstanceId,
+    /// `()`, after which the daemon executes its installed binary.
+    Restart,
+}
+
+pub(crate) fn generate_random_id() -> u64 {
+    u64::from_le_bytes(ramvault_channel::generate_random_bytes())
+}

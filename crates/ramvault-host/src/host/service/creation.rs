@@ -1,0 +1,66 @@
+//! Admits one `create` at a time. A command claims every host before it starts a founder on any.
+
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+
+use super::Service;
+use crate::control::LEASE_DURATION;
+
+#[derive(Default)]
+pub(super) struct Creation {
+    /// The id of the last command that claimed the host, and the time of its last renewal.
+    claim: Option<(u64, Instant)>,
+    /// The command whose founders wait for their first layout.
+    pub founder_owner: Option<u64>,
+}
+
+impl Creation {
+    /// Refuses a command that has lost its claim, and one without an id while a claim is being renewed.
+    pub fn check_claim(&self, creation_id: Option<u64>) -> Result<()> {
+        match creation_id {
+            Some(id) => ensure!(
+                self.claim.is_some_and(|(owner, _)| owner == id),
+                "another `create` has taken the host over, or the host has restarted"
+            ),
+            None => ensure!(
+                self.claim.is_none_or(|(_, renewal)| renewal.elapsed() >= LEASE_DURATION),
+                "another `create` is using the host; if it was interrupted, try again in {LEASE_DURATION:?}"
+            ),
+        }
+        Ok(())
+    }
+}
+
+/// The caller of each method holds `change_lock`, except that a renewal must not wait for founders to start.
+impl Service {
+    pub(super) fn renew_claim(&self, creation_id: u64) -> bool {
+        let mut creation = self.creation.lock();
+        let claim = creation.claim.as_mut().filter(|(owner, _)| *owner == creation_id);
+        claim.map(|(_, renewal)| *renewal = Instant::now()).is_some()
+    }
+
+    pub(super) fn claim_host(&self, creation_id: u64) -> Result<()> {
+        ensure!(self.get_layout().is_none(), "the host already serves a volume");
+        let mut creation = self.creation.lock();
+        creation.check_claim(None)?;
+        creation.claim = Some((creation_id, Instant::now()));
+        Ok(())
+    }
+
+    pub(super) fn release_host(&self, creation_id: u64) {
+        let mut creation = self.creation.lock();
+        let is_owner = creation.claim.take_if(|(owner, _)| *owner == creation_id).is_some();
+        if is_owner && creation.founder_owner.take_if(|owner| *owner == creation_id).is_some() {
+            self.supervisor.stop_founders();
+        }
+    }
+
+    pub(super) fn admit_founders(&self, creation_id: u64) -> Result<()> {
+        ensure!(self.get_layout().is_none(), "the host already serves a volume");
+        let mut creation = self.creation.lock();
+        creation.check_claim(Some(creation_id))?;
+        creation.founder_owner = Some(creation_id);
+        Ok(())
+    }
+}

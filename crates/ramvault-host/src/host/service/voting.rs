@@ -1,0 +1,69 @@
+//! The host's part in the agreement on the layout.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+
+use super::Service;
+use super::synchronization::PEER_TIMEOUT;
+use crate::Layout;
+use crate::agreement::{Acceptor, Phase, Vote, is_acceptor};
+use crate::control::{Request, query_hosts};
+use crate::files::{load_json, save_json};
+
+impl Service {
+    pub(super) fn get_acceptor_path(&self) -> PathBuf {
+        self.directory.get_host_path(&self.config.name).join("votes.json")
+    }
+
+    /// For a host that has its state file. Without the file of its votes, it has never voted.
+    pub(super) fn load_acceptor(&self) -> Acceptor {
+        let path = self.get_acceptor_path();
+        match path.exists() {
+            true => load_json(&path).unwrap_or_else(|_| Acceptor::new_recovering()),
+            false => Acceptor::default(),
+        }
+    }
+
+    /// The caller holds `change_lock`.
+    pub(super) fn cast_vote(&self, base: Arc<Layout>, phase: Phase) -> Result<Vote> {
+        if let Some(newer) = self.get_layout().filter(|layout| layout.generation > base.generation) {
+            return Ok(Vote::Decided(newer));
+        }
+        let generation = base.generation;
+        self.accept_layout(base, None)?;
+        let mut acceptor = self.acceptor.lock().clone();
+        ensure!(
+            !acceptor.is_recovering && acceptor.base_generation == generation,
+            "the host has lost its state, and has not recovered its votes from the other hosts yet"
+        );
+        let vote = acceptor.cast_vote(phase);
+        self.store_acceptor(acceptor)?;
+        Ok(vote)
+    }
+
+    /// Lets a host that may have lost its votes take part again.
+    pub(super) fn recover_votes(&self) {
+        let Some(base) = self.get_layout().filter(|_| self.acceptor.lock().is_recovering) else { return };
+        let mut clients = self.create_peer_clients();
+        clients.retain(|client| is_acceptor(&base, &client.host.name));
+        let results = query_hosts(clients, PEER_TIMEOUT, |client| {
+            Ok((client.host.name.clone(), client.send_request::<Acceptor>(Request::GetVotes)?))
+        });
+        let peers: Vec<_> = results.into_iter().flatten().collect();
+        let _guard = self.change_lock.lock();
+        let mut acceptor = self.acceptor.lock().clone();
+        acceptor.recover_votes(&base, &self.config.name, &peers);
+        if let Err(error) = self.store_acceptor(acceptor) {
+            tracing::warn!(error = format!("{error:#}"), "cannot save the recovered votes");
+        }
+    }
+
+    /// The votes take effect only once they are on disk, so a host with a full disk abstains.
+    fn store_acceptor(&self, acceptor: Acceptor) -> Result<()> {
+        save_json(&self.get_acceptor_path(), &acceptor, 0o600)?;
+        *self.acceptor.lock() = acceptor;
+        Ok(())
+    }
+}
