@@ -71,6 +71,10 @@ define_caps! {
     SpareRemovalStep => "spare_removal_step",
     SpareLimit => "spare_limit",
     RangeSectors => "range_sectors",
+    RepairSectors => "repair_sectors",
+    RefillGathers => "refill_gathers",
+    RefillWindow => "refill_window",
+    CatchUpBytes => "catch_up_bytes",
     WriteBytes => "write_bytes",
     EntryWrites => "entry_writes",
     WriterWindow => "writer_window",
@@ -79,6 +83,17 @@ define_caps! {
     TailWritesWithoutSpares => "tail_writes_without_spares",
     ReadSectors => "read_sectors",
     ReadBatches => "read_batches",
+    OpenOperations => "open_operations",
+    OpenWrites => "open_writes",
+    OpenStableWaits => "open_stable_waits",
+    OpenConfirmations => "open_confirmations",
+    OpenLineReads => "open_line_reads",
+    CacheLines => "cache_lines",
+    DirectWriteBacklog => "direct_write_backlog",
+    WriteBackSectors => "write_back_sectors",
+    ReadCacheSectors => "read_cache_sectors",
+    SecondChances => "second_chances",
+    ReleasedBodies => "released_bodies",
 }
 
 thread_local! {

@@ -68,6 +68,7 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
         assert!(has_cause, "durability: more than parity_count slots went down without the adversary");
         coverage.add("parity_runs_beyond_limit", 1);
     }
+    check_default_vacancies(&run.cluster);
     run.workload.finish(&run.cluster, &mut coverage);
     coverage.add("steps", run.cluster.get_step_count());
     coverage.add("recovered_runs", has_recovered.into());
@@ -156,6 +157,18 @@ impl Run {
             self.adversary.supervise(&mut self.cluster);
         }
         false
+    }
+}
+
+/// Under the default spare limit, only the extra spares of damaged sectors can make a slot vacant.
+fn check_default_vacancies(cluster: &Cluster) {
+    let members = cluster.iter_nodes().filter(|&node| cluster.get_slot(node).is_some());
+    for node in members.filter(|&node| !cluster.get_oracle(cluster.get_array(node)).has_corruption()) {
+        assert!(
+            cluster.get_config().member.spare_limit.is_some()
+                || cluster.get_status(node).counters.vacancies == 0,
+            "durability: {node:?} vacated a slot although its spares fit in memory"
+        );
     }
 }
 

@@ -187,7 +187,7 @@ fn draw_limits(random: &mut Random) -> Limits {
         entry_runs: draw(&[0, 1, 2], defaults.entry_runs),
         spare_removal_step: draw(&[1, 2], defaults.spare_removal_step),
         min_spare_limit: draw(&[1], defaults.min_spare_limit as usize) as u64,
-        fetch_sectors: draw(&[1, 2, 3], defaults.fetch_sectors),
+        fetch_sectors: draw(&[1, 1, 2, 3], defaults.fetch_sectors),
         min_range_count: draw(&[1, 2], defaults.min_range_count as usize) as u32,
         refill_gathers: draw(&[1, 2], defaults.refill_gathers as usize) as u32,
         message_bytes: draw(&[1, 200], defaults.message_bytes),
@@ -261,11 +261,13 @@ fn draw_volume_shape(random: &mut Random, limits: Limits) -> VolumeShape {
     ];
     let config = VolumeConfig {
         operation_timeout: from_millis(random.choose(&[100, 1000, 5000])),
-        max_open_operations: random.choose(&[4, defaults.max_open_operations]),
+        max_open_operations: random
+            .choose_weighted(&[(1, 1), (2, 1), (4, 1), (defaults.max_open_operations, 3)])
+            .expect("the weights are positive"),
         max_open_writes: random.choose(&[4, defaults.max_open_writes]),
         max_open_confirmations: random.choose(&[1, defaults.max_open_confirmations]),
         max_open_line_reads: random.choose(&[1, defaults.max_open_line_reads]),
-        read_cache_sectors: random.choose(&[0, 1, 16]),
+        read_cache_sectors: random.choose(&[0, 1, 2, 16]),
         write_back_delay: from_millis(random.choose(&[1, 20, 1000])),
         write_back_batch_sectors: random.choose(&[1, 2, 64]),
         write_routing: random.choose(&routings),

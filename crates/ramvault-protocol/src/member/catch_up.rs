@@ -9,8 +9,8 @@ use super::forced_level::LogPosition;
 use super::hints::Targets;
 use crate::backoff::{compute_backoff, find_earliest, is_due};
 use crate::gather::{Resolution, decode_version, encode_resolution};
-use crate::message::{Body, TARGET_MESSAGE_BYTES};
-use crate::{SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::message::Body;
+use crate::{Cap, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 /// The attempts that every peer gets to supply a shard before a write is stored without one.
 const UNDECODABLE_ATTEMPTS: u32 = 3;
@@ -208,7 +208,11 @@ impl Member {
         let (mut shards, mut damaged, mut previous) = (ShardBatch::default(), Vec::new(), after);
         for write in self.storage.iter_log(after) {
             let SectorShards { sector, version, .. } = write.shards;
-            if version > previous && shards.estimate_encoded_bytes() >= TARGET_MESSAGE_BYTES {
+            if version > previous
+                && !shards.is_empty()
+                && Cap::CatchUpBytes
+                    .mark_if(shards.estimate_encoded_bytes() >= self.config.limits.message_bytes)
+            {
                 through = through.min(version.previous());
             }
             if version > through {

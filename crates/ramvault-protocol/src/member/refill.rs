@@ -9,7 +9,7 @@ use super::storage::Origin;
 use super::{Member, RefillMode, Role};
 use crate::backoff::find_earliest;
 use crate::message::Body;
-use crate::{Content, ShardBatch, SlotSet, Timestamp, Version};
+use crate::{Cap, Content, ShardBatch, SlotSet, Timestamp, Version};
 
 #[derive(Clone, Copy)]
 struct OpenRange {
@@ -44,9 +44,9 @@ impl Refill {
 
     /// Returns when pacing and the window allow the next range, if one remains.
     fn find_next_range_time(&self) -> Option<Timestamp> {
-        let has_room = self.open_ranges.len() < self.window.size();
         let has_next = (self.next_range as usize) < self.is_done.len();
-        (has_room && has_next).then(|| self.started + self.range_interval * self.next_range)
+        let is_deferred = Cap::RefillWindow.mark_if(has_next && self.open_ranges.len() >= self.window.size());
+        (has_next && !is_deferred).then(|| self.started + self.range_interval * self.next_range)
     }
 }
 

@@ -7,10 +7,7 @@ use super::fetch::{GatherTask, Purpose};
 use super::hints::Targets;
 use crate::gather::{Resolution, encode_resolution};
 use crate::message::Body;
-use crate::{ShardBatch, Slot, Version};
-
-/// Bounds a decoder's memory to about 0.6 MB for each 128 sectors. A joiner retries what is refused beyond it.
-const MAX_REFILL_GATHERS: u32 = 64;
+use crate::{Cap, ShardBatch, Slot, Version};
 
 impl Member {
     pub(super) fn handle_refill_request(&mut self, joiner: Slot, range: u32, first_needed_range: u32) {
@@ -20,9 +17,8 @@ impl Member {
         }
         self.peers.hints.record_refill_request(joiner, first_needed_range.min(range));
         let purpose = Purpose::Refill { range };
-        if self.has_gather(purpose)
-            || self.gathers.len() >= self.refill_ranges.scale_limit(MAX_REFILL_GATHERS) as usize
-        {
+        let max_count = self.refill_ranges.scale_limit(self.config.limits.refill_gathers) as usize;
+        if self.has_gather(purpose) || Cap::RefillGathers.mark_if(self.gathers.len() >= max_count) {
             return;
         }
         // Every joiner's `join_start` is at or below `start`, so each source has applied all that they need.

@@ -9,8 +9,7 @@ use super::sector_set::SectorSet;
 use super::storage::{Origin, Outcome};
 use crate::backoff::{compute_backoff, is_due};
 use crate::gather::{Gather, Resolution, encode_resolution};
-use crate::message::MAX_FETCH_SECTORS;
-use crate::{Content, SectorIndex, SectorShards, ShardBatch, Timestamp, Version};
+use crate::{Cap, Content, SectorIndex, SectorShards, ShardBatch, Timestamp, Version};
 
 /// Versions above `stable` that were stored without shards. The member reports `applied` below them, so
 /// peers keep their spares. Each has an item in the log, so the spare limit bounds their number.
@@ -92,13 +91,16 @@ impl Repair {
     }
 
     /// Returns the sectors of the next gather, in ascending order.
-    fn choose_sectors(&mut self) -> Vec<SectorIndex> {
+    fn choose_sectors(&mut self, max_count: usize) -> Vec<SectorIndex> {
         self.shortages.retain(|shortage| self.pending.contains(shortage.sector()));
         if !self.shortages.is_empty() {
             return self.shortages.iter().map(Shortage::sector).collect();
         }
         let candidates = if self.pending.is_empty() { &self.lost } else { &self.pending };
-        let mut sectors: Vec<_> = candidates.iter_from(self.next_sector).take(MAX_FETCH_SECTORS).collect();
+        let mut sectors: Vec<_> = candidates
+            .iter_from(self.next_sector)
+            .take(Cap::RepairSectors.truncate(candidates.len(), max_count))
+            .collect();
         self.next_sector = sectors.last().map_or(self.next_sector, |sector| sector.next());
         sectors.sort_unstable();
         sectors
@@ -169,7 +171,8 @@ impl Member {
             return;
         }
         self.repair.attempt_count = self.repair.attempt_count.saturating_add(1);
-        let (sectors, sources) = (self.repair.choose_sectors(), self.record.get_occupied_slots());
+        let (sectors, sources) =
+            (self.repair.choose_sectors(self.config.limits.fetch_sectors), self.record.get_occupied_slots());
         // Whatever the damaged cell held was at or below `commit`, so the result is at least as new.
         self.start_gather(Purpose::Repair, self.sequence.commit(), sectors.into(), sources.into());
     }

@@ -9,7 +9,7 @@ use super::{
     Body, HomeLocation, InvalidArgument, MAX_BATCH_SECTORS, Operation, OperationId, Overload, SectorWrite,
     UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus,
 };
-use crate::Timestamp;
+use crate::{Cap, Timestamp};
 
 type Locations = SmallVec<[HomeLocation; 1]>;
 
@@ -189,7 +189,7 @@ impl<C> VolumeState<C> {
         }
         // Loads count too, because they outlive a cancelled operation.
         let limit = self.config.max_open_operations;
-        if self.scheduler.get_open_count().max(self.open_load_count) >= limit {
+        if Cap::OpenOperations.mark_if(self.scheduler.get_open_count().max(self.open_load_count) >= limit) {
             return Err(VolumeError::Overloaded(Overload::OpenOperations { limit }));
         }
         Ok(())
@@ -198,7 +198,8 @@ impl<C> VolumeState<C> {
     /// Refuses at once what would otherwise hold an operation's slot until its timeout.
     pub(super) fn check_availability(&self, array: usize) -> Result<(), VolumeError> {
         let state = &self.arrays[array];
-        if state.is_refusing || (!state.is_attached && self.now >= self.attach.deadline) {
+        let is_lost = state.unavailability.is_some_and(|cause| cause.is_lost());
+        if state.is_refusing || is_lost || (!state.is_attached && self.now >= self.attach.deadline) {
             return Err(VolumeError::Unavailable(self.explain_unavailability(array)));
         }
         Ok(())

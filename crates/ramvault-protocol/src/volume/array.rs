@@ -6,7 +6,7 @@ use super::barrier::Barrier;
 use super::sectors::{EntryKey, WritePosition};
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
 pub(super) use crate::array_interface::ArrayWrites;
-use crate::{ArrayCommand, ArrayProbe, MemberStates, Timestamp, Unavailability};
+use crate::{ArrayCommand, ArrayProbe, Cap, MemberStates, Timestamp, Unavailability};
 
 pub(super) enum WriteKind {
     /// A caller's write to a line.
@@ -67,7 +67,7 @@ impl<C> VolumeState<C> {
 
     pub(super) fn check_write_limit(&self, array: usize) -> Result<(), VolumeError> {
         let limit = self.config.max_open_writes;
-        if self.arrays[array].open_writes.len() >= limit {
+        if Cap::OpenWrites.mark_if(self.arrays[array].open_writes.len() >= limit) {
             let array = self.layout.get_array_name(array);
             return Err(VolumeError::Overloaded(Overload::OpenWrites { array, limit }));
         }

@@ -10,7 +10,7 @@ use super::{
     AttachCondition, Corruption, InvalidArgument, UnavailableCause, UnknownCause, VolumeError, VolumeLayout,
     VolumeState, VolumeStatus,
 };
-use crate::{ArrayCommand, Epoch, ReadError, SectorIndex, StoredValue, Timestamp};
+use crate::{ArrayCommand, Cap, Epoch, ReadError, SectorIndex, StoredValue, Timestamp};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
@@ -63,7 +63,10 @@ impl<C> VolumeState<C> {
                 self.commands
                     .push_back((home, command.unwrap_or(ArrayCommand::Attach { epoch: Some(epoch) })));
             }
-            for _ in 0..self.config.max_open_line_reads.clamp(1, self.attach.unread_line_count.max(1)) {
+            for _ in 0..Cap::OpenLineReads
+                .truncate(self.attach.unread_line_count, self.config.max_open_line_reads)
+                .max(1)
+            {
                 self.read_next_line(array);
             }
         }
@@ -195,7 +198,7 @@ impl<C> VolumeState<C> {
         self.complete_lifecycle_call(Err(error_after_send));
         self.status = VolumeStatus::Failed(error);
         self.arrays.fill_with(ArrayState::default);
-        self.sectors = SectorTable::new(0, 0);
+        self.sectors = SectorTable::new(0, &self.config);
         self.lines = LinePool::new(&self.layout);
         self.commands.clear();
         self.requested_confirmations.clear();

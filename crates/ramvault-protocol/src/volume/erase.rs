@@ -2,7 +2,7 @@
 
 use super::scheduler::Step;
 use super::{InvalidArgument, OperationId, Outcome, Overload, VolumeError, VolumeState, VolumeVersion};
-use crate::ArrayCommand;
+use crate::{ArrayCommand, Cap};
 
 impl<C> VolumeState<C> {
     /// A discard is acknowledged only when its home has committed the tombstone or a newer value.
@@ -56,7 +56,7 @@ impl<C> VolumeState<C> {
     /// Separate from the write limit: one slow member stalls `stable`, and must not stall writes.
     fn check_stable_wait_limit(&self, array: usize) -> Result<(), VolumeError> {
         let limit = self.config.max_open_operations;
-        if self.arrays[array].stable_waits.get_open_count() >= limit as u64 {
+        if Cap::OpenStableWaits.mark_if(self.arrays[array].stable_waits.get_open_count() >= limit as u64) {
             return Err(VolumeError::Overloaded(Overload::OpenOperations { limit }));
         }
         Ok(())

@@ -3,7 +3,7 @@
 use super::scheduler::Step;
 use super::sectors::EntryKey;
 use super::{OperationId, Outcome, VolumeError, VolumeState};
-use crate::ArrayCommand;
+use crate::{ArrayCommand, Cap};
 
 impl<C> VolumeState<C> {
     pub(super) fn run_read(&mut self, id: OperationId) {
@@ -67,7 +67,9 @@ impl<C> VolumeState<C> {
 
     pub(super) fn poll_confirmation(&mut self) -> Option<(usize, ArrayCommand)> {
         let limit = self.config.max_open_confirmations.max(1);
-        let has_capacity = |&array: &usize| self.arrays[array].confirmations.get_open_count() < limit;
+        let has_capacity = |&array: &usize| {
+            !Cap::OpenConfirmations.mark_if(self.arrays[array].confirmations.get_open_count() >= limit)
+        };
         let index = self.requested_confirmations.iter().position(has_capacity)?;
         let array = self.requested_confirmations.swap_remove(index);
         self.counters.confirmation_count += 1;

@@ -9,9 +9,7 @@ use std::collections::VecDeque;
 use super::pool::Pool;
 use super::prefetch::PREFETCH_DISTANCE;
 use super::sectors::{EntryKey, SectorEntry};
-
-/// Bounds the time of one insertion when every entry is referenced.
-const MAX_SECOND_CHANCES: usize = 128;
+use crate::Cap;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Residency {
@@ -22,20 +20,21 @@ pub(super) enum Residency {
 
 pub(super) struct ReadCache {
     capacity: usize,
+    max_second_chances: usize,
     probation: VecDeque<EntryKey>,
     protected: VecDeque<EntryKey>,
 }
 
 impl ReadCache {
-    pub fn new(capacity: usize) -> Self {
-        Self { capacity, probation: VecDeque::new(), protected: VecDeque::new() }
+    pub fn new(capacity: usize, max_second_chances: usize) -> Self {
+        Self { capacity, max_second_chances, probation: VecDeque::new(), protected: VecDeque::new() }
     }
 
     /// Returns the evicted entry, if the cache was full.
     pub fn insert(&mut self, key: EntryKey, entries: &mut Pool<SectorEntry>) -> Option<EntryKey> {
         entries[key].residency = Residency::Unreferenced;
         self.probation.push_back(key);
-        if self.probation.len() + self.protected.len() <= self.capacity {
+        if !Cap::ReadCacheSectors.mark_if(self.probation.len() + self.protected.len() > self.capacity) {
             return None;
         }
         let mut second_chance_count = 0;
@@ -47,7 +46,9 @@ impl ReadCache {
                 entries.prefetch(later_candidate);
             }
             let residency = &mut entries[candidate].residency;
-            if *residency == Residency::Unreferenced || second_chance_count == MAX_SECOND_CHANCES {
+            if *residency == Residency::Unreferenced
+                || Cap::SecondChances.mark_if(second_chance_count == self.max_second_chances)
+            {
                 *residency = Residency::Absent;
                 return Some(candidate);
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::sectors::{EntryKey, WritePosition};
 use super::{OperationId, VolumeError, VolumeState, WriteRouting};
-use crate::Timestamp;
+use crate::{Cap, Timestamp};
 
 const RATE_WINDOWS_PER_SECOND: u64 = 100;
 const RATE_WINDOW: Duration = Duration::from_millis(1_000 / RATE_WINDOWS_PER_SECOND);
@@ -97,7 +97,7 @@ impl<C> VolumeState<C> {
             self.wait_for_commit(position, id);
             return Ok(None);
         }
-        if !self.has_lines_for(id) {
+        if Cap::CacheLines.mark_if(!self.has_lines_for(id)) {
             self.wait_for_lines(id);
             return Ok(None);
         }
@@ -108,7 +108,9 @@ impl<C> VolumeState<C> {
     /// carry would never return to it.
     fn has_cache_backlog(&self) -> bool {
         let get_backlog = |cache: usize| self.arrays[cache].get_open_write_count();
-        self.layout.cache_array().is_some_and(|cache| get_backlog(cache) >= self.config.direct_write_backlog)
+        self.layout.cache_array().is_some_and(|cache| {
+            Cap::DirectWriteBacklog.mark_if(get_backlog(cache) >= self.config.direct_write_backlog)
+        })
     }
 
     fn has_high_write_rate(&self) -> bool {

@@ -7,15 +7,14 @@ use std::ops::{Index, IndexMut};
 use foldhash::fast::FixedState;
 use smallvec::SmallVec;
 
+use super::VolumeConfig;
 use super::pool::Pool;
 use super::read_cache::{ReadCache, Residency};
 use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue};
-use crate::SectorIndex;
+use crate::{Cap, SectorIndex};
 
 /// The index is split so that one rehash moves 1/256 of the entries.
 const INDEX_SHARD_COUNT: usize = 256;
-/// Beyond this many, released bodies are wiped at once instead of by the caller.
-const MAX_RELEASED_BODIES: usize = 8_192;
 
 pub(super) type EntryKey = u32;
 
@@ -55,16 +54,18 @@ pub(super) struct SectorTable {
     index: Vec<HashMap<u32, EntryKey, FixedState>>,
     read_cache: ReadCache,
     released_bodies: Vec<Body>,
+    max_released_count: usize,
 }
 
 impl SectorTable {
     /// Reserves room for `expected_count` entries, so that growth does not copy the table.
-    pub fn new(expected_count: usize, read_cache_sectors: usize) -> Self {
+    pub fn new(expected_count: usize, config: &VolumeConfig) -> Self {
         Self {
             entries: Pool::with_capacity(expected_count),
             index: vec![HashMap::default(); INDEX_SHARD_COUNT],
-            read_cache: ReadCache::new(read_cache_sectors),
+            read_cache: ReadCache::new(config.read_cache_sectors, config.limits.second_chances),
             released_bodies: Vec::new(),
+            max_released_count: config.limits.released_bodies,
         }
     }
 
@@ -137,7 +138,7 @@ impl SectorTable {
     /// Drops `value`, but leaves the release of its body, a cache miss and perhaps a wipe, to `take_released_bodies`.
     pub fn release_value(&mut self, value: Option<SectorValue>) {
         if let Some(SectorValue { content: SectorContent::Written(body), .. }) = value
-            && self.released_bodies.len() < MAX_RELEASED_BODIES
+            && !Cap::ReleasedBodies.mark_if(self.released_bodies.len() >= self.max_released_count)
         {
             self.released_bodies.push(body);
         }

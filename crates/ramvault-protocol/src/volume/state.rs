@@ -99,7 +99,7 @@ impl<C> VolumeState<C> {
             attach: AttachProgress::new(&layout, now.saturating_add(config.attach_timeout)),
             lifecycle_change: None,
             arrays: (0..layout.array_count()).map(|_| ArrayState::default()).collect(),
-            sectors: SectorTable::new(expected_entry_count, config.read_cache_sectors),
+            sectors: SectorTable::new(expected_entry_count, &config),
             lines: LinePool::new(&layout),
             scheduler: Scheduler::new(),
             requested_confirmations: Vec::new(),

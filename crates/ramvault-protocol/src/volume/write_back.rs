@@ -8,7 +8,7 @@ use super::header::encode_value;
 use super::line_reuse::CleanLine;
 use super::sectors::EntryKey;
 use super::{MAX_BATCH_SECTORS, OperationId, SectorValue, VolumeLayout, VolumeState, VolumeVersion};
-use crate::{SectorIndex, Timestamp};
+use crate::{Cap, SectorIndex, Timestamp};
 
 /// Timed write-backs are spaced so that all homes can have a turn within this fraction of
 /// `write_back_delay`. Lines fall due that much earlier.
@@ -205,7 +205,9 @@ impl<C> VolumeState<C> {
     /// Sends the oldest lines of `home`, due or not: a fuller batch costs no more wakeups.
     fn write_back_batch(&mut self, home: usize) {
         let limit = self.config.write_back_batch_sectors.clamp(1, MAX_BATCH_SECTORS);
-        let mut writes = ArrayWrites::with_capacity(limit.min(self.arrays[home].write_back_queue.len()));
+        let mut writes = ArrayWrites::with_capacity(
+            Cap::WriteBackSectors.truncate(self.arrays[home].write_back_queue.len(), limit),
+        );
         for &(_, key) in self.arrays[home].write_back_queue.iter().take(limit) {
             self.sectors.prefetch_entry(key);
         }

@@ -18,14 +18,17 @@ impl Adversary {
         let (member, sector) = (cluster.get_members(array)[slot], self.draw_sector(cluster, array));
         // Few distinct bits, so that a later flip often undoes an earlier one.
         let bit = self.random.choose(&self.flipped_bits);
-        let is_lost = is_lost_sector(cluster, array, sector);
         let corruption = match self.random.draw_index(5) {
-            0 if !is_lost => Corruption::SwapWith(self.draw_sector(cluster, array)),
+            0 => Corruption::SwapWith(self.draw_sector(cluster, array)),
             1 => Corruption::FlipLogBit(bit),
             2 => Corruption::FlipBitAndRetag(bit),
             _ => Corruption::FlipBit(bit),
         };
-        self.corrupt_within_limit(cluster, member, sector, corruption);
+        // Damage to a whole table overflows whatever holds damaged sectors.
+        let is_whole_table = self.random.draw_bool(0.25);
+        let sectors =
+            if is_whole_table { 0..cluster.get_config().sector_counts[array] } else { sector..sector + 1 };
+        sectors.for_each(|sector| self.corrupt_within_limit(cluster, member, sector, corruption.clone()));
     }
 
     /// Records a sector's cells, or writes recorded or zeroed cells to as many members as the limit allows.
@@ -73,8 +76,9 @@ impl Adversary {
         let (array, slot) = (cluster.get_array(member), cluster.get_slot(member).expect("it is a member"));
         // A retired member has wiped itself and exits, so the cell would only be the host's own copy.
         let is_listed = matches!(cluster.get_member(member).role(), Role::Refilling | Role::Voter);
-        let is_allowed =
-            is_lost_sector(cluster, array, sector) || self.may_take_down(cluster, array, slot.index());
+        let is_exempt =
+            is_lost_sector(cluster, array, sector) && !matches!(corruption, Corruption::SwapWith(_));
+        let is_allowed = is_exempt || self.may_take_down(cluster, array, slot.index());
         if cluster.is_alive(member) && is_listed && is_allowed {
             cluster.corrupt(member, sector, corruption);
         }

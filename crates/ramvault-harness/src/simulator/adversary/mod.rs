@@ -73,7 +73,7 @@ impl Fault {
         match self {
             Self::Partition | Self::BlockKinds | Self::BlockWriter => 4,
             Self::Restart | Self::Isolate | Self::AdvanceClock | Self::RaiseMinRelease => 3,
-            Self::CrashSigner | Self::ForkSigner | Self::Kill | Self::RestoreCell => 2,
+            Self::CrashSigner | Self::ForkSigner | Self::Kill | Self::Corrupt | Self::RestoreCell => 2,
             _ => 1,
         }
     }

@@ -65,7 +65,8 @@ impl VolumeWorkload {
             (Action::Batch, 2),
             (Action::Transfer, 4),
             (Action::Update, 3),
-            (Action::WaitErased, 1),
+            // Only waits that have timed out can pile up to their cap, which takes many.
+            (Action::WaitErased, if shape.config.max_open_operations <= 2 { 12 } else { 1 }),
             (Action::AdvanceClock, 1),
         ];
         Self {
