@@ -107,10 +107,12 @@ fn down_ends_every_process_and_up_then_creates_a_new_volume() {
 }
 
 #[test]
-fn enclaves_exit_with_their_host_and_up_replaces_the_dead_cluster() {
+fn up_replaces_a_cluster_whose_processes_are_all_dead() {
     let cluster = TestCluster::start(1, 64);
     let status = cluster.get_status();
     send_signal(status.hosts[0].pid.unwrap(), Signal::KILL);
+    wait_until("the host exits", || !is_running(status.hosts[0].pid.unwrap()));
+    status.iter_members().for_each(|member| send_signal(member.pid.unwrap(), Signal::KILL));
     wait_until("the enclaves exit", || !status.iter_members().any(|member| is_running(member.pid.unwrap())));
     assert!(!cluster.run(&["status"]).status.success());
     assert_success(cluster.run(&["up", "--arrays", "1"]));
@@ -136,15 +138,21 @@ fn an_impossible_volume_is_refused_and_leaves_nothing_running() {
 #[test]
 fn a_crash_loop_is_reported_and_the_slot_recovers() {
     let cluster = TestCluster::start(1, 64);
-    let builds_path = cluster.directory().join("builds");
-    let hidden_path = cluster.directory().join("hidden");
-    std::fs::rename(&builds_path, &hidden_path).unwrap();
-    send_signal(cluster.get_pid(0, 5), Signal::KILL);
+    let status = cluster.get_status();
+    let (host_pid, member) = (status.hosts[0].pid.unwrap(), &status.arrays[0].members[5]);
+    send_signal(host_pid, Signal::STOP);
+    send_signal(member.pid.unwrap(), Signal::KILL);
+    let mut listener = None;
+    wait_until("the port is free", || {
+        listener = std::net::TcpListener::bind(member.address).ok();
+        listener.is_some()
+    });
+    send_signal(host_pid, Signal::CONT);
     wait_until("the crash loop shows", || {
         String::from_utf8_lossy(&cluster.run(&["status"]).stdout)
-            .contains("array 0 slot 5 does not start: cannot read")
+            .contains("array 0 slot 5 does not start: cannot listen")
     });
-    std::fs::rename(&hidden_path, &builds_path).unwrap();
+    drop(listener);
     wait_until("the slot votes again", || cluster.get_status().is_healthy());
 }
 

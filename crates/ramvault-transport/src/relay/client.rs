@@ -68,7 +68,7 @@ impl RelayDialer {
         let refuse_stream = |port| Err(io::Error::other(format!("the relay opened a stream to port {port}")));
         thread::Builder::new().name("ramvault-relay".into()).spawn(move || {
             let result = tunnel.connection.connect_timeout(&address.into(), CONNECT_TIMEOUT);
-            if let Err(error) = result.and_then(|()| tunnel.run(get_delay, refuse_stream)) {
+            if let Err(error) = result.and_then(|()| tunnel.run(get_delay, None, refuse_stream)) {
                 tracing::debug!(%address, %error, "the connection to a relay failed");
                 thread::sleep(FAILURE_DELAY);
                 tunnel.close();

@@ -15,6 +15,8 @@ const REPLY_DELAY: Duration = Duration::from_micros(150);
 const MEMBER_TIMEOUT: Duration = Duration::from_millis(10);
 /// A client probes each session every 20 s.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A member closes a stream that does not authenticate, so this ends a connection that is no signer's.
+const EMPTY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Connects a client's streams to the members of `relay`, and to no other address, until the client leaves.
 pub fn serve_relay_connection(connection: TcpStream, relay: &Relay) -> io::Result<()> {
@@ -25,7 +27,7 @@ pub fn serve_relay_connection(connection: TcpStream, relay: &Relay) -> io::Resul
         // A socket without a peer ends the stream as a closed member connection would.
         socket.map_or_else(|| Ok(Socket::pair(Domain::UNIX, Type::STREAM, None)?.0), Ok)
     };
-    Tunnel::new(connection.into())?.run(|| REPLY_DELAY, open_stream)
+    Tunnel::new(connection.into())?.run(|| REPLY_DELAY, Some(EMPTY_TIMEOUT), open_stream)
 }
 
 fn connect_member(address: SocketAddr) -> io::Result<Socket> {

@@ -154,3 +154,18 @@ fn random_input_ends_only_its_own_connection() {
     drop(client);
     assert_eq!(read_to_end(member), b"intact");
 }
+
+#[test]
+fn a_connection_without_a_stream_is_closed_although_it_sends_and_an_idle_stream_stays() {
+    let relay = TestRelay::start();
+    let (mut client, mut member) = relay.open_stream();
+    let mut connection = TcpStream::connect(relay.address).unwrap();
+    // Zeros are chunks that close stream 0.
+    let is_closed = (0..1200).any(|_| {
+        thread::sleep(Duration::from_millis(100));
+        connection.write_all(&[0]).is_err()
+    });
+    assert!(is_closed);
+    member.write_all(&[9]).unwrap();
+    client.read_exact(&mut [0]).unwrap();
+}

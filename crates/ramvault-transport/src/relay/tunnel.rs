@@ -80,10 +80,12 @@ impl Tunnel {
     }
 
     /// Copies until the connection ends. Output waits `get_delay` for more, so that it shares a packet.
+    /// The connection ends if it has no stream after `empty_timeout` without output.
     /// `open_stream` connects a stream that the other end opens to a port.
     pub fn run(
         &self,
         get_delay: impl Fn() -> Duration,
+        empty_timeout: Option<Duration>,
         open_stream: impl Fn(u16) -> io::Result<Socket> + Send,
     ) -> io::Result<()> {
         thread::scope(|scope| {
@@ -93,14 +95,18 @@ impl Tunnel {
                 let _ = self.connection.shutdown(Shutdown::Read);
                 result
             });
-            let result = receiver.map(|receiver| (self.send_chunks(get_delay), receiver));
+            let result = receiver.map(|receiver| (self.send_chunks(get_delay, empty_timeout), receiver));
             self.close();
             let (result, receiver) = result?;
             result.and(receiver.join().expect("receive_chunks does not panic"))
         })
     }
 
-    fn send_chunks(&self, get_delay: impl Fn() -> Duration) -> io::Result<()> {
+    fn send_chunks(
+        &self,
+        get_delay: impl Fn() -> Duration,
+        empty_timeout: Option<Duration>,
+    ) -> io::Result<()> {
         let token = epoll::EventData::new_u64(CONNECTION_TOKEN);
         epoll::add(&self.epoll, &self.connection, token, epoll::EventFlags::RDHUP)?;
         let mut events = Vec::with_capacity(MAX_CHUNKS_PER_WRITE);
@@ -110,10 +116,15 @@ impl Tunnel {
             retry_on_intr(|| epoll::wait(&self.epoll, spare_capacity(events), timeout))
         };
         let no_timeout = Timespec::default();
+        let empty_timeout = empty_timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
         loop {
             // A chunk's worth fills a packet, so more is probably waiting.
             if output.len() < MAX_CHUNK_BYTES {
-                wait_for_events(&mut events, None)?;
+                if wait_for_events(&mut events, empty_timeout.as_ref())? == 0
+                    && self.lock_streams().as_ref().is_none_or(HashMap::is_empty)
+                {
+                    return Err(io::Error::new(io::ErrorKind::TimedOut, "the connection has no stream"));
+                }
                 thread::sleep(get_delay());
             }
             wait_for_events(&mut events, Some(&no_timeout))?;

@@ -1,0 +1,10 @@
+//! The host's supervision of its enclaves, while the host itself or its machine has faults.
+
+#[path = "../support/mod.rs"]
+mod support;
+
+mod adoption;
+mod control_socket;
+mod fixture;
+mod listeners;
+mod restarts;
