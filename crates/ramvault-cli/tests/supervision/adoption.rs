@@ -8,7 +8,6 @@ use rustix::process::{Pid, kill_process_group};
 
 use crate::fixture::{Daemon, is_running};
 use crate::support::deployment::TestDeployment;
-use crate::support::privileges::skip_test;
 use crate::support::{Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 
 #[test]
@@ -126,13 +125,15 @@ fn down_erases_the_enclaves_of_a_killed_host_even_if_they_are_paused() {
 }
 
 #[test]
-fn the_oom_killer_picks_the_host_last_and_its_enclaves_as_usual() {
-    let can_lower_score = std::process::Command::new("choom").args(["-n", "-999", "true"]).output();
-    if !can_lower_score.unwrap().status.success() {
-        return skip_test("lowering oom_score_adj needs CAP_SYS_RESOURCE");
-    }
+fn the_oom_killer_prefers_an_enclave_to_its_host() {
+    let output = std::process::Command::new("choom").args(["-n", "-999", "true"]).output().unwrap();
+    let read_score = |pid| -> i32 {
+        fs::read_to_string(format!("/proc/{pid}/oom_score_adj")).unwrap().trim().parse().unwrap()
+    };
     let cluster = TestCluster::start(1, 64);
-    let read_score = |pid| fs::read_to_string(format!("/proc/{pid}/oom_score_adj")).unwrap();
-    assert_eq!(read_score(cluster.get_host_pid()), "-999\n");
-    assert!(cluster.list_member_pids().into_iter().all(|pid| read_score(pid) == "0\n"));
+    let host_score = read_score(cluster.get_host_pid());
+    // Lowering it needs `CAP_SYS_RESOURCE`.
+    assert_eq!(host_score, if output.status.success() { -999 } else { read_score(std::process::id()) });
+    let expected = (host_score + 1).clamp(0, 1000);
+    assert!(cluster.list_member_pids().into_iter().all(|pid| read_score(pid) == expected));
 }

@@ -29,7 +29,8 @@ pub(super) struct Launcher {
     pub build_store: Mutex<BuildStore>,
     /// Absent if enclaves exit with this process.
     pub socket_names: Option<SocketNames>,
-    is_oom_score_lowered: bool,
+    /// The `oom_score_adj` of an enclave that outlives this process.
+    oom_score: Option<String>,
     requires_memory_lock: bool,
     /// Children from before an `execve`. Nothing else reaps those that were not adopted.
     inherited_children: Mutex<Vec<Pid>>,
@@ -59,7 +60,7 @@ impl Launcher {
             refill_pacing: Default::default(),
             build_store: Mutex::new(BuildStore::new(directory.clone())),
             socket_names: is_independent.then(|| SocketNames::new(directory, host_name)).transpose()?,
-            is_oom_score_lowered: is_independent && lower_oom_score()?,
+            oom_score: is_independent.then(lower_oom_score).transpose()?,
             requires_memory_lock,
             inherited_children: Mutex::new(if is_independent { list_children() } else { Vec::new() }),
             cpu_times: Mutex::default(),
@@ -86,12 +87,11 @@ impl Launcher {
         let (socket, enclave_socket) = UnixStream::pair().with_context(context)?;
         let mut command = Command::new(&path);
         command.stdin(OwnedFd::from(enclave_socket)).stdout(Stdio::null()).stderr(Stdio::piped());
-        if self.socket_names.is_some() {
-            let is_oom_score_lowered = self.is_oom_score_lowered;
+        if let Some(oom_score) = self.oom_score.clone() {
             // Its own session keeps signals for the host's terminal or process group from the enclave.
             let detach_process = move || {
                 rustix::process::setsid()?;
-                if is_oom_score_lowered { write_oom_score(b"0") } else { Ok(()) }
+                write_oom_score(oom_score.as_bytes())
             };
             // SAFETY: The closure only makes system calls, which are async-signal-safe.
             unsafe { command.pre_exec(detach_process) };

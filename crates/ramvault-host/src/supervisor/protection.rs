@@ -12,13 +12,19 @@ const OOM_SCORE_PATH: &std::ffi::CStr = c"/proc/self/oom_score_adj";
 /// The lowest value that leaves a process eligible, so that a host that leaks memory is still killed.
 const HOST_OOM_SCORE: &[u8] = b"-999";
 
-/// Makes this process the OOM killer's last choice. Returns whether its children must undo that.
-pub(super) fn lower_oom_score() -> Result<bool> {
+/// Makes this process the OOM killer's last choice, if it may. Returns the `oom_score_adj` for its enclaves,
+/// which is never negative, and above its own.
+pub(super) fn lower_oom_score() -> Result<String> {
     if let Err(error) = write_oom_score(HOST_OOM_SCORE) {
         tracing::info!(%error, "oom_score_adj is unchanged; lowering it needs CAP_SYS_RESOURCE");
     }
     let score = fs::read_to_string(OOM_SCORE_PATH.to_str()?).context("cannot read oom_score_adj")?;
-    Ok(score.starts_with('-'))
+    Ok(compute_enclave_oom_score(score.trim().parse()?).to_string())
+}
+
+/// One point is 0.1% of the machine's memory. More would offer shards before another program's larger heap.
+fn compute_enclave_oom_score(host_score: i32) -> i32 {
+    (host_score + 1).clamp(0, 1000)
 }
 
 /// It does not allocate, so a child may call it between `fork` and `exec`.
@@ -45,4 +51,14 @@ pub(super) fn check_memory_lock() -> Result<()> {
          run `swapoff -a`, or set LimitMEMLOCK=infinity (ulimit -l unlimited)"
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_enclave_does_not_inherit_the_protection_of_its_host() {
+        assert_eq!([-999, 0, 1000].map(compute_enclave_oom_score), [0, 1, 1000]);
+    }
 }
