@@ -36,7 +36,7 @@ impl TestCluster {
 
     #[track_caller]
     pub fn assert_marker(&self) {
-        assert!(assert_success(self.read_sector(7)).starts_with(MARKER));
+        assert!(assert_success(self.run(&["read", "7", "--force"])).starts_with(MARKER));
     }
 
     pub fn get_host_path(&self) -> PathBuf {
@@ -69,11 +69,12 @@ impl TestCluster {
 
     /// Kills one more member of array 0 than it can lose, each once the previous one was replaced.
     pub fn assert_restarts(&self) {
+        // `wait_until_healthy` would fail at once on the crash loop of a fault that has just ended.
+        wait_until("all members vote", || self.get_status().is_healthy());
         for slot in 0..4 {
-            self.wait_until_healthy();
             self.kill_member(0, slot);
+            self.wait_until_healthy();
         }
-        self.wait_until_healthy();
         self.assert_marker();
     }
 }

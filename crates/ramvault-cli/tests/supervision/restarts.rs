@@ -8,7 +8,6 @@ use std::path::Path;
 use std::process::Command;
 
 use ramvault_harness::fleet::{mount_tmpfs, run_program};
-use ramvault_host::LOCAL_HOST_NAME;
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
@@ -128,12 +127,13 @@ fn a_descriptor_limit_delays_a_restart_only_while_it_lasts() {
     });
 }
 
-/// Returns `ramvault host` for `directory`, which it gives to a user without privileges.
-fn create_unprivileged_host_command(directory: &Path, name: &str) -> Command {
+/// Returns `ramvault SUBCOMMAND` for `directory`, which it gives to a user without privileges.
+fn create_unprivileged_command(subcommand: &str, directory: &Path) -> Command {
     fs::copy(RAMVAULT, "/run/ramvault").unwrap();
+    fs::copy(ENCLAVE, "/run/ramvault-enclave").unwrap();
     run_program(Command::new("chown").args(["-R", &UNUSED_UID.to_string()]).arg(directory)).unwrap();
     let mut command = Command::new("/run/ramvault");
-    command.args(["host", "--name", name, "--dir"]).arg(directory).uid(UNUSED_UID).gid(UNUSED_UID);
+    command.args([subcommand, "--dir"]).arg(directory).uid(UNUSED_UID).gid(UNUSED_UID);
     command
 }
 
@@ -141,18 +141,14 @@ fn create_unprivileged_host_command(directory: &Path, name: &str) -> Command {
 fn a_task_limit_delays_a_restart_only_while_it_lasts() {
     run_in_namespaces(|| {
         let directory = tempfile::tempdir_in("/run").unwrap();
-        drop(ramvault_host::prepare_local_directory(&ramvault_host::ClusterDirectory::new(directory.path())));
-        let daemon =
-            Daemon(create_unprivileged_host_command(directory.path(), LOCAL_HOST_NAME).spawn().unwrap());
-        wait_until("the volume is created", || {
-            let arguments = ["--arrays", "1", "--sectors", "64"];
-            create_command("create", directory.path()).args(arguments).output().unwrap().status.success()
-        });
+        let mut command = create_unprivileged_command("up", directory.path());
+        assert_success(command.args(["--arrays", "1", "--sectors", "64"]).output().unwrap());
         let cluster = TestCluster::adopt(directory);
         cluster.write_marker();
+        let pid = cluster.get_host_pid().to_string();
         assert_restart_after_limit(&cluster, |is_limited| {
             let mut command = Command::new("prlimit");
-            command.args(["--pid", &daemon.0.id().to_string()]).uid(UNUSED_UID).gid(UNUSED_UID);
+            command.args(["--pid", &pid]).uid(UNUSED_UID).gid(UNUSED_UID);
             run_program(command.arg(if is_limited { "--nproc=1:" } else { "--nproc=1000:" })).unwrap();
         });
     });
@@ -164,7 +160,8 @@ fn a_deployment_refuses_unlocked_memory_while_swap_is_on() {
         let mut deployment = TestDeployment::start(&["a"], "");
         deployment.hosts[0].kill();
         fs::remove_dir_all(deployment.hosts[0].directory().get_host_path("h0")).unwrap();
-        let mut command = create_unprivileged_host_command(deployment.hosts[0].directory().path(), "h0");
+        let mut command = create_unprivileged_command("host", deployment.hosts[0].directory().path());
+        command.args(["--name", "h0"]);
         let limit = Some(64 << 10);
         rustix::process::setrlimit(Resource::Memlock, Rlimit { current: limit, maximum: limit }).unwrap();
         let header = "Filename Type Size Used Priority\n";

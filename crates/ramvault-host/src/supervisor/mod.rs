@@ -159,7 +159,7 @@ impl Supervisor {
         let mut table = self.shared.table.lock();
         loop {
             ensure!(table.drain_margins.is_none(), "the host is drained");
-            let slot = self.get_slot(&mut table, id)?;
+            let slot = table.slots.get(&id).with_context(|| format!("the founder of {id} was stopped"))?;
             if let Some(enclave) =
                 slot.enclaves.iter().find(|enclave| slot.get_leave_cause(enclave).is_none())
             {
@@ -168,7 +168,7 @@ impl Supervisor {
                 let (boot_key, evidence) = enclave.wait_for_attestation(deadline)?;
                 return Ok(Founder { slot: id, address, boot_key, evidence });
             }
-            if let Some(cause) = slot.get_crash_loop_cause() {
+            if let Some(cause) = table.get_crash_loop_cause(slot) {
                 bail!("the enclave of {id} does not start: {cause}");
             }
             let is_late = self.shared.table_changed.wait_until(&mut table, deadline).timed_out();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::process::ExitStatus;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ramvault_channel::Measurement;
 use ramvault_enclave::control::EnclaveStatus;
@@ -15,6 +15,15 @@ use super::restart_limiter::RestartLimiter;
 use super::slot::{Intent, SlotState};
 use crate::{MemberReport, SlotId, SlotStatus};
 
+/// A build that is unusable for less time may be on its way from another host, and is no crash loop.
+const BUILD_RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Why a build cannot start.
+pub(super) struct BuildError {
+    cause: String,
+    first_seen_at: Instant,
+}
+
 #[derive(Default)]
 pub(super) struct SlotTable {
     pub slots: BTreeMap<SlotId, SlotState>,
@@ -23,7 +32,7 @@ pub(super) struct SlotTable {
     /// By array, while the host drains.
     pub drain_margins: Option<BTreeMap<usize, u8>>,
     /// Whether each build that a slot needs could start when it was last checked, or else why not.
-    pub build_checks: HashMap<Measurement, Result<(), String>>,
+    pub build_checks: HashMap<Measurement, Result<(), BuildError>>,
     restart_limiter: RestartLimiter,
 }
 
@@ -42,6 +51,27 @@ impl SlotTable {
         self.update_slot(&self.slots[&id]);
     }
 
+    pub fn set_build_checks(&mut self, checks: Vec<(Measurement, anyhow::Result<()>)>) {
+        let convert_check = |(measurement, check): (Measurement, anyhow::Result<()>)| {
+            let previous = self.build_checks.get(&measurement).and_then(|check| check.as_ref().err());
+            let first_seen_at = previous.map_or_else(Instant::now, |error| error.first_seen_at);
+            (measurement, check.map_err(|error| BuildError { cause: format!("{error:#}"), first_seen_at }))
+        };
+        self.build_checks = checks.into_iter().map(convert_check).collect();
+    }
+
+    fn get_build_error(&self, slot: &SlotState) -> Option<&BuildError> {
+        self.build_checks.get(&slot.get_target()?.certificate.measurement)?.as_ref().err()
+    }
+
+    /// Returns why `slot` has no working enclave, once that is unlikely to pass by itself.
+    pub fn get_crash_loop_cause<'a>(&'a self, slot: &'a SlotState) -> Option<&'a str> {
+        match self.get_build_error(slot).filter(|_| slot.enclaves.is_empty()) {
+            Some(error) => (error.first_seen_at.elapsed() >= BUILD_RECOVERY_TIMEOUT).then_some(&error.cause),
+            None => slot.get_crash_loop_cause(),
+        }
+    }
+
     /// Forgets the layout. A drain continues.
     pub fn clear_slots(&mut self) {
         *self = Self { drain_margins: self.drain_margins.take(), ..Self::default() };
@@ -57,7 +87,7 @@ impl SlotTable {
         let obstacle = slot.get_target().and_then(|target| {
             match self.build_checks.get(&target.certificate.measurement) {
                 Some(Ok(())) => None,
-                Some(Err(error)) => Some(format!("its successor cannot start: {error}")),
+                Some(Err(error)) => Some(format!("its successor cannot start: {}", error.cause)),
                 None => Some("its successor's build is not verified yet".to_owned()),
             }
         });
@@ -97,10 +127,12 @@ impl SlotTable {
         companions.map(|(other, _)| Slot(other.slot)).collect()
     }
 
-    /// Returns the slots that need a blank enclave, some of them only after a backoff.
+    /// Returns the slots that need a blank enclave and have its build, some of them only after a backoff.
     pub fn iter_empty_slots(&self) -> impl Iterator<Item = &SlotState> {
         let slots = self.slots.values().filter(|_| self.drain_margins.is_none());
-        slots.filter(|slot| slot.enclaves.is_empty() && slot.get_target().is_some())
+        slots.filter(|slot| {
+            slot.enclaves.is_empty() && slot.get_target().is_some() && self.get_build_error(slot).is_none()
+        })
     }
 
     /// Returns whether the host had asked for the exit, or `None` if `enclave` had no slot.
@@ -147,7 +179,7 @@ impl SlotTable {
             pid: enclave.map(|enclave| enclave.pid()),
             release: label.release,
             restart_count: slot.start_count.saturating_sub(1),
-            crash_loop_cause: slot.get_crash_loop_cause().map(str::to_owned),
+            crash_loop_cause: self.get_crash_loop_cause(slot).map(str::to_owned),
             resident_bytes: 0,
             is_legacy,
             pending_leave,

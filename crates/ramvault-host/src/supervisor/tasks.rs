@@ -99,14 +99,10 @@ impl Shared {
         let measurements: HashSet<_> = targets.map(|target| target.certificate.measurement).collect();
         drop(table);
         self.launcher.build_store.lock().retain_builds(&measurements);
-        let check_build = |measurement| {
-            (
-                measurement,
-                self.launcher.prepare_start(measurement).map(drop).map_err(|error| format!("{error:#}")),
-            )
-        };
-        let build_checks = measurements.into_iter().map(check_build).collect();
-        self.table.lock().build_checks = build_checks;
+        let check_build = |measurement| (measurement, self.launcher.prepare_start(measurement).map(drop));
+        let checks = measurements.into_iter().map(check_build).collect();
+        self.table.lock().set_build_checks(checks);
+        self.table_changed.notify_all();
     }
 
     /// Starts a blank enclave if the slot still needs one.
