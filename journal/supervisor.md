@@ -4,6 +4,8 @@
 
 A killed enclave must return at once at the same address, `status` must answer in 2 s with any processes paused, and an idle cluster must use almost no CPU.
 
+[Adoption](adoption.md) later replaced the threads per enclave and the start locks of this entry.
+
 ## Decisions
 
 The alternatives were rejected on paper, not measured.
