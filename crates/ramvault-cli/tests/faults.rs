@@ -49,7 +49,7 @@ fn reads_refuse_with_the_cause_after_four_simultaneous_losses() {
     assert_refusal(cluster.read_sector(3), "9 of");
     assert_refusal(cluster.write_sector(3, b"other"), "unavailable");
     let status = cluster.get_status();
-    assert_eq!((status.get_state(), status.arrays[0].loss_tolerance), (ArrayState::Unavailable, -1));
+    assert_eq!((status.get_state(), status.arrays[0].loss_tolerance), (ArrayState::Lost, -1));
 }
 
 #[test]

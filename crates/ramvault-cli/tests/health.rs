@@ -135,6 +135,7 @@ fn unreachable_advertised_address() {
     run_in_namespaces(|| {
         let fleet = create_fleet(&DOMAINS);
         let machine = &fleet.machines[0];
+        fleet.start_daemons().unwrap();
         // The machine gets a private address, to which its kernel translates the public one.
         run_ip("-n h0 addr add 172.30.0.2/32 dev lo").unwrap();
         let translation = format!(
@@ -143,7 +144,6 @@ fn unreachable_advertised_address() {
             machine.address
         );
         run_program(machine.create_command("nft").arg(translation)).unwrap();
-        fleet.start_daemons().unwrap();
         let restart_with_address = |replacement: &str| {
             machine.kill_daemon().unwrap();
             let text = std::fs::read_to_string(fleet.operator_directory.join("hosts.toml")).unwrap();
@@ -191,6 +191,9 @@ fn move_refuses_a_target_that_is_cut_off_in_either_direction() {
             fleet.machines[5].remove_input_rules().unwrap();
         }
         assert_eq!(list_pids(wait_for_status(&cluster, ClusterStatus::is_healthy)), pids);
+        fleet.machines[0]
+            .add_input_rule("tcp dport 27401-27500 tcp flags & (syn | ack) == syn drop")
+            .unwrap();
         assert_success(move_slots());
     });
 }

@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use array::Observations;
-pub(crate) use collection::{STATUS_TIMEOUT, StatusSources};
+pub(crate) use collection::{OwnHost, STATUS_TIMEOUT, StatusSources};
 pub use lifecycle::{LifecycleState, LifecycleStatus};
 use ramvault_enclave::control::{EnclaveStatus, MemoryLock, PeerAnswer};
 use ramvault_protocol::{Epoch, Release, Role, Slot, VolumeId};

@@ -108,7 +108,7 @@ impl Cluster {
         let (layout, creation_id) = hosts.run_with_claim(|creation_id| {
             let mut slot_counts = BTreeMap::new();
             placement.iter().flatten().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
-            hosts.check_reachability(&slot_counts, None)?;
+            hosts.check_reachability(&slot_counts, &Default::default())?;
             directory.store_executable(build.executable())?;
             progress("uploading the build", 0, 1);
             hosts.distribute_build(build.certificate().measurement, |_| true)?;

@@ -6,27 +6,27 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 
 use super::HostSet;
+use crate::HostConfig;
 use crate::control::{HostClient, HostReport, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts};
 use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure};
 use crate::status::STATUS_TIMEOUT;
-use crate::{HostConfig, Layout};
 
 /// What each host must reach, by the name of the host that listens.
 type Targets = BTreeMap<String, Vec<Probe>>;
 
 impl HostSet {
-    /// Fails unless the hosts of `new_slot_counts` and those of `layout` reach the ports that the former will
+    /// Fails unless the hosts of `new_slot_counts` and those of `peer_names` reach the ports that the former will
     /// give their new slots, and the former reach the running members of the latter.
     ///
     /// A host that does not answer takes no part, and neither does one of release 0.1.0, which cannot probe.
     pub(super) fn check_reachability(
         &self,
         new_slot_counts: &BTreeMap<String, usize>,
-        layout: Option<&Layout>,
+        peer_names: &BTreeSet<&str>,
     ) -> Result<()> {
-        let has_slots =
-            |host: &HostConfig| layout.is_some_and(|layout| !layout.get_host_slots(&host.name).is_empty());
-        let clients = self.create_clients(|host| new_slot_counts.contains_key(&host.name) || has_slots(host));
+        let clients = self.create_clients(|host| {
+            new_slot_counts.contains_key(&host.name) || peer_names.contains(host.name.as_str())
+        });
         if clients.len() < 2 {
             return Ok(());
         }

@@ -42,7 +42,9 @@ impl Cluster {
         }
         let mut slot_counts = BTreeMap::new();
         targets.values().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
-        self.hosts.check_reachability(&slot_counts, Some(&layout))?;
+        // A faulty firewall on the source is a reason to move, not an obstacle.
+        let peer_names = layout.iter_members().map(|(_, member)| member.host.as_str());
+        self.hosts.check_reachability(&slot_counts, &peer_names.filter(|name| *name != source).collect())?;
         let measurements: HashSet<_> =
             targets.keys().map(|&id| layout.get_member(id).certificate.measurement).collect();
         for measurement in measurements {

@@ -26,7 +26,9 @@ const ARRAY_METRICS: [ArrayMetric; 3] = [
 const MEMBER_METRICS: [MemberMetric; 14] = [
     ("member_up", Gauge, "1 if the enclave answered its host", |slot| slot.has_answered().into()),
     ("member_voter", Gauge, "1 if it is a voter that its peers reach, without damaged sectors", |slot| {
-        slot.is_healthy().into()
+        // Each side of a partition sees only itself, so the smaller one must count itself as down.
+        (slot.is_healthy() && slot.report.disconnected_slots.len() * 2 < slot.report.join_segments.len())
+            .into()
     }),
     ("member_isolated", Gauge, "1 if it is a voter that its peers cannot reach", |slot| {
         (!slot.disconnected_hosts.is_empty()).into()

@@ -24,6 +24,7 @@ use crate::control::{
 };
 use crate::files::remove_path;
 use crate::probe::{CHECK_TIMEOUT, run_probes};
+use crate::status::OwnHost;
 use crate::system::set_nice_offset;
 use crate::{ClusterDirectory, Deployment, HostConfig, Layout, Supervisor};
 

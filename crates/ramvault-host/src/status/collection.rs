@@ -11,7 +11,7 @@ use ramvault_enclave::control::PeerAnswer;
 
 use super::{ArrayState, ArrayStatus, ClusterStatus, MemberState};
 use crate::control::{HostClient, HostReport, Request, query_hosts};
-use crate::{HostConfig, Layout};
+use crate::{HostConfig, Layout, SlotId};
 
 /// Above the host's own timeout for a silent enclave, and below the 2 s that `status` promises.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(1700);
@@ -20,11 +20,18 @@ const SURVEY_DELAY: Duration = Duration::from_millis(400);
 /// Lets the refill replies arrive that were on their way when the last needed voter failed.
 const LOSS_CONFIRMATION_DELAY: Duration = Duration::from_millis(300);
 
+/// The host that collects a status. It needs no connection to itself.
+pub(crate) trait OwnHost: Sync {
+    fn get_config(&self) -> &HostConfig;
+    fn create_report(&self, known_generation: u64) -> HostReport;
+    /// Has this host's members ask those in `slots` for their role. Returns each answer with its array.
+    fn survey_members(&self, slots: &[SlotId]) -> Vec<(usize, PeerAnswer)>;
+}
+
 /// The sources of one [`ClusterStatus`].
 pub(crate) struct StatusSources<'a> {
     pub clients: Vec<HostClient>,
-    /// The host that is asking, if any, and how it reports without a connection.
-    pub own_host: Option<(&'a HostConfig, &'a (dyn Fn() -> HostReport + Sync))>,
+    pub own_host: Option<&'a dyn OwnHost>,
     pub layout: Arc<Layout>,
 }
 
@@ -55,8 +62,9 @@ impl StatusSources<'_> {
         };
         let (reports, peer_answers) = thread::scope(|scope| {
             let survey = thread::Builder::new().spawn_scoped(scope, || self.survey_silent_hosts(receiver));
-            let own_report = self.own_host.map(|(host, create_report)| {
-                (host, thread::Builder::new().spawn_scoped(scope, create_report))
+            let own_report = self.own_host.map(|host| {
+                let create_report = move || host.create_report(known_generation);
+                (host.get_config(), thread::Builder::new().spawn_scoped(scope, create_report))
             });
             let results = query_hosts(self.clients.clone(), STATUS_TIMEOUT, request_report);
             let mut reports: Vec<(&HostConfig, Result<HostReport>)> =
@@ -74,18 +82,20 @@ impl StatusSources<'_> {
         let deadline = Instant::now() + SURVEY_DELAY;
         let receive_name =
             || answered_hosts.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
-        let own_name = self.own_host.map(|(host, _)| host.name.clone());
+        let own_name = self.own_host.map(|host| host.get_config().name.clone());
         let answered: BTreeSet<_> = std::iter::from_fn(receive_name).chain(own_name).collect();
         let silent = self.layout.iter_members().filter(|(_, member)| !answered.contains(&member.host));
         let slots: Vec<_> = silent.map(|(id, _)| id).collect();
         if slots.is_empty() {
             return Vec::new();
         }
+        let mut answers = self.own_host.map(|host| host.survey_members(&slots)).unwrap_or_default();
         let clients = self.clients.iter().filter(|client| answered.contains(&client.host.name)).cloned();
         let results = query_hosts(clients.collect(), STATUS_TIMEOUT - SURVEY_DELAY, move |client| {
             client.send_request::<Vec<(usize, PeerAnswer)>>(Request::SurveyMembers { slots: slots.clone() })
         });
-        results.into_iter().flatten().flatten().collect()
+        answers.extend(results.into_iter().flatten().flatten());
+        answers
     }
 }
 

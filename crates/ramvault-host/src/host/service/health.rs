@@ -14,9 +14,9 @@ use ramvault_protocol::{Role, Slot, SlotSet};
 use super::Service;
 use crate::control::HostReport;
 use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure, ProbePorts, run_probes};
-use crate::status::StatusSources;
+use crate::status::{OwnHost, StatusSources};
 use crate::system::get_available_memory;
-use crate::{ArrayState, ClusterStatus, Enclave, Layout, SlotId};
+use crate::{ArrayState, ClusterStatus, Enclave, HostConfig, Layout, SlotId};
 
 /// Below the time that a report waits for a silent enclave.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
@@ -40,8 +40,12 @@ pub(super) struct Health {
     lost_arrays: Mutex<BTreeSet<usize>>,
 }
 
-impl Service {
-    pub(super) fn create_report(&self, known_generation: u64) -> HostReport {
+impl OwnHost for Service {
+    fn get_config(&self) -> &HostConfig {
+        &self.config
+    }
+
+    fn create_report(&self, known_generation: u64) -> HostReport {
         let layout = self.get_layout();
         // Each half can take most of the command's timeout.
         let (slots, unreachable_addresses) = thread::scope(|scope| {
@@ -64,32 +68,7 @@ impl Service {
         }
     }
 
-    /// Returns the addresses of this host's peers to which it cannot open a connection. A session is no
-    /// proof of that: a member behind a one-way firewall still dials out, but no signer reaches it.
-    fn find_unreachable_addresses(&self, layout: &Layout) -> Vec<SocketAddr> {
-        let peers = layout.iter_peers(&self.config.name);
-        let addresses: Vec<_> = peers.map(|member| member.address).take(MAX_PROBE_COUNT).collect();
-        let mut cache = self.health.probes.lock();
-        cache.retain(|_, (time, _)| time.elapsed() < PROBE_LIFETIME);
-        let (cached, expired): (Vec<_>, Vec<_>) =
-            addresses.into_iter().partition(|address| cache.contains_key(address));
-        let mut unreachable: Vec<_> = cached.into_iter().filter(|address| !cache[address].1).collect();
-        let probes: Vec<_> = expired.into_iter().map(|address| Probe { address, greeting: None }).collect();
-        let results = run_probes(&probes, PROBE_TIMEOUT).inspect_err(|error| {
-            tracing::warn!(error = format!("{error:#}"), "cannot probe other hosts' members")
-        });
-        for (Probe { address, .. }, result) in probes.into_iter().zip(results.unwrap_or_default()) {
-            unreachable.extend(result.is_err().then_some(address));
-            // A refusal is cheap to repeat, and usually ends within milliseconds, when the enclave has restarted.
-            if !matches!(result, Err(ProbeFailure::Refused(_))) {
-                cache.insert(address, (Instant::now(), result.is_ok()));
-            }
-        }
-        unreachable
-    }
-
-    /// Has this host's members ask those in `slots` for their role. Returns each answer with its array.
-    pub(super) fn survey_members(&self, slots: &[SlotId]) -> Vec<(usize, PeerAnswer)> {
+    fn survey_members(&self, slots: &[SlotId]) -> Vec<(usize, PeerAnswer)> {
         let Some(layout) = self.get_layout() else { return Vec::new() };
         let deadline = Instant::now() + SURVEY_TIMEOUT;
         let get_view = |enclave: &Enclave| {
@@ -115,6 +94,32 @@ impl Service {
             });
         }
         answers.into_iter().map(|((array, _), answer)| (array, answer)).collect()
+    }
+}
+
+impl Service {
+    /// Returns the addresses of this host's peers to which it cannot open a connection. A session is no
+    /// proof of that: a member behind a one-way firewall still dials out, but no signer reaches it.
+    fn find_unreachable_addresses(&self, layout: &Layout) -> Vec<SocketAddr> {
+        let peers = layout.iter_peers(&self.config.name);
+        let addresses: Vec<_> = peers.map(|member| member.address).take(MAX_PROBE_COUNT).collect();
+        let mut cache = self.health.probes.lock();
+        cache.retain(|_, (time, _)| time.elapsed() < PROBE_LIFETIME);
+        let (cached, expired): (Vec<_>, Vec<_>) =
+            addresses.into_iter().partition(|address| cache.contains_key(address));
+        let mut unreachable: Vec<_> = cached.into_iter().filter(|address| !cache[address].1).collect();
+        let probes: Vec<_> = expired.into_iter().map(|address| Probe { address, greeting: None }).collect();
+        let results = run_probes(&probes, PROBE_TIMEOUT).inspect_err(|error| {
+            tracing::warn!(error = format!("{error:#}"), "cannot probe other hosts' members")
+        });
+        for (Probe { address, .. }, result) in probes.into_iter().zip(results.unwrap_or_default()) {
+            unreachable.extend(result.is_err().then_some(address));
+            // A refusal is cheap to repeat, and usually ends within milliseconds, when the enclave has restarted.
+            if !matches!(result, Err(ProbeFailure::Refused(_))) {
+                cache.insert(address, (Instant::now(), result.is_ok()));
+            }
+        }
+        unreachable
     }
 
     /// Closes the previous ports of `check_id`, and listens on the next `count` ports that enclaves would get.
@@ -146,7 +151,7 @@ impl Service {
         let peers = self.create_peer_clients().into_iter();
         let sources = StatusSources {
             clients: peers.filter(|client| peer_names.contains(&client.host.name)).collect(),
-            own_host: Some((&self.config, &|| self.create_report(u64::MAX))),
+            own_host: Some(self),
             layout: layout.clone(),
         };
         let status = sources.collect_status(|_| layout.clone());
