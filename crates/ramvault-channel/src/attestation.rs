@@ -178,3 +178,24 @@ impl EvidenceVerifier {
         is_valid
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::TestKeys;
+
+    #[test]
+    fn verifies_more_releases_than_it_caches() {
+        let (keys, boot_key) = (TestKeys::generate(), NodeKey([1; 32]));
+        let mut verifier = EvidenceVerifier::simulated(
+            keys.platform_key.get_public_key(),
+            keys.release_key.get_public_key(),
+            1,
+        );
+        for release in (1..=2 * MAX_CACHED_CERTIFICATES as Release).chain([1]) {
+            let identity = verifier.verify_evidence(boot_key, &keys.create_evidence(boot_key, release));
+            assert_eq!(identity, Ok(Identity { key: boot_key, release }));
+        }
+        assert_eq!(verifier.verified_certificates.len(), MAX_CACHED_CERTIFICATES);
+    }
+}

@@ -129,3 +129,16 @@ fn create_nonce(counter: u64) -> Nonce {
     nonce[4..].copy_from_slice(&counter.to_be_bytes());
     Nonce::assume_unique_for_key(nonce)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_frame_that_reaches_the_usage_limit_exhausts_the_key() {
+        let mut sealer = Sealer { sealed_bytes: MAX_BYTES_PER_KEY - 1, ..Sealer::new(&[1; 32]) };
+        assert!(!sealer.is_exhausted());
+        sealer.seal_frame(&mut SecretBytes::default(), |_| {});
+        assert!(sealer.is_exhausted());
+    }
+}

@@ -103,3 +103,16 @@ impl SlotDialer {
         self.hints.iter().find(|(known_key, _)| *known_key == key).map(|(_, address)| address)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keeps_only_the_newest_hints() {
+        let (mut dialer, address) = (SlotDialer::default(), "127.0.0.1:1".parse().unwrap());
+        let keys = Vec::from_iter((0..2 * MAX_HINTS as u8).map(|index| NodeKey([index; 32])));
+        assert!(keys.iter().all(|&key| dialer.record_hint(key, &address)));
+        assert!(keys.iter().filter(|&&key| dialer.find_hint(key).is_some()).eq(&keys[MAX_HINTS..]));
+    }
+}

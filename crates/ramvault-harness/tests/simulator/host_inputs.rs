@@ -3,8 +3,11 @@
 
 use std::time::Duration;
 
+use ramvault_codec::{KeyPurpose, derive_key};
 use ramvault_harness::simulator::MessageKind::Ack;
 use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, ReadValue};
+use ramvault_protocol::{Genesis, Identity, Member, MemberConfig, MemberSetup, NodeKey, Slot};
+use rand::{RngExt, SeedableRng};
 
 #[test]
 fn a_rolled_back_cell_in_one_table_does_not_hide_an_acknowledged_write() {
@@ -71,4 +74,27 @@ fn a_writer_serves_after_the_largest_clock_jump() {
         cluster.write(writer, 0, value);
         assert_eq!(cluster.read(writer, 0), ReadValue::Written(value));
     }
+}
+
+/// The host sees every timer, so their generator must not share a key with anything secret.
+#[test]
+fn timers_follow_only_the_key_that_is_labelled_for_jitter() {
+    let (seed, config) = ([7; 32], MemberConfig::default());
+    let founders = Vec::from_iter((0..5).map(|index| Identity { key: NodeKey([index; 32]), release: 1 }));
+    let (geometry, identity, scrub_period) =
+        (ClusterConfig::new(4, 1).geometry, founders[0], config.scrub_period);
+    let genesis = Genesis {
+        geometry,
+        sector_count: 1,
+        platform_key: [1; 32],
+        release_key: [2; 32],
+        credential_key: [3; 32],
+        min_release: 1,
+        founders,
+    };
+    let memory = Box::new(vec![0; Member::get_table_bytes(&genesis)]);
+    let setup = MemberSetup { genesis, identity, slot: Slot(0), memory, seed, config };
+    let scrub_time = Member::new(setup, Duration::ZERO).unwrap().poll_timeout();
+    let mut random = rand_chacha::ChaCha8Rng::from_seed(derive_key(&seed, KeyPurpose::MemberJitter));
+    assert_eq!(scrub_time, Some(scrub_period.mul_f64(random.random())));
 }

@@ -3,6 +3,7 @@
 
 mod host_inputs;
 mod latency;
+mod limits;
 mod rare_schedules;
 mod regressions;
 mod scrub;

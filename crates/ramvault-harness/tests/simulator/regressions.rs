@@ -232,3 +232,10 @@ fn a_seal_waits_for_a_slow_member_before_it_commits_an_undecodable_orphan() {
     assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
     assert!(!cluster.has_exceeded_limit(0));
 }
+
+/// A seed's run changes with the code, so `a_joiner_finds_members_that_all_joined_as_clones` keeps its schedule.
+#[test]
+fn seed_900037602_keeps_every_invariant() {
+    // A violation panics.
+    ramvault_harness::simulator::run_seed(900_037_602, Default::default());
+}

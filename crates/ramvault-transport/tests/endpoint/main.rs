@@ -1,5 +1,6 @@
 //! Endpoints on real sockets.
 
+mod limits;
 mod network;
 mod next_release;
 mod relay;

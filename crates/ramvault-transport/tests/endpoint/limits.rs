@@ -1,0 +1,55 @@
+//! Each test overflows one cap of an endpoint, and checks that it still serves.
+
+use ramvault_channel::LocalNode;
+use ramvault_protocol::message::Body;
+use ramvault_protocol::{Destination, Message, Segment, Slot, Transmit};
+
+use crate::network::{Network, SLOT_COUNT};
+
+#[test]
+fn drops_deferred_messages_beyond_the_limit() {
+    const MAX_DEFERRED_MESSAGES: u32 = 256;
+    let mut network = Network::start();
+    let client = network.connect_client();
+    let (now, destination) = (network.get_time(), Destination::Address(Slot(0)));
+    let endpoint = &mut network.get_node(client).endpoint;
+    for id in 0..MAX_DEFERRED_MESSAGES + 10 {
+        let message = Message { segment: Segment(id.into()), body: Body::GetRecord };
+        endpoint.defer_send(now, Transmit { destination, message });
+    }
+    assert_eq!(endpoint.get_counters().dropped_count, 10);
+    for mut job in Vec::from_iter(endpoint.take_send_jobs()) {
+        job.run();
+        endpoint.finish_send_job(now, job);
+    }
+    network.deliver_message(client, destination, 0, u32::MAX);
+    let ids = network.get_node(0).received.iter().map(|&(_, id)| id).filter(|&id| id != u32::MAX);
+    assert!(ids.eq(0..MAX_DEFERRED_MESSAGES));
+}
+
+#[test]
+fn closes_connections_beyond_the_limit_and_accepts_one_when_another_ends() {
+    const MAX_LINKS: usize = 256;
+    let mut network = Network::start();
+    // The other founders would each take as many descriptors.
+    (1..SLOT_COUNT).for_each(|index| network.kill_node(index));
+    let count_links = |network: &mut Network| network.get_node(0).endpoint.get_status().connection_count;
+    network.wait_until(|network| count_links(network) == 0);
+    let add_client = |network: &mut Network| {
+        let addresses = network.addresses[..1].to_vec();
+        network.add_node(LocalNode::client(&network.keys.credential_key), None, addresses)
+    };
+    let connect_client = |_| {
+        let client = add_client(&mut network);
+        network.wait_until(|network| network.count_connected(client) == 1);
+        client
+    };
+    let clients = Vec::from_iter((0..MAX_LINKS).map(connect_client));
+
+    let excess_client = add_client(&mut network);
+    network.advance_time(std::time::Duration::from_secs(1));
+    assert_eq!(network.count_connected(excess_client), 0);
+    network.deliver_message(clients[0], Destination::Address(Slot(0)), 0, 1);
+    network.kill_node(clients[0]);
+    network.deliver_message(excess_client, Destination::Address(Slot(0)), 0, 2);
+}
