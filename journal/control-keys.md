@@ -45,8 +45,10 @@ The price: after a race or an abandoned attempt, one dead host delays the rotati
 ## Layouts
 
 The first plan was to accept a layout signed by any key of the chain. That is wrong, since the retired key is the one that hosts hold. Signing the layout again after the rotation
-leaves a gap if the command dies between the two steps. So the new key set itself lists the digests of the current layout. If another command publishes a layout meanwhile,
-`rotate-key` adds a key set with the same keys that lists it, provided that a majority or the directory holds it.
+leaves a gap if the command dies between the two steps. So the new key set itself lists the digests of the current layout. Another command may decide a layout meanwhile.
+So after the commit, `rotate-key` collects the hosts' layouts and accepted proposals, and adds a key set with the same keys that lists those of the old key. Hosts vote for no such proposal
+afterwards. One host could plant a forgery there, so a layout counts only if its holders have more than 3 of array 0's slots. A decided one has 7, which leaves 4 with a domain down.
+With more down, it can be missed; the next `rotate-key` then endorses it.
 
 A signature carries the JSON that it covers, which doubles the layout's size. Signing a re-serialization was smaller, but any field that a later release adds with a default would
 invalidate the layouts of every running cluster.

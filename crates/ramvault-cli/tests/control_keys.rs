@@ -212,6 +212,44 @@ fn neither_a_host_nor_a_command_adopts_a_layout_that_a_host_made() {
 }
 
 #[test]
+fn a_rotation_keeps_a_layout_that_may_be_decided_but_not_one_of_a_single_host() {
+    for (holder_count, is_endorsed) in [(1, false), (3, true)] {
+        let (cluster, mut hosts) = TestDeployment::start(&["a", "b", "c", "d", "e", "f"], "")
+            .create_volume(&["--arrays", "1", "--sectors", "64"]);
+        let layout_path = cluster.directory().join("layout.json");
+        let first_layout = fs::read(&layout_path).unwrap();
+        hosts[5].kill();
+        assert_success(cluster.run(&["move", "--from", "h5", "--dead"]));
+        let proposal = read_json(&layout_path);
+
+        // This is the state of a command that was interrupted after these hosts had accepted its layout.
+        fs::write(&layout_path, &first_layout).unwrap();
+        hosts.iter_mut().for_each(TestHost::kill);
+        for (index, host) in hosts.iter().enumerate() {
+            let ballot = json!({"round": 1, "proposer_id": 1});
+            let accepted = (index < holder_count).then(|| json!({"ballot": ballot, "layout": proposal}));
+            let votes = json!({
+                "format_version": 1, "base_generation": 1, "promised": ballot, "accepted": accepted,
+                "is_recovering": false,
+            });
+            let path = host.directory().get_host_path(&host.name);
+            fs::write(path.join("state.json"), &first_layout).unwrap();
+            fs::write(path.join("votes.json"), votes.to_string()).unwrap();
+        }
+        hosts.iter_mut().for_each(TestHost::start);
+        assert_success(cluster.run(&["rotate-key"]));
+        // An endorsement is a key generation of its own.
+        assert_eq!(get_key_generation(&hosts[0]), 1 + u64::from(is_endorsed));
+
+        hosts[0].kill();
+        fs::write(hosts[0].directory().get_host_path("h0").join("state.json"), proposal.to_string()).unwrap();
+        hosts[0].start();
+        cluster.run(&["status"]);
+        assert_eq!(read_json(&layout_path)["generation"] == proposal["generation"], is_endorsed);
+    }
+}
+
+#[test]
 fn the_log_names_who_asked() {
     let (cluster, hosts) = start_cluster();
     let mut command = cluster.command("down");

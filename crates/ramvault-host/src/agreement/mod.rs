@@ -55,6 +55,10 @@ impl Acceptor {
         Self { is_recovering: true, ..Self::default() }
     }
 
+    pub fn get_accepted_layout(&self) -> Option<&Layout> {
+        self.accepted.as_ref().map(|proposal| &*proposal.layout)
+    }
+
     /// Forgets the votes on generations up to `generation`, which is decided.
     pub fn advance_generation(&mut self, generation: u64) {
         if generation > self.base_generation {

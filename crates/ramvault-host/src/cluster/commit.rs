@@ -41,7 +41,6 @@ impl Cluster {
         // Another command's generation makes a host drop the ports that it had reserved for this one.
         ensure!(layout.iter_members().all(|(_, member)| addresses.insert(member.address)), CONFLICT_MESSAGE);
         layout.generation += 1;
-        self.hosts.keyring.sign_layout(&mut layout)?;
         let layout = Arc::new(layout);
         let decided = self.decide_layout(base, Some(layout.clone()), status)?;
         ensure!(
@@ -75,11 +74,13 @@ impl Cluster {
     fn decide_layout(
         &self,
         base: &Arc<Layout>,
-        layout: Option<Arc<Layout>>,
+        mut layout: Option<Arc<Layout>>,
         status: &ClusterStatus,
     ) -> Result<Option<Arc<Layout>>> {
         let (start, mut ballot) = (Instant::now(), Ballot { round: 1, proposer_id: generate_random_id() });
         loop {
+            // Each ballot signs again, because the key may have been rotated since the last one.
+            layout.iter_mut().try_for_each(|layout| self.hosts.keyring.sign_layout(Arc::make_mut(layout)))?;
             let mut errors = Vec::new();
             let request_votes = |phase| self.request_votes(base, phase, status, &mut errors);
             match run_ballot(base, ballot, layout.clone(), request_votes) {

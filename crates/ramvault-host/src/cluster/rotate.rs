@@ -4,7 +4,8 @@
 //! hosts accept. Hosts accept only successors of their own key chain, so two rotations must never both commit
 //! one generation: each first claims the generation with a ballot (journal/control-keys.md).
 
-use std::collections::BTreeSet;
+mod endorsement;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Cluster, HostSet};
 use crate::control::{
-    Access, ChannelError, Claim, Digest, KeyChain, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey, Request,
+    Access, ChannelError, Claim, Digest, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey, Request,
     get_requester, query_hosts,
 };
 use crate::files::{remove_path, save_json, try_lock_file};
@@ -52,7 +53,10 @@ impl Cluster {
         let remaining_kinds: Vec<_> =
             kinds.iter().copied().filter(|kind| !replaced_keys.contains(kind)).collect();
         if !remaining_kinds.is_empty() {
-            let digests = hosts.get_layout_digests()?;
+            // An earlier rotation may have missed a layout while hosts were down.
+            let mut digests = hosts.find_unendorsed_digests()?;
+            digests.extend(hosts.get_layout_digests()?);
+            digests.truncate(MAX_ENDORSED_DIGEST_COUNT);
             replaced_keys.extend(hosts.complete_rotation(hosts.begin_rotation(&remaining_kinds, digests)?)?);
         }
         let host_errors = hosts.query_claims()?.1;
@@ -108,14 +112,6 @@ impl HostSet {
         self.keyring.get_chain().key_sets().contains(key_set)
     }
 
-    /// Returns the digests of the newest layout that is valid under the current keys.
-    fn get_layout_digests(&self) -> Result<Vec<Digest>> {
-        let mut layouts = self.query_layouts();
-        layouts.retain(|layout| self.keyring.verify_layout(layout).is_ok());
-        layouts.extend(super::load_layout(&self.directory)?);
-        collect_newest_digests(&layouts)
-    }
-
     pub(super) fn query_layouts(&self) -> Vec<Layout> {
         let layouts: Vec<Option<_>> = self.broadcast_request(|| Request::GetLayout { known_generation: 0 }).0;
         layouts.into_iter().flatten().collect()
@@ -148,15 +144,14 @@ impl HostSet {
     }
 
     /// Commits `pending` on the hosts and then in the key files. Returns the keys that it replaces.
-    fn complete_rotation(&self, pending: PendingRotation) -> Result<Vec<KeyKind>> {
+    fn complete_rotation(&self, mut pending: PendingRotation) -> Result<Vec<KeyKind>> {
         let old_key = self.directory.load_key_file(KeyKind::Control)?;
         let mut replaced_keys = Vec::new();
         replaced_keys.extend((old_key.secret_key != pending.control_key).then_some(KeyKind::Control));
         replaced_keys.extend(pending.status_key.map(|_| KeyKind::Status));
-        let (old_chain, mut pending) = (old_key.get_key_chain(), pending);
         for _ in 0..MAX_ENDORSEMENT_COUNT {
             self.commit_rotation(&pending)?;
-            let digests = collect_newest_digests(&self.find_unendorsed_layouts(&old_chain)?)?;
+            let digests = self.find_unendorsed_digests()?;
             if digests.is_empty() {
                 break;
             }
@@ -164,26 +159,6 @@ impl HostSet {
         }
         remove_path(&self.directory.get_rotation_path())?;
         Ok(replaced_keys)
-    }
-
-    /// Returns the layouts that the old key signed while the rotation ran. One host could forge such a
-    /// layout with a leaked key, so it must be the directory's own or that of a majority.
-    fn find_unendorsed_layouts(&self, old_chain: &KeyChain) -> Result<Vec<Layout>> {
-        let reported = self.query_layouts();
-        let has_majority = |layout: &&Layout| {
-            let is_copy = |other: &&Layout| {
-                other.generation == layout.generation
-                    && other.signature == layout.signature
-                    && other.arrays == layout.arrays
-            };
-            reported.iter().filter(is_copy).count() > self.deployment.hosts.len() / 2
-        };
-        let mut layouts = Vec::from_iter(reported.iter().find(has_majority).cloned());
-        layouts.extend(super::load_layout(&self.directory)?);
-        layouts.retain(|layout| {
-            self.keyring.verify_layout(layout).is_err() && old_chain.verify_layout(layout).is_ok()
-        });
-        Ok(layouts)
     }
 
     fn commit_rotation(&self, pending: &PendingRotation) -> Result<()> {
@@ -241,16 +216,6 @@ impl HostSet {
         );
         Ok(())
     }
-}
-
-/// Copies of one generation can differ, because a host drops the fields that its release does not know.
-fn collect_newest_digests(layouts: &[Layout]) -> Result<Vec<Digest>> {
-    let generation = layouts.iter().map(|layout| layout.generation).max();
-    let mut digests = BTreeSet::new();
-    for layout in layouts.iter().filter(|layout| Some(layout.generation) == generation) {
-        digests.extend(layout.compute_digests()?);
-    }
-    Ok(digests.into_iter().take(MAX_ENDORSED_DIGEST_COUNT).collect())
 }
 
 fn describe_errors(errors: &[anyhow::Error]) -> Vec<String> {

@@ -104,6 +104,13 @@ impl KeyChain {
         &self.0
     }
 
+    /// Returns the chain as it was before the control key was last replaced.
+    pub fn get_retired_chain(&self) -> Option<Self> {
+        let index =
+            self.0.iter().rposition(|key_set| key_set.control_key != self.get_current().control_key)?;
+        Some(Self(self.0[..=index].to_vec()))
+    }
+
     pub fn get_key_sets_after(&self, generation: u64) -> Vec<KeySet> {
         self.0.iter().filter(|key_set| key_set.generation > generation).cloned().collect()
     }

@@ -38,8 +38,12 @@ impl Service {
             !acceptor.is_recovering && acceptor.base_generation == generation,
             "the host has lost its state, and has not recovered its votes from the other hosts yet"
         );
+        let proposed_layout =
+            if let Phase::Accept(proposal) = &phase { Some(proposal.layout.clone()) } else { None };
         let vote = acceptor.cast_vote(phase);
         self.store_acceptor(acceptor)?;
+        // Checked last, so that a concurrent key rotation either finds the proposal here or voids this vote.
+        proposed_layout.iter().try_for_each(|layout| self.keyring.verify_layout(layout))?;
         Ok(vote)
     }
 

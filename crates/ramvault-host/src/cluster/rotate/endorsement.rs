@@ -1,0 +1,76 @@
+//! Finds the layouts that must stay valid although a retired key has signed them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+
+use super::ROTATION_TIMEOUT;
+use crate::Layout;
+use crate::agreement::Acceptor;
+use crate::cluster::{HostSet, load_layout};
+use crate::control::{Digest, HostClient, MAX_ENDORSED_DIGEST_COUNT, Request, query_hosts};
+
+impl HostSet {
+    /// Returns the digests of the newest layout that is valid under the current keys.
+    pub(super) fn get_layout_digests(&self) -> Result<Vec<Digest>> {
+        let layouts = self.collect_valid_layouts()?;
+        let generation = layouts.iter().map(|layout| layout.generation).max();
+        // Copies of one generation can differ, because a host drops the fields that its release does not know.
+        collect_digests(layouts.iter().filter(|layout| Some(layout.generation) == generation))
+    }
+
+    /// Returns the digests of what other commands signed with the old key while the rotation ran: the hosts'
+    /// layouts, and their accepted proposals, which may be decided. One host could forge either with a leaked
+    /// key, so each must come from more of array 0 than a failure domain holds.
+    pub(super) fn find_unendorsed_digests(&self) -> Result<Vec<Digest>> {
+        let layouts = self.collect_valid_layouts()?;
+        let Some(base) = layouts.iter().max_by_key(|layout| layout.generation) else { return Ok(Vec::new()) };
+        let mut clients = self.create_clients(|_| true);
+        clients.iter_mut().for_each(|client| client.volume_id = Some(base.volume_id));
+        let reports = query_hosts(clients, ROTATION_TIMEOUT, query_signed_layouts);
+
+        let (chain, array) = (self.keyring.get_chain(), &base.arrays[0]);
+        let is_unendorsed = |layout: &Layout| {
+            layout.generation >= base.generation
+                && chain.verify_layout(layout).is_err()
+                && chain.get_retired_chain().is_some_and(|retired| retired.verify_layout(layout).is_ok())
+        };
+        let mut candidates = BTreeMap::new();
+        for (host_name, layouts) in reports.into_iter().flatten() {
+            for layout in layouts.into_iter().filter(is_unendorsed) {
+                let (_, holders) =
+                    candidates.entry(layout.compute_digests()?).or_insert((layout, BTreeSet::new()));
+                holders.insert(host_name.clone());
+            }
+        }
+        let confirmed = candidates.values().filter(|(_, holders)| {
+            let vote_count = array.members.iter().filter(|member| holders.contains(&member.host)).count();
+            vote_count > array.genesis.geometry.parity_count()
+        });
+        let own_layout = load_layout(&self.directory)?.filter(is_unendorsed);
+        collect_digests(confirmed.map(|(layout, _)| layout).chain(&own_layout))
+    }
+
+    /// Returns the hosts' layouts that the current keys verify, and the directory's own.
+    fn collect_valid_layouts(&self) -> Result<Vec<Layout>> {
+        let mut layouts = self.query_layouts();
+        layouts.retain(|layout| layout.validate().is_ok() && self.keyring.verify_layout(layout).is_ok());
+        layouts.extend(load_layout(&self.directory)?);
+        Ok(layouts)
+    }
+}
+
+fn query_signed_layouts(client: &HostClient) -> Result<(String, Vec<Layout>)> {
+    // The proposal comes first, because the host forgets it when it becomes the layout.
+    let proposal = client.send_request::<Acceptor>(Request::GetVotes)?.get_accepted_layout().cloned();
+    let layout: Option<Layout> = client.send_request(Request::GetLayout { known_generation: 0 })?;
+    Ok((client.host.name.clone(), proposal.into_iter().chain(layout).collect()))
+}
+
+fn collect_digests<'a>(layouts: impl Iterator<Item = &'a Layout>) -> Result<Vec<Digest>> {
+    let mut digests = BTreeSet::new();
+    for layout in layouts {
+        digests.extend(layout.compute_digests()?);
+    }
+    Ok(digests.into_iter().take(MAX_ENDORSED_DIGEST_COUNT).collect())
+}
