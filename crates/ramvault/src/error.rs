@@ -59,9 +59,9 @@ pub enum Error {
         /// The array and the index in it.
         cause: Corruption,
     },
-    /// The sector index, payload or batch is not valid.
+    /// The sector index, payload or batch is not valid, or the volume is retired or importing.
     #[error("invalid argument: {0}")]
-    InvalidArgument(#[from] InvalidArgument),
+    InvalidArgument(InvalidArgument),
     /// Attach only: the options are not valid, or the addresses do not fit the credential.
     #[error("invalid configuration: {0}")]
     InvalidConfiguration(String),
@@ -93,6 +93,13 @@ impl Error {
     /// ```
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Unavailable { .. } | Self::Overloaded { .. })
+    }
+}
+
+/// Not `#[from]`, which would make a chain of causes print the message twice.
+impl From<InvalidArgument> for Error {
+    fn from(cause: InvalidArgument) -> Self {
+        Self::InvalidArgument(cause)
     }
 }
 

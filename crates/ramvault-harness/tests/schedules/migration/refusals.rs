@@ -1,14 +1,16 @@
 //! What a migration refuses, what it does about unreadable sectors, and a retirement without a successor.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use ramvault_harness::simulator::{ClusterConfig, Corruption, Envelope, MessageKind, NodeId};
-use ramvault_protocol::message::Body;
+use ramvault_protocol::message::{Attach, Body};
 use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
-use ramvault_protocol::volume::{InvalidArgument, SectorContent, VolumeError};
+use ramvault_protocol::volume::{ArrayName, InvalidArgument, Overload, SectorContent, VolumeError};
 use ramvault_protocol::{Lifecycle, Message, Slot};
 
-use super::testbed::{CAPACITY, SOURCE, Testbed};
+use super::testbed::{CAPACITY, SOURCE, Testbed, spend_all};
 use super::world::VolumeShape;
 use super::{TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
@@ -88,7 +90,7 @@ fn a_member_of_protocol_version_1_stops_a_migration_and_a_retirement() {
     for (volume, side) in [(SOURCE, Side::Source), (TARGET, Side::Target)] {
         let mut testbed = start_testbed(true, 1, 0);
         let member = list_members(&testbed, volume, 0)[4];
-        let (array, slots) = (ramvault_protocol::volume::ArrayName::Home(0), [Slot(4)].into_iter().collect());
+        let (array, slots) = (ArrayName::Home(0), [Slot(4)].into_iter().collect());
         run_with_version_1(
             &mut testbed,
             move |envelope| envelope.from == member && envelope.get_kind() == MessageKind::Presence,
@@ -116,7 +118,7 @@ fn protocol_version_1_cannot_attach_a_retired_or_importing_array() {
         let record_message = Message { segment: record.segment, body: Body::Record(record.clone()) };
         assert_eq!(record_message.encode_head(1, &mut Default::default()), None);
         // Such a signer cannot learn the segment. Here it guesses right.
-        let attach = ramvault_protocol::message::Attach {
+        let attach = Attach {
             epoch: record.get_epoch() + 1,
             challenge: None,
             spares_version_1_owner: false,
@@ -182,7 +184,7 @@ fn an_attach_that_shares_a_seal_with_a_retirement_cancels_it() {
         .borrow_mut()
         .cluster
         .hold_messages(|envelope| envelope.get_kind() == MessageKind::Probe);
-    let (_, result) = testbed.start_signer(SOURCE, super::testbed::spend_all);
+    let (_, result) = testbed.start_signer(SOURCE, spend_all);
     testbed.run_for(Duration::from_millis(500));
     testbed.world.borrow_mut().cluster.release(probes);
     assert_eq!(testbed.wait_for_result(&result), Ok(()));
@@ -197,24 +199,54 @@ fn an_attach_that_shares_a_seal_with_a_retirement_cancels_it() {
 fn a_member_that_missed_the_activation_does_not_turn_a_signer_away() {
     let mut testbed = start_testbed(true, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Activate);
-    let members = list_members(&testbed, TARGET, 1);
-    let (late_member, writers) = (members[4], testbed.world.borrow().writer_processes.clone());
-    let is_writer = move |node| writers.borrow().contains_key(&node);
-    testbed.world.borrow_mut().cluster.drop_messages(move |envelope| {
-        envelope.to == late_member
-            && (!is_writer(envelope.from) || envelope.get_kind() != MessageKind::Inquire)
+    let late_member = list_members(&testbed, TARGET, 1)[4];
+    let is_attach = |envelope: &Envelope| envelope.get_kind() == MessageKind::Attach;
+    let attaches = testbed.world.borrow_mut().cluster.hold_messages(is_attach);
+    let result = testbed.pause_during(migration.process, |testbed| {
+        let (_, result) = testbed.start_signer(TARGET, spend_all);
+        testbed.wait_until("the signer asks the late member", |testbed| {
+            testbed.world.borrow().cluster.iter_held().any(|held| is_attach(held) && held.to == late_member)
+        });
+        testbed.world.borrow_mut().cluster.drop_messages(move |envelope| envelope.to == late_member);
+        result
     });
     testbed.wait_for_result(&migration.result).unwrap();
-    let rule = testbed
-        .world
-        .borrow_mut()
-        .cluster
-        .hold_messages(move |envelope| members[..4].contains(&envelope.from));
-    let (_, result) = testbed.start_signer(TARGET, super::testbed::spend_all);
-    testbed.run_for(Duration::from_millis(500));
     assert_ne!(testbed.world.borrow().cluster.get_status(late_member).record.lifecycle, Lifecycle::Active);
-    testbed.world.borrow_mut().cluster.release(rule);
+    testbed.world.borrow_mut().cluster.deliver_held(|envelope| envelope.to == late_member);
+    testbed.run_for(Duration::from_millis(100));
+    testbed.world.borrow_mut().cluster.release(attaches);
     assert_eq!(testbed.wait_for_result(&result), Ok(()));
+}
+
+/// They could not accept the record, and the array would stay sealed.
+#[test]
+fn members_of_version_1_that_join_after_the_attach_hold_a_retirement_back() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let founders = list_members(&testbed, SOURCE, 2);
+    let has_attached = Rc::new(Cell::new(false));
+    let (world, signer_has_attached) = (testbed.world.clone(), has_attached.clone());
+    let (_, result) = testbed.start_signer(SOURCE, async move |signer| {
+        signer_has_attached.set(true);
+        signer.sleep(2 * SETTLING_TIME).await;
+        let (first, second) =
+            (signer.connection.change_lifecycle(RETIRED), signer.connection.change_lifecycle(RETIRED));
+        assert_eq!(second.await, Err(VolumeError::Overloaded(Overload::LifecycleChange)));
+        assert!(matches!(first.await, Err(VolumeError::OutcomeUnknown(_))));
+        assert_eq!(world.borrow().get_lifecycles(SOURCE), [Lifecycle::Active; 3]);
+        spend_all(signer).await
+    });
+    testbed.wait_until("the signer attaches", |_| has_attached.get());
+    for slot in 0..2 {
+        testbed.world.borrow_mut().cluster.restart_member(2, slot);
+        testbed.run_for(SETTLING_TIME / 2);
+    }
+    let is_version_1 = move |envelope: &Envelope| {
+        envelope.get_kind() == MessageKind::Presence && !founders.contains(&envelope.from)
+    };
+    assert_eq!(
+        run_with_version_1(&mut testbed, is_version_1, |testbed| testbed.wait_for_result(&result)),
+        Ok(())
+    );
 }
 
 #[track_caller]

@@ -152,6 +152,10 @@ pub struct Signer {
 }
 
 impl Signer {
+    pub async fn sleep(&self, duration: Duration) {
+        self.connection.process.sleep(duration).await;
+    }
+
     fn record_service(&self, serving_target_at_start: Option<usize>) {
         let ledger = &mut *self.ledger.borrow_mut();
         if self.volume == SOURCE {

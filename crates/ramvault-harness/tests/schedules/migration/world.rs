@@ -56,7 +56,7 @@ pub struct Process {
 
 /// A `VolumeState` with its writers. Dropping it disconnects them.
 pub struct Connection {
-    process: Process,
+    pub process: Process,
     client: usize,
 }
 

@@ -1,0 +1,68 @@
+# Retiring a volume and migrating its sectors
+
+## Problem
+
+The docs said to "create a new volume and copy the sectors" to grow a volume or to change a key. Tried as written, both volumes issued the same counter,
+and a deleted wallet came back as one that was never written ([the bug](bugs/copied-volume-spent-twice.md)). Stopping the old enclaves is no fix: the host only has to say that it did.
+
+The goal was that both volumes never serve, whatever the hosts do, and that the command can die at any point.
+
+## Where the state lives
+
+| option | verdict |
+|---|---|
+| A marker sector | A signer of 0.1.0 would ignore it, and every sector belongs to the user. |
+| A checkpoint file beside the command | The host can roll it back, and two commands would have two. |
+| The record of the cache array, or of home 0 | The first plan. It is enough with a cache array. Without one, a signer can attach the other homes while the host hides home 0. |
+| The record of every array | Chosen. It costs one seal per array and change, and the seals run in parallel: under 0.1 s for 11 arrays. |
+
+A version 1 node never gets a record that is not `Active`, so an old signer cannot even learn the segment. After the activation the record is `Active` again, and an old signer works on the new volume.
+A separate `Imported` state would have made a repeated command easier to recognize, and would have locked those signers out.
+
+## How to resume
+
+The first design had a path for each interruption. After the retirement it would read the old volume's record, see itself named, and activate without a copy.
+That fails without a cache array: home 0 retires, the command dies, and a signer that is shown only home 1 spends there. The volume is then half retired, with a stale copy.
+`a_home_that_is_hidden_from_the_retirement_keeps_the_target_inactive` is that schedule.
+
+So a retired array still admits a reader that names its successor, and every run does the same: attach, compare, retire, activate. A change that has already committed returns at once.
+The proof then needs no record of which run made the copy. The price is one more comparison after a crash between the last two steps.
+
+The one exception is a target whose leading array is active. A signer may have written to it, so that run only activates the remaining homes.
+
+## Order and epochs
+
+Attaching the source first is the obvious order, since the importer's epoch derives from the source's. But then a wrong `--to` fences the production signer before it is refused, and the scan of the target counts as downtime.
+Both epochs now come from a probe, and each attach asks for exactly its epoch and the probed lifecycles. The target goes first, and a stale command fails instead of fencing the new signer.
+
+The probe's "has committed an entry" only refuses early. A signer could write between the probe and the attach, so the attachment that reserves the target reads all of it.
+
+## Versions
+
+Keeping the source's version numbers would spare a signer one `Conflict` per cached version, but needs a second write path. The copy instead gets the importer's epoch, which is above all of them.
+Equal content is therefore not enough to skip a sector on a second run: the source may have written the same bytes again, under a higher version than the first copy's.
+
+## Unreadable sectors
+
+A flag such as "discard whatever is unreadable" would let a timeout decide: a five-second outage would turn a home into tombstones. The operator passes a list instead, which a failed run writes.
+A tombstone, not a never-written sector, so that the signer does not start a counter again at 0.
+
+A volume without a cache array that has lost a home cannot be migrated. Nothing distinguishes that home from a hidden one, which could still serve.
+
+## Speed
+
+3,000,000 written sectors from 8 arrays to 10 with 4,000,000 sectors, one run, optimized development build. The 32-vCPU VM had a load average of 60 to 90 from other work.
+
+| step | seconds | sectors/s |
+|---|---|---|
+| probes and both attaches | 0.3 | |
+| check that the target is empty, while the old signer may still run | 6.7 | 600,000 |
+| copy: two reads and a write | 18.3 | 164,000 |
+| verify: two reads | 17.8 | 169,000 |
+| retire and activate | under 0.1 | |
+
+The command used 168 s of CPU time and 739 MiB. Keeping a digest of each sector would save the second read of the source, for 96 MB and a second code path. It was not tried.
+
+## Found by the tests
+
+The random schedules found that members of an idle array still report a missing quorum long after a partition has healed, and that the first two such answers ended the probe. An array that seems out of service now gets 2 s to answer.
