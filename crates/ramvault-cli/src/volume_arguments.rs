@@ -64,7 +64,7 @@ pub struct VolumeArguments {
           value_parser = value_parser!(u64).range(..=31_536_000))]
     refill_seconds: u64,
 
-    /// Spare shards per member at which writes pause [default: the larger of 262144 and 1/32 of its sectors]
+    /// Spare shards per member at which writes pause [default: room for a spare of every sector, if it fits]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
     spare_limit: Option<u64>,
 

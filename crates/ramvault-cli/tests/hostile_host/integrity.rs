@@ -100,6 +100,24 @@ fn scrub_repairs_changed_shards_without_a_signer() {
 }
 
 #[test]
+fn old_or_zeroed_cells_on_every_member_are_refused() {
+    let Some(Scenario { fixture, old_tables, .. }) = Scenario::start(NO_SCRUB) else { return };
+    for (slot, old_table) in (0..).zip(&old_tables) {
+        let memory = fixture.open_memory(HOME, slot).unwrap();
+        memory.write_cell(SectorIndex(0), &old_table[0]).unwrap();
+        memory.write_cell(SectorIndex(1), &vec![0; old_table[1].len()]).unwrap();
+    }
+    let volume = fixture.attach();
+    for sector in 0..2 {
+        let result = volume.read(sector).wait();
+        assert!(matches!(result, Err(Error::Corrupt { .. })), "sector {sector}: {result:?}");
+    }
+    assert_sectors(&volume, 2..SECTOR_COUNT, 2);
+    write_sectors(&volume, 0..2, 3);
+    assert_sectors(&volume, 0..2, 3);
+}
+
+#[test]
 fn refill_copies_no_changed_shard() {
     let Some(scenario) = Scenario::start(NO_SCRUB) else { return };
     scenario.corrupt_members(&[0, 1]);

@@ -191,3 +191,23 @@ fn send_all(socket: &Socket, mut bytes: &[u8]) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use socket2::{Domain, Type};
+
+    use super::*;
+
+    #[test]
+    fn refuses_a_stream_beyond_the_limit() {
+        let create_socket = || Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        let tunnel = Tunnel::new(create_socket()).unwrap();
+        // These streams share a socket, so that the test needs few descriptors.
+        let socket = Arc::new(create_socket());
+        let streams = (1..MAX_STREAMS as u32).map(|id| (id, Stream { socket: socket.clone(), port: 0 }));
+        tunnel.lock_streams().as_mut().unwrap().extend(streams);
+        tunnel.add_stream(0, create_socket(), 0).unwrap();
+        let error = tunnel.add_stream(u32::MAX, create_socket(), 0).unwrap_err();
+        assert!(error.to_string().contains("4096 streams"), "{error}");
+    }
+}
