@@ -77,7 +77,7 @@ pub struct MemberLayout {
     /// Set when `host` or `certificate` changes: see [`Layout::get_leave_margin`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leave_margin: Option<u8>,
-    /// The join segment of the member that `move --dead` last gave up here. It may be alive behind a partition.
+    /// The join segment of the member that the last `move` left behind. It may still run on its old host.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub abandoned_join_segment: Option<u64>,
 }

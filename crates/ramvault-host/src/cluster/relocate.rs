@@ -59,6 +59,7 @@ impl Cluster {
             let member = layout.get_member_mut(slot);
             member.address = target.send_request(Request::ReserveSlot { slot })?;
             member.host = target.host.name;
+            member.abandoned_join_segment = status.arrays[slot.array].find_join_segment(slot.slot);
             Ok(())
         };
         if options.is_dead {
@@ -68,9 +69,7 @@ impl Cluster {
             }
             for &id in &slots {
                 let margin = self.get_attainable_margin(&next_layout, id, options.margin)?;
-                let member = next_layout.get_member_mut(id);
-                member.leave_margin = Some(margin);
-                member.abandoned_join_segment = status.arrays[id.array].find_join_segment(id.slot);
+                next_layout.get_member_mut(id).leave_margin = Some(margin);
             }
             if !slots.is_empty() {
                 self.commit_layout(&layout, next_layout, &status)?;

@@ -47,6 +47,8 @@ pub(crate) enum Request {
     GetStatus { known_generation: u64 },
     /// `Option<Layout>`: the host's layout, if it is newer. A host without a volume may ask too.
     GetLayout { known_generation: u64 },
+    /// [`HostReport`], up to 4 s old and without a layout.
+    GetRecentStatus,
     /// `Vec<(usize, PeerAnswer)>`, by array: what the members in `slots` tell this host's members.
     SurveyMembers { slots: Vec<SlotId> },
     /// `Vec<Probe>`: listens for 30 s, or until the next such request of `check_id`, where `count` new enclaves would.
@@ -107,7 +109,10 @@ impl Request {
     /// Returns the least access that permits this request.
     pub fn get_access(&self) -> Access {
         match self {
-            Self::GetStatus { .. } | Self::GetLayout { .. } | Self::SurveyMembers { .. } => Access::Read,
+            Self::GetStatus { .. }
+            | Self::GetLayout { .. }
+            | Self::SurveyMembers { .. }
+            | Self::GetRecentStatus => Access::Read,
             Self::HasBuild { .. } | Self::GetBuild { .. } | Self::GetVotes => Access::Peer,
             _ => Access::Change,
         }
@@ -156,7 +161,7 @@ pub(crate) struct Founder {
     pub evidence: Evidence,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct HostReport {
     pub pid: u32,
     pub available_memory_bytes: u64,

@@ -146,6 +146,7 @@ impl Service {
                 | Request::GetBuild { .. }
                 | Request::GetVotes
                 | Request::SurveyMembers { .. }
+                | Request::GetRecentStatus
                 | Request::ProbeAddresses { .. }
         ) || request.is_rotation();
         let is_discovery =
@@ -161,6 +162,7 @@ impl Service {
         let get_newer_layout = |generation| layout.clone().filter(|layout| layout.generation > generation);
         Ok(match request {
             Request::GetStatus { known_generation } => to_value(self.create_report(known_generation)),
+            Request::GetRecentStatus => to_value(self.get_recent_report()),
             Request::SurveyMembers { slots } => to_value(self.survey_members(&slots)),
             Request::OpenProbePorts { check_id, count } => to_value(self.open_probe_ports(check_id, count)?),
             Request::ProbeAddresses { probes } => to_value(run_probes(&probes, CHECK_TIMEOUT)?),

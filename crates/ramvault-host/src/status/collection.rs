@@ -53,6 +53,16 @@ impl StatusSources<'_> {
         second
     }
 
+    /// Costs far less than `collect_status`, but its reports differ in age, so only a healthy result is reliable.
+    pub fn collect_recent_status(&self) -> ClusterStatus {
+        let results = query_hosts(self.clients.clone(), STATUS_TIMEOUT, |client| {
+            client.send_request(Request::GetRecentStatus)
+        });
+        let own_report = self.own_host.map(|host| (host.get_config(), Ok(host.create_report(u64::MAX))));
+        let reports = self.clients.iter().map(|client| &client.host).zip(results).chain(own_report);
+        ClusterStatus::new(&self.layout, reports.collect(), &[])
+    }
+
     fn collect_once(&self, select_layout: impl Fn(&[&HostReport]) -> Arc<Layout>) -> ClusterStatus {
         let (known_generation, (sender, receiver)) = (self.layout.generation, channel());
         let request_report = move |client: &HostClient| {

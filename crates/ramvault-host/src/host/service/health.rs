@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,8 @@ use crate::{ArrayState, ClusterStatus, Enclave, HostConfig, Layout, SlotId};
 const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
 /// Bounds the probes' cost while commands poll the status.
 const PROBE_LIFETIME: Duration = Duration::from_secs(1);
+/// Every host's scrape asks every other host, so they share one report for this long.
+const REPORT_LIFETIME: Duration = Duration::from_secs(4);
 /// One more closes the ports of the oldest.
 const MAX_CONCURRENT_CHECKS: usize = 4;
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(600);
@@ -32,6 +35,9 @@ const ENCLAVE_TIMEOUT: Duration = Duration::from_millis(100);
 pub(super) struct Health {
     /// When each address was last probed, and whether it answered.
     probes: Mutex<BTreeMap<SocketAddr, (Instant, bool)>>,
+    recent_report: Mutex<Option<(Instant, HostReport)>>,
+    /// Whether the last cluster status showed a fault in this host's arrays.
+    has_fault: AtomicBool,
     /// By the id of the command's check, oldest first.
     probe_ports: Mutex<Vec<(u64, ProbePorts)>>,
     /// The last role and refilled range count of each slot's process.
@@ -98,6 +104,12 @@ impl OwnHost for Service {
 }
 
 impl Service {
+    pub(super) fn get_recent_report(&self) -> HostReport {
+        let mut recent = self.health.recent_report.lock();
+        recent.take_if(|(time, _)| time.elapsed() >= REPORT_LIFETIME);
+        recent.get_or_insert_with(|| (Instant::now(), self.create_report(u64::MAX))).1.clone()
+    }
+
     /// Returns the addresses of this host's peers to which it cannot open a connection. A session is no
     /// proof of that: a member behind a one-way firewall still dials out, but no signer reaches it.
     fn find_unreachable_addresses(&self, layout: &Layout) -> Vec<SocketAddr> {
@@ -154,7 +166,19 @@ impl Service {
             own_host: Some(self),
             layout: layout.clone(),
         };
-        let status = sources.collect_status(|_| layout.clone());
+        let is_healthy = |status: &ClusterStatus| {
+            let own_arrays = status
+                .arrays
+                .iter()
+                .filter(|array| array.members.iter().any(|member| member.host == self.config.name));
+            own_arrays
+                .flat_map(|array| &array.members)
+                .all(|member| member.is_healthy() && member.has_answered())
+        };
+        let recent =
+            (!self.health.has_fault.load(Ordering::Relaxed)).then(|| sources.collect_recent_status());
+        let status = recent.filter(is_healthy).unwrap_or_else(|| sources.collect_status(|_| layout.clone()));
+        self.health.has_fault.store(!is_healthy(&status), Ordering::Relaxed);
         let mut lost_arrays = self.health.lost_arrays.lock();
         for (array, array_status) in status.arrays.iter().enumerate() {
             if array_status.state == ArrayState::Lost && lost_arrays.insert(array) {
