@@ -59,12 +59,9 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
 
     let mut coverage = Coverage::default();
     if !has_recovered && scenario.fault_limit == FaultLimit::Parity {
-        // The adversary cannot count a slot that members declare vacant, or a refill that meets damage.
+        // The adversary cannot count a slot that members declare vacant.
         let mut members = run.cluster.iter_nodes().filter(|&node| run.cluster.get_slot(node).is_some());
-        let has_cause = members.any(|node| {
-            let counters = run.cluster.get_status(node).counters;
-            counters.vacancies + counters.undecodable_writes > 0
-        });
+        let has_cause = members.any(|node| run.cluster.get_status(node).counters.vacancies > 0);
         assert!(has_cause, "durability: more than parity_count slots went down without the adversary");
         coverage.add("parity_runs_beyond_limit", 1);
     }

@@ -174,16 +174,8 @@ impl ArrayOracle {
             !is_repaired || invalid_sectors.contains(sector)
         });
         view.corrupted = corrupted;
-        // A sector that the refill could not decode leaves the slot down, like an unfinished refill.
-        let join_start = view.status.record.slots[view.slot.index()].join_start;
-        let unrefilled = view.holdings.iter().filter(|held| {
-            held.location == ShardLocation::Table
-                && held.version <= join_start
-                && !held.has_shard
-                && !held.is_discard
-        });
         let corrupted = view.corrupted.iter().map(|&(sector, _)| sector);
-        let mut damaged = unrefilled.map(|held| held.sector).chain(corrupted).chain(invalid_sectors.clone());
+        let mut damaged = corrupted.chain(invalid_sectors.clone());
         view.is_damaged = damaged.any(|sector| !self.lost_sectors.contains(&sector));
         view.altered_sectors.extend(&invalid_sectors);
         view.invalid_sectors = invalid_sectors;
