@@ -116,8 +116,12 @@ impl Array {
     }
 
     fn write_all_sectors(&mut self) {
+        self.write_sectors(0..self.genesis.sector_count);
+    }
+
+    fn write_sectors(&mut self, sectors: Range<u32>) {
         let body = Arc::new(SecretBytes::zeroed(self.genesis.geometry.body_bytes()));
-        for sector in 0..self.genesis.sector_count {
+        for sector in sectors {
             let value = Plaintext { header: [1; 16], body: body.clone() };
             self.token_count += 1;
             let writes = [(SectorIndex(sector), Some(value))].into_iter().collect();
@@ -167,7 +171,7 @@ impl Array {
 }
 
 /// No member ever stops. One member's table is corrupted, and messages are dropped for a while.
-fn run_catch_up_schedule(sector_count: u32) {
+fn run_catch_up_schedule(sector_count: u32, overwritten_count: u32) {
     let mut array = Array::start(sector_count);
     let is_entry_for_laggard = |receiver: usize, body: &Body| {
         (5..10).contains(&receiver) && matches!(body, Body::Write(write) if !write.entries.is_empty())
@@ -184,18 +188,28 @@ fn run_catch_up_schedule(sector_count: u32) {
     for laggard in &array.members[5..10] {
         assert_eq!(laggard.get_status().damaged_count, u64::from(sector_count));
     }
+    if overwritten_count > 0 {
+        array.write_sectors(0..overwritten_count);
+        array.run_for(Duration::from_secs(30));
+    }
     array.heal_and_scrub();
     assert_eq!(array.count_unreadable_sectors(), 0);
 }
 
 #[test]
 fn one_corrupt_member_loses_none_of_4000_acknowledged_writes() {
-    run_catch_up_schedule(4000);
+    run_catch_up_schedule(4000, 0);
 }
 
 #[test]
 fn one_corrupt_member_loses_none_of_6000_acknowledged_writes() {
-    run_catch_up_schedule(6000);
+    run_catch_up_schedule(6000, 0);
+}
+
+/// The overwrites end the older holds, so only those of the last 1,000 sectors keep the spares.
+#[test]
+fn the_last_of_6000_holds_outlast_the_others() {
+    run_catch_up_schedule(6000, 5000);
 }
 
 /// The array is healthy and scrubbed twice before 3 members restart.

@@ -239,3 +239,29 @@ fn seed_900037602_keeps_every_invariant() {
     // A violation panics.
     ramvault_harness::simulator::run_seed(900_037_602, Default::default());
 }
+
+#[test]
+fn frequent_seals_do_not_keep_a_laggard_behind_an_undecodable_write() {
+    let mut config = ClusterConfig::new(10, 3);
+    config.writer.tail_limit = 0;
+    let mut cluster = Cluster::new(config);
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    let isolation = cluster.isolate(&members[12..]);
+    cluster.write(writer, 0, 1);
+    let version = cluster.get_commit(0);
+    cluster.run_for(Duration::from_millis(50));
+    cluster.kill(writer);
+    cluster.declare_sector_lost(0, 0);
+    members[..8].iter().for_each(|&member| cluster.corrupt(member, 0, Corruption::FlipBit(FIRST_SHARD_BIT)));
+    members[..8]
+        .iter()
+        .for_each(|&member| cluster.corrupt(member, 0, Corruption::FlipLogBit(FIRST_SHARD_BIT)));
+
+    cluster.remove_rule(isolation);
+    for _ in 0..20 {
+        cluster.attach(0);
+        cluster.run_for(Duration::from_millis(10));
+    }
+    let status = cluster.get_status(members[12]);
+    assert!(status.last >= version && status.counters.undecodable_writes > 0, "{status:?}");
+}

@@ -64,6 +64,8 @@ pub(super) struct CatchUp {
     after: Version,
     request: Option<Request>,
     attempt_count: u32,
+    /// The attempts at the same range in earlier segments, so that frequent seals do not postpone its end for ever.
+    earlier_attempt_count: u32,
     /// How long the first reply to the last request took.
     latency: Duration,
     /// The oldest entry without spares, and when the member stops waiting for `stable` to pass it.
@@ -77,7 +79,17 @@ pub(super) struct CatchUp {
 
 impl CatchUp {
     pub fn restart(&mut self) {
-        *self = Self { incomplete_through: self.incomplete_through, ..Self::default() };
+        let (after, incomplete_through) = (self.after, self.incomplete_through);
+        *self = Self {
+            after,
+            incomplete_through,
+            earlier_attempt_count: self.count_attempts(),
+            ..Self::default()
+        };
+    }
+
+    fn count_attempts(&self) -> u32 {
+        self.earlier_attempt_count.saturating_add(self.attempt_count)
     }
 
     pub fn find_deadline(&self) -> Option<Timestamp> {
@@ -131,6 +143,7 @@ impl Member {
         if need.is_none_or(|need| need.after != catch_up.after) {
             catch_up.after = need.map_or(Version(0), |need| need.after);
             (catch_up.deadline, catch_up.request, catch_up.attempt_count) = (None, None, 0);
+            catch_up.earlier_attempt_count = 0;
         }
         catch_up.deadline = catch_up.deadline.or(start_time);
         let waiting = first_unprotected.filter(|&version| version > catch_up.spares_needed_through);
@@ -321,7 +334,7 @@ impl Member {
                     decode_version(self.geometry, &mut self.code, sector, version, answers.into_iter());
                 if matches!(resolution, Resolution::Undecodable(_))
                     && !DamageProof::find(self.geometry, self.slot, replies, version).is_some_and(|proof| {
-                        self.catch_up.attempt_count >= UNDECODABLE_ATTEMPTS
+                        self.catch_up.count_attempts() >= UNDECODABLE_ATTEMPTS
                             && self.admit_undecodable_write(&proof)
                     })
                 {
