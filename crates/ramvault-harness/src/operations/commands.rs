@@ -25,8 +25,6 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Releases share this many different binaries, which bounds the memory of the hosts' disks.
 const BINARY_COUNT: u32 = 3;
-/// Drained machines stay up for this long, so that other steps meet a drained host.
-const REBOOT_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum CommandOutcome {
@@ -68,11 +66,9 @@ impl OperationsTestbed {
                 command_line += " --margin 0";
             }
         }
-        let shutdown_count = self.power_states[step.host_index].lock().shutdown_count;
         let outcome = self.run_operator_command(step.operator_index, &command_line, step.duration)?;
         if step.kind == StepKind::Drain && outcome == CommandOutcome::Succeeded {
-            thread::sleep(REBOOT_DELAY);
-            self.reboot_machine(step.host_index, shutdown_count)?;
+            self.reboot_machine(step.host_index)?;
         }
         Ok((command_line, outcome))
     }

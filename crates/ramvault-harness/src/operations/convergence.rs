@@ -33,6 +33,12 @@ fn check_status(status: &ClusterStatus, layout: &Layout) -> Result<()> {
         if let Some(error) = &host.error {
             bail!("host {} does not answer: {error}", host.name);
         }
+        ensure!(!host.is_drained, "host {} is drained", host.name);
+        let (name, generation, expected_generation) = (&host.name, host.layout_generation, layout.generation);
+        ensure!(
+            generation == Some(expected_generation),
+            "host {name} has layout generation {generation:?}; expected {expected_generation}"
+        );
     }
     for (member, (id, expected)) in status.iter_members().zip(layout.iter_members()) {
         let (host, report) = (&member.host, &member.report);

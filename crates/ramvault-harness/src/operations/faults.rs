@@ -10,11 +10,14 @@ use super::OperationsTestbed;
 use super::schedule::{Step, StepKind};
 use crate::fleet::{CONTROL_PORT, OPERATOR_ADDRESS};
 
+/// A drained machine stays up for this long, so that other steps meet a drained host.
+const REBOOT_DELAY: Duration = Duration::from_secs(1);
+
 /// Keeps concurrent steps on one machine from reverting each other.
-#[derive(Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct PowerState {
     /// Counts the times that the machine lost its power.
-    pub shutdown_count: u64,
+    shutdown_count: u64,
     is_off: bool,
 }
 
@@ -92,11 +95,13 @@ impl OperationsTestbed {
         Ok(())
     }
 
-    /// Reboots a drained machine, unless it has lost its power since `shutdown_count`, which ended that drain.
-    pub(super) fn reboot_machine(&self, host_index: usize, shutdown_count: u64) -> Result<()> {
+    /// Reboots a machine that has just been drained, unless it loses its power first, which ends the drain.
+    pub(super) fn reboot_machine(&self, host_index: usize) -> Result<()> {
+        let drained_state = *self.power_states[host_index].lock();
+        thread::sleep(REBOOT_DELAY);
         let (machine, mut power_state) =
             (&self.fleet.machines[host_index], self.power_states[host_index].lock());
-        if power_state.shutdown_count == shutdown_count && !power_state.is_off {
+        if *power_state == drained_state && !power_state.is_off {
             power_state.shutdown_count += 1;
             machine.power_off()?;
             machine.start_daemon()?;
