@@ -5,6 +5,7 @@ mod support;
 use std::process::Command;
 
 use ramvault_harness::fleet::run_program;
+use serde_json::{Value, json};
 use support::privileges::{create_fleet, run_in_namespaces};
 use support::{RAMVAULT, assert_refusal, wait_until};
 
@@ -31,6 +32,30 @@ fn faults_of_a_simulated_machine_reach_its_host() {
         assert!(!is_healthy());
         machine.start_daemon().unwrap();
         wait_until("the machine's members have refilled", is_healthy);
+    });
+}
+
+#[test]
+fn operations_under_faults_lose_nothing_and_converge() {
+    run_in_namespaces(|| {
+        let mut command = create_chaos_command();
+        command.args(["--arrays", "1", "--sectors", "1024", "--rate", "200", "--seconds", "60", "--json"]);
+        let output = command.args(["--dir", "/run/chaos"]).output().unwrap();
+        print!("{}", std::fs::read_to_string("/run/chaos/steps.log").unwrap_or_default());
+        eprint!("{}", String::from_utf8_lossy(&output.stderr));
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(report["violations"], json!([]));
+        assert_eq!(report["verified_sector_count"], 1024);
+        assert!(report["succeeded_count"].as_u64().unwrap() > 0 && output.status.success());
+        let steps = report["faults"].as_array().unwrap();
+        // The first round, which runs however slow the machine is, has the fault.
+        assert!(steps.iter().any(|step| step["kind"].as_str().unwrap().starts_with("domain-")));
+        for kind in ["upgrade", "move", "restart-host", "drain", "rotate-key"] {
+            let has_succeeded = |step: &Value| {
+                step["kind"] == kind && step["description"].as_str().unwrap().ends_with("succeeded")
+            };
+            assert!(steps.iter().any(has_succeeded), "no {kind} succeeded");
+        }
     });
 }
 
