@@ -10,4 +10,7 @@ The session's version was negotiated and then discarded, so there had been no ot
 | A frozen copy of version 1, converted at the session | Chosen: 150 lines, and the state machines see only the current types. |
 
 A message that version 1 cannot express is dropped on such a session. That needs no new safety argument, because the host may drop any message.
-Builds from before 0.1.0 also claim version 1, so a handshake cannot tell them apart from it.
+
+Builds from before 0.1.0 also claim version 1, so the handshake cannot tell them apart, and I first left it at that. With a real one (the parent of `6e37524`), a new signer
+fenced the owner and then timed out, and so did that build's signer against new members. A session of version 1 with a signer now starts with a message that only the released
+format decodes, in a future segment, which any node answers with `GetRecord`. Both directions are then refused with `PrereleaseFormat`, and the epoch stays unchanged.

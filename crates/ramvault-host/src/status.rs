@@ -331,10 +331,10 @@ impl ClusterStatus {
     }
 
     /// Returns whether enough members have reported that a working signer has a session with one of them.
-    /// It has one with a read quorum of the cache array, or of home 0 without one.
+    /// It has one with a read quorum of the cache array, or of each home that works without one.
     pub fn can_rule_out_signer(&self) -> bool {
-        let cache = self.arrays.iter().find(|array| array.role == ArrayRole::Cache);
-        cache.or(self.arrays.first()).is_some_and(|array| {
+        let has_cache = self.arrays.iter().any(|array| array.role == ArrayRole::Cache);
+        self.arrays.iter().filter(|array| !has_cache || array.role == ArrayRole::Cache).any(|array| {
             let read_quorum = array.count_healthy() as i32 - array.loss_tolerance;
             let silent = array.members.iter().filter(|member| !member.has_answered());
             (silent.count() as i32) < read_quorum

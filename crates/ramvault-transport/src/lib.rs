@@ -7,6 +7,7 @@ mod address;
 mod connection;
 mod dialer;
 mod endpoint;
+mod format_check;
 mod reader;
 mod relay;
 mod sender;

@@ -4,6 +4,7 @@ mod limits;
 mod network;
 mod next_release;
 mod relay;
+mod version_1;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
