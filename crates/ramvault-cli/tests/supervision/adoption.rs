@@ -59,7 +59,7 @@ fn a_paused_enclave_is_adopted_and_not_duplicated() {
         });
     }
     let _daemon = cluster.start_daemon();
-    wait_until("the host answers", || cluster.get_status().hosts[0].pid.is_some());
+    cluster.get_host_pid();
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
     assert_eq!(cluster.list_member_pids(), pids);
     assert!(cluster.get_status().iter_members().all(|member| member.restart_count == 0));

@@ -1,12 +1,12 @@
 //! A local cluster whose daemon a test can stop and start again.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
-use ramvault_host::{ClusterDirectory, LOCAL_HOST_NAME};
+use ramvault_host::{ClusterDirectory, ClusterStatus, LOCAL_HOST_NAME};
 
-use crate::support::{Signal, TestCluster, assert_success, send_signal, wait_until};
+use crate::support::{ENCLAVE, Signal, TestCluster, assert_success, create_command, send_signal, wait_until};
 
 const MARKER: &[u8] = b"marker";
 
@@ -21,6 +21,16 @@ impl Drop for Daemon {
 
 pub fn is_running(pid: u32) -> bool {
     fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|text| !text.contains(") Z "))
+}
+
+/// Returns a signed build that differs from the installed binary, which could otherwise restore it.
+pub fn create_distinct_build(directory: &Path, release: &str) -> String {
+    let path = directory.join("distinct");
+    fs::write(&path, [fs::read(ENCLAVE).unwrap(), b"distinct".into()].concat()).unwrap();
+    assert_success(
+        create_command("sign", directory).arg(&path).args(["--release", release]).output().unwrap(),
+    );
+    path.to_str().unwrap().to_owned()
 }
 
 impl TestCluster {
@@ -43,12 +53,27 @@ impl TestCluster {
         ClusterDirectory::new(self.directory()).get_host_path(LOCAL_HOST_NAME)
     }
 
+    /// An array is healthy by its members' view of each other, also while one of their hosts is silent.
+    fn wait_for_all_reports(&self) -> ClusterStatus {
+        let mut status = self.get_status();
+        wait_until("every host reports its members, and all vote", || {
+            status = self.get_status();
+            status.is_healthy() && status.iter_members().all(|member| member.pid.is_some())
+        });
+        status
+    }
+
     pub fn get_host_pid(&self) -> u32 {
-        self.wait_until_healthy().hosts[0].pid.unwrap()
+        let mut pid = None;
+        wait_until("the host answers", || {
+            pid = self.get_status().hosts[0].pid;
+            pid.is_some()
+        });
+        pid.unwrap()
     }
 
     pub fn list_member_pids(&self) -> Vec<u32> {
-        self.wait_until_healthy().iter_members().map(|member| member.pid.unwrap()).collect()
+        self.wait_for_all_reports().iter_members().map(|member| member.pid.unwrap()).collect()
     }
 
     pub fn stop_daemon(&self, signal: Signal) {
@@ -69,11 +94,10 @@ impl TestCluster {
 
     /// Kills one more member of array 0 than it can lose, each once the previous one was replaced.
     pub fn assert_restarts(&self) {
-        // `wait_until_healthy` would fail at once on the crash loop of a fault that has just ended.
-        wait_until("all members vote", || self.get_status().is_healthy());
+        self.wait_for_all_reports();
         for slot in 0..4 {
             self.kill_member(0, slot);
-            self.wait_until_healthy();
+            self.wait_for_all_reports();
         }
         self.assert_marker();
     }

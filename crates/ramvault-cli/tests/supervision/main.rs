@@ -6,5 +6,6 @@ mod support;
 mod adoption;
 mod control_socket;
 mod fixture;
+mod leaving;
 mod listeners;
 mod restarts;

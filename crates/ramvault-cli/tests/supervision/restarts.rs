@@ -11,7 +11,7 @@ use ramvault_harness::fleet::{mount_tmpfs, run_program};
 use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 
-use crate::fixture::{Daemon, is_running};
+use crate::fixture::{Daemon, create_distinct_build, is_running};
 use crate::support::deployment::TestDeployment;
 use crate::support::privileges::run_in_namespaces;
 use crate::support::{
@@ -66,18 +66,10 @@ fn a_full_disk_does_not_end_restarts_or_prevent_an_adoption() {
     });
 }
 
-/// Returns a signed build that differs from the installed binary, which could otherwise restore it.
-fn create_distinct_build(directory: &Path) -> String {
-    let path = directory.join("distinct");
-    fs::write(&path, [fs::read(ENCLAVE).unwrap(), b"distinct".into()].concat()).unwrap();
-    assert_success(create_command("sign", directory).arg(&path).args(["--release", "1"]).output().unwrap());
-    path.to_str().unwrap().to_owned()
-}
-
 #[test]
 fn a_damaged_build_is_downloaded_again() {
     let deployment = TestDeployment::start(&["a", "b", "c", "d", "e"], "");
-    let build = create_distinct_build(deployment.directory.path());
+    let build = create_distinct_build(deployment.directory.path(), "1");
     let (cluster, mut hosts) =
         deployment.create_volume(&["--arrays", "1", "--sectors", "64", "--enclave", &build]);
     cluster.write_marker();

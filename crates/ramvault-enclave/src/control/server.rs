@@ -1,12 +1,12 @@
 //! The enclave's control connections: its standard input, and those of later host processes.
 
 use std::io;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
 
 use mio::net::UnixListener;
 use mio::{Interest, Registry, Token};
-use rustix::net::sockopt::socket_peercred;
 
 use super::connection::Connection;
 use super::{Request, RequestError, Response};
@@ -82,7 +82,8 @@ impl ControlServer {
     /// An abstract socket has no permissions, so this checks the peer's user.
     fn accept_connection(&mut self, registry: &Registry) -> io::Result<()> {
         let (stream, _) = self.listener.as_ref().ok_or(io::ErrorKind::WouldBlock)?.accept()?;
-        let is_same_user = socket_peercred(&stream).is_ok_and(|peer| peer.uid == rustix::process::geteuid());
+        let is_same_user =
+            get_peer_credentials(&stream).is_ok_and(|peer| peer.uid == rustix::process::geteuid().as_raw());
         if is_same_user && self.connections.len() < MAX_CONNECTIONS {
             self.connections.push(Connection::new(stream, registry)?);
         }
@@ -100,4 +101,21 @@ fn bind_listener(name: &str, registry: &Registry) -> Result<UnixListener, Reques
         operation: "bind the control socket".to_owned(),
         cause: error.to_string(),
     })
+}
+
+/// The `pid` is 0 if the peer is outside this PID namespace, which the type of `rustix` cannot hold.
+pub fn get_peer_credentials(socket: impl AsFd) -> io::Result<libc::ucred> {
+    let mut credentials = libc::ucred { pid: 0, uid: 0, gid: 0 };
+    let (descriptor, mut length) = (socket.as_fd().as_raw_fd(), size_of::<libc::ucred>() as libc::socklen_t);
+    // SAFETY: The call writes at most `length` bytes, and any bytes are a valid `ucred`.
+    let result = unsafe {
+        libc::getsockopt(
+            descriptor,
+            libc::SOL_SOCKET,
+            libc::SO_PEERCRED,
+            (&raw mut credentials).cast(),
+            &mut length,
+        )
+    };
+    if result == 0 { Ok(credentials) } else { Err(io::Error::last_os_error()) }
 }

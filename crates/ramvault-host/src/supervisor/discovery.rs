@@ -15,9 +15,10 @@ use std::os::unix::net::{self, UnixDatagram, UnixStream};
 use anyhow::{Context, Result, ensure};
 use ramvault_channel::{ReleaseCertificate, generate_random_bytes};
 use ramvault_codec::compute_digest;
+use ramvault_enclave::control::get_peer_credentials;
 use ramvault_protocol::Release;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::net::sockopt::socket_peercred;
+use rustix::process::{Pid, geteuid};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::process::{Process, kill_processes};
@@ -129,13 +130,12 @@ impl SocketNames {
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Ok(None),
             result => result?,
         }
-        let credentials = socket_peercred(&socket)?;
-        if credentials.uid != rustix::process::geteuid() {
-            let uid = credentials.uid.as_raw();
+        let libc::ucred { pid, uid, .. } = get_peer_credentials(&socket)?;
+        if uid != geteuid().as_raw() {
             ensure!(Some(uid) != self.directory_owner, "it belongs to uid {uid}; run as that user");
             return Ok(None);
         }
-        let process = Process::open(credentials.pid);
+        let process = Process::open(Pid::from_raw(pid).context("it runs in another PID namespace")?);
         // An exit closes the socket before it frees the pid. So while it is open, the pidfd names the enclave.
         if poll(&mut [PollFd::new(&socket, PollFlags::RDHUP)], Some(&Timespec::default()))? > 0 {
             return Ok(None);

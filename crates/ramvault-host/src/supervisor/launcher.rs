@@ -123,8 +123,9 @@ impl Launcher {
     /// Call it before the reaping: a zombie's CPU time is still readable.
     pub fn remove_process(&self, pid: u32) {
         let mut times = self.cpu_times.lock();
-        let last_seconds = times.live_seconds.remove(&pid).unwrap_or(0.0);
-        times.exited_seconds += get_cpu_seconds(pid).unwrap_or(last_seconds);
+        if let Some(last_seconds) = times.live_seconds.remove(&pid) {
+            times.exited_seconds += get_cpu_seconds(pid).unwrap_or(last_seconds);
+        }
     }
 
     /// Returns the CPU time of this process and of every enclave that it has started or adopted.

@@ -91,7 +91,9 @@ impl Monitor {
                 launcher.remove_process(enclave.pid());
                 handle_exit(&enclave);
                 self.enclaves.lock().remove(&key);
-            } else if !source.read_output(&enclave, launcher) {
+            }
+            // Last, so that an exit is reported again after a panic.
+            if !source.read_output(&enclave, launcher) {
                 epoll::delete(&self.epoll, source.get_descriptor(&enclave)).ok();
             }
         }
@@ -99,7 +101,7 @@ impl Monitor {
 
     /// Reads the last output, which may hold the cause of the exit.
     fn finish_sources(&self, enclave: &Enclave, launcher: &Launcher) {
-        for source in SOURCES {
+        for source in [Source::Responses, Source::Log] {
             let descriptor = source.get_descriptor(enclave);
             for _ in 0..MAX_FINAL_READS {
                 let result = poll(&mut [PollFd::new(&descriptor, PollFlags::IN)], Some(&Timespec::default()));
