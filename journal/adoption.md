@@ -50,3 +50,5 @@ One starter thread also replaces the [limit of one start per 4 cores](supervisor
   A slot now waits for its build, and reports it after 10 s.
 - Keeping only the newest control connection looked simplest. But a search for enclaves connects too, and would displace the host at a paused enclave.
   An enclave serves up to 8, oldest first, and accepts one only when the others are idle, so closed ones never count.
+- A request to leave was first written at once. A paused enclave found it when it resumed, after a later layout had cancelled it. The array still checked the margin, so nothing could be lost,
+  but a member left for no reason. The host now sends it only right after the enclave has answered a status request.

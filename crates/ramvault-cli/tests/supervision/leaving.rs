@@ -24,46 +24,46 @@ fn wait_for_obstacle(cluster: &TestCluster, expected: &str) {
     });
 }
 
-/// Has the layout replace array 0 slot 0 with `build` while slot 1 is paused. Returns the pids of both.
-fn start_refused_leave(cluster: &TestCluster, build: &str) -> [u32; 2] {
-    let pids = [cluster.get_pid(0, 0), cluster.get_pid(0, 1)];
-    send_signal(pids[0], Signal::STOP);
+/// Pauses array 0 slot 0, has the layout replace it with `build`, and returns its pid.
+fn start_leave(cluster: &TestCluster, build: &str) -> u32 {
+    let pid = cluster.get_pid(0, 0);
+    send_signal(pid, Signal::STOP);
     assert_refusal(cluster.run(&["upgrade", build, "--timeout-seconds", "1"]), "array 0 slot 0");
     wait_for_obstacle(cluster, "does not answer");
-    send_signal(pids[1], Signal::STOP);
-    send_signal(pids[0], Signal::CONT);
-    wait_for_obstacle(cluster, "the array would keep 11 voters, and needs 12");
     assert_eq!(get_pending_leave(cluster).unwrap().cause, LeaveCause::Replaced);
-    pids
+    pid
 }
 
-/// Resumes slot 1, which gives the array its margin, and asserts that slot 0 still does not leave.
-fn assert_member_stays(cluster: &TestCluster, pids: [u32; 2]) {
-    std::thread::sleep(LEAVE_EXPIRY);
-    send_signal(pids[1], Signal::CONT);
+/// Resumes `paused_pid`, which gives array 0 its margin, and asserts that slot 0 still keeps `pid`.
+fn assert_member_stays(cluster: &TestCluster, paused_pid: u32, pid: u32) {
+    send_signal(paused_pid, Signal::CONT);
     wait_until("array 0 has all voters", || cluster.get_status().arrays[0].count_voters() == 13);
     std::thread::sleep(LEAVE_EXPIRY);
-    assert_eq!(cluster.get_pid(0, 0), pids[0]);
+    assert_eq!(cluster.get_pid(0, 0), pid);
 }
 
 #[test]
 fn a_layout_that_needs_the_member_again_ends_its_leave() {
     let cluster = TestCluster::start(1, 64);
-    let pids = start_refused_leave(&cluster, &create_distinct_build(cluster.directory(), "2"));
+    let pid = start_leave(&cluster, &create_distinct_build(cluster.directory(), "2"));
     let first_path = cluster.directory().join("first");
     fs::copy(ENCLAVE, &first_path).unwrap();
     assert_success(cluster.command("sign").arg(&first_path).args(["--release", "1"]).output().unwrap());
     // It reverts the layout, and then times out on the paused slot.
     cluster.command("upgrade").arg(&first_path).args(["--timeout-seconds", "1"]).output().unwrap();
     wait_until("the leave has ended", || get_pending_leave(&cluster).is_none());
-    assert_member_stays(&cluster, pids);
+    assert_member_stays(&cluster, pid, pid);
 }
 
 #[test]
 fn a_member_is_not_asked_to_leave_without_the_build_of_its_successor() {
     let cluster = TestCluster::start(1, 64);
     let build = create_distinct_build(cluster.directory(), "2");
-    let pids = start_refused_leave(&cluster, &build);
+    let (other_pid, pid) = (cluster.get_pid(0, 1), start_leave(&cluster, &build));
+    send_signal(other_pid, Signal::STOP);
+    send_signal(pid, Signal::CONT);
+    wait_for_obstacle(&cluster, "the array would keep 11 voters, and needs 12");
+
     let measurement = cluster.cluster().get_layout().arrays[0].members[0].certificate.measurement;
     let build_directory = cluster.directory().join("builds").join(measurement.to_string());
     // A running host would restore the file.
@@ -71,7 +71,8 @@ fn a_member_is_not_asked_to_leave_without_the_build_of_its_successor() {
     fs::remove_dir_all(&build_directory).unwrap();
     let _daemon = cluster.start_daemon();
     wait_for_obstacle(&cluster, "its successor cannot start");
-    assert_member_stays(&cluster, pids);
+    std::thread::sleep(LEAVE_EXPIRY);
+    assert_member_stays(&cluster, other_pid, pid);
 
     // An upload of the build is all that the leave needs.
     assert_success(cluster.run(&["upgrade", &build]));

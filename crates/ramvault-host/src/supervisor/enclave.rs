@@ -55,7 +55,6 @@ enum RequestKind {
     /// Up to the assignment. An enclave that refuses one holds no shards, and is killed.
     Boot,
     Status,
-    Leave,
     Other,
 }
 
@@ -71,6 +70,7 @@ struct State {
     /// In the order of their responses. The socket's buffer bounds their number.
     pending_requests: VecDeque<RequestKind>,
     is_legacy: bool,
+    leave_request: Option<Request>,
     /// Why the enclave could not start serving.
     refusal: Option<String>,
     status: Option<(Instant, Box<EnclaveStatus>)>,
@@ -227,13 +227,13 @@ impl Enclave {
         self.send_request(&mut self.state.lock(), RequestKind::Other, &Request::SurveyPeers(slots), &[])
     }
 
-    /// Keeps at most one request outstanding, so that none pile up at a paused enclave.
-    pub(super) fn request_leave(&self, margin: u8, companions: SlotSet) {
+    /// Sends `request` once, right after the enclave's next status. A paused enclave would otherwise find it
+    /// long after a later call has cancelled it with `None`.
+    pub(super) fn set_leave_request(&self, request: Option<Request>) {
         let mut state = self.state.lock();
-        if !state.pending_requests.contains(&RequestKind::Leave) {
-            // `may_have_signer` needs the answer when the enclave has exited.
+        state.leave_request = request;
+        if state.leave_request.is_some() {
             self.send_status_request(&mut state);
-            self.send_request(&mut state, RequestKind::Leave, &Request::Leave { margin, companions }, &[]);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_channel::Measurement;
-use ramvault_enclave::control::EnclaveStatus;
+use ramvault_enclave::control::{EnclaveStatus, Request};
 use ramvault_protocol::{Slot, SlotSet};
 
 use super::enclave::Enclave;
@@ -112,11 +112,11 @@ impl SlotTable {
             {
                 enclave.set_array(array);
             }
-            if let Some(leave) = leave.filter(|leave| leave.obstacle.is_none() && !enclave.is_legacy()) {
+            enclave.set_leave_request(leave.filter(|leave| leave.obstacle.is_none()).map(|leave| {
                 let is_drain = leave.cause == LeaveCause::Drain;
                 let companions = if is_drain { self.list_companions(slot.id) } else { SlotSet::default() };
-                enclave.request_leave(leave.margin, companions);
-            }
+                Request::Leave { margin: leave.margin, companions }
+            }));
         }
     }
 

@@ -40,7 +40,12 @@ impl Enclave {
                     self.send_assignment(state);
                 }
             }
-            Response::Status(status) => state.status = Some((Instant::now(), status)),
+            Response::Status(status) => {
+                state.status = Some((Instant::now(), status));
+                if let Some(request) = state.leave_request.take().filter(|_| !state.is_legacy) {
+                    self.send_request(state, RequestKind::Other, &request, &[]);
+                }
+            }
             Response::Refused(RequestError::Malformed { .. }) if kind == RequestKind::Supervise => {
                 state.is_legacy = true;
             }
