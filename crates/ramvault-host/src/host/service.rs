@@ -106,7 +106,7 @@ impl Service {
             tracing::info!(request = envelope.request.get_name(), requester, key, peer, "control request");
         }
         channel.reset_timeout(REQUEST_TIMEOUT);
-        if !matches!(envelope.request, Request::GetStatus { .. }) {
+        if envelope.request.get_access() != Access::Read {
             // The enclaves that this thread starts must not inherit the listener's priority.
             set_nice_offset(0);
         }

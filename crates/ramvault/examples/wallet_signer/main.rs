@@ -40,7 +40,10 @@ fn main() -> anyhow::Result<()> {
         let volume_error = result.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
         let answer = match (&result, volume_error) {
             (Ok(value), _) => json!({ "ok": value }),
-            (Err(error), None | Some(Error::InvalidArgument(_) | Error::InvalidConfiguration(_))) => {
+            (
+                Err(error),
+                None | Some(Error::InvalidArgument(_) | Error::InvalidConfiguration(_) | Error::Lost { .. }),
+            ) => {
                 json!({ "refused": error.to_string() })
             }
             // This includes an unknown outcome. Every request is idempotent, so the caller repeats it here
