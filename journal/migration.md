@@ -65,4 +65,7 @@ The command used 168 s of CPU time and 739 MiB. Keeping a digest of each sector 
 
 ## Found by the tests
 
+A migration that started right after a crash failed as fenced: the members were still deciding the dead one's request, so the new probe was out of date before its attach.
+The library reports that case by itself, and the command checks for signers again and repeats, up to three times. Retrying inside the library would have skipped that check.
+
 The random schedules found that members of an idle array still report a missing quorum long after a partition has healed, and that the first two such answers ended the probe. An array that seems out of service now gets 2 s to answer.

@@ -50,6 +50,14 @@ fn try_attach(cluster: &TestCluster) -> Result<Volume, Error> {
     })
 }
 
+/// Attaches again if the last request of a killed command fences the signer.
+fn run_signer<T>(cluster: &TestCluster, run: impl Fn(&Volume) -> Result<T, Error>) -> Result<T, Error> {
+    match try_attach(cluster).and_then(|signer| run(&signer)) {
+        Err(error) if error.is_fenced() => try_attach(cluster).and_then(|signer| run(&signer)),
+        result => result,
+    }
+}
+
 fn read_sectors(volume: &Volume) -> Result<Vec<Sector>, Error> {
     let reads: Vec<_> = (0..CAPACITY).map(|sector| volume.read(sector)).collect();
     reads.into_iter().map(|read| read.wait()).collect()
@@ -141,10 +149,10 @@ fn a_migration_that_is_killed_in_each_step_under_a_hostile_host_never_lets_both_
         child.kill().unwrap();
         child.wait().unwrap();
 
-        match try_attach(&source).and_then(|signer| fill_volume(&signer, generation)) {
+        match run_signer(&source, |signer| fill_volume(signer, generation)) {
             Ok(sectors) => {
                 expected = sectors;
-                match try_attach(&target).and_then(|signer| read_sectors(&signer)) {
+                match run_signer(&target, read_sectors) {
                     Ok(sectors) => {
                         assert!(sectors.iter().all(|sector| sector.state() == SectorState::Unwritten))
                     }
@@ -179,7 +187,8 @@ fn a_stopped_migration_cannot_activate_its_target_after_another_one_has_finished
     let expected = fill_volume(&source.attach(), 2).unwrap();
     assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
     send_signal(stale.id(), Signal::CONT);
-    assert_refusal(stale.wait_with_output().unwrap(), "failed");
+    // If the pause outlasted its attach timeout, it fails with that instead of the retirement.
+    assert_refusal(stale.wait_with_output().unwrap(), "the source");
     assert!(matches!(
         get_refusing_lifecycle(&try_attach(&stale_target).unwrap_err()),
         Lifecycle::Importing { .. }

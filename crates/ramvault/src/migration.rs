@@ -130,7 +130,7 @@ impl Environment for Volumes<'_> {
     }
 
     fn is_permanent(error: &Error) -> bool {
-        error.is_fenced() || matches!(error, Error::InvalidArgument(_) | Error::Closed | Error::System(_))
+        error.is_fenced() || matches!(error, Error::InvalidArgument(_))
     }
 }
 

@@ -19,6 +19,9 @@ const SECTOR_LIST_NAME: &str = "uncopied-sectors.txt";
 /// A large volume has thousands of sessions to open, and no caller waits for this attach.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// The last request of a command that was just killed can outdate a probe.
+const MAX_ATTEMPTS: usize = 3;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -41,16 +44,24 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (source, target) = (arguments.source.cluster.open()?, target_arguments.cluster.open()?);
     let (source_credential, target_credential) = (source.load_credential()?, target.load_credential()?);
     let discarded_sectors = arguments.discard_list_path.as_deref().map(load_sector_list).transpose()?;
-    arguments.source.check_signer(&source).context("cannot attach the source")?;
-    target_arguments.check_signer(&target).context("cannot attach the target")?;
-
-    let result = migrate_volume(&MigrationSpec {
-        source: (&source_credential, &source.get_addresses()),
-        target: (&target_credential, &target.get_addresses()),
-        discarded_sectors: discarded_sectors.unwrap_or_default(),
-        attach_timeout: ATTACH_TIMEOUT,
-        report_progress: &create_progress_reporter(),
-    });
+    let (discarded_sectors, report_progress) =
+        (discarded_sectors.unwrap_or_default(), create_progress_reporter());
+    let mut attempt_count = 0;
+    let result = loop {
+        arguments.source.check_signer(&source).context("cannot attach the source")?;
+        target_arguments.check_signer(&target).context("cannot attach the target")?;
+        attempt_count += 1;
+        match migrate_volume(&MigrationSpec {
+            source: (&source_credential, &source.get_addresses()),
+            target: (&target_credential, &target.get_addresses()),
+            discarded_sectors: discarded_sectors.clone(),
+            attach_timeout: ATTACH_TIMEOUT,
+            report_progress: &report_progress,
+        }) {
+            Err(MigrationError::OutdatedProbe { .. }) if attempt_count < MAX_ATTEMPTS => {}
+            result => break result,
+        }
+    };
     let report = result.map_err(|error| explain_error(&error, &arguments.target_directory))?;
     write_output(format_report(&report, &arguments).as_bytes()).map(drop)
 }
@@ -101,7 +112,9 @@ fn explain_error(error: &MigrationError, target_directory: &Path) -> anyhow::Err
                 Err(cause) => anyhow!("{error}\ncannot list them in {}: {cause}", path.display()),
             }
         }
-        MigrationError::Interrupted { .. } => anyhow!("{error}\nRun the same command again to continue"),
+        MigrationError::OutdatedProbe { .. } | MigrationError::Interrupted { .. } => {
+            anyhow!("{error}\nRun the same command again to continue")
+        }
         _ => anyhow!("{error}"),
     }
 }

@@ -50,6 +50,10 @@ pub enum MigrationError<E> {
     /// An interrupted migration discarded them, or the target has lost a write.
     #[error("the target still differs from the source in {}", format_sectors(sectors))]
     DifferentSectors { sectors: Vec<u64> },
+    /// The volume changed between the probe and the attach, as when the members were still deciding the last
+    /// request of a migration that crashed. Another call continues, and can fence whoever made the change.
+    #[error("the {side} changed after the probe: {cause}")]
+    OutdatedProbe { side: Side, cause: E },
     /// Another call continues.
     #[error("{step} failed: {cause}")]
     Interrupted { step: Step, cause: E },

@@ -28,7 +28,7 @@ pub trait Environment {
 
     fn report_progress(&self, step: Step, completed_count: u64, total_count: u64);
 
-    /// Returns whether every later operation of the same attachment fails too.
+    /// Returns whether the attachment was fenced or refused, so that all its later operations fail too.
     fn is_permanent(error: &Self::Error) -> bool;
 }
 

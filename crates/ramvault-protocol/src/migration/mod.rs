@@ -79,7 +79,7 @@ impl Migration {
         target_condition: AttachCondition,
     ) -> Result<MigrationReport, E> {
         // The target comes first, so that its refusal fences no signer of the source.
-        let may_have_served = target_condition.lifecycles.contains(&Lifecycle::Active);
+        let may_have_served = target_condition.lifecycles.contains(&Some(Lifecycle::Active));
         let target = attach(environment, Side::Target, target_condition).await?;
         if may_have_served {
             Comparison::new(self, environment, None, &target).run().await?;
@@ -106,7 +106,10 @@ async fn attach<E: Environment>(
 ) -> Result<E::Attachment, E> {
     let step = Step::Attach(side);
     environment.report_progress(step, 0, 1);
-    environment.attach(side, condition).await.map_err(|cause| MigrationError::Interrupted { step, cause })
+    environment.attach(side, condition).await.map_err(|cause| match E::is_permanent(&cause) {
+        true => MigrationError::OutdatedProbe { side, cause },
+        false => MigrationError::Interrupted { step, cause },
+    })
 }
 
 async fn change_lifecycle<E: Environment>(

@@ -33,8 +33,7 @@ impl<E> Survey<E> {
     }
 
     fn create_condition(&self, epoch: Epoch) -> AttachCondition {
-        let get_lifecycle =
-            |array: &Option<ArraySurvey>| array.map_or(Lifecycle::Active, |array| array.lifecycle);
+        let get_lifecycle = |array: &Option<ArraySurvey>| array.map(|array| array.lifecycle);
         AttachCondition { epoch, lifecycles: self.arrays.iter().map(get_lifecycle).collect() }
     }
 

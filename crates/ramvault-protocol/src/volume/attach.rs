@@ -135,6 +135,7 @@ impl<C> VolumeState<C> {
             Some(first) if !self.arrays[first].is_attached || self.attach.unread_line_count > 0 => {
                 Some(first)
             }
+            Some(_) if self.attach.condition.is_some() => self.find_unconfirmed_array(),
             Some(_) if self.layout.cache_array().is_some() || self.now >= self.attach.deadline => None,
             // Each home fences the predecessor for its own sectors, so wait for all that may answer.
             Some(_) => (0..self.arrays.len()).find(|&home| {

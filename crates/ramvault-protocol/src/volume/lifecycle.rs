@@ -15,13 +15,16 @@ use crate::{ArrayCommand, Epoch, Lifecycle, Timestamp};
 pub struct AttachCondition {
     /// The only epoch that the writer asks for.
     pub epoch: Epoch,
-    /// The lifecycle that each array must have.
-    pub lifecycles: Vec<Lifecycle>,
+    /// The lifecycle that each array must have. The attach does not wait for an array that has none.
+    pub lifecycles: Vec<Option<Lifecycle>>,
 }
 
 impl AttachCondition {
     pub(super) fn create_command(&self, array: usize) -> ArrayCommand {
-        ArrayCommand::AttachInLifecycle { epoch: self.epoch, lifecycle: self.lifecycles[array] }
+        ArrayCommand::AttachInLifecycle {
+            epoch: self.epoch,
+            lifecycle: self.lifecycles[array].unwrap_or_default(),
+        }
     }
 }
 
@@ -45,6 +48,12 @@ impl<C> VolumeState<C> {
         state.commands = [(array, condition.create_command(array))].into();
         (state.attach.first_array, state.attach.condition) = (Some(array), Some(condition));
         state
+    }
+
+    /// Returns an array that has yet to confirm the attach's condition.
+    pub(super) fn find_unconfirmed_array(&self) -> Option<usize> {
+        let lifecycles = &self.attach.condition.as_ref()?.lifecycles;
+        (0..self.arrays.len()).find(|&array| lifecycles[array].is_some() && !self.arrays[array].is_attached)
     }
 
     /// Each array commits the change only while this writer owns it, and the one that attached first goes first.

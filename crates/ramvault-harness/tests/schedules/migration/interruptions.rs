@@ -67,6 +67,23 @@ fn a_migration_continues_after_a_crash_at_any_message() {
     assert_eq!(outcomes, BTreeSet::from([vec![true, false], vec![false, false], vec![false, true]]));
 }
 
+/// The members may still be deciding the last request of the migration that crashed.
+#[test]
+fn a_migration_that_starts_at_once_after_a_crash_needs_at_most_one_more_probe() {
+    let mut outdated_count = 0;
+    interrupt_at_each_message(1, |testbed, migration| {
+        testbed.kill(migration.process);
+        let mut result = testbed.migrate(TARGET);
+        if let Err(MigrationError::OutdatedProbe { .. }) = result {
+            outdated_count += 1;
+            result = testbed.migrate(TARGET);
+        }
+        result.unwrap();
+        testbed.assert_migrated(TARGET);
+    });
+    assert!(outdated_count > 0);
+}
+
 #[test]
 fn a_paused_migration_neither_changes_nor_fences_the_target_that_another_one_activated() {
     interrupt_at_each_message(1, |testbed, stale| {

@@ -19,7 +19,7 @@ use ramvault_protocol::volume::{
 };
 use ramvault_protocol::{Lifecycle, Message, Timestamp};
 
-use super::world::{Connection, Executor, Process, ProcessId, VolumeShape};
+use super::world::{Connection, Executor, Process, ProcessId, ResultCell, VolumeShape};
 
 pub const SOURCE: usize = 0;
 pub const CAPACITY: u64 = 8;
@@ -31,7 +31,7 @@ pub type MigrationResult = Result<MigrationReport, MigrationError<VolumeError>>;
 
 pub struct RunningMigration {
     pub process: ProcessId,
-    pub result: Rc<RefCell<Option<MigrationResult>>>,
+    pub result: ResultCell<MigrationResult>,
     pub step: Rc<RefCell<Option<Step>>>,
 }
 
@@ -299,7 +299,7 @@ impl Testbed {
         &mut self,
         volume: usize,
         run_signer: impl AsyncFnOnce(&Signer) -> Result<T, VolumeError> + 'static,
-    ) -> (ProcessId, Rc<RefCell<Option<Result<T, VolumeError>>>>) {
+    ) -> (ProcessId, ResultCell<Result<T, VolumeError>>) {
         let ledger = self.ledger.clone();
         let body_bytes = self.world.borrow().volumes[volume].layout.body_bytes();
         self.spawn(async move |process| {

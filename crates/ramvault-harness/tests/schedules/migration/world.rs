@@ -26,7 +26,8 @@ pub struct VolumeShape {
 }
 
 pub type ProcessId = usize;
-type ResultSlot = Rc<RefCell<Option<Result<Outcome, VolumeError>>>>;
+pub type ResultCell<T> = Rc<RefCell<Option<T>>>;
+type ResultSlot = ResultCell<Result<Outcome, VolumeError>>;
 
 struct Client {
     process: ProcessId,
@@ -189,7 +190,7 @@ impl Executor {
     pub fn spawn<T: 'static>(
         &mut self,
         run_process: impl AsyncFnOnce(Process) -> T + 'static,
-    ) -> (ProcessId, Rc<RefCell<Option<T>>>) {
+    ) -> (ProcessId, ResultCell<T>) {
         let (id, result) = (self.futures.len(), Rc::new(RefCell::new(None)));
         let (process, slot) = (Process { world: self.world.clone(), id }, result.clone());
         self.futures.push(Some(Box::pin(async move {
