@@ -11,7 +11,7 @@ use super::schedule::{Step, StepKind};
 use crate::fleet::{CONTROL_PORT, OPERATOR_ADDRESS};
 
 /// A drained machine stays up for this long, so that other steps meet a drained host.
-const REBOOT_DELAY: Duration = Duration::from_secs(1);
+const REBOOT_DELAY: Duration = Duration::from_secs(3);
 
 /// Keeps concurrent steps on one machine from reverting each other.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -5,6 +5,7 @@ mod commands;
 mod convergence;
 mod faults;
 mod keys;
+mod margin;
 mod schedule;
 mod testbed;
 

@@ -10,8 +10,10 @@ use super::testbed::{DOMAIN_HOST_COUNT, HOST_COUNT, OPERATOR_COUNT};
 
 const MAX_COMMAND_COUNT: usize = 3;
 const MAX_DAEMON_FAULT_COUNT: usize = 4;
-/// About the time of an upgrade, so that steps start in all phases of each other.
-const MAX_DELAY: Duration = Duration::from_secs(4);
+/// About the time of an upgrade, so that faults start in all its phases.
+const MAX_FAULT_DELAY: Duration = Duration::from_secs(6);
+/// Shorter, because a command that starts during a fault often refuses before it changes anything.
+const MAX_COMMAND_DELAY: Duration = Duration::from_secs(2);
 /// Most commands need less than a second to reach their first change, so short durations are drawn more often.
 /// The longest outlasts a leave request, the timeout of a control request and that of an unconfirmed drain.
 const MAX_DURATIONS: [Duration; 4] =
@@ -50,7 +52,7 @@ impl StepKind {
         [Self::Upgrade, Self::Move, Self::MoveDead, Self::RestartHost, Self::Drain, Self::RotateKey];
     const DAEMON_FAULTS: [Self; 4] =
         [Self::DaemonPause, Self::DaemonKill, Self::DaemonPartition, Self::DiskFull];
-    const DOMAIN_FAULTS: [Self; 2] = [Self::DomainPowerLoss, Self::DomainPartition];
+    pub(super) const DOMAIN_FAULTS: [Self; 2] = [Self::DomainPowerLoss, Self::DomainPartition];
 
     pub fn get_name(self) -> String {
         clap::ValueEnum::to_possible_value(&self).expect("no variant is skipped").get_name().to_owned()
@@ -111,7 +113,7 @@ impl Schedule {
             {
                 step.host_index = fault.host_index;
                 if kind == StepKind::MoveDead {
-                    step.delay = fault.delay + step.delay / 8;
+                    step.delay = fault.delay + step.delay / 4;
                 }
             }
             if let Some(repeated) = repeated.filter(|_| self.random.random()) {
@@ -136,12 +138,13 @@ impl Schedule {
     }
 
     fn draw_step(&mut self, kind: StepKind) -> Step {
+        let max_delay = if StepKind::COMMANDS.contains(&kind) { MAX_COMMAND_DELAY } else { MAX_FAULT_DELAY };
         let max_duration = *MAX_DURATIONS.choose(&mut self.random).expect("it is not empty");
         Step {
             kind,
             host_index: self.random.random_range(0..HOST_COUNT),
             operator_index: self.random.random_range(0..OPERATOR_COUNT),
-            delay: MAX_DELAY.mul_f64(self.random.random()),
+            delay: max_delay.mul_f64(self.random.random()),
             duration: Some(max_duration.mul_f64(self.random.random())),
         }
     }

@@ -116,20 +116,28 @@ impl OperationsTestbed {
     ) -> Result<()> {
         let round_start_s = start_time.elapsed().as_secs_f64();
         self.write_log(&format!("round at {round_start_s:.1} s"));
+        // A final command may pass `--margin 0`.
+        let is_monitor_stopped = AtomicBool::new(is_final);
         let run_step = |step: &Step| {
             thread::sleep(step.delay);
+            is_monitor_stopped.fetch_or(StepKind::DOMAIN_FAULTS.contains(&step.kind), Ordering::SeqCst);
             let start_s = start_time.elapsed().as_secs_f64();
             let (kind, description) = (step.kind.get_name(), self.run_step(step, is_final)?);
             let end_s = start_time.elapsed().as_secs_f64();
             self.write_log(&format!("{start_s:.1} s to {end_s:.1} s: {kind}: {description}"));
             Ok(FaultRecord { kind, array: None, start_s, end_s, description })
         };
-        let results: Vec<Result<_>> = thread::scope(|scope| {
+        let (results, margin_result) = thread::scope(|scope| {
+            let monitor = scope.spawn(|| self.monitor_margin(&is_monitor_stopped));
             let threads: Vec<_> = steps.iter().map(|step| scope.spawn(|| run_step(step))).collect();
-            threads.into_iter().map(|thread| thread.join().expect("a step panicked")).collect()
+            let results: Vec<_> = threads.into_iter().map(|thread| thread.join()).collect();
+            is_monitor_stopped.store(true, Ordering::SeqCst);
+            let results: Vec<Result<_>> =
+                results.into_iter().map(|result| result.expect("a step panicked")).collect();
+            (results, monitor.join().expect("the margin monitor panicked"))
         });
         records.extend(results.iter().flatten().cloned());
-        let result = results.into_iter().try_for_each(|result| result.map(drop));
+        let result = results.into_iter().try_for_each(|result| result.map(drop)).and(margin_result);
         let result = result.and_then(|()| self.check_daemons()).and_then(|()| self.wait_until_converged());
         result
             .and_then(|()| self.share_control_key())

@@ -1,0 +1,55 @@
+//! Checks that planned work leaves every array able to lose a failure domain.
+//!
+//! A loss needs the domain to fail at the wrong moment. This check finds the same bug whenever that moment occurs.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use ramvault::Geometry;
+use ramvault_host::{MemberState, SlotStatus};
+
+use super::OperationsTestbed;
+use super::testbed::DOMAIN_HOST_COUNT;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+impl OperationsTestbed {
+    /// Runs until `is_stopped`, which must be set before any member is lost to a fault.
+    pub(super) fn monitor_margin(&self, is_stopped: &AtomicBool) -> Result<()> {
+        // 12 members on 8 domains always include two in one domain.
+        let max_down_count = Geometry::STANDARD.parity_count() - DOMAIN_HOST_COUNT;
+        loop {
+            let status = self.cluster().get_status();
+            if is_stopped.load(Ordering::SeqCst) {
+                return Ok(());
+            }
+            for member in status.iter_members() {
+                let (down_slots, SlotStatus { array, report, .. }) = (list_down_slots(member), member);
+                ensure!(
+                    down_slots.len() <= max_down_count,
+                    "planned work took slots {down_slots:?} of array {array} down at once, in segment {}",
+                    report.segment
+                );
+            }
+            thread::sleep(SAMPLE_INTERVAL);
+        }
+    }
+}
+
+/// Uses one member's report, because the reports of different members are from different moments.
+fn list_down_slots(member: &SlotStatus) -> Vec<u8> {
+    let report = &member.report;
+    if report.is_blank {
+        return Vec::new();
+    }
+    let is_down = |slot: u8, join_segment: &Option<u64>| {
+        join_segment.is_none() || (slot == member.slot && report.state == MemberState::Refilling)
+    };
+    (0..)
+        .zip(&report.join_segments)
+        .filter(|&(slot, segment)| is_down(slot, segment))
+        .map(|(slot, _)| slot)
+        .collect()
+}
