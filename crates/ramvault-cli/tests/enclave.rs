@@ -4,7 +4,8 @@ mod support;
 
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
-use std::os::unix::net::UnixStream;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixStream};
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -13,7 +14,8 @@ use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
 use ramvault_channel::{Measurement, Refusal};
 use ramvault_codec::Geometry;
 use ramvault_enclave::control::{
-    Assignment, ControlError, EnclaveStatus, MAX_LINE_BYTES, MemoryLock, Request, RequestError, Response,
+    Assignment, ControlClient, ControlError, EnclaveStatus, MAX_LINE_BYTES, MemoryLock, Request,
+    RequestError, Response,
 };
 use ramvault_protocol::{Role, Slot};
 use support::enclave::{Array, CONTROL_TIMEOUT, Enclave, read_process_number};
@@ -184,4 +186,19 @@ fn the_largest_table_is_mapped_untouched_or_refused_with_both_sizes() {
         Err(error) => panic!("{error}"),
     }
     assert!(enclave.read_kilobytes("RssAnon:") < 16 * 1024);
+}
+
+#[test]
+fn closes_control_connections_beyond_the_limit() {
+    const MAX_CONNECTIONS: usize = 8;
+    let mut array = Array::start_unassigned(ENCLAVE, &KEYS, Geometry::new(4, 1, 32).unwrap(), 1);
+    let enclave = &mut array.enclaves[0];
+    let name = format!("ramvault-test-{}", enclave.process.id());
+    enclave.control.call(&Request::Supervise { socket_name: Some(name.clone()) }, CONTROL_TIMEOUT).unwrap();
+    let address = SocketAddr::from_abstract_name(name).unwrap();
+    let connect_client = || ControlClient::new(UnixStream::connect_addr(&address).unwrap());
+    // Standard input is the first connection.
+    let mut clients = Vec::from_iter((1..MAX_CONNECTIONS).map(|_| connect_client()));
+    assert!(connect_client().get_boot_key(CONTROL_TIMEOUT).is_err());
+    assert!(clients.iter_mut().all(|client| client.get_boot_key(CONTROL_TIMEOUT).unwrap() == enclave.key));
 }

@@ -265,3 +265,19 @@ fn frequent_seals_do_not_keep_a_laggard_behind_an_undecodable_write() {
     let status = cluster.get_status(members[12]);
     assert!(status.last >= version && status.counters.undecodable_writes > 0, "{status:?}");
 }
+
+#[test]
+fn a_sector_is_not_reported_as_corrupt_while_a_silent_member_can_complete_it() {
+    let mut cluster = Cluster::new(ClusterConfig::new(4, 2));
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.write(writer, 0, 1);
+    cluster.wait_until_stable(writer);
+    cluster.wait_until("the spares are erased", |cluster| {
+        members.iter().all(|&member| cluster.get_status(member).spare_count == 0)
+    });
+    let isolation = cluster.isolate(&members[4..]);
+    cluster.corrupt(members[0], 0, Corruption::FlipBit(FIRST_SHARD_BIT));
+    assert_eq!(cluster.read(writer, 0), ReadValue::Unavailable);
+    cluster.remove_rule(isolation);
+    assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
+}

@@ -13,7 +13,7 @@ use crate::message::Ballot;
 use crate::{Content, Identity, Occupancy, Record, SectorIndex, Segment, Slot, SlotSet, Version};
 
 /// One gather's result that a sector would not decode even if every silent slot supplied its shards.
-pub(super) struct Shortage {
+pub(crate) struct Shortage {
     segment: Segment,
     sector: SectorIndex,
     /// `None` if too few answers are intact to name the newest version.
@@ -64,7 +64,7 @@ impl Shortage {
 
     /// `later` must come from a gather that started after this one had ended. The answers to one gather are
     /// from different times, so it could count a slot that has recovered together with one that failed later.
-    pub fn confirm(&self, later: &Self) -> Option<LossProof> {
+    pub(super) fn confirm(&self, later: &Self) -> Option<LossProof> {
         let is_same =
             (self.segment, self.sector, self.version) == (later.segment, later.sector, later.version);
         let has_lasted = later

@@ -43,6 +43,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::cell::CellLayout;
 pub use self::config::{MemberConfig, RefillMode};
+pub(crate) use self::evidence::Shortage;
 #[cfg(feature = "inspection")]
 pub use self::inspection::{HeldShard, ShardLocation};
 pub use self::leave::LeaveRefusal;

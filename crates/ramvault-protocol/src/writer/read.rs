@@ -9,6 +9,7 @@ use super::log::SectorWrite;
 use super::{ArrayWriter, WriterConfig};
 use crate::backoff::{compute_backoff, find_earliest};
 use crate::gather::{Gather, Resolution};
+use crate::member::Shortage;
 use crate::message::Body;
 use crate::{
     ArrayEvent, Cap, Plaintext, ReadError, SectorIndex, ShardBatch, Slot, SlotSet, StoredValue, Timestamp,
@@ -122,13 +123,12 @@ impl ArrayWriter {
     }
 
     fn retry_batch(&mut self, mut batch: ReadBatch) {
-        // A quorum has answered and the rest is silent, so only damaged shards can explain the wait.
-        let error = if batch.is_suspect {
-            ReadError::Corrupt
-        } else {
-            ReadError::Unavailable(self.describe_unavailability())
-        };
+        let unavailable = ReadError::Unavailable(self.describe_unavailability());
         for read in batch.reads.extract_if(.., |read| read.deadline <= self.now) {
+            // `Corrupt` invites an overwrite, so the silent members must be unable to complete the sector.
+            let find_shortage = |index| Shortage::find(&batch.gather, index, &self.record, self.log.stable);
+            let is_corrupt = batch.gather.find_index(read.sector).and_then(find_shortage).is_some();
+            let error = if is_corrupt { ReadError::Corrupt } else { unavailable };
             self.events.push_back(ArrayEvent::Read { token: read.token, result: Err(error) });
         }
         let Some(deadline) = batch.reads.iter().map(|read| read.deadline).min() else { return };
