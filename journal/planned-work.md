@@ -29,4 +29,6 @@ a second drain would be granted, and the first operator would still reboot.
 ## Incompatible builds
 
 `upgrade` runs each build with `--protocol-versions` and refuses ranges that do not overlap. Builds from before the first release offer version 1 with another format for refill messages.
-They pass that check, so the command also stops when a successor makes no progress for 10 s while its array counts malformed messages. Lack of progress alone is no evidence: `--refill-seconds` can be a year.
+The first answer was to stop when a successor makes no progress for 10 s while its array counts malformed messages. With the build before `111aac5` it stopped after 10.8 s, on 20 malformed messages,
+but one member per array was already gone. So a build without that option now first runs one enclave on the operator's machine, in an empty array with keys of its own, and the command opens a session with it.
+The later check stays, for any other mismatch. Lack of progress alone is no evidence: `--refill-seconds` can be a year.

@@ -122,6 +122,12 @@ impl VolumeArguments {
         let cluster = Cluster::create(directory, &options, &build, &create_step_reporter())?;
         let status = cluster.get_status();
         println!("{}", crate::status_view::format_summary(&status));
+        let spare_limit = cluster.get_layout().arrays[0].member_config.spare_limit;
+        if let Some(limit) = spare_limit.filter(|_| self.spare_limit.is_none()) {
+            eprintln!(
+                "note: the spare limit is {limit}, because the hosts lack the memory for a spare per sector"
+            );
+        }
         if let Some(warning) = crate::status_view::format_memory_warning(&status) {
             eprintln!("{warning}");
         }

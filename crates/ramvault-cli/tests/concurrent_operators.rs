@@ -49,6 +49,41 @@ fn concurrent_create() {
 }
 
 #[test]
+fn an_interrupted_create_does_not_block_the_next() {
+    let deployment = TestDeployment::start(&DOMAINS[..5], "");
+    let copy = copy_directory(deployment.directory.path());
+    // Without this key, the command starts its founders, but cannot finish before it is killed.
+    std::fs::remove_file(copy.path().join("keys/platform.pub")).unwrap();
+    let mut process = create_command("create", copy.path()).args(SMALL_VOLUME).spawn().unwrap();
+    let has_founders = || !deployment.hosts[0].directory().find_enclaves("h0").unwrap().is_empty();
+    wait_until("it has started founders", || has_founders() || process.try_wait().unwrap().is_some());
+    process.kill().unwrap();
+    process.wait().unwrap();
+    wait_until("the claim has expired", || {
+        let output = deployment.run_create(&SMALL_VOLUME);
+        let is_created = output.status.success();
+        if !is_created {
+            assert_refusal(output, "another `create` is using the host");
+        }
+        is_created
+    });
+}
+
+#[test]
+fn reinstalled_hosts_vote_again() {
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    // Together they have 8 of the 13 votes.
+    for host in &mut hosts[..4] {
+        host.kill();
+        host.remove_state();
+        host.start();
+        cluster.wait_until_healthy();
+    }
+    hosts[5].kill();
+    assert_success(cluster.run(&["move", "--from", "h5", "--dead"]));
+}
+
+#[test]
 fn concurrent_moves_split_layout() {
     let (cluster, hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
     let load = UpdateLoad::start(cluster.attach());

@@ -47,6 +47,19 @@ fn too_few_domains_and_too_little_memory_are_refused() {
 }
 
 #[test]
+fn the_spare_limit_is_lowered_until_the_volume_fits() {
+    // Each of a host's 3 members gets 32 MiB: 4 of overhead, 21.7 of table and counters, and 6.3 for spares.
+    let deployment = TestDeployment::start(&SIX_DOMAINS[..5], "memory_mib = 96");
+    let arguments = ["--arrays", "1", "--no-cache", "--sectors", "50000"];
+    assert_refusal(
+        deployment.run_create(&[&arguments[..], &["--spare-limit", "12500"]].concat()),
+        "does not fit",
+    );
+    let (cluster, _hosts) = deployment.create_volume(&arguments);
+    assert!(cluster.get_status().iter_members().all(|member| member.report.spare_limit == 6250));
+}
+
+#[test]
 fn a_domain_fails_and_its_restarted_hosts_resume_their_slots() {
     let (cluster, mut hosts) =
         TestDeployment::start(&["a", "a", "b", "c", "d", "e"], "").create_volume(&SMALL_VOLUME);

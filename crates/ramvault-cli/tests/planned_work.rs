@@ -4,14 +4,11 @@ mod support;
 
 use std::net::TcpListener;
 use std::path::Path;
-use std::process::Command;
 
 use ramvault_host::ClusterStatus;
 use support::deployment::{TestDeployment, TestHost};
 use support::updates::UpdateLoad;
-use support::{
-    ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, run_with_input, send_signal, wait_until,
-};
+use support::{ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 
 fn start_deployment(host_count: usize) -> (TestCluster, Vec<TestHost>) {
     let domains = &["a", "b", "c", "d", "e", "f", "g"][..host_count];
@@ -217,8 +214,7 @@ fn an_interrupted_drain_restores_the_redundancy() {
 fn a_build_without_a_common_protocol_version_stops_no_member() {
     let cluster = TestCluster::start(1, 64);
     let path = cluster.directory().join("future");
-    let source = br#"fn main() { println!("900 901") }"#;
-    assert_success(run_with_input(Command::new("rustc").arg("-").arg("-o").arg(&path), source));
+    support::compile_fake_enclave(&path, 900, 901);
     let pids = list_pids(&cluster.get_status());
     assert_refusal(
         cluster.run(&["upgrade", &sign_second_release(&cluster, &path)]),

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ramvault::{Volume, block_on};
+use ramvault_channel::VersionRange;
 use ramvault_host::{Build, LocalCluster, MemberState, SlotId, UpgradeOptions, VolumeOptions};
 use support::updates::UpdateLoad;
 use support::{
@@ -83,6 +84,14 @@ fn a_build_that_does_not_start_costs_one_slot_per_array_and_is_reverted() {
     assert_success(cluster.write_sector(1, b"value"));
     let (broken_path, first_path) = (cluster.directory().join("broken"), cluster.directory().join("first"));
     std::fs::copy("/bin/false", &broken_path).unwrap();
+    assert_refusal(
+        cluster.run(&["upgrade", &sign_binary(&cluster, &broken_path, "2")]),
+        "failed a trial run",
+    );
+    assert!(cluster.get_status().iter_members().all(|member| member.restart_count == 0));
+
+    let VersionRange { min, max } = VersionRange::SUPPORTED;
+    support::compile_fake_enclave(&broken_path, min, max);
     assert_refusal(cluster.run(&["upgrade", &sign_binary(&cluster, &broken_path, "2")]), "does not start");
     assert!(cluster.get_status().arrays.iter().all(|array| array.loss_tolerance == 2));
 

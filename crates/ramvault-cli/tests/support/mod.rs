@@ -214,3 +214,11 @@ pub fn run_together<T: Send, const N: usize>(
         inputs.map(|input| scope.spawn(|| task(input))).map(|thread| thread.join().unwrap())
     })
 }
+
+/// Writes a program that reports these protocol versions, and fails to start as an enclave.
+pub fn compile_fake_enclave(path: &Path, min_version: u16, max_version: u16) {
+    let source = format!(
+        "fn main() {{ assert!(std::env::args().count() > 1); println!(\"{min_version} {max_version}\") }}"
+    );
+    assert_success(run_with_input(Command::new("rustc").arg("-").arg("-o").arg(path), source.as_bytes()));
+}

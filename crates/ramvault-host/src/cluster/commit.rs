@@ -60,7 +60,7 @@ impl Cluster {
         let is_legacy: Vec<_> =
             clients.iter().map(|client| is_legacy_host(status, &client.host.name)).collect();
         let results = query_hosts(clients, REQUEST_TIMEOUT, move |client| {
-            let (layout, checked_slots) = (layout.clone(), checked_slots.clone());
+            let (layout, checked_slots) = (layout.clone(), Some(checked_slots.clone()));
             client.send_request::<()>(Request::ApplyLayout { layout, creation_id: None, checked_slots })
         });
         results

@@ -75,8 +75,8 @@ pub(crate) enum Request {
     ApplyLayout {
         layout: Arc<Layout>,
         creation_id: Option<u64>,
-        #[serde(default)]
-        checked_slots: Vec<SlotId>,
+        /// A command of release 0.1.0 omits it, and has checked every slot that a new generation changes.
+        checked_slots: Option<Vec<SlotId>>,
     },
     /// `Acceptor`: the host's votes on the next generation.
     GetVotes,

@@ -179,6 +179,9 @@ impl Service {
             }
             Request::ReserveSlot { slot } => to_value(self.supervisor.reserve_slot(slot)?),
             Request::ApplyLayout { layout, creation_id, checked_slots } => {
+                let is_new = self.get_layout().is_some_and(|current| current.generation < layout.generation);
+                let list_slots = || layout.iter_members().map(|(id, _)| id).filter(|_| is_new).collect();
+                let checked_slots = checked_slots.unwrap_or_else(list_slots);
                 self.accept_layout(layout, creation_id)?;
                 if !checked_slots.is_empty() {
                     self.supervisor.replace_legacy_members(&checked_slots)?;

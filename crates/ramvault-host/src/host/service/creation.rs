@@ -64,3 +64,18 @@ impl Service {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_expired_claim_admits_others_and_a_replaced_one_fences_its_command() {
+        let mut creation =
+            Creation { claim: Some((1, Instant::now() - LEASE_DURATION)), founder_owner: None };
+        assert!(creation.check_claim(None).is_ok() && creation.check_claim(Some(1)).is_ok());
+        creation.claim = Some((2, Instant::now() + LEASE_DURATION));
+        assert!(creation.check_claim(None).is_err() && creation.check_claim(Some(1)).is_err());
+        assert!(creation.check_claim(Some(2)).is_ok());
+    }
+}
