@@ -43,6 +43,7 @@ mod options;
 mod sector;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod tuning;
 mod volume;
 
 pub use pollster::block_on;
@@ -72,6 +73,7 @@ pub use migration::{MigrationError, MigrationSpec, migrate_volume};
 pub use operation::Operation;
 pub use options::Options;
 pub use sector::{BatchWrite, Sector, SectorState};
+pub use tuning::Tuning;
 pub use volume::Volume;
 
 /// The size of a sector. A shorter payload is padded with zeros.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ramvault_protocol::volume::VolumeConfig;
 
-use crate::{Error, SparePolicy, WriteRouting, WriterConfig};
+use crate::{Error, SparePolicy, Tuning, WriteRouting, WriterConfig};
 
 /// With fewer cores, a polling thread takes its core from the signer's other threads.
 const MIN_POLLING_CORE_COUNT: usize = 8;
@@ -74,6 +74,8 @@ pub struct Options {
     pub cache_writer: WriterConfig,
     /// Timers and batching for each home array.
     pub home_writer: WriterConfig,
+    /// Switches for trade-offs.
+    pub tuning: Tuning,
 }
 
 impl Default for Options {
@@ -94,6 +96,7 @@ impl Default for Options {
             sender_thread_rate: 30_000,
             write_routing: config.write_routing,
             write_back_delay: config.write_back_delay,
+            tuning: Tuning::default(),
             relay_interval: Some(Duration::from_micros(500)),
             cache_writer: WriterConfig {
                 eager_count: 0,

@@ -89,7 +89,10 @@ impl Driver {
                 key: node.get_key(),
                 data_key: credential.data_key.clone(),
                 seed: generate_random_bytes(),
-                config: config.clone(),
+                config: ramvault_protocol::WriterConfig {
+                    spare_policy: options.tuning.spare_policy.unwrap_or(config.spare_policy),
+                    ..config.clone()
+                },
             };
             let writer = ArrayWriter::new(setup, Timestamp::ZERO);
             let mut endpoint = endpoint.map_err(convert_error)?;
