@@ -12,7 +12,7 @@ use super::RAMVAULT;
 pub fn skip_test(reason: &str) {
     assert!(!std::env::var("CI").is_ok_and(|value| value == "true"), "CI must not skip a test: {reason}");
     // `eprintln!` would be captured, and hidden because the test passes.
-    writeln!(std::io::stderr(), "SKIPPED {}: {reason}", get_test_name()).unwrap();
+    std::io::stderr().write_all(format!("SKIPPED {}: {reason}\n", get_test_name()).as_bytes()).unwrap();
 }
 
 /// Runs the calling test again in private network, mount and PID namespaces, and calls `test` only there.

@@ -19,7 +19,7 @@ impl OperationsTestbed {
         }
         let get_key_path = |directory| ClusterDirectory::new(directory).get_key_path(KeyKind::Control);
         let mut keys = Vec::new();
-        for path in self.operator_directories.iter().map(|directory| get_key_path(directory)) {
+        for path in self.operator_directories.iter().map(get_key_path) {
             keys.push((read_key_generation(&path)?, path));
         }
         let (newest_generation, newest_path) = keys.iter().max().context("there is no operator")?;
