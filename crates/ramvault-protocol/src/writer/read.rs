@@ -107,9 +107,16 @@ impl ArrayWriter {
             let mut sectors: Vec<_> = reads.iter().map(|read| read.sector).collect();
             sectors.dedup();
             let gather = Gather::new(self.geometry, self.create_stamp(), self.log.commit, sectors.into());
-            let retry_time = self.now + self.get_hedge_timeout();
+            // The first read quorum to answer decides, so no slow member delays a read. A full batch is
+            // limited by the link instead, and asks the others only after a timeout.
+            let (slots, timeout) = if read_count == self.config.limits.fetch_sectors {
+                (self.choose_voters(self.geometry.read_quorum()), self.get_hedge_timeout())
+            } else {
+                (self.record.get_occupied_slots(), self.get_retry_timeout())
+            };
+            let retry_time = self.now + timeout;
             let mut batch = ReadBatch { gather, reads, retry_time, retry_count: 0, is_suspect: false };
-            self.ask_slots(&mut batch.gather, self.choose_voters(self.geometry.read_quorum()));
+            self.ask_slots(&mut batch.gather, slots);
             self.reads.batches.push(batch);
         }
     }
@@ -140,7 +147,7 @@ impl ArrayWriter {
         let slots = if is_hedge { unasked } else { occupied.difference(batch.gather.get_answered_slots()) };
         self.ask_slots(&mut batch.gather, slots);
         batch.retry_count += 1;
-        let backoff = compute_backoff(self.get_hedge_timeout(), batch.retry_count)
+        let backoff = compute_backoff(self.get_retry_timeout(), batch.retry_count - 1)
             .max(std::time::Duration::from_nanos(1));
         batch.retry_time = deadline.min(self.now + backoff);
         self.reads.batches.push(batch);
