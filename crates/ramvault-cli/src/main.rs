@@ -2,7 +2,6 @@
 
 mod arguments;
 mod commands;
-mod heap;
 mod nbd;
 mod output;
 mod progress;

@@ -33,13 +33,26 @@ fn every_operation_runs_in_open_and_closed_loop() {
             run_bench(&cluster, &["--op", operation, "--rate", "500", "--seconds", "1", "--seed", "1"]);
         assert!((400..600).contains(&report["operation_count"].as_u64().unwrap()), "{report}");
         assert_eq!(report["attach_to_first_commit_ms"].is_number(), index > 0);
-        for key in ["operations_per_s", "p50_us", "p99_us", "p999_us", "max_us", "cpu_cores"] {
+        for key in
+            ["operations_per_s", "p50_us", "p99_us", "p999_us", "max_us", "worst_second_p99_us", "cpu_cores"]
+        {
             assert!(report[key].as_f64().unwrap() > 0.0, "{key} in {report}");
         }
+        assert_eq!(report["tuning"], serde_json::json!([]));
+        let min_sent_bytes = if operation == "read" { 0.0 } else { 4096.0 };
+        assert!(report["sent_bytes_per_operation"].as_f64().unwrap() >= min_sent_bytes, "{report}");
         let report =
             run_bench(&cluster, &["--op", operation, "--rate=0", "--depth=64", "--seconds=0.5", "--verify"]);
         assert_eq!(report["verified_sector_count"], SECTOR_COUNT);
     }
+}
+
+#[test]
+fn tuning_options_are_named_in_the_report() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let tuning = ["--warm-up=0.1", "--polling=false", "--write-routing=always-direct"];
+    let report = run_bench(&cluster, &[&["--rate=100", "--seconds=0.1"][..], &tuning].concat());
+    assert_eq!(report["tuning"], serde_json::json!(["--warm-up", "--polling", "--write-routing"]));
 }
 
 #[test]

@@ -69,7 +69,6 @@ async fn export_volume(arguments: &Arguments, cluster: &Cluster) -> anyhow::Resu
     // The socket comes first, so that a bad path fences nobody. Early clients wait in its backlog.
     let (listener, _socket_file) = nbd::bind_private_socket(&arguments.socket)?;
     let credential = cluster.load_credential()?;
-    crate::heap::prefault_heap(credential.capacity());
     let volume = arguments.attach.attach(cluster, &credential, create_options(&cluster.get_layout())).await?;
     let size = indicatif::HumanBytes(volume.capacity() * ramvault::SECTOR_BYTES as u64);
     eprintln!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display());

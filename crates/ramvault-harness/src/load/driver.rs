@@ -10,17 +10,20 @@ use parking_lot::Mutex;
 
 use super::report::{Aggregator, Sample};
 use super::workload::Schedule;
-use super::{LoadReport, Outcome, Request, Workload};
+use super::{LoadReport, Outcome, Request, TrafficMeter, Workload};
 
 const REQUESTS_PER_THREAD_PER_S: u64 = 75_000;
 /// How often samples are aggregated and waiting threads check for cancellation.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Each sample makes three system calls per socket.
+const TRAFFIC_INTERVAL: Duration = Duration::from_secs(1);
 /// Lets every thread start before its first request is due.
 const START_DELAY: Duration = Duration::from_millis(5);
 
 /// A system under test.
 pub trait Target: Sync {
-    /// Starts `request` without waiting for it. Any thread may finish `completion`.
+    /// Starts `request` without waiting for it. It is called inside a default Tokio runtime, and any
+    /// thread may finish `completion`.
     fn submit(&self, request: Request, completion: Completion);
 
     /// Whether every later request will fail, which ends the run.
@@ -41,8 +44,6 @@ pub struct LoadOptions {
     /// off because it costs a core per thread. Turn it on when `schedule_lag_p99_us` is a large part of
     /// `p99_us` (`journal/load-generator.md`).
     pub busy_wait: bool,
-    /// The CPUs of the generator's threads. It is ignored if it has fewer CPUs than there are threads.
-    pub cpus: Vec<usize>,
 }
 
 impl LoadOptions {
@@ -65,7 +66,6 @@ impl Default for LoadOptions {
             depth: Self::DEFAULT_DEPTH,
             timeout: Duration::from_secs(5),
             busy_wait: false,
-            cpus: Vec::new(),
         }
     }
 }
@@ -130,6 +130,8 @@ pub fn run_load(
     is_cancelled: &AtomicBool,
 ) -> LoadReport {
     let thread_count = options.select_thread_count(workload);
+    let runtime = &tokio::runtime::Runtime::new().expect("cannot start a Tokio runtime");
+    let mut traffic_meter = TrafficMeter::start();
     let run = &Run { target, workload, options, is_cancelled, start: Instant::now() + START_DELAY };
     let sample_buffers: Vec<Arc<Mutex<Vec<Sample>>>> = (0..thread_count).map(|_| Arc::default()).collect();
     let mut aggregator = Aggregator::new(options.timeout);
@@ -147,23 +149,26 @@ pub fn run_load(
                 let depth = (options.depth.get() + index) / thread_count;
                 let samples = Arc::clone(&sample_buffers[index]);
                 scope.spawn(move || {
-                    if options.cpus.len() >= thread_count {
-                        ramvault::set_thread_cpus(&options.cpus);
-                    }
+                    let _context = runtime.enter();
                     run.run_thread(schedule, depth, samples)
                 })
             })
             .collect();
+        let mut traffic_deadline = run.start + TRAFFIC_INTERVAL;
         while !threads.iter().all(|thread| thread.is_finished()) {
             thread::sleep(POLL_INTERVAL);
             collect_samples();
+            if Instant::now() >= traffic_deadline {
+                traffic_meter.sample_sockets();
+                traffic_deadline += TRAFFIC_INTERVAL;
+            }
         }
         threads.into_iter().flat_map(|thread| thread.join().expect("a generator thread panicked")).collect()
     });
     collect_samples();
     unfinished_samples.into_iter().for_each(|sample| aggregator.record_sample(sample));
     let min_duration = workload.get_duration().filter(|_| !run.is_stopped());
-    aggregator.build_report(min_duration.unwrap_or_default())
+    aggregator.build_report(min_duration.unwrap_or_default(), traffic_meter.sample_sockets())
 }
 
 impl<T: Target> Run<'_, T> {

@@ -5,10 +5,10 @@
 
 mod content;
 mod driver;
-mod executor;
 mod report;
 mod sweep;
 mod trace;
+mod traffic;
 mod verifier;
 mod volume;
 mod workload;
@@ -18,5 +18,6 @@ pub use driver::{Completion, LoadOptions, Target, get_process_cpu_time, run_load
 pub use report::{LoadReport, Outcome, SecondReport};
 pub use sweep::{Survey, SweepError};
 pub use trace::{Trace, TraceError};
+pub use traffic::{SentTraffic, TrafficMeter};
 pub use volume::VolumeTarget;
 pub use workload::{Distribution, OperationKind, Request, Workload};

@@ -6,6 +6,8 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use super::SentTraffic;
+
 /// How an operation ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
@@ -35,6 +37,8 @@ pub struct LoadReport {
     pub p99_us: u64,
     pub p999_us: u64,
     pub max_us: u64,
+    /// The highest `p99_us` in `seconds`.
+    pub worst_second_p99_us: u64,
     pub error_count: u64,
     pub mismatch_count: u64,
     /// Successful or not.
@@ -45,6 +49,11 @@ pub struct LoadReport {
     /// How late the generator submitted requests. The latencies include it.
     pub schedule_lag_p50_us: u64,
     pub schedule_lag_p99_us: u64,
+    /// Everything that the process gave to its TCP sockets, per successful operation.
+    pub sent_bytes_per_operation: f64,
+    /// TCP segments, including bare acknowledgments.
+    pub sent_packets_per_operation: f64,
+    pub sent_packets_per_s: f64,
     pub error_counts_by_kind: BTreeMap<String, u64>,
     pub seconds: Vec<SecondReport>,
 }
@@ -124,16 +133,19 @@ impl Aggregator {
     }
 
     /// The run lasted until its last operation finished, and at least `min_duration`.
-    pub fn build_report(&self, min_duration: Duration) -> LoadReport {
+    pub fn build_report(&self, min_duration: Duration, traffic: SentTraffic) -> LoadReport {
         let duration_s = self.last_finished_at.max(min_duration).as_secs_f64();
         let latencies_us = &self.total.latencies_us;
         let error_counts = self.error_counts_by_kind.iter();
+        let seconds: Vec<_> = self.seconds.iter().map(build_second_report).collect();
+        let divide_by_successes = |count: u64| count as f64 / self.total.success_count.max(1) as f64;
         LoadReport {
             operations_per_s: self.total.success_count as f64 / duration_s.max(f64::MIN_POSITIVE),
             p50_us: latencies_us.value_at_quantile(0.5),
             p99_us: latencies_us.value_at_quantile(0.99),
             p999_us: latencies_us.value_at_quantile(0.999),
             max_us: latencies_us.max(),
+            worst_second_p99_us: seconds.iter().map(|second| second.p99_us).max().unwrap_or(0),
             error_count: self.error_counts_by_kind.values().sum(),
             mismatch_count: self.mismatch_count,
             operation_count: latencies_us.len(),
@@ -142,7 +154,10 @@ impl Aggregator {
             schedule_lag_p50_us: self.schedule_lags_us.value_at_quantile(0.5),
             schedule_lag_p99_us: self.schedule_lags_us.value_at_quantile(0.99),
             error_counts_by_kind: error_counts.map(|(&kind, &count)| (kind.to_owned(), count)).collect(),
-            seconds: self.seconds.iter().map(build_second_report).collect(),
+            sent_bytes_per_operation: divide_by_successes(traffic.byte_count),
+            sent_packets_per_operation: divide_by_successes(traffic.packet_count),
+            sent_packets_per_s: traffic.packet_count as f64 / duration_s.max(f64::MIN_POSITIVE),
+            seconds,
         }
     }
 
@@ -188,7 +203,7 @@ mod tests {
                 outcome,
             });
         }
-        aggregator.build_report(Duration::from_secs(1))
+        aggregator.build_report(Duration::from_secs(1), SentTraffic { byte_count: 9800, packet_count: 49 })
     }
 
     #[test]
@@ -199,6 +214,7 @@ mod tests {
         assert_eq!((report.p50_us, report.error_count, report.mismatch_count), (100, 1, 1));
         assert!(u128::from(report.p99_us) >= TIMEOUT.as_micros());
         assert_eq!(report.operations_per_s, 98.0);
+        assert_eq!((report.sent_bytes_per_operation, report.sent_packets_per_operation), (100.0, 0.5));
         assert_eq!(report.error_counts_by_kind["overloaded"], 1);
     }
 
@@ -222,5 +238,6 @@ mod tests {
         let counts: Vec<_> =
             report.seconds.iter().map(|second| (second.success_count, second.failure_count)).collect();
         assert_eq!(counts, [(1, 0), (0, 0), (0, 1)]);
+        assert!(u128::from(report.worst_second_p99_us) >= TIMEOUT.as_micros());
     }
 }

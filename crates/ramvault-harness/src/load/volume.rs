@@ -5,7 +5,6 @@ use std::sync::{Arc, OnceLock};
 use ramvault::{Error, Sector, SectorState, Version, Volume};
 
 use super::content::{build_content, parse_content};
-use super::executor::spawn_inline;
 use super::verifier::{Mismatch, Observation, Snapshot, Value, Verifier};
 use super::{Completion, OperationKind, Outcome, Request, Target};
 
@@ -18,7 +17,7 @@ pub struct VolumeTarget(Arc<Shared>);
 
 struct Shared {
     volume: Volume,
-    verifier: Verifier,
+    verifier: Arc<Verifier>,
     first_error: OnceLock<Error>,
     first_mismatch: OnceLock<String>,
     permanent_error: OnceLock<Error>,
@@ -31,8 +30,18 @@ pub(super) enum Failure {
 
 impl VolumeTarget {
     pub fn new(volume: Volume) -> Self {
+        let verifier = Arc::new(Verifier::new(volume.capacity(), rand::random()));
+        Self::with_verifier(volume, verifier)
+    }
+
+    /// Continues on a later attachment of the same volume, and still expects what this target wrote.
+    pub fn replace_volume(self, volume: Volume) -> Self {
+        Self::with_verifier(volume, Arc::clone(&self.0.verifier))
+    }
+
+    fn with_verifier(volume: Volume, verifier: Arc<Verifier>) -> Self {
         Self(Arc::new(Shared {
-            verifier: Verifier::new(volume.capacity(), rand::random()),
+            verifier,
             volume,
             first_error: OnceLock::new(),
             first_mismatch: OnceLock::new(),
@@ -161,7 +170,7 @@ impl Shared {
 impl Target for VolumeTarget {
     fn submit(&self, Request { kind, sector }: Request, completion: Completion) {
         let target = self.clone();
-        spawn_inline(async move {
+        tokio::spawn(async move {
             let result = match kind {
                 OperationKind::Read => target.read_sector(sector).await,
                 OperationKind::Write => target.write_sector(sector, false).await,

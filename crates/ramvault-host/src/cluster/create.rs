@@ -39,7 +39,8 @@ pub struct VolumeOptions {
     /// `None` polls only if the members share CPUs, because it otherwise costs a core per member.
     pub cache_polling_us: Option<u64>,
     /// The CPUs that the cache array's members share, in a local cluster on 16 CPUs or more. 0 leaves
-    /// every member's CPU to the kernel, which suits a machine that runs other compute-bound work.
+    /// every member's CPU to the kernel, as on separate machines. 3 lowers the p99 on a machine that runs
+    /// nothing else (`journal/polling-and-affinity.md`).
     pub cache_cpu_count: usize,
     pub member_config: MemberConfig,
 }
@@ -53,7 +54,7 @@ impl Default for VolumeOptions {
             cache_geometry: Some(Geometry::STANDARD),
             cache_line_count: ramvault::DEFAULT_CACHE_LINE_COUNT,
             cache_polling_us: None,
-            cache_cpu_count: 3,
+            cache_cpu_count: 0,
             member_config: MemberConfig::default(),
         }
     }

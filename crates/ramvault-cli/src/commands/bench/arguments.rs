@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::builder::{BoolishValueParser, PossibleValuesParser, TypedValueParser};
-use ramvault::{Options, SparePolicy, WriteRouting, WriterConfig};
+use ramvault::{Options, WriteRouting};
 use ramvault_harness::load::{Distribution, LoadOptions, OperationKind, Trace, Workload};
-use ramvault_host::{Cluster, SignerCpus};
+use ramvault_host::Layout;
 
 use super::fault::FaultArguments;
 use crate::arguments::AttachArguments;
@@ -82,53 +82,9 @@ pub struct Arguments {
     #[arg(long, value_name = "BOOL", value_parser = BoolishValueParser::new(), help_heading = "Signer")]
     polling: Option<bool>,
 
-    /// Leave the signer's threads to the kernel, instead of the CPUs that `up` set aside for them
-    #[arg(long, help_heading = "Signer")]
-    no_affinity: bool,
-
     /// Where writes go
     #[arg(long, value_enum, default_value = "automatic", help_heading = "Signer")]
     write_routing: Routing,
-
-    /// Threads that serve the home arrays [default: by core count]
-    #[arg(long, value_name = "N", help_heading = "Signer")]
-    home_threads: Option<NonZero<usize>>,
-
-    /// Threads that send to the cache array at high rates [default: by core count]
-    #[arg(long, value_name = "N", help_heading = "Signer")]
-    sender_threads: Option<u8>,
-
-    /// Writes per second from which the sender threads are used [default: the library's]
-    #[arg(long, value_name = "N", help_heading = "Signer")]
-    sender_thread_rate: Option<u64>,
-
-    /// Acknowledgments that commit an entry of the cache array, from its write quorum to 10
-    #[arg(long, value_name = "N", help_heading = "Signer")]
-    commit_quorum: Option<usize>,
-
-    /// Cache members that get an entry at once; the others get it within 1 ms [default: the library's]
-    #[arg(long, value_name = "N", help_heading = "Signer")]
-    eager_members: Option<usize>,
-
-    /// Uncommitted entries of the cache array at which new writes wait [default: the library's]
-    #[arg(long, value_name = "N", help_heading = "Signer")]
-    max_open_entries: Option<usize>,
-
-    /// Whether entries carry spare shards before a member is late
-    #[arg(long, value_enum, default_value = "automatic", help_heading = "Signer")]
-    spares: Spares,
-
-    /// The longest that a write stays only in the cache array, in seconds [default: the library's]
-    #[arg(long, value_name = "N", value_parser = parse_seconds, help_heading = "Signer")]
-    write_back_seconds: Option<Duration>,
-
-    /// Microseconds between packets to each host's relay [default: the library's]
-    #[arg(long, value_name = "N", help_heading = "Signer")]
-    relay_interval_us: Option<u64>,
-
-    /// Dial every member directly, although hosts.toml names relays
-    #[arg(long, conflicts_with = "relay_interval_us", help_heading = "Signer")]
-    no_relays: bool,
 
     /// The size of the read cache; 0 disables it [default: the library's]
     #[arg(long, value_name = "N", help_heading = "Signer")]
@@ -143,13 +99,6 @@ enum Routing {
     Automatic,
     AlwaysCache,
     AlwaysDirect,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Spares {
-    Automatic,
-    Always,
-    OnDemand,
 }
 
 impl Arguments {
@@ -189,51 +138,39 @@ impl Arguments {
         Some(warm_up)
     }
 
-    pub(super) fn select_cpus(&self, cluster: &Cluster) -> SignerCpus {
-        if self.no_affinity { SignerCpus::default() } else { cluster.get_layout().signer_cpus.clone() }
+    pub(super) fn create_volume_options(&self) -> Options {
+        let mut options = Options::default();
+        options.polling = self.polling.unwrap_or(options.polling);
+        options.read_cache_sectors = self.read_cache_sectors.unwrap_or(options.read_cache_sectors);
+        options.write_routing = match self.write_routing {
+            Routing::Automatic => WriteRouting::Automatic,
+            Routing::AlwaysCache => WriteRouting::AlwaysCache,
+            Routing::AlwaysDirect => WriteRouting::AlwaysDirect,
+        };
+        options
     }
 
-    pub(super) fn create_volume_options(&self, cpus: &SignerCpus) -> Options {
-        let mut defaults = cpus.create_options();
-        for writer in [&mut defaults.cache_writer, &mut defaults.home_writer] {
-            match self.spares {
-                Spares::Automatic => {}
-                Spares::Always => writer.spare_policy = SparePolicy::Always,
-                Spares::OnDemand => writer.spare_policy = SparePolicy::OnDemand,
-            }
-        }
-        Options {
-            polling: self.polling.unwrap_or(defaults.polling),
-            write_routing: match self.write_routing {
-                Routing::Automatic => WriteRouting::Automatic,
-                Routing::AlwaysCache => WriteRouting::AlwaysCache,
-                Routing::AlwaysDirect => WriteRouting::AlwaysDirect,
-            },
-            home_thread_count: self.home_threads.map(NonZero::get),
-            read_cache_sectors: self.read_cache_sectors.unwrap_or(defaults.read_cache_sectors),
-            sender_thread_count: self.sender_threads.map_or(defaults.sender_thread_count, usize::from),
-            write_back_delay: self.write_back_seconds.unwrap_or(defaults.write_back_delay),
-            relay_interval: (self.relay_interval_us.map(Duration::from_micros).or(defaults.relay_interval))
-                .filter(|_| !self.no_relays),
-            sender_thread_rate: self.sender_thread_rate.unwrap_or(defaults.sender_thread_rate),
-            cache_writer: WriterConfig {
-                commit_quorum: self.commit_quorum.unwrap_or(defaults.cache_writer.commit_quorum),
-                eager_count: self.eager_members.unwrap_or(defaults.cache_writer.eager_count),
-                max_open_entries: self.max_open_entries.unwrap_or(defaults.cache_writer.max_open_entries),
-                ..defaults.cache_writer
-            },
-            ..defaults
-        }
-    }
-
-    pub(super) fn create_load_options(&self, cpus: SignerCpus) -> LoadOptions {
+    pub(super) fn create_load_options(&self) -> LoadOptions {
         LoadOptions {
             thread_count: self.threads.map(Into::into),
             depth: self.depth,
             timeout: Options::default().operation_timeout,
             busy_wait: self.busy_wait,
-            cpus: cpus.callers,
         }
+    }
+
+    /// Names each setting in which this run differs from a program that uses only the defaults.
+    pub(super) fn list_tuning(&self, layout: &Layout) -> Vec<&'static str> {
+        let settings = [
+            ("--warm-up", self.warm_up.is_some_and(|duration| !duration.is_zero())),
+            ("--busy-wait", self.busy_wait),
+            ("--polling", self.polling.is_some()),
+            ("--write-routing", !matches!(self.write_routing, Routing::Automatic)),
+            ("--read-cache-sectors", self.read_cache_sectors.is_some()),
+            ("up --cache-cpus", layout.iter_members().any(|(_, member)| member.cpu_affinity.is_some())),
+            ("up --polling-us", layout.arrays.iter().any(|array| array.polling_us > 0)),
+        ];
+        settings.into_iter().filter_map(|(name, is_set)| is_set.then_some(name)).collect()
     }
 }
 

@@ -28,22 +28,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let credential = cluster.load_credential()?;
     let workload = arguments.create_workload(credential.capacity())?;
     let fault = arguments.fault.create_fault(&cluster, &workload)?;
-    crate::heap::prefault_heap(credential.capacity());
     arguments.attach.check_signer(&cluster)?;
 
     let addresses = cluster.get_addresses();
+    let options = arguments.create_volume_options();
+    let attach_volume = || {
+        block_on(Volume::attach_with_options(&credential, &addresses, options.clone()))
+            .context("cannot attach")
+    };
     let attach_start = Instant::now();
-    let volume = block_on(Volume::attach_with_options(
-        &credential,
-        &addresses,
-        arguments.create_volume_options(&arguments.select_cpus(&cluster)),
-    ))
-    .context("cannot attach")?;
+    let volume = attach_volume()?;
     let has_committed = VolumeTarget::rewrite_first_sector(&volume).context("cannot access sector 0")?;
     let attach_to_first_commit = has_committed.then(|| attach_start.elapsed());
 
-    let target = VolumeTarget::new(volume);
-    preparation::prepare_volume(&target, &credential, &arguments.attach.cluster.directory, &workload)?;
+    let directory = &arguments.attach.cluster.directory;
+    let target = preparation::prepare_volume(volume, attach_volume, &credential, directory, &workload)?;
     let (mut report, fault_result) = measure_load(&arguments, &cluster, &target, &workload, fault)?;
     report.attach_to_first_commit_ms = attach_to_first_commit.map(|time| 1e3 * time.as_secs_f64());
     let verification_result = if arguments.verify { verify_volume(&target, &mut report) } else { Ok(()) };
@@ -77,7 +76,7 @@ fn measure_load(
 ) -> anyhow::Result<(BenchReport, anyhow::Result<()>)> {
     let is_interrupted = interruption::register_handlers()?;
     let is_finished = &AtomicBool::new(false);
-    let options = arguments.create_load_options(arguments.select_cpus(cluster));
+    let options = arguments.create_load_options();
 
     // Only its wrong answers count in the report.
     let warm_up = arguments
@@ -110,6 +109,7 @@ fn measure_load(
             attach_to_first_commit_ms: None,
             recovery_s: recovery_time.as_ref().ok().copied().flatten().map(|time| time.as_secs_f64()),
             verified_sector_count: 0,
+            tuning: arguments.list_tuning(&cluster.get_layout()),
         };
         // From here on, one signal exits.
         let was_interrupted = is_interrupted.swap(true, Ordering::Relaxed);

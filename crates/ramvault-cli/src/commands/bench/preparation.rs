@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::Context;
-use ramvault::Credential;
+use anyhow::{Context, ensure};
+use ramvault::{Credential, Volume, block_on};
 use ramvault_harness::load::{Survey, VolumeTarget, Workload};
 
 use crate::progress::create_progress_bar;
@@ -14,13 +14,16 @@ const MARKER_FILE_NAME: &str = "bench-filled";
 const FIRST_EPOCH: u32 = 1;
 
 /// Every attach takes the next epoch, so consecutive epochs prove that no other signer has written.
-/// Without that proof, this reads the whole volume.
+/// Without that proof, this reads the whole volume, and then attaches again, so that the run starts with
+/// nothing in the signer's memory.
 pub fn prepare_volume(
-    target: &VolumeTarget,
+    volume: Volume,
+    attach_volume: impl Fn() -> anyhow::Result<Volume>,
     credential: &Credential,
     cluster_directory: &Path,
     workload: &Workload,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<VolumeTarget> {
+    let mut target = VolumeTarget::new(volume);
     let marker_path = cluster_directory.join(MARKER_FILE_NAME);
     let volume_id = hex::encode(credential.homes()[0].compute_id().0);
     let format_marker = |epoch: u32| format!("{volume_id} {epoch}\n");
@@ -35,10 +38,13 @@ pub fn prepare_volume(
         };
         let bar = create_progress_bar("Filling sectors", survey.get_empty_count());
         target.fill(&survey, |count| bar.inc(count)).context("cannot fill the volume")?;
+        block_on(target.volume().close())?;
+        target = target.replace_volume(attach_volume()?);
+        ensure!(target.volume().epoch() == epoch + 1, "another signer attached after the fill");
     }
     if !workload.has_discards() {
-        fs::write(&marker_path, format_marker(epoch))
+        fs::write(&marker_path, format_marker(target.volume().epoch()))
             .with_context(|| format!("cannot write {}", marker_path.display()))?;
     }
-    Ok(())
+    Ok(target)
 }

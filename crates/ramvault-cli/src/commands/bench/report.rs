@@ -18,6 +18,8 @@ pub struct BenchReport {
     /// From `--fault` to full redundancy. Absent if the run ended first.
     pub recovery_s: Option<f64>,
     pub verified_sector_count: u64,
+    /// The options of `bench` and `up` that a program with default settings does not have.
+    pub tuning: Vec<&'static str>,
     #[serde(flatten)]
     pub load: LoadReport,
 }
@@ -37,6 +39,7 @@ impl fmt::Display for BenchReport {
         .map(HumanCount);
         writeln!(formatter, "throughput     {rate}/s ({count} operations in {:.1} s)", load.duration_s)?;
         writeln!(formatter, "latency        p50 {p50} us, p99 {p99} us, p99.9 {p999} us, max {max} us")?;
+        writeln!(formatter, "worst second   p99 {} us", HumanCount(load.worst_second_p99_us))?;
         writeln!(formatter, "longest gap    {gap} us")?;
         let kinds = load.error_counts_by_kind.iter().map(|(kind, count)| format!(" ({kind}: {count})"));
         writeln!(formatter, "errors         {}{}", load.error_count, kinds.collect::<String>())?;
@@ -46,6 +49,15 @@ impl fmt::Display for BenchReport {
             formatter,
             "CPU            {cpu_cores:.1} cores (signer {signer:.1}, enclaves {enclaves:.1})"
         )?;
+        let [bytes, packet_rate] =
+            [load.sent_bytes_per_operation, load.sent_packets_per_s].map(|value| HumanCount(value as u64));
+        let packets = load.sent_packets_per_operation;
+        writeln!(
+            formatter,
+            "sent           {bytes} bytes and {packets:.2} packets per operation, {packet_rate} packets/s"
+        )?;
+        let tuning = if self.tuning.is_empty() { "none".to_owned() } else { self.tuning.join(", ") };
+        writeln!(formatter, "tuning         {tuning}")?;
         if let Some(milliseconds) = self.attach_to_first_commit_ms {
             writeln!(formatter, "first commit   {milliseconds:.0} ms after the start of attach")?;
         }
