@@ -1,5 +1,6 @@
 //! Draws the rounds of a run. It reads nothing from the cluster, so a seed fixes them.
 
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -8,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::testbed::{DOMAIN_HOST_COUNT, HOST_COUNT, OPERATOR_COUNT};
 
-const MAX_COMMAND_COUNT: usize = 3;
+const COMMAND_COUNTS: RangeInclusive<usize> = 2..=4;
 const MAX_DAEMON_FAULT_COUNT: usize = 4;
 /// About the time of an upgrade, so that faults start in all its phases.
 const MAX_FAULT_DELAY: Duration = Duration::from_secs(6);
@@ -50,6 +51,8 @@ pub enum StepKind {
 impl StepKind {
     pub(super) const COMMANDS: [Self; 6] =
         [Self::Upgrade, Self::Move, Self::MoveDead, Self::RestartHost, Self::Drain, Self::RotateKey];
+    /// Drawn once more per occurrence. Only two commands that take voters down can exceed a margin together.
+    const FREQUENT_COMMANDS: [Self; 4] = [Self::Upgrade, Self::Move, Self::Drain, Self::Drain];
     const DAEMON_FAULTS: [Self; 4] =
         [Self::DaemonPause, Self::DaemonKill, Self::DaemonPartition, Self::DiskFull];
     pub(super) const DOMAIN_FAULTS: [Self; 2] = [Self::DomainPowerLoss, Self::DomainPartition];
@@ -98,7 +101,7 @@ impl Schedule {
             faults.extend(fault);
         }
         let mut commands: Vec<Step> = Vec::new();
-        for _ in 0..self.random.random_range(1..=MAX_COMMAND_COUNT) {
+        for _ in 0..self.random.random_range(COMMAND_COUNTS) {
             // Two operators often react to the same event with the same command.
             let repeated = commands.last().filter(|_| self.random.random_ratio(1, 4)).cloned();
             let Some(kind) = repeated.as_ref().map(|step| step.kind).or_else(|| self.draw_command_kind())
@@ -126,7 +129,8 @@ impl Schedule {
 
     fn draw_command_kind(&mut self) -> Option<StepKind> {
         if self.unused_commands.is_empty() {
-            self.unused_commands = self.filter_kinds(&StepKind::COMMANDS);
+            self.unused_commands =
+                self.filter_kinds(&[&StepKind::COMMANDS[..], &StepKind::FREQUENT_COMMANDS].concat());
             self.unused_commands.shuffle(&mut self.random);
         }
         self.unused_commands.pop()
@@ -156,7 +160,7 @@ impl Schedule {
 
 impl Step {
     /// Returns the hosts of the failure domain of `host_index`.
-    pub fn get_domain_hosts(&self) -> std::ops::Range<usize> {
+    pub fn get_domain_hosts(&self) -> Range<usize> {
         let first_index = self.host_index - self.host_index % DOMAIN_HOST_COUNT;
         first_index..first_index + DOMAIN_HOST_COUNT
     }
