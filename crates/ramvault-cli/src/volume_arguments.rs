@@ -36,7 +36,7 @@ pub struct VolumeArguments {
     #[arg(long)]
     no_cache: bool,
 
-    /// Parity members of the cache array, besides its 10 data members
+    /// Members of the cache array that may be down at once, besides the 10 that it needs
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(3..=5))]
     cache_parity: u8,
 
@@ -82,8 +82,10 @@ pub struct VolumeArguments {
 impl VolumeArguments {
     fn get_options(&self) -> anyhow::Result<VolumeOptions> {
         let standard = Geometry::STANDARD;
-        let cache_geometry =
-            Geometry::new(standard.data_count(), self.cache_parity.into(), standard.shard_bytes())?;
+        let cache_geometry = match usize::from(self.cache_parity) {
+            count if count == Geometry::CACHE.loss_tolerance() => Geometry::CACHE,
+            count => Geometry::new(standard.data_count(), count, standard.shard_bytes())?,
+        };
         Ok(VolumeOptions {
             array_count: self.arrays,
             sector_count: self.sectors,

@@ -18,7 +18,7 @@ fn print_median_time<T>(name: &str, mut operation: impl FnMut() -> T) {
 
 fn main() {
     let id = StripeId { sector: 1, version: 1 };
-    let cipher = SectorCipher::new(&DataKey::from_bytes([1; 32]), [2; 32]);
+    let cipher = SectorCipher::new(&DataKey::from_bytes([1; 32]), [2; 32], Geometry::STANDARD);
     let tagger = ShardTagger::new([3; 32]);
     let mut code = ErasureCode::new(Geometry::STANDARD);
     let encrypt = || cipher.encrypt(id, [4; 24], &[5; 16], black_box(&[6; 4096]));

@@ -5,7 +5,7 @@ use std::fmt;
 use aegis::aegis256x2::Aegis256X2;
 
 use crate::stripe::{HEADER_BYTES, NONCE_BYTES, OVERHEAD_BYTES, TAG_BYTES};
-use crate::{SecretBytes, StripeId, VerifiedStripe, wipe};
+use crate::{Geometry, SecretBytes, StripeId, VerifiedStripe, wipe};
 
 /// The key that encrypts a volume's sectors. Members never have it.
 #[derive(Clone)]
@@ -45,11 +45,12 @@ pub struct DecryptError {
 pub struct SectorCipher {
     key: DataKey,
     array_id: [u8; 32],
+    geometry: Geometry,
 }
 
 impl SectorCipher {
-    pub fn new(key: &DataKey, array_id: [u8; 32]) -> Self {
-        Self { key: key.clone(), array_id }
+    pub fn new(key: &DataKey, array_id: [u8; 32], geometry: Geometry) -> Self {
+        Self { key: key.clone(), array_id, geometry }
     }
 
     /// `nonce` must be random: versions repeat after a rollback and across arrays.
@@ -60,8 +61,10 @@ impl SectorCipher {
         header: &[u8; HEADER_BYTES],
         body: &[u8],
     ) -> VerifiedStripe {
-        let mut bytes = SecretBytes::with_capacity(body.len() + OVERHEAD_BYTES);
+        let padding_bytes = self.geometry.padding_bytes();
+        let mut bytes = SecretBytes::with_capacity(body.len() + padding_bytes + OVERHEAD_BYTES);
         bytes.extend_from_slice(body);
+        bytes.append_zeroed(padding_bytes);
         bytes.extend_from_slice(header);
         let tag = self.create_aead(&nonce).encrypt_in_place(&mut bytes, &self.build_associated_data(id));
         bytes.extend_from_slice(&tag);
@@ -77,8 +80,9 @@ impl SectorCipher {
     ) -> Result<([u8; HEADER_BYTES], SecretBytes), DecryptError> {
         let error = DecryptError { id };
         let mut bytes = stripe.into_bytes();
-        let body_bytes = bytes.len().checked_sub(OVERHEAD_BYTES).ok_or(error)?;
-        let (message, trailer) = bytes.split_at_mut(body_bytes + HEADER_BYTES);
+        let padding_bytes = self.geometry.padding_bytes();
+        let body_bytes = bytes.len().checked_sub(padding_bytes + OVERHEAD_BYTES).ok_or(error)?;
+        let (message, trailer) = bytes.split_at_mut(body_bytes + padding_bytes + HEADER_BYTES);
         let (tag, trailer) = trailer.split_first_chunk::<TAG_BYTES>().ok_or(error)?;
         let nonce = trailer.first_chunk::<NONCE_BYTES>().ok_or(error)?;
         self.create_aead(nonce)

@@ -103,7 +103,7 @@ impl ErasureCode {
     }
 
     /// Decodes `(shard index, bytes)` pairs and verifies the checksum. On a mismatch, retries without
-    /// each set of up to `parity_count` slots.
+    /// each set of up to `loss_tolerance` slots.
     ///
     /// Ignores a shard whose index is out of range or repeated, or whose length is wrong.
     pub fn decode(&mut self, id: StripeId, shards: &[(usize, &[u8])]) -> Result<VerifiedStripe, DecodeError> {
@@ -155,7 +155,7 @@ impl ErasureCode {
         let mut candidates = vec![(available, rejected)];
         let mut level_start = 0;
         // Breadth-first search: a corrupt slot is always among the sources of a failed attempt.
-        for _ in 0..self.geometry.parity_count() {
+        for _ in 0..self.geometry.loss_tolerance() {
             let level_end = candidates.len();
             for candidate_index in level_start..level_end {
                 let (remaining, failed_sources) = candidates[candidate_index];

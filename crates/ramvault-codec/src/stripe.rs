@@ -1,6 +1,6 @@
 //! The encrypted form of one sector, which is the input of the erasure code.
 //!
-//! Layout: `body | header (16) | AEAD tag (16) | nonce (24) | checksum (8)`. The body comes first so
+//! Layout: `body | padding | header (16) | AEAD tag (16) | nonce (24) | checksum (8)`. The body comes first so
 //! that decryption returns it in the stripe's own buffer.
 
 use twox_hash::XxHash3_64;

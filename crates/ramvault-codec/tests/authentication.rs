@@ -19,7 +19,7 @@ fn decryption_requires_the_same_key_array_sector_and_version() {
     for (key, array_id, id) in
         [(9, 2, ID), (1, 9, ID), (1, 2, StripeId { sector: 8, ..ID }), (1, 2, StripeId { version: 43, ..ID })]
     {
-        let cipher = SectorCipher::new(&DataKey::from_bytes([key; 32]), [array_id; 32]);
+        let cipher = SectorCipher::new(&DataKey::from_bytes([key; 32]), [array_id; 32], Geometry::STANDARD);
         assert_eq!(cipher.decrypt(id, stripe.clone()), Err(DecryptError { id }));
     }
 }
@@ -34,7 +34,7 @@ fn a_modified_stripe_with_a_recomputed_checksum_fails_decryption() {
         bytes[offset] ^= 1;
         bytes.extend(XxHash3_64::oneshot_with_seed(seed, &bytes).to_le_bytes());
         let modified = code.decode(ID, &Vec::from_iter(bytes.chunks(416).enumerate())).unwrap();
-        assert!(create_cipher().decrypt(ID, modified).is_err(), "offset {offset}");
+        assert!(create_cipher(Geometry::STANDARD).decrypt(ID, modified).is_err(), "offset {offset}");
     }
 }
 
@@ -82,10 +82,10 @@ proptest! {
         body in prop::collection::vec(any::<u8>(), 0..=4096),
     ) {
         let id = StripeId { sector, version };
-        let stripe = create_cipher().encrypt(id, nonce, &header, &body);
+        let stripe = create_cipher(Geometry::STANDARD).encrypt(id, nonce, &header, &body);
         prop_assert_eq!(stripe.as_bytes().len(), body.len() + 64);
         prop_assert!(!stripe.as_bytes().windows(16).any(|window| window == header || body.starts_with(window)));
-        let (decrypted_header, decrypted_body) = create_cipher().decrypt(id, stripe).unwrap();
+        let (decrypted_header, decrypted_body) = create_cipher(Geometry::STANDARD).decrypt(id, stripe).unwrap();
         prop_assert_eq!((decrypted_header, &decrypted_body[..]), (header, &body[..]));
     }
 }

@@ -6,12 +6,12 @@ use proptest::prelude::*;
 use proptest::sample::subsequence;
 use ramvault_codec::{DecodeError, ErasureCode, Geometry, GeometryError, StripeId};
 use reed_solomon_erasure::galois_8;
-use support::{ID, create_proptest_config, create_stripe, encode_shards, select_shards};
+use support::{ID, create_cipher, create_proptest_config, create_stripe, encode_shards, select_shards};
 
 const STANDARD: Geometry = Geometry::STANDARD;
 
 fn generate_geometry() -> impl Strategy<Value = Geometry> {
-    (2..16usize, 1..6usize, 1..15usize).prop_filter_map("invalid geometry", |(data, parity, blocks)| {
+    (2..16usize, 1..7usize, 1..15usize).prop_filter_map("invalid geometry", |(data, parity, blocks)| {
         Geometry::new(data, parity, 32 * blocks).ok()
     })
 }
@@ -130,7 +130,31 @@ fn invalid_geometries_are_rejected_also_when_deserialized() {
     assert!(matches!(Geometry::new(10, 3, 410), Err(GeometryError::InvalidShardLength { .. })));
     assert!(matches!(Geometry::new(2, 1, 32), Err(GeometryError::StripeTooShort { .. })));
     assert_eq!(postcard::from_bytes(&[10, 3, 32]).ok(), Geometry::new(10, 3, 32).ok());
-    assert!(postcard::from_bytes::<Geometry>(&[10, 6, 32]).is_err());
+    assert!(postcard::from_bytes::<Geometry>(&[8, 5, 32]).is_err());
+    assert!(matches!(Geometry::new(3, 2, 32), Err(GeometryError::StripeTooShort { .. })));
+    assert!(matches!(Geometry::new(0, 2, 32), Err(GeometryError::StripeTooShort { .. })));
+}
+
+#[test]
+fn the_cache_geometry_has_the_standard_slots_tolerance_and_body_without_spares() {
+    let get_contract = |geometry: Geometry| {
+        [geometry.slot_count(), geometry.read_quorum(), geometry.loss_tolerance(), geometry.body_bytes()]
+    };
+    assert_eq!([STANDARD, Geometry::CACHE].map(get_contract), [[13, 10, 3, 4096]; 2]);
+    assert_eq!(Geometry::new(7, 6, 608), Ok(Geometry::CACHE));
+    assert_eq!((Geometry::CACHE.has_spares(), Geometry::CACHE.write_quorum()), (false, 10));
+}
+
+#[test]
+fn any_7_primaries_of_the_cache_geometry_decrypt() {
+    let geometry = Geometry::CACHE;
+    let shards = encode_shards(geometry, &create_stripe(geometry, 0));
+    let mut code = ErasureCode::new(geometry);
+    for mask in list_subsets(13, 7) {
+        let stripe = code.decode(ID, &select_shards(&shards, list_indices(mask))).unwrap();
+        let (header, body) = create_cipher(geometry).decrypt(ID, stripe).unwrap();
+        assert_eq!((header, &body[..]), ([3; 16], &[4; 4096][..]));
+    }
 }
 
 proptest! {
@@ -139,9 +163,10 @@ proptest! {
     #[test]
     fn quorums_intersect(geometry in generate_geometry()) {
         let excluded_count = geometry.slot_count() - geometry.read_quorum();
-        prop_assert!(2 * (geometry.write_quorum() - excluded_count) >= geometry.data_count());
+        prop_assert!(geometry.shards_per_slot() * (geometry.write_quorum() - excluded_count) >= geometry.data_count());
         prop_assert!(geometry.confirm_quorum() > excluded_count);
-        prop_assert!(geometry.write_quorum() <= geometry.slot_count() - geometry.parity_count());
+        prop_assert!(geometry.write_quorum() > excluded_count);
+        prop_assert!(geometry.write_quorum() <= geometry.slot_count() - geometry.loss_tolerance());
     }
 
     #[test]
@@ -168,7 +193,7 @@ proptest! {
         (geometry, indices, corrupt_slots) in generate_geometry().prop_flat_map(|geometry| {
             let shard_count = 2 * geometry.slot_count();
             let indices = subsequence(Vec::from_iter(0..shard_count), 0..=shard_count).prop_shuffle();
-            (Just(geometry), indices, subsequence(Vec::from_iter(0..geometry.slot_count()), 0..=geometry.parity_count()))
+            (Just(geometry), indices, subsequence(Vec::from_iter(0..geometry.slot_count()), 0..=geometry.loss_tolerance()))
         }),
     ) {
         let stripe = create_stripe(geometry, 0);

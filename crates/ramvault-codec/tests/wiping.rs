@@ -84,11 +84,12 @@ fn encoding_and_decoding_leave_no_plaintext_or_shard() {
     let unwiped_count = count_unwiped_blocks(&secrets, || {
         let mut code = ErasureCode::new(geometry);
         let mut slots = [[0; 832]; 13];
-        let stripe = create_cipher().encrypt(ID, [0; 24], &[3; 16], &body);
+        let stripe = create_cipher(Geometry::STANDARD).encrypt(ID, [0; 24], &[3; 16], &body);
         code.encode(&stripe, &mut slots.each_mut().map(|slot| &mut slot[..]));
         code.encode_shard(&stripe, 25, &mut slots[0][..416]);
         assert!(code.decode(ID, &received[..10]).is_err());
-        let (_, decrypted) = create_cipher().decrypt(ID, code.decode(ID, &received).unwrap()).unwrap();
+        let (_, decrypted) =
+            create_cipher(Geometry::STANDARD).decrypt(ID, code.decode(ID, &received).unwrap()).unwrap();
         assert_eq!(*decrypted, body);
     });
     assert_eq!(unwiped_count, 0);

@@ -84,7 +84,7 @@ impl CpuPlan {
         let (slot, slot_count, eager_count) =
             (usize::from(id.slot), geometry.slot_count(), geometry.write_quorum());
         // A read wakes each of these CPUs, and can do without any one of them.
-        let home_spread = slot_count.div_ceil(geometry.parity_count());
+        let home_spread = slot_count.div_ceil(geometry.loss_tolerance());
         // Some of an array's CPUs get fewer members. Each pass over the CPUs changes which ones.
         let first_index = id.array * home_spread;
         let home_index = first_index + (slot + first_index / self.home_cpus.len()) % home_spread;

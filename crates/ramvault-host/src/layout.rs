@@ -85,7 +85,7 @@ pub struct MemberLayout {
 impl ArrayLayout {
     /// Returns the margin that remains when one member leaves and all others vote.
     pub(crate) fn get_max_leave_margin(&self) -> u8 {
-        self.genesis.geometry.parity_count().saturating_sub(1) as u8
+        self.genesis.geometry.loss_tolerance().saturating_sub(1) as u8
     }
 
     pub fn get_addresses(&self) -> Vec<Address> {

@@ -299,7 +299,7 @@ impl ClusterStatus {
             let (members, seen) = (members.by_ref().take(array.members.len()), observations.remove(&index));
             ArrayStatus::new(
                 array.role,
-                array.genesis.geometry.data_count(),
+                array.genesis.geometry.read_quorum(),
                 members.collect(),
                 &seen.unwrap_or_default(),
             )

@@ -69,7 +69,8 @@ pub(crate) fn encode_resolution(
         Resolution::Empty(version) => (version, Content::Empty),
         Resolution::Undecodable(version) => (version, Content::MISSING),
         Resolution::Decoded(version, ref stripe) => {
-            let shards = output.reserve_shards(geometry, sector, version, version > stable);
+            let has_spare = geometry.has_spares() && version > stable;
+            let shards = output.reserve_shards(geometry, sector, version, has_spare);
             for (copy_index, shard) in shards.chunks_mut(geometry.shard_bytes()).enumerate() {
                 code.encode_shard(stripe, copy_index * geometry.slot_count() + slot.index(), shard);
             }

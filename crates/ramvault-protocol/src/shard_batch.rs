@@ -220,8 +220,8 @@ impl ShardBatch {
         }
     }
 
-    pub(crate) fn lacks_spares(&self) -> bool {
-        self.iter_items().any(|item| item.kind & (DATA | HAS_SPARE) == DATA)
+    pub(crate) fn lacks_spares(&self, geometry: Geometry) -> bool {
+        geometry.has_spares() && self.iter_items().any(|item| item.kind & (DATA | HAS_SPARE) == DATA)
     }
 
     pub(crate) fn iter_sectors(&self) -> impl Iterator<Item = SectorIndex> {

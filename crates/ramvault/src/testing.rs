@@ -49,8 +49,8 @@ impl TestVolume {
             platform_key: keys.platform_key.get_public_key(),
             release_key: keys.release_key.get_public_key(),
             min_release: FOUNDER_RELEASE,
-            homes: vec![create_array_spec(&home)],
-            cache: Some(create_array_spec(&cache)),
+            homes: vec![create_array_spec(Geometry::STANDARD, &home)],
+            cache: Some(create_array_spec(Geometry::CACHE, &cache)),
             cache_line_count: DEFAULT_CACHE_LINE_COUNT,
         });
         let credential = credential.expect("a valid capacity");
@@ -133,10 +133,10 @@ impl Founder {
     }
 }
 
-fn create_array_spec(founders: &[Founder]) -> ArraySpec {
+fn create_array_spec(geometry: Geometry, founders: &[Founder]) -> ArraySpec {
     let founders =
         founders.iter().map(|founder| (founder.boot_key.get_public_key(), founder.evidence.clone()));
-    ArraySpec { geometry: Geometry::STANDARD, founders: founders.collect() }
+    ArraySpec { geometry, founders: founders.collect() }
 }
 
 fn get_addresses(founders: &[Founder]) -> Vec<Address> {

@@ -150,7 +150,7 @@ fn run_on_testbed(arguments: &Arguments) -> Result<ChaosReport> {
     let options = VolumeOptions {
         array_count: arguments.arrays,
         sector_count: arguments.sectors.unwrap_or(DEFAULT_SECTOR_COUNT),
-        cache_geometry: (!arguments.no_cache).then_some(Geometry::STANDARD),
+        cache_geometry: (!arguments.no_cache).then_some(Geometry::CACHE),
         member_config: MemberConfig { scrub_period: SCRUB_PERIOD, ..VolumeOptions::default().member_config },
         ..VolumeOptions::default()
     };

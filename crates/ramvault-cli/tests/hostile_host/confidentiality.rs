@@ -91,7 +91,10 @@ fn no_file_holds_sector_data_and_only_the_credential_holds_its_keys() {
     let mut sector_data: Vec<_> = SECTORS.map(create_secret).chain([command_secret]).collect();
     let open_memory = |slot| EnclaveMemory::open(cluster.get_pid(HOME, slot), Geometry::STANDARD);
     match (0..10).map(open_memory).collect::<Result<Vec<_>, _>>() {
-        Ok(memories) => sector_data.extend(encode_shards(&read_stripe(&memories, SectorIndex(0)).unwrap().1)),
+        Ok(memories) => {
+            let (_, stripe) = read_stripe(Geometry::STANDARD, &memories, SectorIndex(0)).unwrap();
+            sector_data.extend(encode_shards(Geometry::STANDARD, &stripe))
+        }
         Err(error) => {
             assert_eq!(error.kind(), std::io::ErrorKind::PermissionDenied);
             report_missing_memory_access();

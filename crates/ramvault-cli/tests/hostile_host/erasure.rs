@@ -24,13 +24,13 @@ fn find_holders(fixture: &Fixture, array: usize, shards: &[Vec<u8>]) -> Vec<u8> 
 
 fn iter_stripes(fixture: &Fixture, array: usize) -> impl Iterator<Item = (StripeId, VerifiedStripe)> {
     let memories: Vec<_> = (0..10).map(|slot| fixture.open_memory(array, slot).unwrap()).collect();
-    (0..fixture.get_genesis(array).sector_count)
-        .filter_map(move |index| read_stripe(&memories, SectorIndex(index)))
+    let ramvault::Genesis { geometry, sector_count, .. } = fixture.get_genesis(array);
+    (0..sector_count).filter_map(move |index| read_stripe(geometry, &memories, SectorIndex(index)))
 }
 
-/// Returns all 26 shards of the only stripe in `array`.
+/// Returns all shards of the only stripe in `array`.
 fn compute_shards(fixture: &Fixture, array: usize) -> Vec<Vec<u8>> {
-    encode_shards(&iter_stripes(fixture, array).next().unwrap().1)
+    encode_shards(fixture.get_genesis(array).geometry, &iter_stripes(fixture, array).next().unwrap().1)
 }
 
 #[test]
@@ -77,12 +77,13 @@ fn wait_erased_leaves_no_shard_in_any_member() {
     }
 }
 
-/// Returns all 26 shards of the stripe in `array` that decrypts to `value`.
+/// Returns all shards of the stripe in `array` that decrypts to `value`.
 fn find_value_shards(fixture: &Fixture, array: usize, value: &[u8]) -> Option<Vec<Vec<u8>>> {
     let [data_key, _] = get_credential_keys(&fixture.cluster().load_credential().unwrap());
-    let cipher = SectorCipher::new(&DataKey::from_bytes(data_key), fixture.get_genesis(array).compute_id().0);
+    let genesis = fixture.get_genesis(array);
+    let cipher = SectorCipher::new(&DataKey::from_bytes(data_key), genesis.compute_id().0, genesis.geometry);
     iter_stripes(fixture, array).find_map(|(id, stripe)| {
-        let shards = encode_shards(&stripe);
+        let shards = encode_shards(genesis.geometry, &stripe);
         cipher.decrypt(id, stripe).is_ok_and(|(_, body)| body[..] == *value).then_some(shards)
     })
 }

@@ -63,7 +63,7 @@ pub fn create_signer_options(timeout: Duration) -> Options {
 }
 
 pub fn create_options(has_cache: bool, sector_count: u64) -> VolumeOptions {
-    let cache_geometry = has_cache.then_some(Geometry::STANDARD);
+    let cache_geometry = has_cache.then_some(Geometry::CACHE);
     VolumeOptions { array_count: 1, sector_count, cache_geometry, ..VolumeOptions::default() }
 }
 

@@ -10,7 +10,6 @@ use ramvault_protocol::{CellLayout, SectorIndex};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const GEOMETRY: Geometry = Geometry::STANDARD;
 /// Searching for every fragment of this size also finds a copy that was partly overwritten.
 const FRAGMENT_BYTES: usize = 16;
 
@@ -45,20 +44,24 @@ pub fn get_version(cell: &[u8]) -> u64 {
 
 /// Decodes cell `index` of `memories`, which are slots 0 to 9. Decoding needs no key.
 /// Returns `None` if the cell is empty or a write is changing it.
-pub fn read_stripe(memories: &[EnclaveMemory], index: SectorIndex) -> Option<(StripeId, VerifiedStripe)> {
+pub fn read_stripe(
+    geometry: Geometry,
+    memories: &[EnclaveMemory],
+    index: SectorIndex,
+) -> Option<(StripeId, VerifiedStripe)> {
     let cells: Vec<_> = memories.iter().map(|memory| memory.read_cell(index).unwrap()).collect();
     let shards: Vec<_> = cells.iter().map(|cell| &cell[CellLayout::HEADER_BYTES..]).enumerate().collect();
     let id = StripeId { sector: index.0, version: get_version(&cells[0]) };
-    Some((id, ErasureCode::new(GEOMETRY).decode(id, &shards).ok()?))
+    Some((id, ErasureCode::new(geometry).decode(id, &shards).ok()?))
 }
 
-/// Returns the primary and the spare shard of every slot.
-pub fn encode_shards(stripe: &VerifiedStripe) -> Vec<Vec<u8>> {
-    let code = ErasureCode::new(GEOMETRY);
+/// Returns the shards of every slot.
+pub fn encode_shards(geometry: Geometry, stripe: &VerifiedStripe) -> Vec<Vec<u8>> {
+    let code = ErasureCode::new(geometry);
     let encode_shard = |shard_index| {
-        let mut shard = vec![0; GEOMETRY.shard_bytes()];
+        let mut shard = vec![0; geometry.shard_bytes()];
         code.encode_shard(stripe, shard_index, &mut shard);
         shard
     };
-    (0..2 * GEOMETRY.slot_count()).map(encode_shard).collect()
+    (0..geometry.shards_per_slot() * geometry.slot_count()).map(encode_shard).collect()
 }

@@ -11,13 +11,13 @@ pub fn create_proptest_config() -> Config {
     Config { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::with_cases(512) }
 }
 
-pub fn create_cipher() -> SectorCipher {
-    SectorCipher::new(&DataKey::from_bytes([1; 32]), [2; 32])
+pub fn create_cipher(geometry: Geometry) -> SectorCipher {
+    SectorCipher::new(&DataKey::from_bytes([1; 32]), [2; 32], geometry)
 }
 
 /// Each `seed` gives a different stripe for [`ID`].
 pub fn create_stripe(geometry: Geometry, seed: u8) -> VerifiedStripe {
-    create_cipher().encrypt(ID, [seed; 24], &[3; 16], &vec![4; geometry.body_bytes()])
+    create_cipher(geometry).encrypt(ID, [seed; 24], &[3; 16], &vec![4; geometry.body_bytes()])
 }
 
 /// Returns all `2 * slot_count` shards in index order.

@@ -80,7 +80,7 @@ impl Schedule {
     }
 
     /// A round has at most one fault per array, and ends when its arrays are healthy. Each fault takes
-    /// at most `parity_count` slots down, so the run as a whole stays within that budget.
+    /// at most `loss_tolerance` slots down, so the run as a whole stays within that budget.
     pub fn draw_round(&mut self) -> Vec<Fault> {
         self.round_index += 1;
         let mut targets = Vec::new();

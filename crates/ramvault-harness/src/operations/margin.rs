@@ -19,7 +19,7 @@ impl OperationsTestbed {
     /// Runs until `is_stopped`, which must be set before any member is lost to a fault.
     pub(super) fn monitor_margin(&self, is_stopped: &AtomicBool) -> Result<()> {
         // 12 members on 8 domains always include two in one domain.
-        let max_down_count = Geometry::STANDARD.parity_count() - DOMAIN_HOST_COUNT;
+        let max_down_count = Geometry::STANDARD.loss_tolerance() - DOMAIN_HOST_COUNT;
         loop {
             let status = self.cluster().get_status();
             if is_stopped.load(Ordering::SeqCst) {

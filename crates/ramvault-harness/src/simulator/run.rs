@@ -62,7 +62,7 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
         // The adversary cannot count a slot that members declare vacant.
         let mut members = run.cluster.iter_nodes().filter(|&node| run.cluster.get_slot(node).is_some());
         let has_cause = members.any(|node| run.cluster.get_status(node).counters.vacancies > 0);
-        assert!(has_cause, "durability: more than parity_count slots went down without the adversary");
+        assert!(has_cause, "durability: more than loss_tolerance slots went down without the adversary");
         coverage.add("parity_runs_beyond_limit", 1);
     }
     check_default_vacancies(&run.cluster);
@@ -120,7 +120,7 @@ impl Run {
         (0..self.cluster.get_array_count()).any(|array| self.cluster.has_exceeded_limit(array))
     }
 
-    /// Returns false if more than `parity_count` slots were down, so that no progress is promised.
+    /// Returns false if more than `loss_tolerance` slots were down, so that no progress is promised.
     fn check_progress(&mut self, scenario: &Scenario) -> bool {
         self.adversary.stop_faults(&mut self.cluster);
         if scenario.has_final_outage {

@@ -17,7 +17,7 @@ use super::{ClusterConfig, MessageKind};
 /// How many slots of an array the adversary may have down at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum FaultLimit {
-    /// At most parity_count slots are down; check every invariant, and progress after the faults stop
+    /// At most loss_tolerance slots are down; check every invariant, and progress after the faults stop
     Parity,
     /// Any number of slots is down; check durability and progress only while the run stays within parity
     Unlimited,
@@ -69,7 +69,7 @@ pub(super) struct Scenario {
     pub step_count: u64,
     /// Sector 0 is corrupted on any number of members. All other sectors must be unaffected.
     pub has_lost_sector: bool,
-    /// After the faults, operations must first finish while up to `parity_count` slots stay dead.
+    /// After the faults, operations must first finish while up to `loss_tolerance` slots stay dead.
     pub has_final_outage: bool,
 }
 
@@ -86,10 +86,20 @@ impl Scenario {
             FaultLimit::Parity,
             FaultLimit::Unlimited,
         ]));
-        // Small geometries reach each quorum's boundary far more often per step.
+        // Small geometries reach each quorum's boundary far more often per step. The last three have no spares.
         let geometries = match level {
-            Level::Array => [((4, 1), 6), ((4, 2), 8), ((10, 3), 5), ((10, 5), 1)],
-            Level::Volume => [((4, 1), 20), ((4, 2), 16), ((10, 3), 3), ((10, 5), 1)],
+            Level::Array => {
+                [((4, 1), 6), ((4, 2), 8), ((10, 3), 5), ((10, 5), 1), ((3, 2), 3), ((3, 4), 3), ((7, 6), 3)]
+            }
+            Level::Volume => [
+                ((4, 1), 20),
+                ((4, 2), 16),
+                ((10, 3), 3),
+                ((10, 5), 1),
+                ((3, 2), 12),
+                ((3, 4), 6),
+                ((7, 6), 2),
+            ],
         };
         let (data_count, parity_count) =
             random.choose_weighted(&geometries).expect("the weights are positive");
@@ -107,7 +117,11 @@ impl Scenario {
         };
         // With large shards, a dozen writes fill a message, so resends and catch-up come in parts.
         let has_large_shards = level == Level::Array && data_count == 4 && random.draw_bool(0.05);
-        let shard_bytes = if has_large_shards { Geometry::MAX_SHARD_BYTES } else { 32 };
+        let shard_bytes = match data_count {
+            _ if has_large_shards => Geometry::MAX_SHARD_BYTES,
+            3 => 64,
+            _ => 32,
+        };
         let sector_counts = if has_large_shards { vec![16] } else { sector_counts };
         // A member must hold the largest batch, which overwrites a whole array.
         limits.provisional_writes = limits.provisional_writes.max(sector_counts[0] as usize);

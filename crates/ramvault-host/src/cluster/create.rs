@@ -51,7 +51,7 @@ impl Default for VolumeOptions {
             array_count: 2,
             sector_count: 16_384,
             geometry: Geometry::STANDARD,
-            cache_geometry: Some(Geometry::STANDARD),
+            cache_geometry: Some(Geometry::CACHE),
             cache_line_count: ramvault::DEFAULT_CACHE_LINE_COUNT,
             cache_polling_us: None,
             cache_cpu_count: 0,

@@ -101,6 +101,6 @@ impl HostSet {
     }
 
     pub fn get_domain_limit(&self, geometry: Geometry) -> usize {
-        if self.deployment.local { geometry.slot_count() } else { geometry.parity_count() }
+        if self.deployment.local { geometry.slot_count() } else { geometry.loss_tolerance() }
     }
 }

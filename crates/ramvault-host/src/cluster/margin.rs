@@ -17,13 +17,13 @@ impl Cluster {
         explicit: Option<u8>,
     ) -> Result<u8> {
         let geometry = layout.arrays[array].genesis.geometry;
-        let (member_count, data_count) = (geometry.slot_count(), geometry.data_count());
+        let (member_count, read_quorum) = (geometry.slot_count(), geometry.read_quorum());
         let remaining_count = member_count - slots.len();
         let situation = format!(
-            "array {array} would have {remaining_count} of {member_count} members and needs {data_count}"
+            "array {array} would have {remaining_count} of {member_count} members and needs {read_quorum}"
         );
-        ensure!(remaining_count >= data_count, "{situation}, so it would lose its data");
-        let max_margin = (remaining_count - data_count) as u8;
+        ensure!(remaining_count >= read_quorum, "{situation}, so it would lose its data");
+        let max_margin = (remaining_count - read_quorum) as u8;
         let (margin, reason) = match explicit {
             Some(margin) => (margin, format!("{margin} more, as --margin demands")),
             // Its only failure domain can never be lost.

@@ -124,7 +124,7 @@ impl Collector for Snapshot {
             geometries().map(|(array, geometry)| (label_array(array), geometry.slot_count() as f64));
         encode_family("array_slots", Gauge, "Members of a healthy array", samples.collect())?;
         let samples =
-            geometries().map(|(array, geometry)| (label_array(array), geometry.data_count() as f64));
+            geometries().map(|(array, geometry)| (label_array(array), geometry.read_quorum() as f64));
         encode_family(
             "array_required_voters",
             Gauge,

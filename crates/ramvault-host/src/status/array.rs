@@ -22,7 +22,7 @@ pub(super) struct Observations {
 impl ArrayStatus {
     pub(super) fn new(
         role: ArrayRole,
-        data_count: usize,
+        read_quorum: usize,
         members: Vec<SlotStatus>,
         seen: &Observations,
     ) -> Self {
@@ -31,14 +31,14 @@ impl ArrayStatus {
         array.lifecycle = array.find_newest_member().and_then(|member| member.report.lifecycle.clone());
         array.adopt_peer_answers(&seen.peer_answers);
         array.exclude_replaced_voters();
-        let lost_slots = array.find_lost_slots(data_count, seen.displaced_slots);
+        let lost_slots = array.find_lost_slots(read_quorum, seen.displaced_slots);
         array.exclude_isolated_voters(&seen.failed_probes);
         let slot_count = array.members.len();
-        array.loss_tolerance = array.count_healthy() as i32 - data_count as i32;
+        array.loss_tolerance = array.count_healthy() as i32 - read_quorum as i32;
         array.state = match array.count_voters() {
             _ if array.count_healthy() == slot_count => ArrayState::Healthy,
-            count if count >= data_count => ArrayState::Degraded,
-            _ if lost_slots.len() + data_count > slot_count => ArrayState::Lost,
+            count if count >= read_quorum => ArrayState::Degraded,
+            _ if lost_slots.len() + read_quorum > slot_count => ArrayState::Lost,
             _ => ArrayState::Unavailable,
         };
         array
@@ -92,13 +92,13 @@ impl ArrayStatus {
     }
 
     /// Returns the slots that cannot vote again without a refill. Silence is never evidence.
-    fn find_lost_slots(&self, data_count: usize, displaced_slots: SlotSet) -> SlotSet {
+    fn find_lost_slots(&self, read_quorum: usize, displaced_slots: SlotSet) -> SlotSet {
         let segment = self.find_newest_member().map_or(0, |member| member.report.segment);
         let current =
             || self.members.iter().filter(|member| member.has_answered() && member.report.segment == segment);
         // With fewer voters in this segment, a later record could have refilled a vacant slot unseen.
         let is_record_current =
-            current().filter(|member| member.is_voter()).count() + data_count > self.members.len();
+            current().filter(|member| member.is_voter()).count() + read_quorum > self.members.len();
         let is_lost = |member: &&SlotStatus| {
             let (report, slot) = (&member.report, Slot(member.slot));
             let has_incumbent = report.may_have_incumbent

@@ -46,7 +46,8 @@ impl Shortage {
         let could_resolve = match version {
             None => supplied[0].len() + silent_count + geometry.write_quorum() > geometry.slot_count(),
             Some(version) => {
-                let silent_shard_count = silent_count * if version > stable { 2 } else { 1 };
+                let silent_shard_count =
+                    silent_count * if version > stable { geometry.shards_per_slot() } else { 1 };
                 supplied[0].len() + supplied[1].len() + silent_shard_count >= geometry.data_count()
             }
         };

@@ -46,7 +46,7 @@ impl Member {
         let is_valid = shards
             .iter(self.geometry)
             .all(|write| write.version == *version && self.ranges.contains(write.sector));
-        if is_valid && !shards.lacks_spares() && self.sequence.mark_entry_protected(*version) {
+        if is_valid && !shards.lacks_spares(self.geometry) && self.sequence.mark_entry_protected(*version) {
             self.counters.supplied_spares += shards.len() as u64;
             return shards.iter(self.geometry).for_each(|write| self.storage.add_spare(write));
         }
@@ -65,7 +65,7 @@ impl Member {
             self.counters.refused_messages += 1;
             return;
         }
-        if shards.lacks_spares() {
+        if shards.lacks_spares(self.geometry) {
             self.sequence.mark_unprotected(*version);
         }
         self.store_logged_entry(*version, shards);

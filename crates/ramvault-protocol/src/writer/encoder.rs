@@ -100,7 +100,7 @@ mod tests {
     #[test]
     fn a_resent_part_equals_the_first_one_byte_for_byte() {
         let geometry = Geometry::STANDARD;
-        let cipher = SectorCipher::new(&DataKey::from_bytes([1; 32]), [2; 32]);
+        let cipher = SectorCipher::new(&DataKey::from_bytes([1; 32]), [2; 32], geometry);
         let encoder = Arc::new(Encoder { geometry, cipher, code: ErasureCode::new(geometry) });
         let value = Plaintext { header: [3; 16], body: Arc::new(SecretBytes::zeroed(geometry.body_bytes())) };
         let writes: Arc<[_]> =

@@ -189,7 +189,7 @@ impl ArrayWriter {
             source: job.clone(),
             parts: Vec::new(),
             weight,
-            omits_spares: !has_spares,
+            omits_spares: !has_spares && self.geometry.has_spares(),
             last_write_token,
             created: self.now,
         });

@@ -93,7 +93,7 @@ impl ArrayWriter {
             config,
             encoder: Arc::new(encoder::Encoder {
                 geometry,
-                cipher: SectorCipher::new(&data_key, genesis.compute_id().0),
+                cipher: SectorCipher::new(&data_key, genesis.compute_id().0, geometry),
                 code: ErasureCode::new(geometry),
             }),
             code: ErasureCode::new(geometry),

@@ -9,7 +9,7 @@ impl ArrayWriter {
     pub(super) fn update_probe(&mut self) {
         let count_links = |predicate: fn(&Link) -> bool| self.select_slots(predicate).len();
         // No read quorum avoids this many members.
-        let veto_count = self.geometry.parity_count() + 1;
+        let veto_count = self.geometry.loss_tolerance() + 1;
         let is_reachable = self.has_read_quorum();
         let probe = ArrayProbe {
             epoch: self.record.get_epoch(),

@@ -63,7 +63,7 @@ impl ArrayWriter {
             SparePolicy::UnlessCongested => self.round_trip.is_congested(),
             SparePolicy::OnDemand => true,
         };
-        prefers_omission && !self.needs_spares()
+        !self.geometry.has_spares() || prefers_omission && !self.needs_spares()
     }
 
     /// Returns the next run of entries to send again with spares. A late member gets none, since its

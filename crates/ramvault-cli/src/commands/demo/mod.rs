@@ -75,7 +75,7 @@ impl Demo {
 
         let mut signer = start_signer()?;
         self.wait_for_updates(&mut signer)?;
-        for (round, slots) in slots.chunks(geometry.parity_count()).enumerate() {
+        for (round, slots) in slots.chunks(geometry.loss_tolerance()).enumerate() {
             let start = Instant::now();
             self.kill_enclaves(slots)?;
             self.wait_until("refilling", || Ok(cluster.get_status().is_healthy()))?;
@@ -110,7 +110,7 @@ impl Demo {
 
     fn verify_refusal(&self) -> Result<()> {
         let layout = self.local.cluster().get_layout();
-        let lost_count = layout.arrays[0].genesis.geometry.parity_count() as u8 + 1;
+        let lost_count = layout.arrays[0].genesis.geometry.loss_tolerance() as u8 + 1;
         self.kill_enclaves(&Vec::from_iter(0..lost_count))?;
         let spinner = create_spinner("reading");
         match self.attach_volume(REFUSAL_TIMEOUT).and_then(|volume| Ok(volume.read(0).wait()?)) {

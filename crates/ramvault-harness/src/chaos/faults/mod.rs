@@ -45,7 +45,7 @@ impl<'a> FaultScript<'a> {
         let array = fault.array.unwrap_or(0);
         let mut target_slots = testbed.list_slots(array);
         target_slots.shuffle(&mut random);
-        let other_slots = target_slots.split_off(testbed.get_genesis(array).geometry.parity_count());
+        let other_slots = target_slots.split_off(testbed.get_genesis(array).geometry.loss_tolerance());
         Self { testbed, recorder, signer, random, target_slots, other_slots, description: String::new() }
     }
 

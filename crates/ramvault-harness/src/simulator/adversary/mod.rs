@@ -192,7 +192,7 @@ impl Adversary {
                 let record = cluster.get_record(array).clone();
                 for (slot, old) in record.iter_members().filter(|(_, old)| old.release < self.release) {
                     if count_down_slots_with(cluster, array, slot.index())
-                        <= cluster.get_config().geometry.parity_count()
+                        <= cluster.get_config().geometry.loss_tolerance()
                     {
                         cluster.kill(NodeId::from_key(old.key));
                     }
@@ -212,7 +212,7 @@ impl Adversary {
 
     fn may_take_down(&self, cluster: &Cluster, array: usize, slot: usize) -> bool {
         self.fault_limit == FaultLimit::Unlimited
-            || count_down_slots_with(cluster, array, slot) <= cluster.get_config().geometry.parity_count()
+            || count_down_slots_with(cluster, array, slot) <= cluster.get_config().geometry.loss_tolerance()
     }
 
     fn start_member(&mut self, cluster: &mut Cluster, array: usize, slot: usize) {

@@ -65,9 +65,9 @@ impl Adversary {
     pub fn start_outage(&mut self, cluster: &mut Cluster) {
         let geometry = cluster.get_config().geometry;
         for array in 0..cluster.get_array_count() {
-            for _ in 0..2 * geometry.parity_count() {
+            for _ in 0..2 * geometry.loss_tolerance() {
                 let slot = self.random.draw_index(geometry.slot_count());
-                if count_down_slots_with(cluster, array, slot) > geometry.parity_count() {
+                if count_down_slots_with(cluster, array, slot) > geometry.loss_tolerance() {
                     continue;
                 }
                 for node in list_live_nodes(cluster, array) {

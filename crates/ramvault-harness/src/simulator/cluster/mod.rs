@@ -134,7 +134,7 @@ impl Cluster {
         let oracle = ArrayOracle::new(
             &genesis,
             self.config.member.limits,
-            SectorCipher::new(&self.data_key, genesis.compute_id().0),
+            SectorCipher::new(&self.data_key, genesis.compute_id().0, genesis.geometry),
         );
         self.arrays.push(Array { genesis, oracle, routes });
         let array = self.arrays.len() - 1;

@@ -131,7 +131,7 @@ impl ArrayOracle {
         self.scan_member(index, member);
         self.check_missing_shards(&self.views[index], is_promoted);
         self.check_member(&self.views[index]);
-        if !self.has_corruption && !self.has_exceeded_limit {
+        if self.geometry.has_spares() && !self.has_corruption && !self.has_exceeded_limit {
             self.check_spares(&self.views[index], member.progress().protected);
         }
         self.needs_check = true;
@@ -294,7 +294,7 @@ impl ArrayOracle {
         let blank_views = self.views.iter().filter(|view| view.is_alive && view.status.role == Role::Blank);
         let joining_slots = blank_views.map(|view| view.slot).collect();
         self.down_slots = all_slots.difference(up_slots).union(self.contested_slots).union(joining_slots);
-        self.has_exceeded_limit |= self.down_slots.len() > self.geometry.parity_count();
+        self.has_exceeded_limit |= self.down_slots.len() > self.geometry.loss_tolerance();
     }
 
     pub(super) fn check_erasure(&self, view: &MemberView) {
@@ -315,7 +315,7 @@ impl ArrayOracle {
     /// Each sector's newest version must survive the worst choice of further losses within the limit.
     /// This finds a missing spare without having to draw the kills that would expose it.
     pub(super) fn check_durability(&self) {
-        let loss_count = self.geometry.parity_count() - self.down_slots.len();
+        let loss_count = self.geometry.loss_tolerance() - self.down_slots.len();
         let newest_versions: Vec<_> = (0..self.sector_count)
             .map(|sector| self.log.get_versions(SectorIndex(sector)).last().copied().unwrap_or_default())
             .collect();

@@ -38,7 +38,7 @@ pub(super) struct ArrayOracle {
     /// Slots whose occupancy a `Join`, or a proposed record, can still end.
     contested_slots: SlotSet,
     down_slots: SlotSet,
-    /// Set for good once more than `parity_count` slots were down, which voids durability and progress.
+    /// Set for good once more than `loss_tolerance` slots were down, which voids durability and progress.
     has_exceeded_limit: bool,
     /// Sectors that were corrupted on purpose on more members than parity covers.
     lost_sectors: Vec<SectorIndex>,

@@ -45,7 +45,7 @@ impl HostSet {
         }
         let confirmed = candidates.values().filter(|(_, holders)| {
             let vote_count = array.members.iter().filter(|member| holders.contains(&member.host)).count();
-            vote_count > array.genesis.geometry.parity_count()
+            vote_count > array.genesis.geometry.loss_tolerance()
         });
         let own_layout = load_layout(&self.directory)?.filter(is_unendorsed);
         collect_digests(confirmed.map(|(layout, _)| layout).chain(&own_layout))
