@@ -85,7 +85,7 @@ impl Driver {
                     self.home_entry_count += u64::from(array < HOME_COUNT);
                     ArrayEvent::Committed { token }
                 }
-                ArrayCommand::Read { token, .. } => {
+                ArrayCommand::Read { token, .. } | ArrayCommand::ReadLabel { token, .. } => {
                     ArrayEvent::Read { token, result: Ok(StoredValue::Unwritten) }
                 }
                 ArrayCommand::Confirm { token } => ArrayEvent::Confirmed { token },

@@ -40,6 +40,8 @@ pub enum ArrayCommand {
     /// Returns the newest write that had committed at submission, or a later one. A value also proves
     /// that this writer owned the array at some time after the submission.
     Read { token: u64, sector: SectorIndex },
+    /// Like `Read`, but an array whose stripes have labels returns only the header of a written sector.
+    ReadLabel { token: u64, sector: SectorIndex },
     /// Proves that this writer owned the array at some time after the submission.
     Confirm { token: u64 },
     /// Waits until every member has applied all earlier writes, and so erased what they replace.
@@ -100,6 +102,8 @@ pub enum StoredValue {
     Unwritten,
     Discarded,
     Written(Plaintext),
+    /// The header of a written sector. Only `ReadLabel` returns it.
+    Label([u8; 16]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -32,6 +32,8 @@ pub struct Limits {
     pub released_bodies: usize,
     /// Bounds the time of one insertion into the read cache when every entry is referenced.
     pub second_chances: usize,
+    /// The reads in flight of a volume's background load: 0.5 ms of a 2 Gbit/s link.
+    pub preload_sectors: usize,
 }
 
 impl Default for Limits {
@@ -49,6 +51,7 @@ impl Default for Limits {
             read_batches: 16,
             released_bodies: 8192,
             second_chances: 128,
+            preload_sectors: 32,
         }
     }
 }
@@ -91,6 +94,8 @@ define_caps! {
     CacheLines => "cache_lines",
     DirectWriteBacklog => "direct_write_backlog",
     WriteBackSectors => "write_back_sectors",
+    OpenWriteBacks => "open_write_backs",
+    PreloadSectors => "preload_sectors",
     ReadCacheSectors => "read_cache_sectors",
     SecondChances => "second_chances",
     ReleasedBodies => "released_bodies",

@@ -65,8 +65,10 @@ pub struct Options {
     pub sender_thread_rate: u64,
     /// Whether a write goes to the cache array or to its home.
     pub write_routing: WriteRouting,
-    /// The longest that a write stays only in the cache array. The default is 1 s.
-    pub write_back_delay: Duration,
+    /// Loads every sector in the background and keeps it, so that every update takes one round trip. It is off
+    /// because it takes 4.4 KB of memory per written sector, and reads the whole volume after each attach. Turn
+    /// it on if updates of cold sectors decide the latency (`journal/hot-sectors.md`).
+    pub keep_volume_in_memory: bool,
     /// How often the signer sends to each of [`Addresses::relays`](crate::Addresses::relays). A longer interval
     /// saves packets, and adds half its length to a round trip. `None` ignores the relays. The default is 0.5 ms.
     pub relay_interval: Option<Duration>,
@@ -95,7 +97,7 @@ impl Default for Options {
             sender_thread_cpus: Vec::new(),
             sender_thread_rate: 30_000,
             write_routing: config.write_routing,
-            write_back_delay: config.write_back_delay,
+            keep_volume_in_memory: config.keep_volume_in_memory,
             tuning: Tuning::default(),
             relay_interval: Some(Duration::from_micros(500)),
             cache_writer: WriterConfig {
@@ -117,11 +119,8 @@ impl Default for Options {
 
 impl Options {
     pub(crate) fn validate(&self) -> Result<(), Error> {
-        let durations = [
-            ("attach_timeout", self.attach_timeout),
-            ("operation_timeout", self.operation_timeout),
-            ("write_back_delay", self.write_back_delay),
-        ];
+        let durations =
+            [("attach_timeout", self.attach_timeout), ("operation_timeout", self.operation_timeout)];
         if let Some((name, value)) =
             durations.iter().find(|(_, value)| value.is_zero() || *value > MAX_TIMEOUT)
         {
@@ -151,7 +150,7 @@ impl Options {
             max_open_writes: self.max_open_operations.max(defaults.max_open_writes),
             read_cache_sectors: self.read_cache_sectors,
             write_routing: self.write_routing,
-            write_back_delay: self.write_back_delay,
+            keep_volume_in_memory: self.keep_volume_in_memory,
             ..defaults
         }
     }

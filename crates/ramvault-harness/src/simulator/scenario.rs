@@ -209,6 +209,7 @@ fn draw_limits(random: &mut Random) -> Limits {
         read_batches: draw(&[1, 2], defaults.read_batches),
         released_bodies: draw(&[0, 1], defaults.released_bodies),
         second_chances: draw(&[0, 1], defaults.second_chances),
+        preload_sectors: draw(&[1, 2], defaults.preload_sectors),
     }
 }
 
@@ -282,10 +283,9 @@ fn draw_volume_shape(random: &mut Random, limits: Limits) -> VolumeShape {
         max_open_confirmations: random.choose(&[1, defaults.max_open_confirmations]),
         max_open_line_reads: random.choose(&[1, defaults.max_open_line_reads]),
         read_cache_sectors: random.choose(&[0, 1, 2, 16]),
-        write_back_delay: from_millis(random.choose(&[1, 20, 1000])),
+        keep_volume_in_memory: random.draw_bool(0.2),
         write_back_batch_sectors: random.choose(&[1, 2, 64]),
         write_routing: random.choose(&routings),
-        line_reuse_rate: random.choose(&[0, defaults.line_reuse_rate]),
         direct_write_backlog: random.choose(&[1, 2, defaults.direct_write_backlog]),
         limits,
         ..defaults

@@ -33,10 +33,14 @@ pub struct Signer {
 
 impl Signer {
     pub fn attach(cluster: &mut Cluster) -> Self {
+        Self::attach_with_config(cluster, VolumeConfig::default())
+    }
+
+    pub fn attach_with_config(cluster: &mut Cluster, config: VolumeConfig) -> Self {
         let body_bytes = cluster.get_config().geometry.body_bytes();
         let layout = VolumeLayout::new(CAPACITY, 1, Some(LINE_COUNT), body_bytes, [0; 16]).unwrap();
         let mut signer = Self {
-            volume: VolumeState::new(layout, VolumeConfig::default(), Timestamp::ZERO),
+            volume: VolumeState::new(layout, config, Timestamp::ZERO),
             writers: [0, CACHE_ARRAY].map(|array| (cluster.start_writer(array), 0)),
             results: Vec::new(),
         };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ramvault_harness::simulator::{Cluster, MessageKind};
-use ramvault_protocol::volume::{Operation, Outcome, VolumeError};
+use ramvault_protocol::volume::{Operation, Outcome, VolumeConfig, VolumeError, WriteRouting};
 
 use crate::script::{SECTOR, SETTLING_TIME, SLOT_COUNT, match_kind};
 use crate::scripted_signer::{CACHE_ARRAY, Signer, start_volume_cluster};
@@ -90,16 +90,14 @@ fn a_paused_signer_with_a_frozen_clock_does_not_serve_its_cached_value() {
 fn of_two_conditional_writes_of_one_version_exactly_one_wins() {
     for is_in_memory in [true, false] {
         let mut cluster = start_volume_cluster();
-        let mut signer = Signer::attach(&mut cluster);
+        let write_routing = if is_in_memory { WriteRouting::Automatic } else { WriteRouting::AlwaysDirect };
+        let mut signer = Signer::attach_with_config(
+            &mut cluster,
+            VolumeConfig { write_routing, ..VolumeConfig::default() },
+        );
         let version = signer.update_counter(&mut cluster, 7);
         if !is_in_memory {
             // Both writes then wait for the same read of the home array.
-            let erasure = signer.submit(Operation::WaitErased { sector: SECTOR.into(), version });
-            assert_eq!(
-                signer.wait_for_result(&mut cluster, erasure, SETTLING_TIME),
-                Some(Ok(Outcome::Erased))
-            );
-            cluster.run_for(SETTLING_TIME);
             signer = Signer::attach(&mut cluster);
         }
         assert_eq!(signer.volume.get_resident_count(), usize::from(is_in_memory));

@@ -1,19 +1,21 @@
 //! What the volume knows about one array, and the writes that it has open there.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::barrier::Barrier;
 use super::sectors::{EntryKey, WritePosition};
+use super::write_back::WriteBackOrder;
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
 pub(super) use crate::array_interface::ArrayWrites;
-use crate::{ArrayCommand, ArrayProbe, Cap, MemberStates, Timestamp, Unavailability};
+use crate::{ArrayCommand, ArrayProbe, Cap, MemberStates, Unavailability};
 
 pub(super) enum WriteKind {
     /// A caller's write to a line.
     Line(SectorValue),
-    /// A direct write or a write-back.
-    Home(VolumeVersion),
-    /// The discard of a line.
+    /// A caller's write to a home.
+    Direct,
+    WriteBack(VolumeVersion),
+    /// The discard of a line, or its reuse for another sector.
     Release,
 }
 
@@ -41,12 +43,13 @@ pub(super) struct ArrayState {
     pub commits: Barrier,
     pub stable_waits: Barrier,
     pub confirmations: Barrier,
-    /// For a home: how many of its sectors have a line.
-    pub line_count: usize,
-    /// For a home: its sectors with a committed line, and when each is due. Oldest first.
-    pub write_back_queue: VecDeque<(Timestamp, EntryKey)>,
-    /// For a home: the token of its last write-back batch.
-    pub write_back_token: u64,
+    pub open_load_count: usize,
+    /// For a home: how many of its sectors have a dirty line.
+    pub dirty_count: usize,
+    /// For a home: its sectors whose line has a committed value that it has not been sent.
+    pub write_back_queue: BTreeSet<(WriteBackOrder, EntryKey)>,
+    /// For a home: its uncommitted write-backs, and those that wait for their line's body.
+    pub open_write_back_count: usize,
     open_writes: VecDeque<OpenWrite>,
 }
 
@@ -100,23 +103,24 @@ impl<C> VolumeState<C> {
         }
         self.arrays[array].commits.advance_to(token, &mut self.scheduler);
         let mut releases = ArrayWrites::new();
-        let mut has_committed_release = false;
+        let mut should_wake_waiters = false;
         while let Some(write) = self.arrays[array].open_writes.pop_front_if(|write| write.token <= token) {
             match write.kind {
                 WriteKind::Line(value) => self.handle_line_commit(write.entry, value),
-                WriteKind::Home(version) => self.handle_home_commit(write.entry, version, &mut releases),
-                WriteKind::Release => has_committed_release = true,
+                WriteKind::Direct => {}
+                WriteKind::WriteBack(version) => {
+                    self.close_write_back(array);
+                    self.clean_line(write.entry, version, &mut releases);
+                    should_wake_waiters = true;
+                }
+                // It allows a direct write, which needs no line.
+                WriteKind::Release => should_wake_waiters = true,
             }
             self.sectors.unpin(write.entry);
         }
-        if Some(array) == self.layout.cache_array() {
-            self.relieve_line_pressure();
-        } else if self.layout.cache_array().is_some() {
-            self.send_releases(releases);
-            self.resume_write_back(array);
-        }
-        // A committed release allows a direct write, which needs no line.
-        if has_committed_release {
+        self.send_releases(releases);
+        self.resume_write_back(array);
+        if should_wake_waiters {
             self.wake_line_waiters();
         }
     }

@@ -3,12 +3,14 @@
 use std::mem;
 
 use super::array::ArrayState;
-use super::header::decode_value;
+use super::header::{Header, decode_header};
+use super::lines::LinePool;
+use super::preload::Preload;
 use super::sectors::SectorTable;
-use super::write_back::LinePool;
+use super::write_back::Eviction;
 use super::{
-    AttachCondition, Corruption, InvalidArgument, UnavailableCause, UnknownCause, VolumeError, VolumeLayout,
-    VolumeState, VolumeStatus,
+    AttachCondition, Corruption, InvalidArgument, SectorContent, SectorValue, UnavailableCause, UnknownCause,
+    VolumeError, VolumeLayout, VolumeState, VolumeStatus,
 };
 use crate::{ArrayCommand, Cap, Epoch, ReadError, SectorIndex, StoredValue, Timestamp};
 
@@ -67,7 +69,7 @@ impl<C> VolumeState<C> {
                 .truncate(self.attach.unread_line_count, self.config.max_open_line_reads)
                 .max(1)
             {
-                self.read_next_line(array);
+                self.read_next_label(array);
             }
         }
         match self.status {
@@ -76,54 +78,66 @@ impl<C> VolumeState<C> {
         }
     }
 
-    fn read_next_line(&mut self, cache: usize) {
+    fn read_next_label(&mut self, cache: usize) {
         let line = self.attach.next_line;
         if line < self.layout.line_count().unwrap_or(0) {
             self.attach.next_line += 1;
-            self.commands
-                .push_back((cache, ArrayCommand::Read { token: line.into(), sector: SectorIndex(line) }));
+            self.commands.push_back((
+                cache,
+                ArrayCommand::ReadLabel { token: line.into(), sector: SectorIndex(line) },
+            ));
         }
     }
 
-    pub(super) fn handle_line_read(
+    pub(super) fn handle_label_read(
         &mut self,
         cache: usize,
         token: u64,
         result: Result<StoredValue, ReadError>,
     ) {
-        // An unreadable line could hide the newest value of any sector, so it is never skipped.
-        if let Err(error) = self.load_line(cache, SectorIndex(token as u32), result) {
+        // An unreadable label could hide the newest value of any sector, so it is never skipped.
+        if let Err(error) = self.add_line(cache, SectorIndex(token as u32), result) {
             return self.fail_volume(error);
         }
         self.attach.unread_line_count -= 1;
-        self.read_next_line(cache);
+        self.read_next_label(cache);
         self.finish_attach_if_complete();
     }
 
-    fn load_line(
+    fn add_line(
         &mut self,
         cache: usize,
         line: SectorIndex,
         result: Result<StoredValue, ReadError>,
     ) -> Result<(), VolumeError> {
         let stored = result.map_err(|error| self.convert_read_error(cache, line, error))?;
-        let StoredValue::Written(plaintext) = stored else {
-            self.lines.free_lines.push(line);
-            return Ok(());
+        let (header, body) = match stored {
+            StoredValue::Written(plaintext) => (plaintext.header, Some(plaintext.body)),
+            StoredValue::Label(header) => (header, None),
+            StoredValue::Unwritten | StoredValue::Discarded => {
+                self.lines.free_lines.push(line);
+                return Ok(());
+            }
         };
         let invalid_header =
             Corruption::InvalidHeader { array: self.layout.get_array_name(cache), index: line.0 };
-        let (sector, location, value) = decode_value(plaintext, self.next_version)
-            .and_then(|(sector, value)| Some((sector, self.layout.locate_sector(sector.into())?, value)))
+        let (Header { sector, version, is_tombstone }, location) = decode_header(header, self.next_version)
+            .and_then(|header| {
+                self.layout.locate_sector(header.sector.into()).map(|location| (header, location))
+            })
             .ok_or(VolumeError::Corrupt(invalid_header))?;
         let key = self.sectors.pin_sector(sector, location);
         if self.sectors[key].line.is_some() {
             return Err(VolumeError::Corrupt(Corruption::DuplicateLine { sector: sector.into() }));
         }
-        self.sectors[key].value = Some(value.clone());
         self.assign_line(key, line);
-        // Due at once: lines would otherwise accumulate across signers that exit within the delay.
-        self.queue_write_back(key, value, self.now);
+        // The predecessor may have crashed before the home had the tombstone.
+        self.sectors[key].is_write_through = is_tombstone;
+        self.queue_write_back(key, version);
+        match if is_tombstone { Some(SectorContent::Discarded) } else { body.map(SectorContent::Written) } {
+            Some(content) => self.set_loaded_value(key, SectorValue { version, content }),
+            None => self.preload.add_line(version, sector),
+        }
         self.sectors.unpin(key);
         Ok(())
     }
@@ -151,8 +165,7 @@ impl<C> VolumeState<C> {
             && self.find_blocking_array().is_none()
         {
             self.status = VolumeStatus::Serving { epoch: self.next_version.epoch };
-            // The loaded lines are overdue. Without this, all homes would take their turns at once.
-            self.lines.next_turn = self.now;
+            self.preload.sort_lines();
             for home in 0..self.layout.home_count() {
                 self.open_home(home);
             }
@@ -201,6 +214,8 @@ impl<C> VolumeState<C> {
         self.arrays.fill_with(ArrayState::default);
         self.sectors = SectorTable::new(0, &self.config);
         self.lines = LinePool::new(&self.layout);
+        self.eviction = Eviction::default();
+        self.preload = Preload::default();
         self.commands.clear();
         self.requested_confirmations.clear();
         self.expiry_deadline = None;

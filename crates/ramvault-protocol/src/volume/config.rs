@@ -10,7 +10,7 @@ use crate::Limits;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum WriteRouting {
-    /// To the cache array, except for discards, bulk traffic and peaks.
+    /// To the cache array, except for discards and while that array has a backlog.
     #[default]
     Automatic,
     /// Gains the most group commit. Off because one array then limits throughput. Turn it on to
@@ -34,22 +34,19 @@ pub struct VolumeConfig {
     pub max_open_writes: usize,
     /// Confirmations in flight. Later operations share the next one.
     pub max_open_confirmations: u64,
-    /// Line reads in flight during attach.
+    /// Label reads in flight during attach.
     pub max_open_line_reads: u32,
     /// Sectors in the read cache; 0 disables it.
     pub read_cache_sectors: usize,
-    /// The longest that a line waits for write-back while its home is available.
-    pub write_back_delay: Duration,
-    /// Sectors per write-back batch, at most 64.
+    /// Loads every sector in the background and keeps it, so that every update takes one round trip. Off
+    /// because the signer then needs memory for the whole volume, and reads all of it after each attach.
+    /// Turn it on if updates of cold sectors decide the latency (journal/hot-sectors.md).
+    pub keep_volume_in_memory: bool,
+    /// The sectors of an eviction batch while the homes keep up, at most 64.
     pub write_back_batch_sectors: usize,
-    /// From this many written sectors per second, a clean line waits for a write to reuse it.
-    pub line_reuse_rate: u64,
     pub write_routing: WriteRouting,
-    /// `Automatic` writes directly while this many writes and releases are uncommitted in the cache array,
-    /// and sequential writes while half as many operations are open.
+    /// `Automatic` writes directly while this many writes and releases are uncommitted in the cache array.
     pub direct_write_backlog: usize,
-    /// `Automatic` writes directly while callers write more sectors per second than this.
-    pub direct_write_rate: u64,
     #[serde(skip)]
     pub limits: Limits,
 }
@@ -65,13 +62,11 @@ impl Default for VolumeConfig {
             max_open_line_reads: 2_048,
             // Three quarters are protected from scans, which covers a hot set of 30,000 sectors.
             read_cache_sectors: 49_152,
-            write_back_delay: Duration::from_secs(1),
-            write_back_batch_sectors: 64,
-            line_reuse_rate: 2_000,
+            keep_volume_in_memory: false,
+            write_back_batch_sectors: 16,
             write_routing: WriteRouting::Automatic,
             // A lower value is metastable: direct writes cost 13 wakeups each and so prolong a stall.
             direct_write_backlog: 4_096,
-            direct_write_rate: 250_000,
             limits: Limits::default(),
         }
     }

@@ -20,18 +20,31 @@ pub(super) fn encode_value(sector: u32, value: &SectorValue, zero_body: &Body) -
     Plaintext { header: header.to_le_bytes(), body: body.clone() }
 }
 
-/// Returns the volume sector and its value, or `None` unless the version is one that a signer can
-/// have assigned before `next_version`.
-pub(super) fn decode_value(plaintext: Plaintext, next_version: VolumeVersion) -> Option<(u32, SectorValue)> {
-    let header = u128::from_le_bytes(plaintext.header);
+pub(super) struct Header {
+    pub sector: u32,
+    pub version: VolumeVersion,
+    pub is_tombstone: bool,
+}
+
+/// Returns `None` unless the version is one that a signer can have assigned before `next_version`.
+pub(super) fn decode_header(bytes: [u8; 16], next_version: VolumeVersion) -> Option<Header> {
+    let header = u128::from_le_bytes(bytes);
     let flagged_counter = (header >> 64) as u64;
     let version = VolumeVersion { epoch: (header >> 32) as u32, counter: flagged_counter & !TOMBSTONE_BIT };
-    let content = match flagged_counter & TOMBSTONE_BIT {
-        0 => SectorContent::Written(plaintext.body),
-        _ => SectorContent::Discarded,
-    };
-    (version.counter > 0 && version < next_version)
-        .then_some((header as u32, SectorValue { version, content }))
+    let is_tombstone = flagged_counter & TOMBSTONE_BIT != 0;
+    (version.counter > 0 && version < next_version).then_some(Header {
+        sector: header as u32,
+        version,
+        is_tombstone,
+    })
+}
+
+/// Returns the volume sector and its value.
+pub(super) fn decode_value(plaintext: Plaintext, next_version: VolumeVersion) -> Option<(u32, SectorValue)> {
+    let Header { sector, version, is_tombstone } = decode_header(plaintext.header, next_version)?;
+    let content =
+        if is_tombstone { SectorContent::Discarded } else { SectorContent::Written(plaintext.body) };
+    Some((sector, SectorValue { version, content }))
 }
 
 #[cfg(test)]

@@ -117,8 +117,22 @@ impl VolumeLayout {
     pub fn locate_sector(&self, sector: u64) -> Option<HomeLocation> {
         let sector = u32::try_from(sector).ok().filter(|&sector| sector < self.capacity)?;
         let (row, column) = (sector / self.home_count, sector % self.home_count);
-        let rotation = (self.hasher.hash(&row.to_le_bytes()) >> 33) as u32;
-        Some(HomeLocation { home: ((column + rotation) % self.home_count) as usize, index: SectorIndex(row) })
+        let home = (column + self.compute_rotation(row)) % self.home_count;
+        Some(HomeLocation { home: home as usize, index: SectorIndex(row) })
+    }
+
+    /// The inverse of `locate_sector`. Returns `None` for an unused index in the last row.
+    pub fn find_sector(&self, HomeLocation { home, index }: HomeLocation) -> Option<u32> {
+        let column = (home as u32 + self.home_count - self.compute_rotation(index.0)) % self.home_count;
+        index.0.checked_mul(self.home_count)?.checked_add(column).filter(|&sector| sector < self.capacity)
+    }
+
+    fn compute_rotation(&self, row: u32) -> u32 {
+        (self.hasher.hash(&row.to_le_bytes()) >> 33) as u32 % self.home_count
+    }
+
+    pub(super) fn get_home_sector_count(&self) -> u32 {
+        self.capacity.div_ceil(self.home_count)
     }
 
     /// A home with this many lines gets no more: twice its share, but never over half the cache
@@ -155,7 +169,7 @@ pub fn compute_home_sector_count(capacity: u64, home_count: usize) -> Result<u32
     Ok(capacity.div_ceil(home_count))
 }
 
-/// The `sector_count` of the cache array. Attach reads every line and a refill copies every line,
+/// The `sector_count` of the cache array. Attach reads every label and a refill copies every line,
 /// which sets the upper limit (journal/volume-write-routing.md).
 pub fn compute_default_line_count(capacity: u64) -> u32 {
     (capacity / 8).clamp(1_024, 65_536) as u32

@@ -32,7 +32,6 @@ impl ReadCache {
 
     /// Returns the evicted entry, if the cache was full.
     pub fn insert(&mut self, key: EntryKey, entries: &mut Pool<SectorEntry>) -> Option<EntryKey> {
-        entries[key].residency = Residency::Unreferenced;
         self.probation.push_back(key);
         if !Cap::ReadCacheSectors.mark_if(self.probation.len() + self.protected.len() > self.capacity) {
             return None;

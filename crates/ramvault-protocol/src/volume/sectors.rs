@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 use super::VolumeConfig;
 use super::pool::Pool;
 use super::read_cache::{ReadCache, Residency};
-use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue};
+use super::write_back::WriteBackOrder;
+use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue, VolumeVersion};
 use crate::{Cap, SectorIndex};
 
 /// The index is split so that one rehash moves 1/256 of the entries.
@@ -38,32 +39,43 @@ pub(super) struct SectorEntry {
     pub release_token: u64,
     /// The line's newest committed value, if it has not been sent to the home.
     pub write_back_value: Option<SectorValue>,
-    pub is_queued_for_write_back: bool,
+    /// Set while the sector is in its home's `write_back_queue`.
+    pub write_back_order: Option<WriteBackOrder>,
+    /// The line's version, while the home is known to have it too.
+    pub clean_version: Option<VolumeVersion>,
+    /// Whether the line is written back at once and then discarded, instead of staying until its eviction.
+    pub is_write_through: bool,
     pub is_loading: bool,
+    pub is_loading_for_write_back: bool,
+    pub is_preloading: bool,
     pub load_waiters: SmallVec<[OperationId; 2]>,
     pub lock_owner: Option<OperationId>,
     pub lock_waiters: VecDeque<OperationId>,
     pub residency: Residency,
-    /// One each for: an open operation, an uncommitted array write, a line, a position in a
-    /// write-back queue, a load, and the read cache.
+    /// One each for: an open operation, an uncommitted array write, a line, a load, and the read cache.
     pin_count: u32,
 }
 
 pub(super) struct SectorTable {
     entries: Pool<SectorEntry>,
     index: Vec<HashMap<u32, EntryKey, FixedState>>,
-    read_cache: ReadCache,
+    /// `None` if every sector stays in memory.
+    read_cache: Option<ReadCache>,
     released_bodies: Vec<Body>,
     max_released_count: usize,
 }
 
 impl SectorTable {
-    /// Reserves room for `expected_count` entries, so that growth does not copy the table.
+    /// Reserves room for `expected_count` entries, so that growth neither copies nor rehashes the table.
     pub fn new(expected_count: usize, config: &VolumeConfig) -> Self {
+        // A sixteenth more covers the variation between shards.
+        let shard_capacity = (expected_count + expected_count / 16) / INDEX_SHARD_COUNT;
+        let create_shard = |_| HashMap::with_capacity_and_hasher(shard_capacity, FixedState::default());
         Self {
             entries: Pool::with_capacity(expected_count),
-            index: vec![HashMap::default(); INDEX_SHARD_COUNT],
-            read_cache: ReadCache::new(config.read_cache_sectors, config.limits.second_chances),
+            index: (0..INDEX_SHARD_COUNT).map(create_shard).collect(),
+            read_cache: (!config.keep_volume_in_memory)
+                .then(|| ReadCache::new(config.read_cache_sectors, config.limits.second_chances)),
             released_bodies: Vec::new(),
             max_released_count: config.limits.released_bodies,
         }
@@ -96,8 +108,12 @@ impl SectorTable {
                 line: None,
                 release_token: 0,
                 write_back_value: None,
-                is_queued_for_write_back: false,
+                write_back_order: None,
+                clean_version: None,
+                is_write_through: false,
                 is_loading: false,
+                is_loading_for_write_back: false,
+                is_preloading: false,
                 load_waiters: SmallVec::new(),
                 lock_owner: None,
                 lock_waiters: VecDeque::new(),
@@ -130,7 +146,9 @@ impl SectorTable {
             return;
         }
         self.pin(key);
-        if let Some(evicted) = self.read_cache.insert(key, &mut self.entries) {
+        self[key].residency = Residency::Unreferenced;
+        if let Some(evicted) = self.read_cache.as_mut().and_then(|cache| cache.insert(key, &mut self.entries))
+        {
             self.unpin(evicted);
         }
     }

@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 use super::array::ArrayState;
 use super::attach::{AttachProgress, Purpose};
 use super::lifecycle::LifecycleChange;
+use super::lines::LinePool;
 use super::prefetch::PREFETCH_DISTANCE;
-use super::routing::{BacklogMeter, RateMeter};
+use super::preload::Preload;
 use super::scheduler::{OpenOperation, Scheduler, Step};
 use super::sectors::SectorTable;
-use super::write_back::LinePool;
+use super::write_back::Eviction;
 use super::{
     ArraySurvey, Body, Completion, InvalidArgument, OperationId, Outcome, ProbeReport, UnavailableCause,
     VolumeConfig, VolumeError, VolumeLayout, VolumeVersion,
@@ -70,12 +71,12 @@ pub struct VolumeState<C> {
     pub(super) arrays: Vec<ArrayState>,
     pub(super) sectors: SectorTable,
     pub(super) lines: LinePool,
+    pub(super) eviction: Eviction,
+    pub(super) preload: Preload,
     pub(super) scheduler: Scheduler<C>,
     /// The arrays from which an operation needs a confirmation that has not been sent.
     pub(super) requested_confirmations: Vec<usize>,
     pub(super) open_load_count: usize,
-    pub(super) write_rate: RateMeter,
-    pub(super) backlog: BacklogMeter,
     /// When to look for expired operations next.
     pub(super) expiry_deadline: Option<Timestamp>,
     pub(super) zero_body: Body,
@@ -87,11 +88,11 @@ pub struct VolumeState<C> {
 impl<C> VolumeState<C> {
     /// Starts the attach.
     pub fn new(layout: VolumeLayout, config: VolumeConfig, now: Timestamp) -> Self {
-        let expected_entry_count = config
-            .read_cache_sectors
-            .saturating_add(config.max_open_operations)
-            .saturating_add(layout.line_count().unwrap_or(0) as usize)
-            .min(layout.capacity() as usize);
+        let expected_entry_count =
+            if config.keep_volume_in_memory { usize::MAX } else { config.read_cache_sectors }
+                .saturating_add(config.max_open_operations)
+                .saturating_add(layout.line_count().unwrap_or(0) as usize)
+                .min(layout.capacity() as usize);
         Self {
             status: VolumeStatus::Attaching,
             now,
@@ -101,11 +102,11 @@ impl<C> VolumeState<C> {
             arrays: (0..layout.array_count()).map(|_| ArrayState::default()).collect(),
             sectors: SectorTable::new(expected_entry_count, &config),
             lines: LinePool::new(&layout),
+            eviction: Eviction::default(),
+            preload: Preload::new(&layout, &config),
             scheduler: Scheduler::new(),
             requested_confirmations: Vec::new(),
             open_load_count: 0,
-            write_rate: RateMeter::default(),
-            backlog: BacklogMeter::default(),
             expiry_deadline: None,
             zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes())),
             commands: (0..layout.array_count()).rev().map(|array| (array, ArrayCommand::Probe)).collect(),
@@ -118,7 +119,8 @@ impl<C> VolumeState<C> {
 
     /// Runs only the check that precedes an attach, and so fences nobody.
     pub fn new_probe(layout: VolumeLayout, config: VolumeConfig, now: Timestamp) -> Self {
-        let mut state = Self::new(layout, VolumeConfig { read_cache_sectors: 0, ..config }, now);
+        let config = VolumeConfig { read_cache_sectors: 0, keep_volume_in_memory: false, ..config };
+        let mut state = Self::new(layout, config, now);
         state.attach.purpose = Purpose::Probe;
         state
     }
@@ -135,9 +137,9 @@ impl<C> VolumeState<C> {
         self.counters
     }
 
-    /// The number of lines in use.
+    /// The number of lines whose value is newer than the home's copy, or is not known to equal it.
     pub fn get_dirty_count(&self) -> usize {
-        self.lines.used_count
+        self.lines.dirty_count
     }
 
     pub fn get_open_operation_count(&self) -> usize {
@@ -149,10 +151,9 @@ impl<C> VolumeState<C> {
         self.sectors.get_entry_count()
     }
 
-    /// Whether there is no open operation, no uncommitted write and no line.
+    /// Whether there is no open operation and no uncommitted write.
     pub fn is_idle(&self) -> bool {
         self.scheduler.get_open_count() == 0
-            && self.lines.used_count == 0
             && self.arrays.iter().all(|array| array.get_open_write_count() == 0)
     }
 
@@ -177,10 +178,11 @@ impl<C> VolumeState<C> {
             ArrayEvent::Stable { token } => {
                 self.arrays[array].stable_waits.advance_to(token, &mut self.scheduler)
             }
-            ArrayEvent::Read { token, result } if Some(array) == self.layout.cache_array() => {
-                self.handle_line_read(array, token, result);
+            // Nothing else is read until every label is.
+            ArrayEvent::Read { token, result } if self.status == VolumeStatus::Attaching => {
+                self.handle_label_read(array, token, result);
             }
-            ArrayEvent::Read { token, result } => self.handle_home_read(token, result),
+            ArrayEvent::Read { token, result } => self.handle_load_result(array, token, result),
             ArrayEvent::Members(members) => self.arrays[array].members = members,
             ArrayEvent::Availability(availability) => {
                 let state = &mut self.arrays[array];
@@ -193,6 +195,7 @@ impl<C> VolumeState<C> {
         }
         self.finish_survey_if_complete();
         self.run_woken_operations();
+        self.continue_preload();
     }
 
     pub fn poll_command(&mut self) -> Option<(usize, ArrayCommand)> {

@@ -15,14 +15,7 @@ impl<C> VolumeState<C> {
     /// When to call `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let attach_deadline = matches!(self.status, VolumeStatus::Attaching).then_some(self.attach.deadline);
-        let release_deadline = self.lines.clean_lines.front().map(|line| line.due_time);
-        find_earliest([
-            attach_deadline,
-            self.get_lifecycle_deadline(),
-            self.expiry_deadline,
-            self.lines.write_back_deadline,
-            release_deadline,
-        ])
+        find_earliest([attach_deadline, self.get_lifecycle_deadline(), self.expiry_deadline])
     }
 
     /// May be called at any time.
@@ -34,8 +27,6 @@ impl<C> VolumeState<C> {
         if is_due(self.expiry_deadline, self.now) {
             self.expire_operations();
         }
-        self.release_clean_lines(|volume, line| line.due_time <= volume.now);
-        self.run_timed_write_back();
         self.run_woken_operations();
     }
 

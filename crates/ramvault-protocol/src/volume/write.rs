@@ -37,8 +37,9 @@ impl<C> VolumeState<C> {
 
     fn send_operation(&mut self, id: OperationId, array: usize) {
         let is_cached = Some(array) == self.layout.cache_array();
+        let should_bypass_cache = self.should_bypass_cache(id);
         if is_cached {
-            self.release_lines_for(id);
+            self.allocate_lines(id);
         }
         let position = self.get_next_position(array);
         let version = self.next_version;
@@ -50,24 +51,30 @@ impl<C> VolumeState<C> {
         for index in 0..sector_count {
             let target = &mut self.scheduler[id].targets[index];
             let key = target.entry;
-            has_discard |= target.is_discard;
+            let is_discard = target.is_discard;
+            has_discard |= is_discard;
             let content = target.body.take().map_or(SectorContent::Discarded, SectorContent::Written);
             let value = SectorValue { version, content };
             let plaintext = encode_value(self.sectors[key].sector, &value, &self.zero_body);
             if is_cached {
-                writes.push((self.get_or_allocate_line(key), Some(plaintext)));
+                let entry = &mut self.sectors[key];
+                writes.push((entry.line.expect("allocate_lines gave the target a line"), Some(plaintext)));
+                entry.is_write_through = is_discard || should_bypass_cache;
+                // The line's earlier body can no longer be loaded. This write's commit queues it again.
+                if entry.value.is_none() {
+                    self.dequeue_write_back(key);
+                }
                 self.add_open_write(array, key, WriteKind::Line(value.clone()));
                 self.counters.cache_write_count += 1;
             } else {
                 writes.push((self.sectors[key].location.index, Some(plaintext)));
-                self.add_open_write(array, key, WriteKind::Home(version));
+                self.add_open_write(array, key, WriteKind::Direct);
                 self.counters.direct_write_count += 1;
             }
             self.sectors[key].last_write = position;
             self.set_value(key, value);
         }
         self.send_writes(array, writes);
-        self.record_write_load(sector_count);
 
         self.scheduler[id].is_sent = true;
         self.release_locks(id);

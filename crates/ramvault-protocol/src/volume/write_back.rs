@@ -1,280 +1,210 @@
-//! The life of a line: allocation, write-back to the home, and release.
-
-use std::collections::VecDeque;
-use std::mem;
+//! Sends dirty lines to their homes: on eviction, least recently written first (`journal/hot-sectors.md`).
 
 use super::array::{ArrayWrites, WriteKind};
 use super::header::encode_value;
-use super::line_reuse::CleanLine;
 use super::sectors::EntryKey;
-use super::{MAX_BATCH_SECTORS, OperationId, SectorValue, VolumeLayout, VolumeState, VolumeVersion};
-use crate::{Cap, SectorIndex, Timestamp};
+use super::{MAX_BATCH_SECTORS, OperationId, SectorValue, VolumeState, VolumeVersion};
+use crate::Cap;
 
-/// Timed write-backs are spaced so that all homes can have a turn within this fraction of
-/// `write_back_delay`. Lines fall due that much earlier.
-const ROUNDS_PER_DELAY: u32 = 16;
+/// Eviction starts when less than 1 / this of all lines, of a quota or of a reservation is left.
+const HEADROOM_DIVISOR: usize = 8;
 
-pub(super) struct LinePool {
-    /// Includes lines whose release is uncommitted: the cache array commits it before any reuse.
-    pub free_lines: Vec<SectorIndex>,
-    pub used_count: usize,
-    /// Oldest first. They count as used.
-    pub clean_lines: VecDeque<CleanLine>,
-    /// Writes that can go nowhere but to the cache array, and found no line.
-    pub waiters: Vec<OperationId>,
-    /// When the next timed write-back starts.
-    pub write_back_deadline: Option<Timestamp>,
-    /// The earliest start of the next timed write-back, which spreads the homes over time.
-    pub next_turn: Timestamp,
-    pub quota: usize,
-    /// How many lines are reserved for each home.
-    reserved_count: usize,
-    /// The free lines that are reserved for some home.
-    free_reserved_count: usize,
-    /// A home whose queue is this long writes back without waiting: three quarters of its share.
-    pressure_threshold: usize,
-    /// Homes whose queue reached the threshold during the current commit event.
-    pressured_homes: Vec<usize>,
+/// A write that needs a line pays for this many evictions. More than 1 restores the headroom, and a
+/// bound keeps a successor, which finds every line dirty, from writing back all of it at once.
+const EVICTIONS_PER_ALLOCATION: usize = 2;
+
+/// A sector's position in its home's `write_back_queue`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum WriteBackOrder {
+    /// As soon as the home can take it.
+    Immediate,
+    /// On eviction, lowest version first.
+    Eviction(VolumeVersion),
 }
 
-impl LinePool {
-    pub fn new(layout: &VolumeLayout) -> Self {
-        let (quota, reserved_count) = (layout.compute_line_quota(), layout.compute_reserved_line_count());
-        let share = layout.line_count().unwrap_or(0) as usize / layout.home_count();
-        Self {
-            free_lines: Vec::new(),
-            used_count: 0,
-            clean_lines: VecDeque::new(),
-            waiters: Vec::new(),
-            write_back_deadline: None,
-            next_turn: Timestamp::ZERO,
-            quota,
-            reserved_count,
-            free_reserved_count: reserved_count * layout.home_count(),
-            pressure_threshold: (share * 3 / 4).max(1),
-            pressured_homes: Vec::new(),
-        }
-    }
+#[derive(Default)]
+pub(super) struct Eviction {
+    /// The evictions that writes have paid for, and that have not started.
+    credit: usize,
+    /// The sum of `ArrayState::open_write_back_count`.
+    open_count: usize,
 }
 
 impl<C> VolumeState<C> {
-    /// Starts the write-back of every committed line, for a signer that is about to exit. It is
-    /// done when `is_idle` holds. Skipping it is safe: the successor loads the lines.
-    pub fn start_write_back(&mut self, now: Timestamp) {
-        self.advance_clock(now);
-        self.release_clean_lines(|_, _| true);
-        for home in 0..self.layout.home_count() {
-            while self.get_write_back_due_time(home).is_some() {
-                self.write_back_batch(home);
-            }
-        }
-    }
-
-    /// A batch needs each home to be below its quota, and may then exceed it. It never takes a line that is
-    /// reserved for another home.
-    pub(super) fn has_lines_for(&self, id: OperationId) -> bool {
-        let entries = self.scheduler[id].targets.iter().map(|target| &self.sectors[target.entry]);
-        let homes = entries.filter(|entry| entry.line.is_none()).map(|entry| entry.location.home);
-        let mut shared_count = self.lines.free_lines.len().saturating_sub(self.lines.free_reserved_count);
-        for (index, home) in homes.clone().enumerate() {
-            let line_count = self.arrays[home].line_count;
-            let earlier_count = homes.clone().take(index).filter(|&other| other == home).count();
-            let is_shared = line_count + earlier_count >= self.lines.reserved_count;
-            if index >= self.lines.free_lines.len()
-                || line_count >= self.lines.quota
-                || (is_shared && shared_count == 0)
-            {
-                return false;
-            }
-            shared_count -= usize::from(is_shared);
-        }
-        true
-    }
-
-    pub(super) fn wait_for_lines(&mut self, id: OperationId) {
-        self.scheduler[id].is_waiting_for_lines = true;
-        self.scheduler.block(id);
-        self.lines.waiters.push(id);
-        if self.lines.waiters.len() == 1 {
-            self.start_write_back(self.now);
-        }
-    }
-
-    pub(super) fn wake_line_waiters(&mut self) {
-        for id in self.lines.waiters.drain(..) {
-            self.scheduler.wake(id);
-        }
-    }
-
-    pub(super) fn get_or_allocate_line(&mut self, key: EntryKey) -> SectorIndex {
-        self.sectors[key].line.unwrap_or_else(|| {
-            let line = self.lines.free_lines.pop().expect("has_lines_for found a free line");
-            self.assign_line(key, line);
-            line
-        })
-    }
-
-    pub(super) fn assign_line(&mut self, key: EntryKey, line: SectorIndex) {
-        self.sectors.pin(key);
-        self.sectors[key].line = Some(line);
-        let line_count = &mut self.arrays[self.sectors[key].location.home].line_count;
-        self.lines.free_reserved_count -= usize::from(*line_count < self.lines.reserved_count);
-        *line_count += 1;
-        self.lines.used_count += 1;
-    }
-
     /// Only a committed value may reach the home. An uncommitted one could be part of a batch whose
     /// other sectors are rolled back.
     pub(super) fn handle_line_commit(&mut self, key: EntryKey, value: SectorValue) {
-        let delay = self.config.write_back_delay;
-        self.queue_write_back(key, value, self.now.saturating_add(delay - delay / ROUNDS_PER_DELAY));
-        let home = self.sectors[key].location.home;
-        if self.is_under_pressure(home) {
-            self.lines.pressured_homes.push(home);
-        } else {
-            self.schedule_write_back(home);
-        }
-    }
-
-    pub(super) fn queue_write_back(&mut self, key: EntryKey, value: SectorValue, due_time: Timestamp) {
+        let version = value.version;
         let superseded = self.sectors[key].write_back_value.replace(value);
         self.sectors.release_value(superseded);
-        if !mem::replace(&mut self.sectors[key].is_queued_for_write_back, true) {
-            self.sectors.pin(key);
-            self.arrays[self.sectors[key].location.home].write_back_queue.push_back((due_time, key));
+        self.queue_write_back(key, version);
+        if self.sectors[key].is_write_through {
+            self.send_immediate_write_backs(self.sectors[key].location.home);
         }
     }
 
-    /// A lasting bulk load counts, because a sector cannot be written directly while it has a line. It
-    /// writes back one batch at a time, since all lines at once would add to the overload.
-    fn is_under_pressure(&self, home: usize) -> bool {
-        let array = &self.arrays[home];
-        !self.lines.waiters.is_empty()
-            || self.is_lasting_bulk_load() && array.commits.has_reached(array.write_back_token)
-            || array.write_back_queue.len() >= self.lines.pressure_threshold
+    pub(super) fn queue_write_back(&mut self, key: EntryKey, version: VolumeVersion) {
+        self.dequeue_write_back(key);
+        let entry = &mut self.sectors[key];
+        let order = if entry.is_write_through {
+            WriteBackOrder::Immediate
+        } else {
+            WriteBackOrder::Eviction(version)
+        };
+        entry.write_back_order = Some(order);
+        self.arrays[entry.location.home].write_back_queue.insert((order, key));
     }
 
-    /// Runs after a whole commit event, so that its lines share batches.
-    pub(super) fn relieve_line_pressure(&mut self) {
-        while let Some(home) = self.lines.pressured_homes.pop() {
-            self.resume_write_back(home);
+    pub(super) fn dequeue_write_back(&mut self, key: EntryKey) {
+        let entry = &mut self.sectors[key];
+        if let Some(order) = entry.write_back_order.take() {
+            self.arrays[entry.location.home].write_back_queue.remove(&(order, key));
         }
     }
 
     /// Call when `home` may have become able to take a write-back.
     pub(super) fn resume_write_back(&mut self, home: usize) {
-        while self.get_write_back_due_time(home).is_some() && self.is_under_pressure(home) {
-            self.write_back_batch(home);
-        }
-        self.schedule_write_back(home);
+        self.send_immediate_write_backs(home);
+        self.evict_lines();
     }
 
-    /// When the oldest line of `home` is due; `None` if it has none or cannot take a write-back.
-    fn get_write_back_due_time(&self, home: usize) -> Option<Timestamp> {
-        let &(due_time, _) = self.arrays[home].write_back_queue.front()?;
+    fn send_immediate_write_backs(&mut self, home: usize) {
+        while self.get_next_write_back(home) == Some(WriteBackOrder::Immediate) {
+            self.write_back_batch(home, MAX_BATCH_SECTORS, |order| order == WriteBackOrder::Immediate);
+        }
+    }
+
+    /// `None` if `home` has no line to write back, or cannot take one.
+    fn get_next_write_back(&self, home: usize) -> Option<WriteBackOrder> {
+        let &(order, _) = self.arrays[home].write_back_queue.first()?;
         (self.is_home_ready(home) && !self.arrays[home].is_refusing && self.check_write_limit(home).is_ok())
-            .then_some(due_time)
+            .then_some(order)
     }
 
-    fn schedule_write_back(&mut self, home: usize) {
-        if let Some(due_time) = self.get_write_back_due_time(home) {
-            let start = due_time.max(self.lines.next_turn);
-            self.lines.write_back_deadline = Some(self.lines.write_back_deadline.unwrap_or(start).min(start));
-        }
-    }
-
-    /// Gives each elapsed turn to the home with the oldest line.
-    pub(super) fn run_timed_write_back(&mut self) {
-        let home_count = self.layout.home_count();
-        let turn_duration = self.config.write_back_delay / (ROUNDS_PER_DELAY * home_count as u32);
-        while self.lines.write_back_deadline.is_some_and(|deadline| deadline <= self.now) {
-            let oldest =
-                (0..home_count).filter_map(|home| Some((self.get_write_back_due_time(home)?, home))).min();
-            self.lines.write_back_deadline = oldest.map(|(due_time, _)| due_time.max(self.lines.next_turn));
-            if let (Some((_, home)), Some(start)) = (oldest, self.lines.write_back_deadline)
-                && start <= self.now
-            {
-                while self.get_write_back_due_time(home).is_some_and(|due_time| due_time <= self.now) {
-                    self.write_back_batch(home);
-                }
-                self.lines.next_turn = start.saturating_add(turn_duration);
+    /// Call before a write takes its lines, or goes to its home for lack of one.
+    pub(super) fn record_line_demand(&mut self, id: OperationId) {
+        for index in 0..self.scheduler[id].targets.len() {
+            let key = self.scheduler[id].targets[index].entry;
+            let home = self.sectors[key].location.home;
+            if self.needs_line(key) && (self.is_near_quota(home) || self.is_short_of_lines()) {
+                self.eviction.credit += EVICTIONS_PER_ALLOCATION;
+                self.evict_lines();
             }
         }
     }
 
-    /// Sends the oldest lines of `home`, due or not: a fuller batch costs no more wakeups.
-    fn write_back_batch(&mut self, home: usize) {
-        let limit = self.config.write_back_batch_sectors.clamp(1, MAX_BATCH_SECTORS);
-        let mut writes = ArrayWrites::with_capacity(
-            Cap::WriteBackSectors.truncate(self.arrays[home].write_back_queue.len(), limit),
-        );
-        for &(_, key) in self.arrays[home].write_back_queue.iter().take(limit) {
-            self.sectors.prefetch_entry(key);
-        }
-        while writes.len() < limit
-            && let Some((_, key)) = self.arrays[home].write_back_queue.pop_front()
-        {
-            self.sectors[key].is_queued_for_write_back = false;
-            self.add_write_back(key, &mut writes);
-            self.sectors.unpin(key);
-        }
-        self.send_writes(home, writes);
-        self.arrays[home].write_back_token = self.arrays[home].commits.get_last_token();
+    /// Open write-backs count toward the headroom. They may be to a silent home, so no write depends on them.
+    fn is_short_of_lines(&self) -> bool {
+        let headroom = self.layout.line_count().unwrap_or(0) as usize / HEADROOM_DIVISOR;
+        let needed_count = if self.lines.waiters.is_empty() { 1 } else { MAX_BATCH_SECTORS };
+        let shared_count = self.lines.get_shared_count();
+        shared_count < needed_count || shared_count + self.eviction.open_count < headroom
     }
 
-    /// Returns the home, which has now been sent the sector's newest committed value.
+    fn is_near_quota(&self, home: usize) -> bool {
+        self.is_near_limit(home, self.lines.quota)
+    }
+
+    fn is_near_limit(&self, home: usize, limit: usize) -> bool {
+        let array = &self.arrays[home];
+        array.dirty_count >= array.open_write_back_count + limit - limit / HEADROOM_DIVISOR
+    }
+
+    /// Batches are small, so that none delays a commit on the signer's link. While a full batch's
+    /// worth is unanswered, they are full, so that a high rate wakes the homes less often.
+    pub(super) fn evict_lines(&mut self) {
+        let full_count = self.config.limits.entry_writes;
+        loop {
+            let is_pipeline_full = self.eviction.open_count >= full_count;
+            let limit = if is_pipeline_full { full_count } else { self.config.write_back_batch_sectors };
+            // A batch takes at most a quarter of a home's share, or it would reach the hot sectors.
+            let share = self.layout.line_count().unwrap_or(0) as usize / self.layout.home_count();
+            let limit = limit.min(share / 4).clamp(1, MAX_BATCH_SECTORS);
+            if self.eviction.credit < limit && self.lines.waiters.is_empty() {
+                return;
+            }
+            let Some(home) = self.choose_home_to_evict() else {
+                self.eviction.credit = 0;
+                return;
+            };
+            self.eviction.credit = self.eviction.credit.saturating_sub(limit);
+            self.write_back_batch(home, limit, |_| true);
+        }
+    }
+
+    /// Of the homes that must give up lines, returns the one with the least recently written.
+    fn choose_home_to_evict(&self) -> Option<usize> {
+        let is_short = self.is_short_of_lines();
+        // A waiting batch may need all of its home's reserved lines.
+        let kept_count = if self.lines.waiters.is_empty() { self.lines.reserved_count } else { 0 };
+        // A silent home must not fill the headroom with write-backs that never finish.
+        let open_limit = self.config.limits.entry_writes.max(self.lines.reserved_count / HEADROOM_DIVISOR);
+        (0..self.layout.home_count())
+            .filter(|&home| self.is_near_quota(home) || is_short && self.is_near_limit(home, kept_count))
+            .filter(|&home| {
+                !Cap::OpenWriteBacks.mark_if(self.arrays[home].open_write_back_count >= open_limit)
+            })
+            .filter_map(|home| Some((self.get_next_write_back(home)?, home)))
+            .min()
+            .map(|(_, home)| home)
+    }
+
+    fn write_back_batch(&mut self, home: usize, limit: usize, is_due: impl Fn(WriteBackOrder) -> bool) {
+        let mut writes = ArrayWrites::new();
+        for _ in 0..Cap::WriteBackSectors.truncate(self.arrays[home].write_back_queue.len(), limit) {
+            match self.arrays[home].write_back_queue.first() {
+                Some(&(order, key)) if is_due(order) => self.add_write_back(key, &mut writes),
+                _ => break,
+            }
+        }
+        self.send_writes(home, writes);
+    }
+
+    /// Returns the home, which has now been sent the sector's newest committed value. That must be in memory.
     pub(super) fn write_back_sector(&mut self, key: EntryKey) -> usize {
         let home = self.sectors[key].location.home;
-        let mut writes = ArrayWrites::new();
-        self.add_write_back(key, &mut writes);
-        self.send_writes(home, writes);
+        if self.sectors[key].write_back_value.is_some() {
+            let mut writes = ArrayWrites::new();
+            self.add_write_back(key, &mut writes);
+            self.send_writes(home, writes);
+        }
         home
     }
 
+    /// A line whose body is not in memory is loaded first, and `handle_line_load` continues.
     fn add_write_back(&mut self, key: EntryKey, writes: &mut ArrayWrites) {
+        self.dequeue_write_back(key);
         let entry = &mut self.sectors[key];
-        if let Some(value) = entry.write_back_value.take() {
-            let location = entry.location;
-            writes.push((location.index, Some(encode_value(entry.sector, &value, &self.zero_body))));
-            self.add_open_write(location.home, key, WriteKind::Home(value.version));
-            self.counters.write_back_count += 1;
-        }
-    }
-
-    /// The home has committed `version`. If the sector was not written again, its line is redundant.
-    pub(super) fn release_line_if_clean(
-        &mut self,
-        key: EntryKey,
-        version: VolumeVersion,
-        releases: &mut ArrayWrites,
-    ) {
-        let entry = &mut self.sectors[key];
-        let is_clean = entry.value.as_ref().is_some_and(|value| value.version == version);
-        let Some(line) = entry.line.take_if(|_| is_clean) else {
-            return;
+        let location = entry.location;
+        self.arrays[location.home].open_write_back_count += 1;
+        self.eviction.open_count += 1;
+        let Some(value) = entry.write_back_value.take() else {
+            entry.is_loading_for_write_back = true;
+            return self.start_load(key);
         };
-        let home = entry.location.home;
-        self.arrays[home].line_count -= 1;
-        self.lines.free_reserved_count +=
-            usize::from(self.arrays[home].line_count < self.lines.reserved_count);
-        self.lines.used_count -= 1;
-        self.lines.free_lines.push(line);
-        self.counters.release_count += 1;
-
-        let cache = self.layout.get_deciding_array(home);
-        self.sectors[key].release_token = self.get_next_position(cache).token;
-        self.add_open_write(cache, key, WriteKind::Release);
-        self.sectors.unpin(key);
-        releases.push((line, None));
-        if releases.len() == MAX_BATCH_SECTORS {
-            self.send_releases(mem::take(releases));
-        }
+        writes.push((location.index, Some(encode_value(entry.sector, &value, &self.zero_body))));
+        self.add_open_write(location.home, key, WriteKind::WriteBack(value.version));
+        self.counters.write_back_count += 1;
     }
 
-    pub(super) fn send_releases(&mut self, releases: ArrayWrites) {
-        if let Some(cache) = self.layout.cache_array().filter(|_| !releases.is_empty()) {
-            self.send_writes(cache, releases);
-            self.wake_line_waiters();
+    pub(super) fn close_write_back(&mut self, home: usize) {
+        self.arrays[home].open_write_back_count -= 1;
+        self.eviction.open_count -= 1;
+    }
+
+    /// Call after any load. It continues an eviction that waited for the line's body.
+    pub(super) fn handle_line_load(&mut self, key: EntryKey) {
+        if !std::mem::take(&mut self.sectors[key].is_loading_for_write_back) {
+            return;
         }
+        let home = self.sectors[key].location.home;
+        self.close_write_back(home);
+        if self.sectors[key].value.is_some() {
+            self.write_back_sector(key);
+        } else {
+            // The line is unreadable, so it keeps hiding the home's copy. Its next turn is after all others.
+            self.queue_write_back(key, self.next_version);
+        }
+        self.evict_lines();
     }
 }

@@ -162,7 +162,7 @@ impl ArrayWriter {
                 }
                 self.log.queue.push_back(log::QueuedWrite { token: log::Token::Write(token), writes });
             }
-            ArrayCommand::Read { token, sector } => {
+            ArrayCommand::Read { token, sector } | ArrayCommand::ReadLabel { token, sector } => {
                 assert!(sector.0 < self.sector_count, "sector {sector} is out of range");
                 self.queue_read(token, sector);
             }

@@ -1,7 +1,6 @@
-//! Limits on arguments, open work, lines, write-back rate and the read cache, and the refusals that they cause.
+//! Limits on arguments, open work, lines and the read cache, and the refusals that they cause.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::ArrayEvent;
@@ -10,6 +9,7 @@ use ramvault_protocol::volume::{
     VolumeError, VolumeStatus, WriteRouting,
 };
 
+use crate::checker::parse_plaintext;
 use crate::model::UNAVAILABILITY;
 use crate::world::{CACHE, SECOND, World, create_world};
 
@@ -74,7 +74,8 @@ fn a_silent_home_cannot_fill_the_cache_array() {
 
     world.advance_time(signer, 6 * SECOND);
     world.run_arrays(signer, &[0, CACHE]);
-    assert_eq!(world.signers[signer].state.get_dirty_count(), 8);
+    let lines = world.arrays[CACHE].iter_plaintexts().map(|line| parse_plaintext(line).0);
+    assert_eq!(lines.filter(|sector| world.find_sectors(1).contains(sector)).count(), 8);
     assert!(matches!(
         world.get_result(blocked),
         Some(Err(VolumeError::Overloaded(Overload::CacheLines { .. })))
@@ -113,26 +114,6 @@ fn an_array_that_never_attaches_is_reported_with_the_cause() {
     world.advance_time(successor, 9 * SECOND);
     let expected = VolumeStatus::Failed(create_unavailable_error(ArrayName::Cache));
     assert_eq!(world.signers[successor].state.get_status(), &expected);
-}
-
-#[test]
-fn write_back_is_one_batch_per_home_spread_within_the_delay() {
-    let mut world = World::new(128, 8, Some(1_024), VolumeConfig::default());
-    let signer = world.attach_signer();
-    for sector in 0..128 {
-        world.write(signer, sector);
-    }
-    world.run_all_arrays(signer);
-    let mut batch_counts = vec![0];
-    for _ in 0..1_000 {
-        world.advance_time(signer, Duration::from_millis(1));
-        let connections = &world.signers[signer].connections;
-        batch_counts.push(connections.iter().map(|connection| connection.ordered_commands.len()).sum());
-    }
-    batch_counts.dedup();
-    assert_eq!(batch_counts, [0, 1, 2, 3, 4, 5, 6, 7, 8]);
-    world.run_all_arrays(signer);
-    assert!(world.signers[signer].state.is_idle());
 }
 
 #[test]

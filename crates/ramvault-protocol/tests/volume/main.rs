@@ -2,9 +2,11 @@
 
 mod attach;
 mod checker;
+mod eviction;
 mod limits;
 mod model;
 mod placement;
+mod preload;
 mod random_schedules;
 mod routing;
 mod scenarios;

@@ -25,6 +25,9 @@ pub struct ModelArray {
     pub superseded: Vec<Plaintext>,
     /// Reads of this index fail with this error.
     pub read_fault: Option<(u32, ReadError)>,
+    /// The same, but the label stays readable.
+    pub body_fault: Option<(u32, ReadError)>,
+    pub has_labels: bool,
 }
 
 #[derive(Default)]
@@ -43,7 +46,9 @@ pub struct Connection {
 impl Connection {
     pub fn send(&mut self, command: ArrayCommand) {
         match command {
-            ArrayCommand::Read { .. } | ArrayCommand::Confirm { .. } => self.unordered_commands.push(command),
+            ArrayCommand::Read { .. } | ArrayCommand::ReadLabel { .. } | ArrayCommand::Confirm { .. } => {
+                self.unordered_commands.push(command)
+            }
             _ => self.ordered_commands.push_back(command),
         }
     }
@@ -52,7 +57,15 @@ impl Connection {
 impl ModelArray {
     pub fn new(sector_count: u32) -> Self {
         let cells = vec![StoredValue::Unwritten; sector_count as usize];
-        Self { owner_epoch: 0, is_owner_connected: false, cells, superseded: Vec::new(), read_fault: None }
+        Self {
+            owner_epoch: 0,
+            is_owner_connected: false,
+            cells,
+            superseded: Vec::new(),
+            read_fault: None,
+            body_fault: None,
+            has_labels: true,
+        }
     }
 
     pub fn execute(&mut self, connection: &mut Connection, command: ArrayCommand) {
@@ -90,10 +103,12 @@ impl ModelArray {
                 }
                 ArrayEvent::Committed { token }
             }
-            ArrayCommand::Read { token, sector } => match self.read_fault {
-                Some((index, error)) if index == sector.0 => ArrayEvent::Read { token, result: Err(error) },
-                _ => ArrayEvent::Read { token, result: Ok(self.cells[sector.0 as usize].clone()) },
-            },
+            ArrayCommand::Read { token, sector } => {
+                ArrayEvent::Read { token, result: self.read_cell(sector.0, false) }
+            }
+            ArrayCommand::ReadLabel { token, sector } => {
+                ArrayEvent::Read { token, result: self.read_cell(sector.0, self.has_labels) }
+            }
             ArrayCommand::Confirm { token } => ArrayEvent::Confirmed { token },
             ArrayCommand::WaitStable { token } => {
                 self.superseded.clear();
@@ -101,6 +116,21 @@ impl ModelArray {
             }
         };
         connection.events.push(event);
+    }
+
+    pub fn clear_faults(&mut self) {
+        (self.read_fault, self.body_fault) = (None, None);
+    }
+
+    fn read_cell(&self, index: u32, is_label: bool) -> Result<StoredValue, ReadError> {
+        let mut faults = self.read_fault.into_iter().chain(self.body_fault.filter(|_| !is_label));
+        if let Some((_, error)) = faults.find(|&(faulty_index, _)| faulty_index == index) {
+            return Err(error);
+        }
+        Ok(match &self.cells[index as usize] {
+            StoredValue::Written(plaintext) if is_label => StoredValue::Label(plaintext.header),
+            value => value.clone(),
+        })
     }
 
     fn attach(&mut self, connection: &mut Connection, min_epoch: Epoch) -> ArrayEvent {

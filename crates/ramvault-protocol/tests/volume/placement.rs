@@ -2,7 +2,8 @@
 
 use std::collections::HashSet;
 
-use ramvault_protocol::volume::{LayoutError, VolumeLayout, compute_home_sector_count};
+use ramvault_protocol::SectorIndex;
+use ramvault_protocol::volume::{HomeLocation, LayoutError, VolumeLayout, compute_home_sector_count};
 
 #[test]
 fn placement_is_a_permutation() {
@@ -15,6 +16,16 @@ fn placement_is_a_permutation() {
         assert!(
             locations.iter().all(|location| location.home < home_count && location.index.0 < sector_count)
         );
+        for (home, index) in
+            (0..home_count).flat_map(|home| (0..sector_count).map(move |index| (home, index)))
+        {
+            let location = HomeLocation { home, index: SectorIndex(index) };
+            let expected = locations.contains(&location).then_some(location);
+            assert_eq!(
+                layout.find_sector(location).map(|sector| layout.locate_sector(sector.into()).unwrap()),
+                expected
+            );
+        }
         assert_eq!(layout.locate_sector(capacity), None);
         assert_eq!(layout.locate_sector(1 << 32), None);
     }

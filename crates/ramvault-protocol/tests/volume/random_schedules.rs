@@ -10,13 +10,13 @@ use ramvault_protocol::volume::{
     InvalidArgument, Operation, Outcome, Overload, SectorWrite, UnknownCause, UpdateDecision, VolumeConfig,
     VolumeError, VolumeStatus, VolumeVersion, WriteRouting,
 };
-use ramvault_protocol::{ArrayEvent, ReadError};
+use ramvault_protocol::{ArrayEvent, Limits, ReadError};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::checker::OperationResult;
-use crate::model::UNAVAILABILITY;
+use crate::model::{ModelArray, UNAVAILABILITY};
 use crate::world::World;
 
 const STEP_COUNT: usize = 1_200;
@@ -39,12 +39,15 @@ impl Schedule {
             max_open_confirmations: random.random_range(1..4),
             max_open_line_reads: random.random_range(1..4),
             read_cache_sectors: *[0, 0, 2, 16].choose(&mut random).unwrap(),
-            write_back_delay: Duration::from_millis(*[0, 20, 1_000].choose(&mut random).unwrap()),
             write_back_batch_sectors: random.random_range(1..4),
             write_routing: *routings.choose(&mut random).unwrap(),
             direct_write_backlog: random.random_range(1..6),
-            direct_write_rate: *[200, 250_000].choose(&mut random).unwrap(),
-            line_reuse_rate: seed % 2 * 2_000,
+            keep_volume_in_memory: random.random_bool(0.2),
+            limits: Limits {
+                entry_writes: *[1, 2, 64].choose(&mut random).unwrap(),
+                preload_sectors: random.random_range(1..4),
+                ..Limits::default()
+            },
             ..VolumeConfig::default()
         };
         if has_faults {
@@ -54,6 +57,8 @@ impl Schedule {
         }
         let line_count = random.random_bool(0.8).then(|| random.random_range(1..8));
         let mut world = World::new(random.random_range(2..8), random.random_range(1..4), line_count, config);
+        let has_labels = random.random_bool(0.8);
+        world.arrays.iter_mut().for_each(|array| array.has_labels = has_labels);
         let live_signers = vec![world.start_signer()];
         Self { world, random, has_faults, live_signers, stalled_array: None }
     }
@@ -114,14 +119,15 @@ impl Schedule {
                 self.live_signers.push(self.world.start_signer());
             }
             4 => self.world.deliver_event(signer, array, ArrayEvent::Availability(Err(*UNAVAILABILITY))),
-            5 => {
+            5..7 => {
                 let index = self.random.random_range(0..self.world.arrays[array].cells.len() as u32);
                 let errors = [ReadError::Corrupt, ReadError::Unavailable(*UNAVAILABILITY)];
-                self.world.arrays[array].read_fault =
-                    Some((index, *errors.choose(&mut self.random).unwrap()));
+                let ModelArray { read_fault, body_fault, .. } = &mut self.world.arrays[array];
+                let fault = if self.random.random_bool(0.5) { read_fault } else { body_fault };
+                *fault = Some((index, *errors.choose(&mut self.random).unwrap()));
             }
             _ => {
-                self.world.arrays[array].read_fault = None;
+                self.world.arrays[array].clear_faults();
                 self.world.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
             }
         }
@@ -173,11 +179,11 @@ impl Schedule {
         self.world.finish_update(record, decision);
     }
 
-    /// Stops the faults. Without a timeout, every operation must finish. Then every line must be
-    /// released and every sector unpinned.
+    /// Stops the faults. Without a timeout, every operation must finish. Then every sector must
+    /// be loaded, and unpinned unless it has a line.
     fn drain_signer(&mut self, signer: usize) {
         for array in 0..self.world.arrays.len() {
-            self.world.arrays[array].read_fault = None;
+            self.world.arrays[array].clear_faults();
             self.world.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
         }
         self.world.run_all_arrays(signer);
@@ -186,14 +192,22 @@ impl Schedule {
             self.world.run_all_arrays(signer);
         }
         assert_eq!(self.world.signers[signer].state.get_open_operation_count(), 0);
-        for _ in 0..3 {
-            self.world.advance_time(signer, self.world.config.write_back_delay);
-            self.world.run_all_arrays(signer);
-        }
         self.world.advance_time(signer, Duration::from_secs(10));
         let state = &self.world.signers[signer].state;
         assert!(state.is_idle());
-        assert!(state.get_resident_count() <= self.world.config.read_cache_sectors);
+        if let &VolumeStatus::Serving { epoch } = state.get_status()
+            && self.world.arrays.iter().all(|array| array.owner_epoch == epoch)
+        {
+            let line_count = self.world.get_used_line_count();
+            assert!(state.get_dirty_count() <= line_count);
+            assert_eq!(state.get_unloaded_count(), 0);
+            match self.world.config.keep_volume_in_memory {
+                true => assert_eq!(state.get_resident_count() as u64, self.world.layout.capacity()),
+                false => {
+                    assert!(state.get_resident_count() <= self.world.config.read_cache_sectors + line_count)
+                }
+            }
+        }
         assert_eq!(state.poll_timeout(), None);
     }
 
@@ -207,7 +221,7 @@ impl Schedule {
             }
         }
         for array in &mut self.world.arrays {
-            array.read_fault = None;
+            array.clear_faults();
         }
         let successor = self.world.attach_signer();
         for sector in 0..self.world.layout.capacity() {

@@ -199,8 +199,9 @@ fn a_write_during_a_release_goes_to_the_cache_array() {
     let mut world = create_world(WriteRouting::AlwaysDirect);
     let signer = world.attach_signer();
     world.write_batch(signer, &[5, 6]);
-    world.run_all_arrays(signer);
-    world.advance_time(signer, SECOND);
+    world.write(signer, 5);
+    world.write(signer, 6);
+    world.run_arrays(signer, &[CACHE]);
     world.run_arrays(signer, &[0, 1]);
     assert_eq!(world.signers[signer].state.get_dirty_count(), 0);
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::volume::{
     Body, Completion, Operation, OperationId, Outcome, SectorValue, SectorWrite, UpdateDecision,
-    VolumeConfig, VolumeLayout, VolumeState, VolumeStatus, VolumeVersion, WriteRouting,
+    VolumeConfig, VolumeCounters, VolumeLayout, VolumeState, VolumeStatus, VolumeVersion, WriteRouting,
     compute_home_sector_count,
 };
 use ramvault_protocol::{ArrayCommand, ArrayEvent, Epoch};
@@ -168,6 +168,23 @@ impl World {
         match self.get_result(record) {
             Some(&Ok(Outcome::Written(version))) => version,
             other => panic!("expected an acknowledged write, got {other:?}"),
+        }
+    }
+
+    pub fn get_used_line_count(&self) -> usize {
+        self.layout.cache_array().map_or(0, |cache| self.arrays[cache].iter_plaintexts().count())
+    }
+
+    pub fn get_counters(&self, signer: usize) -> VolumeCounters {
+        self.signers[signer].state.get_counters()
+    }
+
+    /// Writes each sector, and runs all arrays after each.
+    pub fn commit_writes(&mut self, signer: usize, sectors: impl IntoIterator<Item = u64>) {
+        for sector in sectors {
+            let write = self.write(signer, sector);
+            self.run_all_arrays(signer);
+            self.get_written_version(write);
         }
     }
 

@@ -105,6 +105,7 @@ impl Inbox {
             | ArrayCommand::Attach { .. }
             | ArrayCommand::AttachFirst { .. }
             | ArrayCommand::Read { .. }
+            | ArrayCommand::ReadLabel { .. }
             | ArrayCommand::WaitStable { .. } => 1,
         };
         batch.commands.push(command);

@@ -81,7 +81,6 @@ impl Lifecycle {
 
     pub fn advance_close(&mut self, now: Timestamp, volume: &mut VolumeState<Request>) {
         if self.phase == Phase::Draining && volume.get_open_operation_count() == 0 {
-            volume.start_write_back(now);
             self.phase = Phase::WritingBack { deadline: now + CLOSE_WRITE_BACK_TIMEOUT };
         }
         if let Some(deadline) = self.get_deadline() {

@@ -162,8 +162,8 @@ impl Cluster {
             None => self.is_fenced(writer).then_some(ReadValue::Fenced),
             Some(Ok(StoredValue::Unwritten)) => Some(ReadValue::Unwritten),
             Some(Ok(StoredValue::Discarded)) => Some(ReadValue::Discarded),
-            Some(Ok(StoredValue::Written(plaintext))) => {
-                Some(ReadValue::Written(u128::from_le_bytes(plaintext.header) as u64))
+            Some(Ok(StoredValue::Written(Plaintext { header, .. }) | StoredValue::Label(header))) => {
+                Some(ReadValue::Written(u128::from_le_bytes(*header) as u64))
             }
             Some(Err(ReadError::Unavailable(_))) => Some(ReadValue::Unavailable),
             Some(Err(ReadError::Corrupt)) => Some(ReadValue::Corrupt),

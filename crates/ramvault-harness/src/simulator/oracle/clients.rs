@@ -60,7 +60,7 @@ impl WriterHistory {
                     self.writes.push(SubmittedWrite { token, writes: writes.to_vec() });
                 }
             }
-            ArrayCommand::Read { token, sector } => {
+            ArrayCommand::Read { token, sector } | ArrayCommand::ReadLabel { token, sector } => {
                 self.read_submissions.insert(token, (sector, submission));
             }
             ArrayCommand::Confirm { token } => {
@@ -181,16 +181,20 @@ impl WriterHistory {
 
 fn check_read(log: &ReferenceLog, sector: SectorIndex, commit_at_submission: Version, value: &StoredValue) {
     let oldest_allowed = log.find_newest_version(sector, commit_at_submission);
-    let expected_plaintext = match value {
-        StoredValue::Unwritten if oldest_allowed == Version(0) => return,
-        StoredValue::Unwritten => {
-            panic!("freshness: sector {sector} read as unwritten after version {oldest_allowed}")
-        }
-        StoredValue::Discarded => None,
-        StoredValue::Written(plaintext) => Some(plaintext),
+    if *value == StoredValue::Unwritten {
+        assert!(
+            oldest_allowed == Version(0),
+            "freshness: sector {sector} read as unwritten after version {oldest_allowed}"
+        );
+        return;
+    }
+    let is_match = |written: Option<&Plaintext>| match value {
+        StoredValue::Unwritten | StoredValue::Discarded => written.is_none(),
+        StoredValue::Written(plaintext) => written == Some(plaintext),
+        StoredValue::Label(header) => written.is_some_and(|written| written.header == *header),
     };
     let version = log.get_versions(sector).iter().rfind(|&&version| {
-        log.get_write(sector, version).is_some_and(|write| write.plaintext.as_ref() == expected_plaintext)
+        log.get_write(sector, version).is_some_and(|write| is_match(write.plaintext.as_ref()))
     });
     assert!(
         version.is_some_and(|&version| version >= oldest_allowed),

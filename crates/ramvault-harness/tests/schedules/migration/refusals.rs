@@ -7,7 +7,9 @@ use std::time::Duration;
 use ramvault_harness::simulator::{ClusterConfig, Corruption, Envelope, MessageKind, NodeId};
 use ramvault_protocol::message::{Attach, Body};
 use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
-use ramvault_protocol::volume::{ArrayName, InvalidArgument, Overload, SectorContent, VolumeError};
+use ramvault_protocol::volume::{
+    ArrayName, InvalidArgument, Overload, SectorContent, VolumeError, WriteRouting,
+};
 use ramvault_protocol::{Lifecycle, Message, Slot};
 
 use super::testbed::{CAPACITY, SOURCE, Testbed, spend_all};
@@ -274,11 +276,14 @@ fn assert_discard_is_explicit(testbed: &mut Testbed, expected_sectors: &[u64]) {
 
 /// Leaves no line in the source's cache array, and no spare.
 fn write_back(testbed: &mut Testbed) {
+    testbed.write_routing = WriteRouting::AlwaysDirect;
     let result = testbed.run_signer(SOURCE, async |signer| {
+        spend_all(signer).await?;
         signer.connection.wait_for(|state| state.is_idle().then_some(())).await;
         Ok(())
     });
     result.unwrap();
+    testbed.write_routing = WriteRouting::Automatic;
     testbed.run_for(SETTLING_TIME);
 }
 

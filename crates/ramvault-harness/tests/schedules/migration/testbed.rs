@@ -45,6 +45,8 @@ struct Ledger {
 }
 
 pub struct Testbed {
+    /// For the signers that start from now on.
+    pub write_routing: WriteRouting,
     executor: Executor,
     ledger: Rc<RefCell<Ledger>>,
     /// The arrays that have been importing.
@@ -221,6 +223,7 @@ impl Testbed {
         let executor = Executor::new(config, shapes);
         let mut testbed = Self {
             executor,
+            write_routing: WriteRouting::Automatic,
             ledger: Rc::default(),
             imported_arrays: BTreeSet::new(),
             convert_held_message: None,
@@ -301,9 +304,10 @@ impl Testbed {
         run_signer: impl AsyncFnOnce(&Signer) -> Result<T, VolumeError> + 'static,
     ) -> (ProcessId, ResultCell<Result<T, VolumeError>>) {
         let ledger = self.ledger.clone();
+        let config = VolumeConfig { write_routing: self.write_routing, ..VolumeConfig::default() };
         let body_bytes = self.world.borrow().volumes[volume].layout.body_bytes();
         self.spawn(async move |process| {
-            let create_state = |layout, now| VolumeState::new(layout, VolumeConfig::default(), now);
+            let create_state = |layout, now| VolumeState::new(layout, config, now);
             let connection = process.connect(volume, create_state).wait_until_serving().await?;
             run_signer(&Signer { connection, volume, body_bytes, ledger }).await
         })

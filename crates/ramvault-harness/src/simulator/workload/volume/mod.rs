@@ -326,7 +326,10 @@ impl Workload for VolumeWorkload {
             step if step == capacity + 1 && redundancy == Redundancy::Full => {
                 self.submit_wait_erased(cluster, index, last_sector)
             }
-            _ if !self.signers[index].volume.is_idle() => return Some("every line is written back"),
+            _ if !self.signers[index].volume.is_idle() => return Some("every write commits"),
+            _ if self.signers[index].volume.get_unloaded_count() > 0 => {
+                return Some("the background load ends");
+            }
             _ => {
                 let total: i64 =
                     self.known[..self.account_count as usize].iter().map(|&(_, balance)| balance).sum();

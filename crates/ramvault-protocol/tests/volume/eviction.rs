@@ -1,0 +1,94 @@
+//! Which lines are written back, and when.
+
+use ramvault_protocol::volume::{Operation, SectorWrite, VolumeConfig};
+use ramvault_protocol::{ArrayCommand, StoredValue};
+
+use crate::world::{CACHE, SECOND, World};
+
+/// 2,048 sectors on homes 0 and 1, with 256 lines.
+fn create_world() -> World {
+    World::new(2_048, 2, Some(256), VolumeConfig::default())
+}
+
+fn list_home_batch_lengths(world: &World, signer: usize) -> Vec<usize> {
+    let homes = &world.signers[signer].connections[..world.layout.home_count()];
+    let commands = homes.iter().flat_map(|connection| &connection.ordered_commands);
+    commands
+        .filter_map(|command| match command {
+            ArrayCommand::Write { writes, .. } => Some(writes.len()),
+            _ => None,
+        })
+        .collect()
+}
+
+#[test]
+fn hot_sectors_are_never_written_back_and_no_write_waits_for_a_line() {
+    let mut world = create_world();
+    let signer = world.attach_signer();
+    for cold_sector in 100..1_000 {
+        for sector in [cold_sector % 50, cold_sector] {
+            let write = world.write(signer, sector);
+            world.run_round_trip(signer, CACHE);
+            world.get_written_version(write);
+            assert!(list_home_batch_lengths(&world, signer).iter().all(|&length| length == 16));
+            world.run_all_arrays(signer);
+        }
+        world.advance_time(signer, SECOND);
+    }
+    assert!((0..50).all(|sector| world.checker.read_home_copy(&world.arrays, sector).version.counter == 0));
+    let counters = world.get_counters(signer);
+    assert_eq!(counters.direct_write_count, 0);
+    assert!((694..=900).contains(&counters.write_back_count), "{counters:?}");
+    assert!(!world.arrays[CACHE].cells.contains(&StoredValue::Discarded), "a reused line needs no discard");
+}
+
+#[test]
+fn a_sector_whose_line_is_being_reused_is_not_written_directly() {
+    let mut world = World::new(64, 1, Some(1), VolumeConfig::default());
+    let signer = world.attach_signer();
+    world.commit_writes(signer, [1, 2]);
+    assert_eq!(world.signers[signer].state.get_dirty_count(), 0);
+    world.write(signer, 3);
+    let write = world.write(signer, 1);
+    assert_eq!(world.get_counters(signer).direct_write_count, 1);
+    world.run_all_arrays(signer);
+    assert_eq!(world.checker.get_current_value(1).version, world.get_written_version(write));
+}
+
+#[test]
+fn a_successor_with_full_lines_writes_back_in_proportion_to_its_writes() {
+    let mut world = World::new(4_096, 1, Some(1_024), VolumeConfig::default());
+    let signer = world.attach_signer();
+    world.commit_writes(signer, 0..1_100);
+    let successor = world.attach_signer();
+    assert_eq!(world.signers[successor].state.get_dirty_count(), 1_024);
+    world.commit_writes(successor, 2_000..2_040);
+    let counters = world.get_counters(successor);
+    assert_eq!((counters.write_back_count, counters.direct_write_count), (80, 8));
+}
+
+#[test]
+fn a_silent_home_does_not_stop_the_eviction_of_the_others() {
+    let mut world = World::new(8_192, 8, Some(2_048), VolumeConfig::default());
+    let signer = world.attach_signer();
+    world.commit_writes(signer, world.find_sectors(0).into_iter().take(400));
+    let silent_sectors = world.find_sectors(0);
+    for sector in (0..4_000).filter(|sector| !silent_sectors.contains(sector)) {
+        world.write(signer, sector);
+        world.run_arrays(signer, &[1, 2, 3, 4, 5, 6, 7, 8]);
+    }
+    assert_eq!(list_home_batch_lengths(&world, signer).iter().sum::<usize>(), 64);
+    assert_eq!(world.get_counters(signer).direct_write_count, 0);
+}
+
+#[test]
+fn a_successor_sends_a_tombstone_in_a_line_to_the_home_at_once() {
+    let mut world = create_world();
+    let signer = world.attach_signer();
+    world.commit_writes(signer, [5]);
+    world.submit(signer, Operation::Write(SectorWrite { sector: 5, body: None, expected_version: None }));
+    world.run_arrays(signer, &[CACHE]);
+    world.attach_signer();
+    assert_eq!(world.checker.read_home_copy(&world.arrays, 5).version.counter, 2);
+    assert_eq!(world.get_used_line_count(), 0);
+}

@@ -1,0 +1,117 @@
+//! Attaching with labels alone, and the background load.
+
+use ramvault_protocol::volume::{ArrayName, Corruption, Outcome, VolumeConfig, VolumeError, VolumeStatus};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, ReadError, StoredValue};
+
+use crate::checker::parse_plaintext;
+use crate::model::UNAVAILABILITY;
+use crate::world::{CACHE, World};
+
+/// Returns a successor that has just begun to serve.
+fn start_successor(world: &mut World) -> usize {
+    let successor = world.start_signer();
+    while world.signers[successor].state.get_status() == &VolumeStatus::Attaching {
+        (0..=CACHE).for_each(|array| _ = world.run_round_trip(successor, array));
+    }
+    successor
+}
+
+fn get_line_sector(world: &World, line: u32) -> u64 {
+    let StoredValue::Written(plaintext) = &world.arrays[CACHE].cells[line as usize] else {
+        panic!("line {line} is free")
+    };
+    parse_plaintext(plaintext).0
+}
+
+fn list_requested_sectors(world: &World, signer: usize) -> Vec<u64> {
+    let commands = world.signers[signer].connections[CACHE].unordered_commands.iter();
+    commands
+        .filter_map(|command| match command {
+            ArrayCommand::Read { sector, .. } => Some(get_line_sector(world, sector.0)),
+            _ => None,
+        })
+        .collect()
+}
+
+#[test]
+fn a_successor_loads_bodies_on_demand_and_then_newest_first() {
+    let mut world = World::new(256, 2, Some(256), VolumeConfig::default());
+    let signer = world.attach_signer();
+    world.commit_writes(signer, 0..100);
+    let successor = start_successor(&mut world);
+    assert_eq!(world.signers[successor].state.get_unloaded_count(), 100);
+    assert_eq!(list_requested_sectors(&world, successor), Vec::from_iter((68..100).rev()));
+
+    let read = world.read(successor, 3);
+    world.run_round_trip(successor, CACHE);
+    assert!(matches!(world.get_result(read), Some(Ok(Outcome::Read(value))) if value.version.counter == 4));
+    assert_eq!(list_requested_sectors(&world, successor), Vec::from_iter((36..68).rev()));
+
+    world.run_all_arrays(successor);
+    for sector in 0..100 {
+        let update = world.begin_update(successor, sector);
+        assert!(world.get_update_input(update).is_some());
+    }
+    assert_eq!(world.get_counters(successor).home_read_count, 0);
+}
+
+#[test]
+fn a_cache_array_without_labels_is_read_whole_at_attach() {
+    let mut world = World::new(256, 2, Some(256), VolumeConfig::default());
+    world.arrays[CACHE].has_labels = false;
+    let signer = world.attach_signer();
+    world.commit_writes(signer, 0..100);
+    let successor = start_successor(&mut world);
+    assert_eq!(world.signers[successor].state.get_unloaded_count(), 0);
+    assert_eq!(list_requested_sectors(&world, successor), []);
+}
+
+#[test]
+fn an_unreadable_body_fails_only_its_sector_until_that_is_written() {
+    let mut world = World::new(256, 2, Some(32), VolumeConfig::default());
+    let signer = world.attach_signer();
+    world.commit_writes(signer, 0..2);
+    let (line, sector) = (31, get_line_sector(&world, 31));
+    world.arrays[CACHE].body_fault = Some((line, ReadError::Corrupt));
+
+    let successor = world.attach_signer();
+    // These writes evict every other line several times.
+    world.commit_writes(successor, 2..256);
+    let reads = [world.read(successor, sector), world.read(successor, 1 - sector)];
+    world.run_all_arrays(successor);
+    let expected = VolumeError::Corrupt(Corruption::Undecodable { array: ArrayName::Cache, index: line });
+    assert_eq!(world.get_result(reads[0]), Some(&Err(expected)));
+    assert!(matches!(world.get_result(reads[1]), Some(Ok(_))));
+
+    world.commit_writes(successor, [sector]);
+    let read = world.read(successor, sector);
+    world.run_all_arrays(successor);
+    assert!(matches!(world.get_result(read), Some(Ok(_))));
+}
+
+#[test]
+fn the_whole_volume_is_loaded_in_small_batches_and_after_an_outage() {
+    let config =
+        VolumeConfig { keep_volume_in_memory: true, read_cache_sectors: 0, ..VolumeConfig::default() };
+    let mut world = World::new(999, 2, Some(16), config);
+    let signer = start_successor(&mut world);
+    assert_eq!(world.signers[signer].state.get_unloaded_count(), 1_000);
+    world.arrays[1].read_fault = Some((7, ReadError::Unavailable(*UNAVAILABILITY)));
+    world.run_round_trip(signer, 0);
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    while world.run_round_trip(signer, 0) | world.run_round_trip(signer, 1) {
+        let connections = world.signers[signer].connections.iter();
+        assert!(connections.map(|connection| connection.unordered_commands.len()).sum::<usize>() <= 32);
+    }
+    assert!(world.signers[signer].state.get_unloaded_count() >= 493);
+
+    world.arrays[1].clear_faults();
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Ok(())));
+    world.run_all_arrays(signer);
+    assert_eq!(world.signers[signer].state.get_unloaded_count(), 0);
+    for sector in 0..999 {
+        let update = world.begin_update(signer, sector);
+        assert!(world.get_update_input(update).is_some());
+    }
+    assert_eq!(world.get_counters(signer).home_read_count, 1_000);
+}
