@@ -126,7 +126,7 @@ class Measurements:
             self._valkey_stack.close()
             use_tls, force_nodelay = "TLS" in variant, "TCP_NODELAY" in variant
             cluster = start_valkey(
-                self.settings.binary_directory, key_count, use_tls=use_tls, force_nodelay=force_nodelay
+                self.settings.binary_directory, key_count, use_tls=use_tls, use_nodelay=force_nodelay
             )
             self._valkey = variant, self._valkey_stack.enter_context(cluster)
         return self._valkey[1]

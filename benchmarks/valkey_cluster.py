@@ -1,88 +1,128 @@
-"""Runs Valkey on loopback as 4 shards of 1 primary and 3 replicas, which survives 3 failures."""
+#!/usr/bin/env python3
+"""Runs Valkey as shards of 1 primary and 3 replicas, without persistence, which survives 3 failures.
 
+As a command, it serves one machine's part of a cluster. `valkey-server` must be on PATH.
+"""
+
+import argparse
 import json
-import math
 import os
+import signal
 import socket
 import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
-SHARD_COUNT = 4
+from generate_trace import parse_positive_integer
+
+LOCAL_SHARD_COUNT = 4
 REPLICA_COUNT = 3
+COPY_COUNT = 1 + REPLICA_COUNT
 START_TIMEOUT_S = 30
-FILL_RATE = 50_000
+RESTART_INTERVAL_S = 0.05
 
 Report = dict[str, Any]
+
+
+class Address(NamedTuple):
+    host: str
+    port: int
+
+
+# The primary, then its replicas.
+Shard = list[Address]
+
+
+class Servers:
+    """The `valkey-server` processes that `shards` place on `host`."""
+
+    def __init__(
+        self, stack: ExitStack, shards: list[Shard], host: str, certificate: Path | None, *, use_nodelay: bool
+    ) -> None:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="valkey-")))
+        preload = {"LD_PRELOAD": str(_build_nodelay_library(directory))} if use_nodelay else {}
+        self._environment = os.environ | preload
+        self._processes: list[subprocess.Popen[bytes]] = []
+        stack.callback(self._kill_processes)
+        for shard in shards:
+            for address in (address for address in shard if address.host == host):
+                command = _build_server_command(directory, address, shard[0], certificate)
+                self._processes.append(self._start_process(command))
+
+    def restart_exited_processes(self) -> None:
+        for index, process in enumerate(self._processes):
+            if process.poll() is not None:
+                self._processes[index] = self._start_process(process.args)
+
+    def get_cpu_s(self) -> float:
+        ticks = 0
+        for process in self._processes:
+            fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
+            ticks += int(fields[11]) + int(fields[12])  # utime and stime
+        return ticks / os.sysconf("SC_CLK_TCK")
+
+    def _start_process(self, command: Any) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(command, env=self._environment, stdout=subprocess.DEVNULL)
+
+    def _kill_processes(self) -> None:
+        for process in self._processes:
+            process.kill()
+            process.wait()
 
 
 @dataclass(frozen=True)
 class ValkeyCluster:
     load_command: list[str]
-    server_pids: list[int]
+    servers: Servers
 
     def run_load(self, *arguments: str) -> Report:
         """Returns the report of `valkey-load`, with the cores of the client and all servers."""
-        initial_cpu_s = self._get_server_cpu_s()
+        initial_cpu_s = self.servers.get_cpu_s()
         report: Report = json.loads(subprocess.check_output([*self.load_command, *arguments]))
-        server_cores = (self._get_server_cpu_s() - initial_cpu_s) / report["duration_s"]
+        server_cores = (self.servers.get_cpu_s() - initial_cpu_s) / report["duration_s"]
         report["cpu_cores"] = report["client_cpu_cores"] + server_cores
         return report
-
-    def _get_server_cpu_s(self) -> float:
-        ticks = 0
-        for pid in self.server_pids:
-            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-            ticks += int(fields[11]) + int(fields[12])  # utime and stime
-        return ticks / os.sysconf("SC_CLK_TCK")
 
 
 @contextmanager
 def start_valkey(
-    binary_directory: Path, key_count: int, *, use_tls: bool, force_nodelay: bool
+    binary_directory: Path, key_count: int, *, use_tls: bool, use_nodelay: bool
 ) -> Iterator[ValkeyCluster]:
-    """Starts the servers and writes every key once. `valkey-server` and `valkey-cli` must be on PATH."""
+    """Starts a cluster on loopback and writes every key once."""
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="valkey-")))
-        certificate = _create_certificate(directory) if use_tls else None
-        environment = os.environ | (
-            {"LD_PRELOAD": str(_build_nodelay_library(directory))} if force_nodelay else {}
-        )
-        ports = _find_free_ports(SHARD_COUNT * (1 + REPLICA_COUNT))
-        primary_ports = ports[:SHARD_COUNT]
-        server_pids = []
-        for index, port in enumerate(ports):
-            command = _build_server_command(directory, port, certificate)
-            if index >= SHARD_COUNT:
-                command += ["--replicaof", "127.0.0.1", str(primary_ports[index % SHARD_COUNT])]
-            server = stack.enter_context(
-                subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL)
-            )
-            stack.callback(server.kill)
-            server_pids.append(server.pid)
-        for port in primary_ports:
-            _wait_for_replicas(port, certificate)
-
-        load_command = [str(binary_directory / "valkey-load"), f"--ports={','.join(map(str, primary_ports))}"]
-        load_command += [f"--keys={key_count}", f"--replicas={REPLICA_COUNT}"]
-        load_command += [f"--certificate={certificate}"] if certificate else []
-        cluster = ValkeyCluster(load_command, server_pids)
-        fill_seconds = math.ceil(1.1 * key_count / FILL_RATE)
-        cluster.run_load("--distribution=sequential", f"--rate={FILL_RATE}", f"--seconds={fill_seconds}")
-        yield cluster
+        certificate = create_certificate(directory / "server.pem") if use_tls else None
+        addresses = [Address("127.0.0.1", port) for port in _find_free_ports(LOCAL_SHARD_COUNT * COPY_COUNT)]
+        shards = [addresses[index::LOCAL_SHARD_COUNT] for index in range(LOCAL_SHARD_COUNT)]
+        servers = Servers(stack, shards, "127.0.0.1", certificate, use_nodelay=use_nodelay)
+        primaries = wait_for_replicas(shards, certificate)
+        command = [str(binary_directory / "valkey-load"), f"--primaries={primaries}", f"--keys={key_count}"]
+        command += [f"--certificate={certificate}"] if certificate else []
+        subprocess.run([*command, "--fill", "--seconds=0"], check=True, stdout=subprocess.DEVNULL)
+        yield ValkeyCluster(command, servers)
 
 
-def _build_server_command(directory: Path, port: int, certificate: Path | None) -> list[str]:
+def place_shards(hosts: list[str], shard_count: int, first_port: int) -> list[Shard]:
+    """Deals the copies to the hosts in turn, so that 3 shards on 12 hosts share no machine."""
+    indices = range(shard_count * COPY_COUNT)
+    addresses = [Address(hosts[index % len(hosts)], first_port + index) for index in indices]
+    return [addresses[index : index + COPY_COUNT] for index in indices[::COPY_COUNT]]
+
+
+def _build_server_command(
+    directory: Path, address: Address, primary: Address, certificate: Path | None
+) -> list[str]:
     settings = {
-        "bind": "127.0.0.1",
-        "port": str(port),
+        "bind": socket.gethostbyname(address.host),
+        "port": str(address.port),
+        "protected-mode": "no",
         "dir": str(directory),
-        "dbfilename": f"{port}.rdb",
+        "dbfilename": f"{address.port}.rdb",
         "save": "",
         "repl-diskless-sync-delay": "0",
         "repl-diskless-load": "swapdb",
@@ -91,35 +131,24 @@ def _build_server_command(directory: Path, port: int, certificate: Path | None) 
     if certificate:
         settings |= {
             "port": "0",
-            "tls-port": str(port),
+            "tls-port": str(address.port),
             "tls-cert-file": str(certificate),
-            "tls-key-file": str(certificate.with_suffix(".key")),
+            "tls-key-file": str(certificate),
             "tls-ca-cert-file": str(certificate),
-            "tls-auth-clients": "no",
             "tls-replication": "yes",
+            "tls-auth-clients": "no",
             "tls-ciphersuites": "TLS_AES_128_GCM_SHA256",  # The fastest suite.
         }
-    return ["valkey-server", *(word for name, value in settings.items() for word in (f"--{name}", value))]
+    command = ["valkey-server", *(word for name, value in settings.items() for word in (f"--{name}", value))]
+    return command if address == primary else [*command, "--replicaof", primary.host, str(primary.port)]
 
 
-def _create_certificate(directory: Path) -> Path:
-    certificate = directory / "server.pem"
-    command = [
-        "openssl",
-        "req",
-        "-x509",
-        "-newkey",
-        "rsa:2048",
-        "-nodes",
-        "-days",
-        "1",
-        "-subj",
-        "/CN=valkey",
-    ]
-    command += ["-addext", "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:FALSE"]
-    command += ["-out", str(certificate), "-keyout", str(certificate.with_suffix(".key"))]
-    subprocess.run(command, check=True, capture_output=True)
-    return certificate
+def create_certificate(path: Path) -> Path:
+    """Writes a self-signed certificate for the name that `valkey-load` expects, with its key."""
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -days 30 -subj /CN=valkey".split()
+    command += ["-addext", "subjectAltName=DNS:valkey", "-addext", "basicConstraints=CA:FALSE"]
+    subprocess.run([*command, "-out", path, "-keyout", path], check=True, capture_output=True)
+    return path.resolve()
 
 
 def _build_nodelay_library(directory: Path) -> Path:
@@ -136,18 +165,60 @@ def _find_free_ports(count: int) -> list[int]:
         return [listener.getsockname()[1] for listener in listeners]
 
 
-def _wait_for_replicas(port: int, certificate: Path | None) -> None:
-    command = ["valkey-cli", "-h", "127.0.0.1", "-p", str(port)]
-    command += ["--tls", "--cacert", str(certificate)] if certificate else []
+def wait_for_replicas(shards: list[Shard], certificate: Path | None) -> str:
+    """Returns the value for `valkey-load --primaries` once every replica is online."""
     deadline = time.monotonic() + START_TIMEOUT_S
-    while True:
-        result = subprocess.run(
-            [*command, "info", "replication"], capture_output=True, text=True, check=False
-        )
-        if result.stdout.count("state=online") == REPLICA_COUNT:
-            return
-        if time.monotonic() > deadline:
-            raise TimeoutError(
-                f"port {port} lacks {REPLICA_COUNT} replicas after {START_TIMEOUT_S} s: {result}"
-            )
-        time.sleep(0.1)
+    for (host, port), *_ in shards:
+        command = ["valkey-cli", "-h", host, "-p", str(port)]
+        command += ["--tls", "--cacert", str(certificate)] if certificate else []
+        command += ["info", "replication"]
+        while (
+            result := subprocess.run(command, capture_output=True, text=True, check=False)
+        ).stdout.count("state=online") != REPLICA_COUNT:
+            if time.monotonic() > deadline:
+                raise TimeoutError(
+                    f"{host}:{port} lacks {REPLICA_COUNT} replicas after {START_TIMEOUT_S} s: {result}"
+                )
+            time.sleep(0.1)
+    return ",".join(f"{host}:{port}" for (host, port), *_ in shards)
+
+
+def parse_arguments() -> argparse.Namespace:
+    cluster = argparse.ArgumentParser(add_help=False)
+    cluster.add_argument("--hosts", type=lambda text: text.split(","), required=True, help="comma-separated")
+    cluster.add_argument("--shards", type=parse_positive_integer, default=3)
+    cluster.add_argument("--first-port", type=parse_positive_integer, default=7400)
+    cluster.add_argument("--certificate", type=lambda text: Path(text).resolve(), required=True)
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    commands.add_parser("certificate", help="create the file that all machines share").add_argument(
+        "path", type=Path
+    )
+    serve = commands.add_parser("serve", parents=[cluster], help="run and restart this machine's servers")
+    serve.add_argument("--name", required=True, help="this machine's entry in --hosts")
+    commands.add_parser("wait", parents=[cluster], help="wait for every replica, and print the primaries")
+    arguments = parser.parse_args()
+    if arguments.command == "serve" and arguments.name not in arguments.hosts:
+        parser.error(f"--name {arguments.name!r} is not in --hosts")
+    return arguments
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    if arguments.command == "certificate":
+        create_certificate(arguments.path)
+        return
+    shards = place_shards(arguments.hosts, arguments.shards, arguments.first_port)
+    if arguments.command == "wait":
+        print(wait_for_replicas(shards, arguments.certificate))
+        return
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the servers.
+    with ExitStack() as stack, suppress(KeyboardInterrupt):
+        servers = Servers(stack, shards, arguments.name, arguments.certificate, use_nodelay=True)
+        while True:
+            time.sleep(RESTART_INTERVAL_S)
+            servers.restart_exited_processes()
+
+
+if __name__ == "__main__":
+    main()

@@ -6,52 +6,67 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::{Parser, value_parser};
+use serde_json::json;
 
-const LENGTH_BYTES: usize = 4;
-const REPLY_BYTES: usize = 64;
-const MAX_REQUEST_BYTES: u32 = 1 << 20;
-const REPLY_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_MESSAGE_BYTES: u32 = 1 << 20;
+/// A link that is silent for this long has failed, and each of its later rounds counts as this long.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Parser)]
 enum Command {
-    /// Print the bound address, and answer each request with 64 bytes
+    /// Print the bound address, and answer each request
     Serve { address: SocketAddr },
     /// Send rounds of one request to every server at a fixed rate, and print the latencies as JSON
     Measure(Load),
 }
 
+/// The defaults are what a signer exchanges with each of 13 hosts at 20,000 updates/s.
 #[derive(clap::Args)]
 struct Load {
-    #[arg(required = true)]
-    servers: Vec<SocketAddr>,
+    #[arg(required = true, value_name = "HOST:PORT")]
+    servers: Vec<String>,
     /// Rounds per second
-    #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(1..=100_000))]
+    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..=100_000))]
     rate: u32,
-    #[arg(long, default_value_t = 64, value_parser = value_parser!(u32).range(..=i64::from(MAX_REQUEST_BYTES)))]
+    /// By default, one host's shards of 20 commits and 2 write-backs
+    #[arg(long, default_value_t = 13_000, value_parser = value_parser!(u32).range(..=i64::from(MAX_MESSAGE_BYTES)))]
     request_bytes: u32,
+    /// By default, an acknowledgment and one host's shards of 2 cold reads
+    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..=i64::from(MAX_MESSAGE_BYTES)))]
+    reply_bytes: u32,
     /// Replies that complete a round
-    #[arg(long, default_value_t = 8, value_parser = value_parser!(u8).range(1..))]
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u8).range(1..))]
     quorum: u8,
     #[arg(long, default_value_t = 5, value_parser = value_parser!(u32).range(1..=600))]
     seconds: u32,
 }
 
-fn serve_requests(mut socket: TcpStream) -> io::Result<()> {
+/// A request is its body's length, the reply's length, and the body.
+fn serve_requests(socket: TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    let (mut length, mut body) = ([0; LENGTH_BYTES], Vec::new());
+    let (mut reader, mut buffer) =
+        (io::BufReader::with_capacity(MAX_MESSAGE_BYTES as usize, &socket), Vec::new());
     loop {
-        socket.read_exact(&mut length)?;
-        body.resize(u32::from_le_bytes(length).min(MAX_REQUEST_BYTES) as usize, 0);
-        socket.read_exact(&mut body)?;
-        socket.write_all(&[0; REPLY_BYTES])?;
+        let mut header = [[0; 4]; 2];
+        reader.read_exact(header.as_flattened_mut())?;
+        let [request_bytes, reply_bytes] =
+            header.map(|length| u32::from_le_bytes(length).min(MAX_MESSAGE_BYTES) as usize);
+        buffer.resize(request_bytes.max(reply_bytes), 0);
+        reader.read_exact(&mut buffer[..request_bytes])?;
+        (&socket).write_all(&buffer[..reply_bytes])?;
     }
 }
 
-/// Returns each round's latency in microseconds, from its scheduled start.
-fn measure_link(socket: &TcpStream, request: &[u8], schedule: &[Instant]) -> io::Result<Vec<u64>> {
+fn connect_server(server: &str) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect(server)?;
     socket.set_nodelay(true)?;
     socket.set_read_timeout(Some(REPLY_TIMEOUT))?;
     socket.set_write_timeout(Some(REPLY_TIMEOUT))?;
+    Ok(socket)
+}
+
+/// Returns each round's latency in microseconds, from its scheduled start, until the link fails.
+fn measure_link(socket: &TcpStream, request: &[u8], reply_bytes: u32, schedule: &[Instant]) -> Vec<u64> {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             schedule.iter().try_for_each(|start| {
@@ -59,40 +74,54 @@ fn measure_link(socket: &TcpStream, request: &[u8], schedule: &[Instant]) -> io:
                 { socket }.write_all(request)
             })
         });
+        let mut reply = vec![0; reply_bytes as usize];
         let read_reply = |start: &Instant| {
-            { socket }.read_exact(&mut [0; REPLY_BYTES]).map(|()| start.elapsed().as_micros() as u64)
+            { socket }.read_exact(&mut reply).ok().map(|()| start.elapsed().as_micros() as u64)
         };
-        schedule.iter().map(read_reply).collect()
+        schedule.iter().map_while(read_reply).collect()
     })
 }
 
-fn summarize_latencies(mut latencies: Vec<u64>) -> serde_json::Value {
-    latencies.sort_unstable();
-    let get_percentile = |percent: usize| latencies[latencies.len() * percent / 100];
-    serde_json::json!({ "p50_us": get_percentile(50), "p99_us": get_percentile(99) })
+fn compute_percentile(latencies: &[u64], percent: usize) -> Option<u64> {
+    let index = latencies.len() * percent / 100;
+    (!latencies.is_empty()).then(|| *latencies.to_vec().select_nth_unstable(index).1)
 }
 
-fn measure_load(Load { servers, rate, request_bytes, quorum, seconds }: Load) -> anyhow::Result<()> {
+fn summarize_latencies(latencies: &[u64]) -> serde_json::Value {
+    json!({ "p50_us": compute_percentile(latencies, 50), "p99_us": compute_percentile(latencies, 99) })
+}
+
+fn measure_load(load: Load) -> anyhow::Result<()> {
+    let Load { servers, rate, request_bytes, reply_bytes, quorum, seconds } = load;
     let quorum = usize::from(quorum);
     anyhow::ensure!(quorum <= servers.len(), "--quorum {quorum} exceeds the {} servers", servers.len());
-    let connect = |server| TcpStream::connect(server).with_context(|| format!("cannot connect to {server}"));
+    let connect =
+        |server: &String| connect_server(server).with_context(|| format!("cannot connect to {server}"));
     let sockets = servers.iter().map(connect).collect::<anyhow::Result<Vec<_>>>()?;
-    let request = [&request_bytes.to_le_bytes()[..], &vec![0; request_bytes as usize]].concat();
+    let header = [request_bytes, reply_bytes].map(u32::to_le_bytes);
+    let request = [header.as_flattened(), &vec![0; request_bytes as usize]].concat();
     let origin = Instant::now() + Duration::from_millis(100);
     let schedule: Vec<_> =
         (0..rate * seconds).map(|round| origin + Duration::from_secs(round.into()) / rate).collect();
-    let links = std::thread::scope(|scope| {
-        let threads: Vec<_> =
-            sockets.iter().map(|socket| scope.spawn(|| measure_link(socket, &request, &schedule))).collect();
+    let links: Vec<Vec<u64>> = std::thread::scope(|scope| {
+        let threads: Vec<_> = sockets
+            .iter()
+            .map(|socket| scope.spawn(|| measure_link(socket, &request, reply_bytes, &schedule)))
+            .collect();
         threads.into_iter().map(|thread| thread.join().expect("measure_link does not panic")).collect()
     });
-    let links: Vec<Vec<u64>> = io::Result::context(links, "a server stopped answering")?;
-    let rounds = (0..schedule.len()).map(|round| {
-        let mut latencies: Vec<_> = links.iter().map(|link| link[round]).collect();
+    let timeout_us = REPLY_TIMEOUT.as_micros() as u64;
+    let rounds = Vec::from_iter((0..schedule.len()).map(|round| {
+        let mut latencies = Vec::from_iter(links.iter().map(|link| *link.get(round).unwrap_or(&timeout_us)));
         *latencies.select_nth_unstable(quorum - 1).1
+    }));
+    let report = json!({
+        "round_trip": summarize_latencies(&links.concat()),
+        "quorum": summarize_latencies(&rounds),
+        "worst_second_p99_us": rounds.chunks(rate as usize).filter_map(|second| compute_percentile(second, 99)).max(),
+        "failed_server_count": links.iter().filter(|link| link.len() < schedule.len()).count(),
     });
-    let (round_trip, quorum) = (summarize_latencies(links.concat()), summarize_latencies(rounds.collect()));
-    println!("{}", serde_json::json!({ "round_trip": round_trip, "quorum": quorum }));
+    println!("{report}");
     Ok(())
 }
 

@@ -8,6 +8,8 @@ use rand_chacha::ChaCha8Rng;
 
 const MAGIC: [u8; 8] = *b"RVBENCH1";
 const HEADER_WORDS: usize = 3;
+/// The prefix that names the sector and the write.
+pub const HEADER_BYTES: usize = HEADER_WORDS * 8;
 
 /// Distinct words, so that a misplaced part of a sector is detected.
 static PATTERN: LazyLock<[u64; SECTOR_BYTES / 8 - HEADER_WORDS]> = LazyLock::new(|| {
@@ -49,7 +51,7 @@ pub fn build_content(sector: u64, stamp: Stamp) -> [u8; SECTOR_BYTES] {
 }
 
 /// Returns the stamp if `content` is exactly what [`build_content`] returns for `sector`.
-pub(super) fn parse_content(sector: u64, content: &[u8]) -> Option<Stamp> {
+pub fn parse_content(sector: u64, content: &[u8]) -> Option<Stamp> {
     let stamp_word = u64::from_le_bytes(*content.get(16..)?.first_chunk()?);
     let stamp = Stamp { run_id: (stamp_word >> 32) as u32, sequence: stamp_word as u32 };
     (content == build_content(sector, stamp)).then_some(stamp)

@@ -13,7 +13,7 @@ mod verifier;
 mod volume;
 mod workload;
 
-pub use content::{Stamp, build_content};
+pub use content::{HEADER_BYTES, Stamp, build_content, parse_content};
 pub use driver::{Completion, LoadOptions, Target, get_process_cpu_time, run_load};
 pub use report::{LoadReport, Outcome, SecondReport};
 pub use sweep::{Survey, SweepError};

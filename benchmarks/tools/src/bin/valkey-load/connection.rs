@@ -1,52 +1,91 @@
-//! A TCP or TLS connection on which one thread waits for replies while another sends.
+//! One TCP or TLS connection to a Valkey server, with the part of its protocol that the load uses.
 
-use std::io::{self, Read, Write};
-use std::net::{Ipv4Addr, TcpStream};
+use std::io::Write;
+use std::path::Path;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use rustls::{ClientConfig, ClientConnection};
+use anyhow::{Context, bail, ensure};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 
-pub struct Connection {
-    socket: TcpStream,
-    tls: Option<Mutex<ClientConnection>>,
+/// The name in the certificate that `valkey_cluster.py` creates for all servers.
+const SERVER_NAME: &str = "valkey";
+const READ_BUFFER_BYTES: usize = 64 << 10;
+const MAX_VALUE_BYTES: usize = 1 << 20;
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Reply {
+    Ok,
+    Null,
+    Integer(u32),
+    Value(Vec<u8>),
 }
+
+pub struct Connection(BufReader<Box<dyn Stream>>);
 
 impl Connection {
-    pub fn connect(port: u16, tls_config: Option<&Arc<ClientConfig>>) -> anyhow::Result<Self> {
-        let mut socket = TcpStream::connect((Ipv4Addr::LOCALHOST, port))?;
+    pub async fn connect(address: &str, tls: Option<&TlsConnector>) -> anyhow::Result<Self> {
+        let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
-        let Some(tls_config) = tls_config else { return Ok(Self { socket, tls: None }) };
-        let mut tls = ClientConnection::new(Arc::clone(tls_config), Ipv4Addr::LOCALHOST.into())?;
-        tls.set_buffer_limit(None);
-        tls.complete_io(&mut socket)?;
-        Ok(Self { socket, tls: Some(Mutex::new(tls)) })
+        let stream: Box<dyn Stream> = match tls {
+            None => Box::new(socket),
+            Some(tls) => {
+                let name = SERVER_NAME.try_into()?;
+                Box::new(tls.connect_with(name, socket, |session| session.set_buffer_limit(None)).await?)
+            }
+        };
+        Ok(Self(BufReader::with_capacity(READ_BUFFER_BYTES, stream)))
     }
 
-    pub fn send(&self, bytes: &[u8]) -> io::Result<()> {
-        let Some(tls) = &self.tls else { return (&self.socket).write_all(bytes) };
-        let mut tls = tls.lock();
-        tls.writer().write_all(bytes)?;
-        while tls.wants_write() {
-            tls.write_tls(&mut &self.socket)?;
-        }
-        Ok(())
+    pub async fn send_commands(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+        self.0.write_all(bytes).await?;
+        self.0.flush().await
+    }
+
+    pub async fn read_reply(&mut self) -> anyhow::Result<Reply> {
+        let mut line = String::new();
+        self.0.read_line(&mut line).await?;
+        Ok(match line.trim_end().split_at_checked(1).context("the server closed the connection")? {
+            ("+", "OK") => Reply::Ok,
+            ("$", "-1") => Reply::Null,
+            (":", number) => Reply::Integer(number.parse()?),
+            ("$", length) => {
+                let length: usize = length.parse()?;
+                ensure!(length <= MAX_VALUE_BYTES, "a value has {length} bytes, over {MAX_VALUE_BYTES}");
+                let mut value = vec![0; length + "\r\n".len()];
+                self.0.read_exact(&mut value).await?;
+                value.truncate(length);
+                Reply::Value(value)
+            }
+            _ => bail!("unexpected reply {line:?}"),
+        })
     }
 }
 
-impl Read for &Connection {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Some(tls) = &self.tls else { return (&self.socket).read(buffer) };
-        loop {
-            match tls.lock().reader().read(buffer) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                result => return result,
-            }
-            // Blocks without the lock, so that `send` can proceed.
-            self.socket.peek(&mut [0])?;
-            let mut tls = tls.lock();
-            tls.read_tls(&mut &self.socket)?;
-            tls.process_new_packets().map_err(io::Error::other)?;
-        }
+/// Returns a RESP array of bulk strings.
+pub fn encode_command(arguments: &[&[u8]]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(arguments.iter().map(|argument| argument.len() + 16).sum());
+    write!(bytes, "*{}\r\n", arguments.len()).expect("writing to a Vec cannot fail");
+    for argument in arguments {
+        write!(bytes, "${}\r\n", argument.len()).expect("writing to a Vec cannot fail");
+        bytes.extend_from_slice(argument);
+        bytes.extend_from_slice(b"\r\n");
     }
+    bytes
+}
+
+pub fn create_tls_connector(certificate_path: &Path) -> anyhow::Result<TlsConnector> {
+    let mut roots = rustls::RootCertStore::empty();
+    let certificate = CertificateDer::from_pem_file(certificate_path);
+    roots.add(certificate.with_context(|| format!("cannot read {}", certificate_path.display()))?)?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let builder =
+        rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())
 }

@@ -1,113 +1,137 @@
-//! Writes to Valkey primaries on loopback with the schedule, contents and timing of `ramvault bench`.
+//! Gives Valkey the job of `ramvault bench`: the same arrivals, contents, timing and report.
 
 mod connection;
-mod shard;
+mod pool;
+mod store;
 
 use std::num::NonZero;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use clap::Parser;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ramvault_harness::load::{
-    Completion, Distribution, LoadOptions, OperationKind, Request, Target, Workload, get_process_cpu_time,
-    run_load,
+    Completion, Distribution, LoadOptions, OperationKind, Outcome, Request, Target, Workload,
+    get_process_cpu_time, run_load,
 };
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
+use tokio::runtime::{Handle, Runtime};
+use tokio::task::JoinSet;
 
-use crate::shard::Shard;
+use crate::pool::Pool;
+use crate::store::{Shard, Store};
 
-/// Sends 4096-byte SETs, each batch followed by WAIT, and prints a JSON report.
+const FILL_TASK_COUNT: u64 = 512;
+
+/// Runs a verified load of 4096-byte values on Valkey, and prints a JSON report.
 #[derive(Parser)]
+#[command(args_override_self = true)]
 struct Arguments {
-    /// The port of each shard's primary
-    #[arg(long, value_delimiter = ',', required = true)]
-    ports: Vec<u16>,
+    /// Each shard's primary
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', required = true)]
+    primaries: Vec<String>,
     /// Use TLS, and trust this PEM certificate
     #[arg(long)]
     certificate: Option<PathBuf>,
+    /// An update is GET, a conditional SET and WAIT; a write is SET and WAIT
+    #[arg(long, default_value = "update",
+          value_parser = PossibleValuesParser::new(["update", "write"]).try_map(|name| name.parse::<OperationKind>()))]
+    op: OperationKind,
+    /// Write every key before the run; updates need that once
+    #[arg(long)]
+    fill: bool,
     /// Replicas that must acknowledge each write
     #[arg(long, default_value_t = 3)]
     replicas: u32,
-    /// Connections per shard, each with one batch in flight
+    /// Connections per shard for reads, and as many for writes, each with one batch in flight
     #[arg(long, default_value = "4")]
     connections: NonZero<usize>,
+    /// The range of the distribution, which sets the size of the hot set
+    #[arg(long, default_value = "3000000")]
+    sectors: NonZero<u64>,
+    /// Stored keys; sector N is key N modulo this
     #[arg(long, default_value = "300000")]
     keys: NonZero<u64>,
     #[arg(long, default_value = "hot")]
     distribution: Distribution,
-    /// Writes per second; 0 is a closed loop
+    /// Operations per second; 0 is a closed loop
     #[arg(long, default_value_t = 20_000)]
     rate: u64,
     #[arg(long, default_value_t = 10)]
     seconds: u32,
-    /// Open writes in a closed loop
-    #[arg(long, default_value = "8192")]
+    /// Open operations in a closed loop
+    #[arg(long, default_value_t = LoadOptions::DEFAULT_DEPTH)]
     depth: NonZero<usize>,
-    /// Generator threads. They also send, so one alone would delay requests
-    #[arg(long, default_value = "4")]
-    threads: NonZero<usize>,
 }
 
-struct Cluster {
-    shards: Vec<Arc<Shard>>,
-    is_closed_loop: bool,
+struct ValkeyTarget {
+    store: Arc<Store>,
+    /// The connections' runtime, on which a reply wakes its task without a second thread.
+    runtime: Handle,
 }
 
-impl Target for Cluster {
-    fn submit(&self, request: Request, completion: Completion) {
-        let shard_count = self.shards.len() as u64;
-        let own_index = request.sector % shard_count;
-        // With an equal share for each shard, the slowest would limit the others and understate the peak.
-        let index = if self.is_closed_loop {
-            let indices = (own_index..shard_count).chain(0..own_index);
-            indices.min_by_key(|&index| self.shards[index as usize].get_queue_length()).unwrap_or(own_index)
-        } else {
-            own_index
-        };
-        self.shards[index as usize].submit_write(request.sector - own_index + index, completion);
+impl Target for ValkeyTarget {
+    fn submit(&self, Request { kind, sector }: Request, completion: Completion) {
+        let store = Arc::clone(&self.store);
+        self.runtime.spawn(async move { completion.finish(store.run_operation(kind, sector).await) });
     }
 }
 
-fn load_tls_config(certificate_path: &Path) -> anyhow::Result<Arc<rustls::ClientConfig>> {
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(certificate_path)?)?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let builder =
-        rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
-    Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()))
+async fn connect_shards(arguments: &Arguments) -> anyhow::Result<Vec<Shard>> {
+    let tls = arguments.certificate.as_deref().map(connection::create_tls_connector).transpose()?;
+    let mut shards = Vec::new();
+    for address in &arguments.primaries {
+        let connect_pool =
+            |replica_count| Pool::connect(address, tls.clone(), arguments.connections.get(), replica_count);
+        shards.push(Shard {
+            reads: connect_pool(None).await?,
+            writes: connect_pool(Some(arguments.replicas)).await?,
+        });
+    }
+    Ok(shards)
+}
+
+async fn fill_keys(store: Arc<Store>, key_count: u64) -> anyhow::Result<()> {
+    let tasks = (0..FILL_TASK_COUNT).map(|first_key| {
+        let store = Arc::clone(&store);
+        async move {
+            for key in (first_key..key_count).step_by(FILL_TASK_COUNT as usize) {
+                let outcome = store.run_operation(OperationKind::Write, key).await;
+                ensure!(outcome == Outcome::Success, "key {key}: {outcome:?}");
+            }
+            Ok(())
+        }
+    });
+    JoinSet::from_iter(tasks).join_all().await.into_iter().collect()
 }
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let tls_config = arguments.certificate.as_deref().map(load_tls_config).transpose()?;
-    let connect_shard =
-        |&port| Shard::connect(port, tls_config.as_ref(), arguments.connections.get(), arguments.replicas);
-    let cluster = Cluster {
-        shards: arguments.ports.iter().map(connect_shard).collect::<Result<_, _>>()?,
-        is_closed_loop: arguments.rate == 0,
-    };
+    let (runtime, key_count) = (Runtime::new()?, arguments.keys.get());
+    let store =
+        Arc::new(Store::new(runtime.block_on(connect_shards(&arguments))?, key_count, rand::random()));
+    if arguments.fill {
+        runtime.block_on(fill_keys(Arc::clone(&store), key_count)).context("cannot fill the keys")?;
+    }
     let workload = Workload::Synthetic {
-        kind: OperationKind::Write,
+        kind: arguments.op,
         distribution: arguments.distribution,
-        sector_count: arguments.keys.get(),
+        sector_count: arguments.sectors.get(),
         rate: arguments.rate,
         duration: Duration::from_secs(arguments.seconds.into()),
-        seed: std::process::id().into(),
+        seed: rand::random(),
     };
-    let options = LoadOptions {
-        depth: arguments.depth,
-        thread_count: Some(arguments.threads),
-        ..LoadOptions::default()
-    };
+    let options = LoadOptions { depth: arguments.depth, timeout: pool::TIMEOUT, ..LoadOptions::default() };
+    let target = ValkeyTarget { store, runtime: runtime.handle().clone() };
 
     let initial_cpu_time = get_process_cpu_time();
-    let report = run_load(&cluster, &workload, &options, &AtomicBool::new(false));
+    let report = run_load(&target, &workload, &options, &AtomicBool::new(false));
     let mut json = serde_json::to_value(&report)?;
     json["client_cpu_cores"] =
         ((get_process_cpu_time() - initial_cpu_time).as_secs_f64() / report.duration_s).into();
     println!("{json}");
+    ensure!(report.mismatch_count == 0, "{} wrong answers; new servers need --fill", report.mismatch_count);
     Ok(())
 }
