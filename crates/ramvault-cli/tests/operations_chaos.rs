@@ -4,7 +4,7 @@ mod support;
 
 use std::process::Command;
 
-use ramvault_harness::fleet::run_program;
+use ramvault_harness::fleet::{Fleet, run_program};
 use serde_json::{Value, json};
 use support::privileges::{create_fleet, run_in_namespaces};
 use support::{RAMVAULT, assert_refusal, wait_until};
@@ -12,9 +12,7 @@ use support::{RAMVAULT, assert_refusal, wait_until};
 #[test]
 fn faults_of_a_simulated_machine_reach_its_host() {
     run_in_namespaces(|| {
-        let fleet = create_fleet(&["a", "b", "c", "d", "e"]);
-        fleet.start_daemons().unwrap();
-        run_program(fleet.create_command("create").args(["--arrays", "1", "--sectors", "100"])).unwrap();
+        let fleet = start_volume();
         let is_healthy = || run_program(&mut fleet.create_command("status")).is_ok();
         let machine = &fleet.machines[0];
 
@@ -32,6 +30,18 @@ fn faults_of_a_simulated_machine_reach_its_host() {
         assert!(!is_healthy());
         machine.start_daemon().unwrap();
         wait_until("the machine's members have refilled", is_healthy);
+    });
+}
+
+#[test]
+fn a_machine_that_boots_with_a_full_disk_starts_its_members() {
+    run_in_namespaces(|| {
+        let fleet = start_volume();
+        let machine = &fleet.machines[0];
+        machine.power_off().unwrap();
+        machine.fill_disk().unwrap();
+        machine.start_daemon().unwrap();
+        wait_until("its members have refilled", || run_program(&mut fleet.create_command("status")).is_ok());
     });
 }
 
@@ -67,6 +77,13 @@ fn bad_options_of_an_operations_run_are_refused() {
         std::fs::write("/run/file", "text").unwrap();
         assert_refusal(create_chaos_command().args(["--dir", "/run"]).output().unwrap(), "/run is not empty");
     });
+}
+
+fn start_volume() -> Fleet {
+    let fleet = create_fleet(&["a", "b", "c", "d", "e"]);
+    fleet.start_daemons().unwrap();
+    run_program(fleet.create_command("create").args(["--arrays", "1", "--sectors", "100"])).unwrap();
+    fleet
 }
 
 fn create_chaos_command() -> Command {
