@@ -4,7 +4,8 @@ use std::fmt;
 
 use aegis::aegis256x2::Aegis256X2;
 
-use crate::stripe::{HEADER_BYTES, NONCE_BYTES, OVERHEAD_BYTES, TAG_BYTES};
+use crate::label::{insert_label, remove_label};
+use crate::stripe::{CHECKSUM_BYTES, HEADER_BYTES, NONCE_BYTES, TAG_BYTES};
 use crate::{Geometry, SecretBytes, StripeId, VerifiedStripe, wipe};
 
 /// The key that encrypts a volume's sectors. Members never have it.
@@ -61,14 +62,28 @@ impl SectorCipher {
         header: &[u8; HEADER_BYTES],
         body: &[u8],
     ) -> VerifiedStripe {
-        let padding_bytes = self.geometry.padding_bytes();
-        let mut bytes = SecretBytes::with_capacity(body.len() + padding_bytes + OVERHEAD_BYTES);
+        self.encrypt_stripe(self.geometry, id, nonce, header, body)
+    }
+
+    fn encrypt_stripe(
+        &self,
+        geometry: Geometry,
+        id: StripeId,
+        nonce: [u8; NONCE_BYTES],
+        header: &[u8; HEADER_BYTES],
+        body: &[u8],
+    ) -> VerifiedStripe {
+        let mut bytes = SecretBytes::with_capacity(geometry.stripe_bytes());
         bytes.extend_from_slice(body);
-        bytes.append_zeroed(padding_bytes);
+        bytes.append_zeroed(geometry.padding_bytes());
         bytes.extend_from_slice(header);
-        let tag = self.create_aead(&nonce).encrypt_in_place(&mut bytes, &self.build_associated_data(id));
+        let tag =
+            self.create_aead(geometry, &nonce).encrypt_in_place(&mut bytes, &self.build_associated_data(id));
         bytes.extend_from_slice(&tag);
         bytes.extend_from_slice(&nonce);
+        if let Some(label_geometry) = geometry.get_label_geometry() {
+            insert_label(geometry, &mut bytes, &self.encrypt_stripe(label_geometry, id, nonce, header, &[]));
+        }
         VerifiedStripe::append_checksum(id, bytes)
     }
 
@@ -78,24 +93,47 @@ impl SectorCipher {
         id: StripeId,
         stripe: VerifiedStripe,
     ) -> Result<([u8; HEADER_BYTES], SecretBytes), DecryptError> {
-        let error = DecryptError { id };
-        let mut bytes = stripe.into_bytes();
-        let padding_bytes = self.geometry.padding_bytes();
-        let body_bytes = bytes.len().checked_sub(padding_bytes + OVERHEAD_BYTES).ok_or(error)?;
-        let (message, trailer) = bytes.split_at_mut(body_bytes + padding_bytes + HEADER_BYTES);
-        let (tag, trailer) = trailer.split_first_chunk::<TAG_BYTES>().ok_or(error)?;
-        let nonce = trailer.first_chunk::<NONCE_BYTES>().ok_or(error)?;
-        self.create_aead(nonce)
-            .decrypt_in_place(message, tag, &self.build_associated_data(id))
-            .map_err(|_| error)?;
-        let header = *message.last_chunk().ok_or(error)?;
-        bytes.truncate(body_bytes);
-        Ok((header, bytes))
+        self.decrypt_stripe(self.geometry, id, stripe).ok_or(DecryptError { id })
     }
 
-    fn create_aead(&self, nonce: &[u8; NONCE_BYTES]) -> Aegis256X2<TAG_BYTES> {
+    /// Returns the header. `label` is a stripe of [`Geometry::get_label_geometry`].
+    pub fn decrypt_label(
+        &self,
+        id: StripeId,
+        label: VerifiedStripe,
+    ) -> Result<[u8; HEADER_BYTES], DecryptError> {
+        let decrypted =
+            self.geometry.get_label_geometry().and_then(|geometry| self.decrypt_stripe(geometry, id, label));
+        decrypted.map(|(header, _)| header).ok_or(DecryptError { id })
+    }
+
+    fn decrypt_stripe(
+        &self,
+        geometry: Geometry,
+        id: StripeId,
+        stripe: VerifiedStripe,
+    ) -> Option<([u8; HEADER_BYTES], SecretBytes)> {
+        let mut bytes = stripe.into_bytes();
+        if geometry.get_label_geometry().is_some() {
+            remove_label(geometry, &mut bytes)?;
+        }
+        let (rest, _) = bytes.split_last_chunk_mut::<CHECKSUM_BYTES>()?;
+        let (rest, nonce) = rest.split_last_chunk_mut::<NONCE_BYTES>()?;
+        let (message, tag) = rest.split_last_chunk_mut::<TAG_BYTES>()?;
+        self.create_aead(geometry, nonce)
+            .decrypt_in_place(message, tag, &self.build_associated_data(id))
+            .ok()?;
+        let (padded_body, &header) = message.split_last_chunk()?;
+        let body_bytes = padded_body.len().checked_sub(geometry.padding_bytes())?;
+        bytes.truncate(body_bytes);
+        Some((header, bytes))
+    }
+
+    /// The byte after the random ones gives a stripe and its label different nonces.
+    fn create_aead(&self, geometry: Geometry, nonce: &[u8; NONCE_BYTES]) -> Aegis256X2<TAG_BYTES> {
         let mut padded_nonce = [0; 32];
         padded_nonce[..NONCE_BYTES].copy_from_slice(nonce);
+        padded_nonce[NONCE_BYTES] = geometry.is_label().into();
         Aegis256X2::new(&self.key.0, &padded_nonce)
     }
 

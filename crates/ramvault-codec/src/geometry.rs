@@ -111,7 +111,7 @@ impl Geometry {
         self.data_count * self.shard_bytes
     }
 
-    /// A stripe without spares also has room for a second, empty stripe, rounded up to whole columns.
+    /// A stripe without spares also has room for its label, rounded up to whole columns.
     const fn min_overhead_bytes(&self) -> usize {
         if self.has_spares() { OVERHEAD_BYTES } else { 2 * OVERHEAD_BYTES + self.data_count }
     }
@@ -119,13 +119,27 @@ impl Geometry {
     /// The length of the caller's data in a stripe. Without spares it is a power of two, so that both kinds of
     /// geometry can hold the same sectors.
     pub const fn body_bytes(&self) -> usize {
-        let free_bytes = self.stripe_bytes() - self.min_overhead_bytes();
-        if self.has_spares() { free_bytes } else { 1 << free_bytes.ilog2() }
+        let free_bytes = self.stripe_bytes().saturating_sub(self.min_overhead_bytes());
+        if self.has_spares() || free_bytes == 0 { free_bytes } else { 1 << free_bytes.ilog2() }
     }
 
-    /// The bytes of a stripe that are neither body nor overhead.
+    /// The bytes of a stripe that are neither body, label nor overhead.
     pub const fn padding_bytes(&self) -> usize {
-        self.stripe_bytes() - OVERHEAD_BYTES - self.body_bytes()
+        self.stripe_bytes() - OVERHEAD_BYTES - self.body_bytes() - self.data_count * self.label_shard_bytes()
+    }
+
+    /// Whether this is the result of [`Self::get_label_geometry`].
+    pub const fn is_label(&self) -> bool {
+        self.body_bytes() == 0
+    }
+
+    pub(crate) const fn label_shard_bytes(&self) -> usize {
+        if self.has_spares() || self.is_label() { 0 } else { OVERHEAD_BYTES.div_ceil(self.data_count) }
+    }
+
+    /// The geometry of the stripe without a body that the first bytes of each shard form, if there is one.
+    pub fn get_label_geometry(&self) -> Option<Self> {
+        (self.label_shard_bytes() > 0).then_some(Self { shard_bytes: self.label_shard_bytes(), ..*self })
     }
 
     /// The number of voters that prove freshness. One shard from each decodes a stripe.

@@ -9,6 +9,7 @@ mod cipher;
 mod derivation;
 mod erasure;
 mod geometry;
+mod label;
 mod secret;
 mod stripe;
 mod tag;

@@ -1,7 +1,8 @@
 //! The encrypted form of one sector, which is the input of the erasure code.
 //!
 //! Layout: `body | padding | header (16) | AEAD tag (16) | nonce (24) | checksum (8)`. The body comes first so
-//! that decryption returns it in the stripe's own buffer.
+//! that decryption returns it in the stripe's own buffer. A label, if the geometry has one, interrupts this
+//! layout at the start of each shard (`label.rs`).
 
 use twox_hash::XxHash3_64;
 

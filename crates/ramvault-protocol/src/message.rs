@@ -169,6 +169,9 @@ pub enum Body {
     RepairHint {
         sectors: Vec<SectorIndex>,
     },
+
+    /// The owner's `Fetch` of only the first bytes of each shard, which decode to the sector's label.
+    FetchLabels(Fetch),
 }
 
 impl Body {

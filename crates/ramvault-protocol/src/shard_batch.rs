@@ -22,6 +22,14 @@ pub enum Content<'a> {
 impl Content<'_> {
     /// A written version of which the slot has no shard.
     pub const MISSING: Self = Self::Data { primary: None, spare: None };
+
+    /// Keeps the first `prefix_bytes` of each shard.
+    #[inline]
+    pub(crate) fn truncate(self, prefix_bytes: usize) -> Self {
+        let Self::Data { primary, spare } = self else { return self };
+        let [primary, spare] = [primary, spare].map(|shard| shard.map(|bytes| &bytes[..prefix_bytes]));
+        Self::Data { primary, spare }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

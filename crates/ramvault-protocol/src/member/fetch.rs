@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ramvault_codec::ErasureCode;
+use ramvault_codec::{ErasureCode, Geometry};
 
 use super::Member;
 use super::hints::Targets;
@@ -57,10 +57,15 @@ impl GatherTask {
 }
 
 impl Member {
-    pub(super) fn handle_read(&mut self, owner: NodeKey, fetch: &Fetch) {
+    /// The reply has the first `reply_geometry.shard_bytes()` of each shard.
+    pub(super) fn handle_read(&mut self, owner: NodeKey, fetch: &Fetch, reply_geometry: Geometry) {
         self.writer.last_message_time = self.now;
         // Unsealed answers from a read quorum prove that no later segment has begun.
-        match if self.is_voter() && !self.is_sealed() { self.create_fetch_reply(fetch) } else { None } {
+        match if self.is_voter() && !self.is_sealed() {
+            self.create_fetch_reply(fetch, reply_geometry)
+        } else {
+            None
+        } {
             Some(reply) => self.send(Destination::Node(owner), reply),
             None => self.writer.is_ack_pending = true,
         }
@@ -71,7 +76,7 @@ impl Member {
             let (request_id, progress) = (fetch.request_id, self.get_progress());
             return self.send_to_slot(from, Body::FetchDeclined { request_id, progress });
         }
-        match self.create_fetch_reply(fetch) {
+        match self.create_fetch_reply(fetch, self.geometry) {
             Some(reply) => self.send_to_slot(from, reply),
             None => self.send_status(from),
         }
@@ -79,7 +84,7 @@ impl Member {
 
     /// Returns `None` until this member has applied the request's position. The requester retries, so
     /// no read waits here.
-    fn create_fetch_reply(&mut self, fetch: &Fetch) -> Option<Body> {
+    fn create_fetch_reply(&mut self, fetch: &Fetch, reply_geometry: Geometry) -> Option<Body> {
         if fetch.sectors.len() > self.refill_ranges.get_fetch_limit()
             || !fetch.sectors.iter().all(|&sector| self.ranges.contains(sector))
         {
@@ -90,7 +95,7 @@ impl Member {
         if self.sequence.last() < fetch.position {
             return None;
         }
-        let (shards, damaged) = self.storage.read_table(&fetch.sectors);
+        let (shards, damaged) = self.storage.read_table(&fetch.sectors, reply_geometry.shard_bytes());
         self.report_bad_tags(&damaged);
         Some(Body::FetchReply { request_id: fetch.request_id, progress: self.get_progress(), shards })
     }

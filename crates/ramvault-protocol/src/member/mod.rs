@@ -301,7 +301,11 @@ impl Member {
             _ if !self.record.is_owner(key) => self.counters.refused_messages += 1,
             Body::ChangeLifecycle(lifecycle) => self.handle_lifecycle_request(lifecycle),
             Body::Write(write) => self.handle_write(write),
-            Body::Fetch(fetch) => self.handle_read(key, &fetch),
+            Body::Fetch(fetch) => self.handle_read(key, &fetch, self.geometry),
+            Body::FetchLabels(fetch) => match self.geometry.get_label_geometry() {
+                Some(label_geometry) => self.handle_read(key, &fetch, label_geometry),
+                None => self.counters.refused_messages += 1,
+            },
             Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
             _ => self.counters.refused_messages += 1,
         }

@@ -297,16 +297,18 @@ impl Storage {
         combine_cells(sector, version, Some(primary), spare)
     }
 
-    /// Returns the committed shards of `sectors`, and the sectors that have a bad tag.
-    pub fn read_table(&self, sectors: &[SectorIndex]) -> (ShardBatch, Vec<SectorIndex>) {
-        let mut shards =
-            ShardBatch::with_capacity(sectors.len(), sectors.len() * self.geometry.shard_bytes());
+    /// Returns the first `prefix_bytes` of the committed shards of `sectors`, and the sectors that have a bad tag.
+    pub fn read_table(&self, sectors: &[SectorIndex], prefix_bytes: usize) -> (ShardBatch, Vec<SectorIndex>) {
+        let mut shards = ShardBatch::with_capacity(sectors.len(), sectors.len() * prefix_bytes);
         let (table, mut damaged) = (self.get_cells(), Vec::new());
         let mut upcoming = sectors.iter().copied();
         for (index, &sector) in sectors.iter().enumerate() {
             table.prefetch(index, &mut upcoming);
             let checked = self.read_cell(sector, table.get(sector));
-            shards.push(checked.shards);
+            shards.push(SectorShards {
+                content: checked.shards.content.truncate(prefix_bytes),
+                ..checked.shards
+            });
             if checked.has_bad_tag {
                 damaged.push(sector);
             }

@@ -53,6 +53,7 @@ pub struct ArrayWriter {
     encoder: Arc<encoder::Encoder>,
     /// Separate from the encoder's, because decoding caches its plans.
     code: ErasureCode,
+    label_code: Option<ErasureCode>,
     nonces: ChaCha20Rng,
     /// The time of the input being handled.
     now: Timestamp,
@@ -97,6 +98,7 @@ impl ArrayWriter {
                 code: ErasureCode::new(geometry),
             }),
             code: ErasureCode::new(geometry),
+            label_code: geometry.get_label_geometry().map(ErasureCode::new),
             nonces: ChaCha20Rng::from_seed(derive_key(&seed, KeyPurpose::SectorNonces)),
             now,
             state: attach::State::Idle,
@@ -164,7 +166,7 @@ impl ArrayWriter {
             }
             ArrayCommand::Read { token, sector } | ArrayCommand::ReadLabel { token, sector } => {
                 assert!(sector.0 < self.sector_count, "sector {sector} is out of range");
-                self.queue_read(token, sector);
+                self.queue_read(token, sector, matches!(command, ArrayCommand::ReadLabel { .. }));
             }
             ArrayCommand::Confirm { token } => self.queue_confirmation(token),
             ArrayCommand::WaitStable { token } => {

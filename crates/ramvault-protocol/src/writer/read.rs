@@ -19,6 +19,7 @@ use crate::{
 struct Read {
     token: u64,
     sector: SectorIndex,
+    is_label: bool,
     deadline: Timestamp,
     /// The value of a write that committed after the request was sent. Members may have erased the older
     /// shards, so the read returns this instead and a hot sector cannot starve it.
@@ -75,9 +76,10 @@ impl Reads {
 }
 
 impl ArrayWriter {
-    pub(super) fn queue_read(&mut self, token: u64, sector: SectorIndex) {
+    pub(super) fn queue_read(&mut self, token: u64, sector: SectorIndex, is_label: bool) {
+        let is_label = is_label && self.label_code.is_some();
         let deadline = self.now + self.config.read_timeout;
-        self.reads.queue.push_back(Read { token, sector, deadline, overtaking_value: None });
+        self.reads.queue.push_back(Read { token, sector, is_label, deadline, overtaking_value: None });
     }
 
     /// Answers count in one segment only.
@@ -100,13 +102,16 @@ impl ArrayWriter {
             self.retry_batch(batch);
         }
         while self.reads.can_start_batch(&self.config) {
+            let limit = Cap::ReadSectors.truncate(self.reads.queue.len(), self.config.limits.fetch_sectors);
+            let is_label = self.reads.queue[0].is_label;
             let read_count =
-                Cap::ReadSectors.truncate(self.reads.queue.len(), self.config.limits.fetch_sectors);
+                self.reads.queue.iter().take(limit).take_while(|read| read.is_label == is_label).count();
+            let geometry = self.geometry.get_label_geometry().filter(|_| is_label).unwrap_or(self.geometry);
             let mut reads: Vec<_> = self.reads.queue.drain(..read_count).collect();
             reads.sort_by_key(|read| read.sector);
             let mut sectors: Vec<_> = reads.iter().map(|read| read.sector).collect();
             sectors.dedup();
-            let gather = Gather::new(self.geometry, self.create_stamp(), self.log.commit, sectors.into());
+            let gather = Gather::new(geometry, self.create_stamp(), self.log.commit, sectors.into());
             // The first read quorum to answer decides, so no slow member delays a read. A full batch is
             // limited by the link instead, and asks the others only after a timeout.
             let (slots, timeout) = if read_count == self.config.limits.fetch_sectors {
@@ -125,7 +130,8 @@ impl ArrayWriter {
         gather.asked = gather.asked.union(slots);
         for slot in slots.iter() {
             self.links[slot.index()].record_request(self.now);
-            self.send_to_slot(slot, Body::Fetch(gather.request.clone()));
+            let create_body = if gather.geometry().is_label() { Body::FetchLabels } else { Body::Fetch };
+            self.send_to_slot(slot, create_body(gather.request.clone()));
         }
     }
 
@@ -179,18 +185,19 @@ impl ArrayWriter {
         // A member that was refilling may have become a voter, whose answer is on its way.
         let is_exhausted = occupied.difference(gather.get_answered_slots()).is_empty();
         let mut faults = Vec::new();
-        for Read { token, sector, deadline, overtaking_value } in std::mem::take(&mut batch.reads) {
+        for Read { token, sector, is_label, deadline, overtaking_value } in std::mem::take(&mut batch.reads) {
             let value = overtaking_value.or_else(|| {
                 let index = gather.find_index(sector)?;
-                let resolution = gather.resolve(&mut self.code, index);
+                let code = self.label_code.as_mut().filter(|_| is_label).unwrap_or(&mut self.code);
+                let resolution = gather.resolve(code, index);
                 if batch.is_suspect {
-                    faults.extend(gather.list_faults(&self.code, [(index, &resolution)].into_iter()));
+                    faults.extend(gather.list_faults(code, [(index, &resolution)].into_iter()));
                 }
-                self.decrypt_resolution(sector, resolution)
+                self.decrypt_resolution(sector, resolution, is_label)
             });
             match value {
                 None if !is_exhausted => {
-                    batch.reads.push(Read { token, sector, deadline, overtaking_value: None })
+                    batch.reads.push(Read { token, sector, is_label, deadline, overtaking_value: None })
                 }
                 value => {
                     self.events.push_back(ArrayEvent::Read { token, result: value.ok_or(ReadError::Corrupt) })
@@ -208,17 +215,22 @@ impl ArrayWriter {
         }
     }
 
-    fn decrypt_resolution(&self, sector: SectorIndex, resolution: Resolution) -> Option<StoredValue> {
+    fn decrypt_resolution(
+        &self,
+        sector: SectorIndex,
+        resolution: Resolution,
+        is_label: bool,
+    ) -> Option<StoredValue> {
         match resolution {
             Resolution::Unknown | Resolution::Undecodable(_) => None,
             Resolution::Empty(Version(0)) => Some(StoredValue::Unwritten),
             Resolution::Empty(_) => Some(StoredValue::Discarded),
             Resolution::Decoded(version, stripe) => {
-                let (header, body) = self
-                    .encoder
-                    .cipher
-                    .decrypt(StripeId { sector: sector.0, version: version.0 }, stripe)
-                    .ok()?;
+                let (cipher, id) = (&self.encoder.cipher, StripeId { sector: sector.0, version: version.0 });
+                if is_label {
+                    return cipher.decrypt_label(id, stripe).ok().map(StoredValue::Label);
+                }
+                let (header, body) = cipher.decrypt(id, stripe).ok()?;
                 Some(StoredValue::Written(Plaintext { header, body: Arc::new(body) }))
             }
         }

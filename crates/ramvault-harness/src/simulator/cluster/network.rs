@@ -33,7 +33,7 @@ macro_rules! define_message_kinds {
 define_message_kinds! {
     GetRecord, Record, Blank, Inquire, Presence, Attach, Join, Write, Ack, Sealed, Fetch, FetchReply, FetchDeclined, Status, Probe, ProbeReply,
     Prepare, Promise, Level, Leveled, Accept, Accepted, Rejected, CatchUp, CatchUpReply, Refill, RefillReply,
-    RepairHint, WrongLifecycle, ChangeLifecycle,
+    RepairHint, WrongLifecycle, ChangeLifecycle, FetchLabels,
 }
 
 /// A message between two processes. A session binds it to both, so the host cannot redirect it.

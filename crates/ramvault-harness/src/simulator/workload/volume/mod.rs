@@ -10,6 +10,7 @@ use ramvault_protocol::volume::{
     Operation, SectorContent, SectorValue, SectorWrite, UpdateDecision, VolumeConfig, VolumeLayout,
     VolumeVersion,
 };
+use ramvault_protocol::{ArrayEvent, StoredValue};
 
 use self::history::{VolumeHistory, Wallet};
 use self::signer::{OpenUpdate, Request, Signer, Start};
@@ -280,6 +281,8 @@ impl Workload for VolumeWorkload {
         while let Some((writer, event)) = cluster.poll_event() {
             if let Some(index) = self.signers.iter().position(|signer| signer.writers.contains(&writer)) {
                 let signer = &mut self.signers[index];
+                let is_label = matches!(event, ArrayEvent::Read { result: Ok(StoredValue::Label(_)), .. });
+                self.coverage.add("labels", is_label.into());
                 signer.volume.handle_event(signer.get_time(cluster), cluster.get_array(writer), event);
                 self.drain_signer(cluster, index);
             }
@@ -345,7 +348,7 @@ impl Workload for VolumeWorkload {
     fn finish(&mut self, cluster: &Cluster, coverage: &mut Coverage) {
         self.history.check_conditional_writes();
         self.check_erasure(cluster);
-        for name in ["volume_reads", "volume_writes", "transfers", "unknown_outcomes", "erasures"] {
+        for name in ["volume_reads", "volume_writes", "transfers", "unknown_outcomes", "erasures", "labels"] {
             self.coverage.add(name, 0);
         }
         for signer in std::mem::take(&mut self.signers) {
