@@ -48,7 +48,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def build_binaries() -> Path:
-    packages = ["--package=ramvault-cli", "--package=ramvault-benchmark-tools"]
+    packages = ["--workspace"]
     subprocess.run(["cargo", "build", "--release", "--locked", *packages], cwd=REPOSITORY, check=True)
     return REPOSITORY / "target" / "release"
 

@@ -9,8 +9,8 @@ use std::process::Command;
 use rustix::process::{Pid, getpriority_process, setpriority_process};
 use serde_json::{Value, json};
 use support::{
-    ENCLAVE, HOSTILE_RATES, RAMVAULT, Signal, TestCluster, assert_refusal, assert_success, create_command,
-    send_signal, wait_until,
+    ENCLAVE, HOSTILE_RATES, Signal, TestCluster, assert_refusal, assert_success, create_command,
+    get_ramvault_path, send_signal, wait_until,
 };
 
 fn is_running(pid: u32) -> bool {
@@ -20,8 +20,9 @@ fn is_running(pid: u32) -> bool {
 #[test]
 fn the_demo_passes_and_leaves_no_file() {
     let directory = tempfile::tempdir().unwrap();
-    let output =
-        assert_success(Command::new(RAMVAULT).arg("demo").env("TMPDIR", directory.path()).output().unwrap());
+    let output = assert_success(
+        Command::new(get_ramvault_path()).arg("demo").env("TMPDIR", directory.path()).output().unwrap(),
+    );
     assert!(String::from_utf8(output).unwrap().contains("Passed"));
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
@@ -160,7 +161,7 @@ fn a_crash_loop_is_reported_and_the_slot_recovers() {
 fn more_enclaves_than_the_soft_descriptor_limit_start() {
     let directory = tempfile::tempdir().unwrap();
     let script = r#"ulimit -Sn 64 && exec "$0" up --arrays 4 --sectors 64 --dir "$1""#;
-    let arguments = [Path::new("-c"), Path::new(script), Path::new(RAMVAULT), directory.path()];
+    let arguments = [Path::new("-c"), Path::new(script), Path::new(get_ramvault_path()), directory.path()];
     assert_success(Command::new("sh").args(arguments).output().unwrap());
     let cluster = TestCluster::adopt(directory);
     for member in cluster.wait_until_healthy().iter_members() {
@@ -200,7 +201,8 @@ fn a_hostile_cluster_serves() {
 
 #[test]
 fn completions_list_the_commands() {
-    let script = assert_success(Command::new(RAMVAULT).args(["completions", "bash"]).output().unwrap());
+    let script =
+        assert_success(Command::new(get_ramvault_path()).args(["completions", "bash"]).output().unwrap());
     assert!(String::from_utf8(script).unwrap().contains("check-restart"));
 }
 

@@ -230,7 +230,7 @@ fn attach_raises_the_soft_descriptor_limit_and_explains_the_hard_one() {
         let script = format!("ulimit {limit} && exec \"$0\" write --force --dir \"$1\" 0");
         let mut command = std::process::Command::new("sh");
         support::run_with_input(
-            command.args(["-c", &script, support::RAMVAULT]).arg(cluster.directory()),
+            command.args(["-c", &script, support::get_ramvault_path()]).arg(cluster.directory()),
             b"x",
         )
     };

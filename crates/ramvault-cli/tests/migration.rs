@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use ramvault::{Error, InvalidArgument, Lifecycle, Options, Sector, SectorState, Volume, block_on};
 use support::{
-    HOSTILE_RATES, RAMVAULT, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command,
-    send_signal, wait_until,
+    HOSTILE_RATES, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command,
+    get_ramvault_path, send_signal, wait_until,
 };
 
 const CAPACITY: u64 = 600;
@@ -251,8 +251,11 @@ fn the_documented_trial_runs_as_pasted() {
     let page = include_str!("../../../docs/migration.md");
     let script = page.split("```sh\n").nth(1).unwrap().split("```").next().unwrap();
     let directory = tempfile::tempdir().unwrap();
-    let path =
-        format!("{}:{}", Path::new(RAMVAULT).parent().unwrap().display(), std::env::var("PATH").unwrap());
+    let path = format!(
+        "{}:{}",
+        Path::new(get_ramvault_path()).parent().unwrap().display(),
+        std::env::var("PATH").unwrap()
+    );
     let output = Command::new("sh").args(["-ec", script]).env("PATH", path).current_dir(&directory).output();
     for name in ["old", "new"] {
         create_command("down", &directory.path().join(name)).arg("--yes").output().unwrap();

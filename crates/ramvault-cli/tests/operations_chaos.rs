@@ -7,7 +7,7 @@ use std::process::Command;
 use ramvault_harness::fleet::{Fleet, run_program};
 use serde_json::{Value, json};
 use support::privileges::{create_fleet, run_in_namespaces};
-use support::{RAMVAULT, assert_refusal, wait_until};
+use support::{assert_refusal, get_ramvault_path, wait_until};
 
 #[test]
 fn faults_of_a_simulated_machine_reach_its_host() {
@@ -87,7 +87,7 @@ fn start_volume() -> Fleet {
 }
 
 fn create_chaos_command() -> Command {
-    let mut command = Command::new(RAMVAULT);
+    let mut command = Command::new(get_ramvault_path());
     command.args(["chaos", "--operations", "--report", "/run/report.html"]);
     command
 }

@@ -69,9 +69,6 @@ pub struct Assignment {
     /// that is busy and has cores of its own. See `journal/polling-and-affinity.md`.
     #[serde(default)]
     pub polling_time: Duration,
-    /// `None` leaves the choice of CPU to the kernel.
-    #[serde(default)]
-    pub cpu_affinity: Option<CpuAffinity>,
     /// A limit on the table below [`MAX_TABLE_BYTES`](crate::MAX_TABLE_BYTES).
     #[serde(default)]
     pub table_budget_bytes: Option<u64>,
@@ -79,17 +76,6 @@ pub struct Assignment {
     /// lists one, this enclave does not tell signers that it is blank, which they would take for a loss.
     #[serde(default)]
     pub incumbent_join_segment: Option<u64>,
-}
-
-/// The CPUs on which an enclave runs. One that it cannot use only disables affinity and polling.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CpuAffinity {
-    /// While its traffic is light. Other members share this CPU.
-    pub shared_cpu: usize,
-    /// Otherwise.
-    pub bulk_cpus: Vec<usize>,
-    /// The most bytes per second, sent and received, that count as light.
-    pub max_shared_bytes_per_s: u64,
 }
 
 impl Assignment {
@@ -102,7 +88,6 @@ impl Assignment {
             addresses,
             member_config: MemberConfig::default(),
             polling_time: Duration::ZERO,
-            cpu_affinity: None,
             table_budget_bytes: None,
             incumbent_join_segment: None,
         }

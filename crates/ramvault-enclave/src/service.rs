@@ -103,7 +103,6 @@ impl Service {
             evidence,
             addresses,
             polling_time,
-            cpu_affinity,
             incumbent_join_segment,
             ..
         }: Assignment,
@@ -141,7 +140,7 @@ impl Service {
             table_range,
             should_populate_table: !polling_time.is_zero(),
             memory_lock,
-            scheduling: Scheduling::new(now, polling_time, cpu_affinity),
+            scheduling: Scheduling::new(now, polling_time),
             timers_held_until: if role == Role::Blank { now + MAX_JOIN_DELAY } else { Timestamp::ZERO },
             read_quorum: genesis.geometry.read_quorum(),
             trim_at: None,
@@ -176,7 +175,7 @@ impl Service {
         }
         let counters = self.endpoint.get_counters();
         let traffic_bytes = counters.sent_bytes + counters.received_bytes;
-        self.scheduling.update_affinity(now, traffic_bytes);
+        self.scheduling.record_traffic(now, traffic_bytes);
         self.trim_heap_after_burst(now, traffic_bytes);
     }
 

@@ -16,7 +16,11 @@ const ENCLAVE_FILE_NAME: &str = "ramvault-enclave";
 /// Returns the `ramvault-enclave` that is installed beside the running program.
 pub fn find_enclave_binary() -> Result<PathBuf> {
     let path = std::env::current_exe()?.with_file_name(ENCLAVE_FILE_NAME);
-    ensure!(path.exists(), "{} does not exist; build it with `cargo build -p ramvault-cli`", path.display());
+    ensure!(
+        path.exists(),
+        "{} does not exist; build or install the package ramvault-enclave",
+        path.display()
+    );
     Ok(path)
 }
 

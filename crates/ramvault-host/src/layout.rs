@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use anyhow::{Result, ensure};
 use ramvault::Addresses;
 use ramvault_channel::ReleaseCertificate;
-use ramvault_enclave::control::CpuAffinity;
 use ramvault_protocol::{ArrayId, Genesis, MemberConfig};
 use ramvault_transport::Address;
 use serde::{Deserialize, Serialize};
@@ -73,7 +72,7 @@ pub struct MemberLayout {
     pub certificate: ReleaseCertificate,
     /// Set only in a local cluster on a large machine.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub cpu_affinity: Option<CpuAffinity>,
+    pub cpu_affinity: Option<crate::CpuAffinity>,
     /// Set when `host` or `certificate` changes: see [`Layout::get_leave_margin`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub leave_margin: Option<u8>,

@@ -27,7 +27,7 @@ mod supervisor;
 mod system;
 mod threads;
 
-pub use affinity::SignerCpus;
+pub use affinity::{CpuAffinity, SignerCpus};
 pub use builds::{Build, find_enclave_binary};
 pub use cluster::{Cluster, MoveOptions, Progress, RotationReport, UpgradeOptions, VolumeOptions};
 pub use control::ValueSignature;

@@ -2,6 +2,7 @@
 //!
 //! The simulator draws every cap small enough to be reached, and a sweep fails unless it reaches each [`Cap`].
 
+#[cfg(feature = "inspection")]
 use std::cell::Cell;
 
 /// The caps that are not settings. Deserialization skips them, so the host cannot change one.
@@ -64,6 +65,7 @@ macro_rules! define_caps {
             $($variant,)*
         }
 
+        #[cfg(feature = "inspection")]
         const CAP_NAMES: &[&str] = &[$(concat!("cap_", $name),)*];
     };
 }
@@ -101,15 +103,17 @@ define_caps! {
     ReleasedBodies => "released_bodies",
 }
 
+#[cfg(feature = "inspection")]
 thread_local! {
     /// The protocol never reads these. A simulated run stays on one thread, so they also cover nodes that it drops.
     static HIT_COUNTS: [Cell<u64>; CAP_NAMES.len()] = const { [const { Cell::new(0) }; CAP_NAMES.len()] };
 }
 
 impl Cap {
-    /// Returns `is_hit`, and counts it if true.
+    /// Returns `is_hit`, and counts it for the simulator if true.
     #[inline]
     pub(crate) fn mark_if(self, is_hit: bool) -> bool {
+        #[cfg(feature = "inspection")]
         if is_hit {
             HIT_COUNTS.with(|counts| counts[self as usize].update(|count| count.wrapping_add(1)));
         }

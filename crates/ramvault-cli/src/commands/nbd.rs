@@ -48,7 +48,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 /// Keeps the home threads off the members' CPUs, which sequential writes saturate (journal/nbd.md).
 fn create_options(layout: &Layout) -> Options {
     let affinities = layout.iter_members().filter_map(|(_, member)| member.cpu_affinity.as_ref());
-    let member_cpus: HashSet<_> = affinities.map(|affinity| affinity.shared_cpu).collect();
+    let member_cpus: HashSet<_> = affinities.flat_map(|affinity| affinity.cpus.clone()).collect();
     let mut options = layout.signer_cpus.create_options();
     options.home_thread_cpus.retain(|cpu| !member_cpus.contains(cpu));
     options.sender_thread_count = options.sender_thread_count.min(MAX_SENDER_THREADS);

@@ -8,7 +8,7 @@ use serde_json::Value;
 use crate::fixture::*;
 
 fn run_command(working_directory: &Path, arguments: &str) -> Output {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_ramvault"));
+    let mut command = Command::new(crate::support::get_ramvault_path());
     command.current_dir(working_directory).arg("chaos").args(arguments.split(' ')).output().unwrap()
 }
 

@@ -104,7 +104,7 @@ impl Fixture {
     pub fn start(options: &VolumeOptions) -> Self {
         let guard = lock_cluster();
         let directory = tempfile::tempdir().unwrap();
-        let enclave_path = Path::new(env!("CARGO_BIN_EXE_ramvault-enclave"));
+        let enclave_path = Path::new(crate::support::ENCLAVE);
         let testbed = Testbed::start(directory.path(), options, enclave_path, 1).unwrap();
         Self { testbed, _directory: directory, _guard: guard }
     }
@@ -198,7 +198,7 @@ impl Fixture {
     pub fn run_under_load(&self, rate: u64, inject_faults: impl FnOnce()) -> ChaosReport {
         let options = ChaosOptions {
             load: LoadPlan { seed: 1, rate, duration: 5 * TIMEOUT },
-            executable: env!("CARGO_BIN_EXE_ramvault").into(),
+            executable: crate::support::get_ramvault_path().into(),
             sector_count: self.cluster().get_layout().capacity,
             fill: true,
             history_path: None,

@@ -23,7 +23,7 @@ struct Scenario {
 impl Scenario {
     fn start(array: usize) -> Self {
         let fixture = Fixture::start(&create_options(array == CACHE, SECTOR_COUNT));
-        let executable = env!("CARGO_BIN_EXE_ramvault").as_ref();
+        let executable = crate::support::get_ramvault_path().as_ref();
         let recorder = Recorder::new(executable, fixture.cluster().directory().path(), SECTOR_COUNT, None);
         let scenario = Self { recorder, fixture, array };
         scenario.run_sweep(scenario.recorder.list_fill_operations());

@@ -15,8 +15,8 @@ use crate::fixture::{Daemon, create_distinct_build, is_running};
 use crate::support::deployment::TestDeployment;
 use crate::support::privileges::run_in_namespaces;
 use crate::support::{
-    ENCLAVE, RAMVAULT, Signal, TestCluster, assert_refusal, assert_success, create_command, send_signal,
-    wait_until,
+    ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, create_command, get_ramvault_path,
+    send_signal, wait_until,
 };
 
 /// No other process has it, so a limit on its tasks counts only those of one test.
@@ -121,7 +121,7 @@ fn a_descriptor_limit_delays_a_restart_only_while_it_lasts() {
 
 /// Returns `ramvault SUBCOMMAND` for `directory`, which it gives to a user without privileges.
 fn create_unprivileged_command(subcommand: &str, directory: &Path) -> Command {
-    fs::copy(RAMVAULT, "/run/ramvault").unwrap();
+    fs::copy(get_ramvault_path(), "/run/ramvault").unwrap();
     fs::copy(ENCLAVE, "/run/ramvault-enclave").unwrap();
     run_program(Command::new("chown").args(["-R", &UNUSED_UID.to_string()]).arg(directory)).unwrap();
     let mut command = Command::new("/run/ramvault");

@@ -3,6 +3,7 @@
 // Each test binary uses its own part of the fixture.
 #![allow(dead_code)]
 
+mod binaries;
 pub mod deployment;
 pub mod enclave;
 pub mod privileges;
@@ -19,8 +20,9 @@ pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
 use tempfile::TempDir;
 
-pub const RAMVAULT: &str = env!("CARGO_BIN_EXE_ramvault");
-pub const ENCLAVE: &str = env!("CARGO_BIN_EXE_ramvault-enclave");
+#[allow(unused_imports)]
+pub use self::binaries::{ENCLAVE, get_ramvault_path};
+
 pub const HOSTILE_RATES: &str = "drop=0.05,delay=0.05,replay=0.05,reorder=0.05,tamper=0.01";
 /// Generous enough for two loaded cores.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
@@ -46,7 +48,7 @@ pub fn send_signal(pid: u32, signal: Signal) {
 
 /// Returns `ramvault SUBCOMMAND --dir DIRECTORY`.
 pub fn create_command(subcommand: &str, directory: &Path) -> Command {
-    let mut command = Command::new(RAMVAULT);
+    let mut command = Command::new(get_ramvault_path());
     command.arg(subcommand).arg("--dir").arg(directory).stdin(Stdio::null());
     command
 }

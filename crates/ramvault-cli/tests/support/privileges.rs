@@ -5,7 +5,7 @@ use std::path::Path;
 
 use ramvault_harness::fleet::{Fleet, check_isolation, create_isolated_command, is_isolated};
 
-use super::RAMVAULT;
+use super::get_ramvault_path;
 
 /// Reports that the calling test, which must then return, cannot run here. Panics if `CI` is `true`.
 #[track_caller]
@@ -37,7 +37,7 @@ pub fn run_in_namespaces(test: impl FnOnce()) {
 
 /// Creates one machine per entry of `domains`, inside [`run_in_namespaces`]. No daemon runs yet.
 pub fn create_fleet(domains: &[&str]) -> Fleet {
-    Fleet::create(Path::new(RAMVAULT), Path::new("/run/fleet"), domains).unwrap()
+    Fleet::create(Path::new(get_ramvault_path()), Path::new("/run/fleet"), domains).unwrap()
 }
 
 /// The test harness names each test's thread after the test.

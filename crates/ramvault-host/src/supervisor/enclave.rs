@@ -325,9 +325,11 @@ impl Enclave {
                 &mut member_config,
             );
         }
+        if let Some(affinity) = &array.members[usize::from(slot)].cpu_affinity {
+            affinity.pin_process(self.pid());
+        }
         let assignment = Assignment {
             member_config,
-            cpu_affinity: array.members[usize::from(slot)].cpu_affinity.clone(),
             incumbent_join_segment: array.members[usize::from(slot)].abandoned_join_segment,
             polling_time: Duration::from_micros(array.polling_us),
             ..Assignment::new(array.genesis.clone(), Slot(slot), evidence.clone(), addresses)

@@ -120,7 +120,7 @@ impl Shared {
         if let Some((_, array)) = target.array.as_ref().filter(|_| target.is_home())
             && let Some(affinity) = &array.members[usize::from(id.slot)].cpu_affinity
         {
-            ramvault::set_thread_cpus(&affinity.bulk_cpus);
+            ramvault::set_thread_cpus(&affinity.cpus);
         }
         let result = self.launcher.start_enclave(id, address, &target.certificate);
 
