@@ -1,6 +1,6 @@
 //! Assigns CPUs to the members of a local cluster (`journal/polling-and-affinity.md`).
 
-use ramvault::{Geometry, Options};
+use ramvault::{Geometry, Options, Tuning};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use serde::{Deserialize, Serialize};
 
@@ -44,9 +44,11 @@ impl SignerCpus {
     /// Returns the default options with these CPUs.
     pub fn create_options(&self) -> Options {
         Options {
-            cache_thread_cpus: self.cache_thread.clone(),
-            home_thread_cpus: self.home_threads.clone(),
-            sender_thread_cpus: self.sender_threads.clone(),
+            tuning: Tuning {
+                volume_thread_cpus: self.cache_thread.clone(),
+                io_thread_cpus: self.home_threads.clone(),
+                ..Tuning::default()
+            },
             ..Options::default()
         }
     }

@@ -56,7 +56,7 @@ impl Driver {
             }
             OperationKind::Update => {
                 let start =
-                    self.state.begin_update(self.now, sector, || index).expect("the update was refused");
+                    self.state.begin_update(self.now, sector, |_| index).expect("the update was refused");
                 self.update_ids[index] = Some(start.id);
                 if start.value.is_some() {
                     self.finish_update(index);

@@ -44,6 +44,7 @@ mod sector;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tuning;
+mod update;
 mod volume;
 
 pub use pollster::block_on;
@@ -56,7 +57,6 @@ pub use ramvault_protocol::volume::{
 };
 pub use ramvault_protocol::{
     Genesis, Lifecycle, MemberStates, NodeKey, Release, SlotSet, SparePolicy, Unavailability, VolumeId,
-    WriterConfig,
 };
 pub use ramvault_transport::{Address, Relay};
 
@@ -74,6 +74,7 @@ pub use operation::Operation;
 pub use options::Options;
 pub use sector::{BatchWrite, Sector, SectorState};
 pub use tuning::Tuning;
+pub use update::{SectorUpdate, Updated};
 pub use volume::Volume;
 
 /// The size of a sector. A shorter payload is padded with zeros.

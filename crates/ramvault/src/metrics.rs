@@ -54,6 +54,8 @@ pub struct MetricsSnapshot {
     pub open_operation_count: u64,
     /// Cache lines in use.
     pub dirty_line_count: u64,
+    /// Sectors that the background load has yet to read.
+    pub unloaded_sector_count: u64,
     /// Members that have a session with this signer.
     pub connected_member_count: u64,
     /// Whether a successor has attached.
@@ -70,8 +72,8 @@ impl MetricsSnapshot {
     }
 }
 
-/// Plain integers, updated under the driver's lock. `prometheus_client`'s histogram would add a
-/// second lock to each operation.
+/// Plain integers, updated by the volume thread. `prometheus_client`'s histogram would add a
+/// lock to each operation.
 #[derive(Clone, Default)]
 pub(crate) struct LatencyHistogram {
     bucket_counts: [u64; BUCKET_BOUNDS_US.len() + 1],
@@ -100,8 +102,11 @@ impl Metrics {
         let Self(counters, latencies) = self;
         let (count, histogram) = match outcome {
             Outcome::Written(_) => (&mut counters.commit_count, &mut latencies.commit),
-            Outcome::Read(_) => (&mut counters.read_count, &mut latencies.read),
-            Outcome::Erased | Outcome::UpdateReady(_) | Outcome::LifecycleChanged => return,
+            Outcome::Read(_) | Outcome::Unchanged => (&mut counters.read_count, &mut latencies.read),
+            Outcome::Erased
+            | Outcome::UpdateReady(_)
+            | Outcome::UpdateManyReady(_)
+            | Outcome::LifecycleChanged => return,
         };
         *count += 1;
         histogram.record_latency(latency);

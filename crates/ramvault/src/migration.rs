@@ -138,13 +138,13 @@ impl migration::Attachment for Attachment {
     type Error = Error;
 
     fn read(&self, sector: u64) -> impl Future<Output = Result<SectorValue, Error>> {
-        let receiver = self.0.get_driver().submit(Ok(VolumeOperation::Read { sector }));
+        let receiver = self.0.submit(Ok(VolumeOperation::Read { sector }));
         Operation::new(receiver, |outcome| Some(extract_sector(outcome)?.0))
     }
 
     fn write(&self, sector: u64, body: Option<Body>) -> impl Future<Output = Result<(), Error>> {
         let write = VolumeOperation::Write(SectorWrite { sector, body, expected_version: None });
-        Operation::new(self.0.get_driver().submit(Ok(write)), |outcome| extract_version(outcome).map(drop))
+        Operation::new(self.0.submit(Ok(write)), |outcome| extract_version(outcome).map(drop))
     }
 
     fn change_lifecycle(&self, lifecycle: Lifecycle) -> impl Future<Output = Result<(), Error>> {

@@ -45,14 +45,14 @@ impl<T> Future for Operation<T> {
 
 pub(crate) fn extract_sector(outcome: Outcome) -> Option<Sector> {
     match outcome {
-        Outcome::Read(value) | Outcome::UpdateReady(value) => Some(Sector(value)),
-        Outcome::Written(_) | Outcome::Erased | Outcome::LifecycleChanged => None,
+        Outcome::Read(value) => Some(Sector(value)),
+        _ => None,
     }
 }
 
 pub(crate) fn extract_version(outcome: Outcome) -> Option<Version> {
     match outcome {
         Outcome::Written(version) => Some(version),
-        Outcome::Read(_) | Outcome::UpdateReady(_) | Outcome::Erased | Outcome::LifecycleChanged => None,
+        _ => None,
     }
 }

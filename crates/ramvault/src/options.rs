@@ -3,9 +3,10 @@
 use std::num::NonZero;
 use std::time::Duration;
 
+use ramvault_protocol::WriterConfig;
 use ramvault_protocol::volume::VolumeConfig;
 
-use crate::{Error, SparePolicy, Tuning, WriteRouting, WriterConfig};
+use crate::{Error, SparePolicy, Tuning, WriteRouting};
 
 /// With fewer cores, a polling thread takes its core from the signer's other threads.
 const MIN_POLLING_CORE_COUNT: usize = 8;
@@ -19,6 +20,9 @@ const HOME_NOTICE_DELAY: Duration = Duration::from_millis(20);
 /// No caller waits for a write-back, and a home member often waits milliseconds for a CPU.
 const HOME_SPARE_DELAY: Duration = Duration::from_millis(10);
 const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(100);
+/// Each can hold a sector, so this many take 4 GiB.
+const MAX_OPEN_OPERATIONS: usize = 1 << 20;
+const MAX_SENDER_THREAD_COUNT: usize = 64;
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// Limits and tuning for [`Volume::attach_with_options`](crate::Volume::attach_with_options).
@@ -41,28 +45,12 @@ pub struct Options {
     pub read_cache_sectors: usize,
     /// The threads that serve the home arrays. `None` is one per 3 cores. The cache array has its own.
     pub home_thread_count: Option<usize>,
-    /// Lets the cache array's thread poll instead of sleep while it has traffic, and a home thread while it
+    /// Lets the volume's thread poll instead of sleep while it has traffic, and a home thread while it
     /// waits for a read. That lowers latency and costs about one core. The default is on with 8 cores or more.
     pub polling: bool,
-    /// The CPUs of the cache array's thread. Empty, the default, leaves the choice to the kernel, because
-    /// the library cannot know which CPUs are free.
-    ///
-    /// In a virtual machine the kernel often queues a woken thread behind a running one while other CPUs
-    /// are idle, so write-back delays commits by a millisecond. If latency matters, give this thread, the
-    /// home threads and the callers disjoint CPUs (`journal/polling-and-affinity.md`).
-    pub cache_thread_cpus: Vec<usize>,
-    /// The CPUs of the home arrays' threads. Empty by default.
-    pub home_thread_cpus: Vec<usize>,
-    /// The CPUs of the sender threads. Empty by default.
-    pub sender_thread_cpus: Vec<usize>,
-    /// Threads that encode and send the cache array's entries at high write rates. The default is one
-    /// per 5 cores, at most 6.
+    /// Threads that encode and send the cache array's large entries, which only high write rates produce.
+    /// They sleep otherwise. The default is one per 5 cores, at most 6.
     pub sender_thread_count: usize,
-    /// The writes per second from which the sender threads are used. The default is 30,000.
-    ///
-    /// 0 uses them always, which shortens each commit but costs a core per thread. Choose it if cores
-    /// are free (`journal/sender-threads.md`).
-    pub sender_thread_rate: u64,
     /// Whether a write goes to the cache array or to its home.
     pub write_routing: WriteRouting,
     /// Loads every sector in the background and keeps it, so that every update takes one round trip. It is off
@@ -72,10 +60,6 @@ pub struct Options {
     /// How often the signer sends to each of [`Addresses::relays`](crate::Addresses::relays). A longer interval
     /// saves packets, and adds half its length to a round trip. `None` ignores the relays. The default is 0.5 ms.
     pub relay_interval: Option<Duration>,
-    /// Timers and batching for the cache array. By default only a write quorum gets an entry at once.
-    pub cache_writer: WriterConfig,
-    /// Timers and batching for each home array.
-    pub home_writer: WriterConfig,
     /// Switches for trade-offs.
     pub tuning: Tuning,
 }
@@ -92,35 +76,21 @@ impl Default for Options {
             polling: get_core_count() >= MIN_POLLING_CORE_COUNT,
             sender_thread_count: (get_core_count() / CORES_PER_SENDER_THREAD)
                 .min(MAX_DEFAULT_SENDER_THREAD_COUNT),
-            cache_thread_cpus: Vec::new(),
-            home_thread_cpus: Vec::new(),
-            sender_thread_cpus: Vec::new(),
-            sender_thread_rate: 30_000,
             write_routing: config.write_routing,
             keep_volume_in_memory: config.keep_volume_in_memory,
             tuning: Tuning::default(),
             relay_interval: Some(Duration::from_micros(500)),
-            cache_writer: WriterConfig {
-                eager_count: 0,
-                max_open_entries: CACHE_OPEN_ENTRY_COUNT,
-                spare_policy: SparePolicy::UnlessCongested,
-                ..WriterConfig::default()
-            },
-            home_writer: WriterConfig {
-                max_open_entries: 2,
-                notice_delay: HOME_NOTICE_DELAY,
-                spare_policy: SparePolicy::OnDemand,
-                min_spare_delay: HOME_SPARE_DELAY,
-                ..WriterConfig::default()
-            },
         }
     }
 }
 
 impl Options {
     pub(crate) fn validate(&self) -> Result<(), Error> {
-        let durations =
-            [("attach_timeout", self.attach_timeout), ("operation_timeout", self.operation_timeout)];
+        let durations = [
+            ("attach_timeout", self.attach_timeout),
+            ("operation_timeout", self.operation_timeout),
+            ("tuning.home_spare_delay", self.tuning.home_spare_delay.unwrap_or(HOME_SPARE_DELAY)),
+        ];
         if let Some((name, value)) =
             durations.iter().find(|(_, value)| value.is_zero() || *value > MAX_TIMEOUT)
         {
@@ -132,13 +102,38 @@ impl Options {
             return Err(Error::InvalidConfiguration(message));
         }
         let counts = [
-            ("max_open_operations", Some(self.max_open_operations)),
-            ("home_thread_count", self.home_thread_count),
+            ("max_open_operations", self.max_open_operations, 1..=MAX_OPEN_OPERATIONS),
+            ("home_thread_count", self.home_thread_count.unwrap_or(1), 1..=usize::MAX),
+            ("sender_thread_count", self.sender_thread_count, 0..=MAX_SENDER_THREAD_COUNT),
         ];
-        match counts.iter().find(|(_, value)| *value == Some(0)) {
-            Some((name, _)) => Err(Error::InvalidConfiguration(format!("{name} is 0, expected at least 1"))),
-            None => Ok(()),
+        if let Some((name, value, range)) = counts.iter().find(|(_, value, range)| !range.contains(value)) {
+            let (relation, bound) =
+                if value < range.start() { ("least", range.start()) } else { ("most", range.end()) };
+            return Err(Error::InvalidConfiguration(format!(
+                "{name} is {value}, expected at {relation} {bound}"
+            )));
         }
+        Ok(())
+    }
+
+    pub(crate) fn create_writer_config(&self, is_home: bool) -> WriterConfig {
+        let config = if is_home {
+            WriterConfig {
+                max_open_entries: 2,
+                notice_delay: HOME_NOTICE_DELAY,
+                spare_policy: SparePolicy::OnDemand,
+                min_spare_delay: self.tuning.home_spare_delay.unwrap_or(HOME_SPARE_DELAY),
+                ..WriterConfig::default()
+            }
+        } else {
+            WriterConfig {
+                eager_count: 0,
+                max_open_entries: CACHE_OPEN_ENTRY_COUNT,
+                spare_policy: SparePolicy::UnlessCongested,
+                ..WriterConfig::default()
+            }
+        };
+        WriterConfig { spare_policy: self.tuning.spare_policy.unwrap_or(config.spare_policy), ..config }
     }
 
     pub(crate) fn create_volume_config(&self) -> VolumeConfig {

@@ -2,19 +2,21 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Instant;
 
 use prometheus_client::registry::Registry;
 use ramvault_protocol::volume::{
-    Operation as VolumeOperation, OperationId, Outcome, UpdateDecision, VolumeState, VolumeStatus,
+    Operation as VolumeOperation, Outcome, UpdateDecision, VolumeState, VolumeStatus,
 };
 
-use crate::driver::{Driver, StateConstructor, UpdateInput};
+use crate::driver::{Driver, StateConstructor};
 use crate::metrics::{TextFormat, VolumeCollector};
-use crate::operation::{extract_sector, extract_version};
+use crate::operation::{OutcomeReceiver, extract_sector, extract_version};
 use crate::sector::copy_to_body;
+use crate::update::wrap_function;
 use crate::{
     Addresses, BatchWrite, Credential, Error, InvalidArgument, Lifecycle, MAX_BATCH_SECTORS, MetricsSnapshot,
-    Operation, Options, ProbeReport, Sector, Version,
+    Operation, Options, ProbeReport, Sector, SectorUpdate, Updated, Version,
 };
 
 /// An attached volume: sectors `0..capacity`, with this process as their only writer.
@@ -26,6 +28,7 @@ use crate::{
 pub struct Volume {
     attachment: Arc<Attachment>,
     epoch: u32,
+    deadline: Option<Instant>,
 }
 
 pub(crate) struct Attachment(Arc<Driver>);
@@ -80,7 +83,7 @@ impl Volume {
     ) -> Result<Self, Error> {
         match Attachment::start(credential, addresses, options, create_state).await? {
             (attachment, VolumeStatus::Serving { epoch }) => {
-                Ok(Self { attachment: Arc::new(attachment), epoch })
+                Ok(Self { attachment: Arc::new(attachment), epoch, deadline: None })
             }
             (_, status) => unreachable!("an attach ended as {status:?}"),
         }
@@ -106,8 +109,31 @@ impl Volume {
         }
     }
 
-    pub(crate) fn get_driver(&self) -> &Arc<Driver> {
+    /// Returns a handle to the same attachment whose operations end at `deadline`, instead of after
+    /// [`Options::operation_timeout`].
+    ///
+    /// An operation then fails with [`Error::OutcomeUnknown`] if its write was sent, and otherwise has no effect.
+    ///
+    /// ```
+    /// use std::time::{Duration, Instant};
+    ///
+    /// # let cluster = ramvault::testing::TestVolume::start(100);
+    /// # let volume = cluster.attach();
+    /// volume.with_deadline(Instant::now() + Duration::from_secs(60)).write(7, b"in time").wait()?;
+    /// assert!(volume.with_deadline(Instant::now()).write(7, b"late").wait().unwrap_err().is_retryable());
+    /// # Ok::<(), ramvault::Error>(())
+    /// ```
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Instant) -> Self {
+        Self { deadline: Some(deadline), ..self.clone() }
+    }
+
+    fn get_driver(&self) -> &Arc<Driver> {
         &self.attachment.0
+    }
+
+    pub(crate) fn submit(&self, operation: Result<VolumeOperation, Error>) -> OutcomeReceiver {
+        self.get_driver().submit(operation, self.deadline)
     }
 
     /// Returns the number of sectors.
@@ -122,7 +148,7 @@ impl Volume {
 
     /// Returns the latest acknowledged write of `sector`, or a newer one.
     pub fn read(&self, sector: u64) -> Operation<Sector> {
-        Operation::new(self.get_driver().submit(Ok(VolumeOperation::Read { sector })), extract_sector)
+        Operation::new(self.submit(Ok(VolumeOperation::Read { sector })), extract_sector)
     }
 
     /// Replaces `sector` with `data`, padded with zeros, and returns the new version once it has committed.
@@ -153,10 +179,7 @@ impl Volume {
     }
 
     fn submit_write(&self, write: BatchWrite<'_>) -> Operation<Version> {
-        Operation::new(
-            self.get_driver().submit(write.copy_to_write().map(VolumeOperation::Write)),
-            extract_version,
-        )
+        Operation::new(self.submit(write.copy_to_write().map(VolumeOperation::Write)), extract_version)
     }
 
     /// Writes 1 to [`MAX_BATCH_SECTORS`] distinct sectors, all or none. Each gets the returned version.
@@ -182,10 +205,7 @@ impl Volume {
             1..=MAX_BATCH_SECTORS => writes.iter().map(BatchWrite::copy_to_write).collect(),
             actual => Err(InvalidArgument::BatchLength { actual, limit: MAX_BATCH_SECTORS }.into()),
         };
-        Operation::new(
-            self.get_driver().submit(sector_writes.map(VolumeOperation::WriteBatch)),
-            extract_version,
-        )
+        Operation::new(self.submit(sector_writes.map(VolumeOperation::WriteBatch)), extract_version)
     }
 
     /// Waits until no member holds a shard of `sector` that is older than `version`.
@@ -201,7 +221,7 @@ impl Volume {
     /// # Ok::<(), ramvault::Error>(()) }).unwrap();
     /// ```
     pub fn wait_erased(&self, sector: u64, version: Version) -> Operation<()> {
-        let receiver = self.get_driver().submit(Ok(VolumeOperation::WaitErased { sector, version }));
+        let receiver = self.submit(Ok(VolumeOperation::WaitErased { sector, version }));
         Operation::new(receiver, |outcome| (outcome == Outcome::Erased).then_some(()))
     }
 
@@ -235,23 +255,60 @@ impl Volume {
         F: FnOnce(&Sector) -> Option<B>,
         B: AsRef<[u8]>,
     {
-        let driver = Arc::clone(self.get_driver());
+        let (driver, deadline) = (Arc::clone(self.get_driver()), self.deadline);
         async move {
-            let (id, input) = driver.begin_update(sector)?;
-            let guard = UpdateGuard { driver: &driver, id };
-            let current = match input {
-                UpdateInput::Ready(value) => Sector(value),
-                UpdateInput::Pending(receiver) => Operation::new(receiver, extract_sector).await?,
-            };
+            let (value, lock) = driver.begin_update(sector, deadline).await?;
+            let current = Sector(value);
             let decision = match change(&current) {
                 Some(data) => UpdateDecision::Write(copy_to_body(data.as_ref())?),
                 None => UpdateDecision::Keep,
             };
             drop(current);
-            let receiver = driver.finish_update(id, decision);
-            std::mem::forget(guard);
-            Operation::new(receiver, |outcome| Some(extract_version(outcome))).await
+            Operation::new(lock.finish_update(decision), |outcome| Some(extract_version(outcome))).await
         }
+    }
+
+    /// Locks 1 to [`MAX_BATCH_SECTORS`] distinct sectors, calls `change` with them in the given order, and
+    /// commits what it writes or discards, all or none. If `change` returns an error, nothing is written.
+    ///
+    /// The future releases that value or error only once the sectors that `change` saw are proven current.
+    ///
+    /// The call submits the update. It loads the sectors before it locks them, so later calls can overtake it.
+    /// `change` runs at most once, on the volume's thread, which saves two thread handoffs and stalls every
+    /// other operation meanwhile. Keep it short, and never wait for the volume in it. If it panics, nothing
+    /// is written, and the panic resumes in the task that awaits the result.
+    ///
+    /// ```
+    /// use ramvault::SectorUpdate;
+    ///
+    /// # let cluster = ramvault::testing::TestVolume::start(100);
+    /// # let volume = cluster.attach();
+    /// # ramvault::block_on(async {
+    /// volume.write(1, &[100]).await?;
+    /// let get_balance = |wallet: &SectorUpdate| wallet.current().data().map_or(0, |data| data[0]);
+    /// let transfer = move |wallets: &mut [SectorUpdate]| {
+    ///     let remainder = get_balance(&wallets[0]).checked_sub(60).ok_or("insufficient funds")?;
+    ///     let total = get_balance(&wallets[1]) + 60;
+    ///     wallets[0].write(&[remainder]);
+    ///     wallets[1].write(&[total]);
+    ///     Ok(remainder)
+    /// };
+    /// assert_eq!(volume.update_many(&[1, 2], transfer).await?.unwrap().value, 40);
+    /// assert_eq!(volume.update_many(&[1, 2], transfer).await?, Err("insufficient funds"));
+    /// # Ok::<(), ramvault::Error>(()) }).unwrap();
+    /// ```
+    pub fn update_many<F, T, E>(
+        &self,
+        sectors: &[u64],
+        change: F,
+    ) -> impl Future<Output = Result<Result<Updated<T>, E>, Error>> + Send + use<F, T, E>
+    where
+        F: FnOnce(&mut [SectorUpdate]) -> Result<T, E> + Send + 'static,
+        T: Send + 'static,
+        E: Send + 'static,
+    {
+        let (function, result) = wrap_function(change);
+        result.release_after(self.get_driver().update_many(sectors, function, self.deadline))
     }
 
     /// Makes the volume refuse every signer, this one included. It cannot be undone, and **no sector can be
@@ -276,7 +333,7 @@ impl Volume {
     }
 
     pub(crate) fn change_lifecycle(&self, lifecycle: Lifecycle) -> Operation<()> {
-        let receiver = self.get_driver().submit(Ok(VolumeOperation::ChangeLifecycle(lifecycle)));
+        let receiver = self.submit(Ok(VolumeOperation::ChangeLifecycle(lifecycle)));
         Operation::new(receiver, |outcome| (outcome == Outcome::LifecycleChanged).then_some(()))
     }
 
@@ -320,17 +377,5 @@ impl fmt::Debug for Volume {
             .field("capacity", &self.capacity())
             .field("epoch", &self.epoch)
             .finish()
-    }
-}
-
-/// Unlocks the sector if the update's future is dropped, or its function panics, before the write.
-struct UpdateGuard<'a> {
-    driver: &'a Driver,
-    id: OperationId,
-}
-
-impl Drop for UpdateGuard<'_> {
-    fn drop(&mut self) {
-        self.driver.cancel_update(self.id);
     }
 }

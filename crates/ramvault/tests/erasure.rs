@@ -75,12 +75,8 @@ fn wait_erased_leaves_no_plaintext_in_the_signer_under_load() {
     let _guard = PATTERN_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
     let cluster = TestVolume::start(SECTOR_COUNT);
     // The secret then shares entries with other writes, and passes through the sender threads.
-    let options = Options {
-        sender_thread_count: 2,
-        sender_thread_rate: 0,
-        operation_timeout: Duration::from_secs(60),
-        ..Options::default()
-    };
+    let options =
+        Options { sender_thread_count: 2, operation_timeout: Duration::from_secs(60), ..Options::default() };
     let volume =
         block_on(Volume::attach_with_options(&cluster.credential, &cluster.addresses, options)).unwrap();
     thread::scope(|scope| {

@@ -104,7 +104,7 @@ fn excess_operations_are_refused_as_overloaded_without_effect() {
 #[test]
 fn sender_threads_deliver_every_write() {
     let cluster = TestVolume::start(2000);
-    let options = Options { sender_thread_count: 3, sender_thread_rate: 0, ..Options::default() };
+    let options = Options { sender_thread_count: 3, ..Options::default() };
     let volume =
         block_on(Volume::attach_with_options(&cluster.credential, &cluster.addresses, options)).unwrap();
     let writes: Vec<_> = (0..2000).map(|sector| volume.write(sector, &[sector as u8])).collect();

@@ -50,10 +50,10 @@ fn create_options(layout: &Layout) -> Options {
     let affinities = layout.iter_members().filter_map(|(_, member)| member.cpu_affinity.as_ref());
     let member_cpus: HashSet<_> = affinities.flat_map(|affinity| affinity.cpus.clone()).collect();
     let mut options = layout.signer_cpus.create_options();
-    options.home_thread_cpus.retain(|cpu| !member_cpus.contains(cpu));
+    options.tuning.io_thread_cpus.retain(|cpu| !member_cpus.contains(cpu));
     options.sender_thread_count = options.sender_thread_count.min(MAX_SENDER_THREADS);
     // Without spares a commit waits for all 13 members, and a long request for the slowest of all homes.
-    options.home_writer.spare_policy = SparePolicy::Always;
+    options.tuning.spare_policy = Some(SparePolicy::Always);
     options
 }
 

@@ -182,9 +182,9 @@ fn rollback_leaves_no_shard_in_any_member() {
 fn check_rollback(spare_policy: SparePolicy, shards_per_holder: usize) {
     let Some(fixture) = Fixture::start_with_memory_access(&create_options(false, 256)) else { return };
     let mut options = create_signer_options(REFUSAL_TIMEOUT);
-    options.home_writer.spare_policy = spare_policy;
+    options.tuning.spare_policy = Some(spare_policy);
     // The holders are fewer than a quorum, so only a long silence of the others would add spares.
-    options.home_writer.min_spare_delay = TIMEOUT;
+    options.tuning.home_spare_delay = Some(TIMEOUT);
     let volume = fixture.try_attach_with_options(&fixture.cluster().get_addresses(), options).unwrap();
     write_sectors(&volume, SECTOR..SECTOR + 1, 1);
     fixture.wait_until_stable(HOME);

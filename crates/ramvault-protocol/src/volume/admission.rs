@@ -17,12 +17,25 @@ impl<C> VolumeState<C> {
     /// Starts `operation`. Writes and updates of one sector take effect in the order of submission,
     /// once its home is attached.
     pub fn submit(&mut self, now: Timestamp, operation: Operation, context: C) {
+        self.submit_with_deadline(now, operation, None, context);
+    }
+
+    /// Like `submit`, followed by `set_deadline`.
+    pub fn submit_with_deadline(
+        &mut self,
+        now: Timestamp,
+        operation: Operation,
+        deadline: Option<Timestamp>,
+        context: C,
+    ) {
         self.advance_clock(now);
         let result = match operation {
             Operation::Read { sector } => self.open_without_body(sector, Step::Read),
             Operation::Write(mut write) => self.open_writes(slice::from_mut(&mut write)),
             Operation::WriteBatch(mut writes) => self.open_writes(&mut writes),
-            Operation::ChangeLifecycle(lifecycle) => return self.start_lifecycle_change(lifecycle, context),
+            Operation::ChangeLifecycle(lifecycle) => {
+                return self.start_lifecycle_change(lifecycle, deadline, context);
+            }
             Operation::WaitErased { sector, version } => {
                 self.open_without_body(sector, Step::CheckErasedVersion(version))
             }
@@ -30,6 +43,7 @@ impl<C> VolumeState<C> {
         match result {
             Ok(id) => {
                 self.scheduler[id].context = Some(context);
+                self.set_deadline(id, deadline);
                 self.run_operation(id);
                 self.run_woken_operations();
             }
@@ -43,7 +57,7 @@ impl<C> VolumeState<C> {
         &mut self,
         now: Timestamp,
         sector: u64,
-        make_context: impl FnOnce() -> C,
+        make_context: impl FnOnce(OperationId) -> C,
     ) -> Result<UpdateStart, VolumeError> {
         self.advance_clock(now);
         let id = self
@@ -55,7 +69,7 @@ impl<C> VolumeState<C> {
         if matches!(operation.step, Step::AwaitDecision) {
             return Ok(UpdateStart { id, value: self.sectors[operation.targets[0].entry].value.clone() });
         }
-        operation.context = Some(make_context());
+        operation.context = Some(make_context(id));
         Ok(UpdateStart { id, value: None })
     }
 
@@ -63,11 +77,7 @@ impl<C> VolumeState<C> {
     /// the commit. It cannot conflict, because other writes queue behind the lock.
     pub fn finish_update(&mut self, now: Timestamp, id: OperationId, decision: UpdateDecision, context: C) {
         self.advance_clock(now);
-        if !self.scheduler.is_open(id) || !matches!(self.scheduler[id].step, Step::AwaitDecision) {
-            let error = match &self.status {
-                VolumeStatus::Failed(error) => error.clone(),
-                _ => VolumeError::Unavailable(self.describe_timeout(self.layout.get_deciding_array(0))),
-            };
+        if let Err(error) = self.check_decision_is_awaited(id) {
             return self.push_completion(context, Err(error));
         }
         let step = match decision {
@@ -90,6 +100,16 @@ impl<C> VolumeState<C> {
         self.run_woken_operations();
     }
 
+    pub(super) fn check_decision_is_awaited(&self, id: OperationId) -> Result<(), VolumeError> {
+        if self.scheduler.is_open(id) && matches!(self.scheduler[id].step, Step::AwaitDecision) {
+            return Ok(());
+        }
+        Err(match &self.status {
+            VolumeStatus::Failed(error) => error.clone(),
+            _ => VolumeError::Unavailable(self.describe_timeout(self.layout.get_deciding_array(0))),
+        })
+    }
+
     /// Abandons an update, and drops its context without a completion. It has no effect after
     /// `finish_update`, an error or a timeout.
     pub fn cancel_update(&mut self, now: Timestamp, id: OperationId) {
@@ -97,7 +117,7 @@ impl<C> VolumeState<C> {
         if self.scheduler.is_open(id)
             && matches!(
                 self.scheduler[id].step,
-                Step::LockForUpdate | Step::ReadForUpdate | Step::AwaitDecision
+                Step::LockForUpdate | Step::ReadForUpdate | Step::LoadForUpdateMany | Step::AwaitDecision
             )
         {
             self.remove_operation(id);
@@ -117,7 +137,8 @@ impl<C> VolumeState<C> {
     }
 
     fn open_writes(&mut self, writes: &mut [SectorWrite]) -> Result<OperationId, VolumeError> {
-        let locations = self.check_writes(writes)?;
+        let locations = self.check_batch(writes.iter().map(|write| write.sector))?;
+        writes.iter().filter_map(|write| write.body.as_ref()).try_for_each(|body| self.check_body(body))?;
         self.check_admission(&locations)?;
         let mut targets = SmallVec::with_capacity(writes.len());
         for (write, location) in writes.iter_mut().zip(locations) {
@@ -131,7 +152,7 @@ impl<C> VolumeState<C> {
         Ok(self.open_operation(targets, Step::LockForWrite))
     }
 
-    fn open_operation(&mut self, targets: SmallVec<[Target; 1]>, step: Step) -> OperationId {
+    pub(super) fn open_operation(&mut self, targets: SmallVec<[Target; 1]>, step: Step) -> OperationId {
         let deadline = self.now.saturating_add(self.config.operation_timeout);
         self.expiry_deadline.get_or_insert(deadline);
         let id = self.scheduler.insert(deadline, targets, step);
@@ -152,23 +173,25 @@ impl<C> VolumeState<C> {
         self.layout.locate_sector(sector).ok_or(InvalidArgument::SectorOutOfRange { sector, capacity })
     }
 
-    fn check_body(&self, body: &Body) -> Result<(), InvalidArgument> {
+    pub(super) fn check_body(&self, body: &Body) -> Result<(), InvalidArgument> {
         let (expected, actual) = (self.layout.body_bytes(), body.len());
         if actual == expected { Ok(()) } else { Err(InvalidArgument::BodyLength { expected, actual }) }
     }
 
-    fn check_writes(&self, writes: &[SectorWrite]) -> Result<Locations, InvalidArgument> {
+    pub(super) fn check_batch(
+        &self,
+        sectors: impl ExactSizeIterator<Item = u64> + Clone,
+    ) -> Result<Locations, InvalidArgument> {
         let limit =
             self.layout.line_count().map_or(MAX_BATCH_SECTORS, |count| MAX_BATCH_SECTORS.min(count as usize));
-        if !(1..=limit).contains(&writes.len()) {
-            return Err(InvalidArgument::BatchLength { actual: writes.len(), limit });
+        if !(1..=limit).contains(&sectors.len()) {
+            return Err(InvalidArgument::BatchLength { actual: sectors.len(), limit });
         }
         let mut locations = Locations::new();
-        for (index, write) in writes.iter().enumerate() {
-            locations.push(self.check_sector(write.sector)?);
-            write.body.as_ref().map_or(Ok(()), |body| self.check_body(body))?;
-            if writes[..index].iter().any(|earlier| earlier.sector == write.sector) {
-                return Err(InvalidArgument::DuplicateSector { sector: write.sector });
+        for (index, sector) in sectors.clone().enumerate() {
+            locations.push(self.check_sector(sector)?);
+            if sectors.clone().take(index).any(|earlier| earlier == sector) {
+                return Err(InvalidArgument::DuplicateSector { sector });
             }
         }
         if self.layout.cache_array().is_none()
@@ -179,7 +202,7 @@ impl<C> VolumeState<C> {
         Ok(locations)
     }
 
-    fn check_admission(&self, locations: &[HomeLocation]) -> Result<(), VolumeError> {
+    pub(super) fn check_admission(&self, locations: &[HomeLocation]) -> Result<(), VolumeError> {
         if let VolumeStatus::Failed(error) = &self.status {
             return Err(error.clone());
         }

@@ -57,7 +57,12 @@ impl<C> VolumeState<C> {
     }
 
     /// Each array commits the change only while this writer owns it, and the one that attached first goes first.
-    pub(super) fn start_lifecycle_change(&mut self, lifecycle: Lifecycle, context: C) {
+    pub(super) fn start_lifecycle_change(
+        &mut self,
+        lifecycle: Lifecycle,
+        deadline: Option<Timestamp>,
+        context: C,
+    ) {
         if let Err(error) = self.check_lifecycle_change(lifecycle) {
             return self.push_completion(context, Err(error));
         }
@@ -70,7 +75,8 @@ impl<C> VolumeState<C> {
             remaining_arrays,
             caller: None,
         });
-        change.caller = Some((context, self.now.saturating_add(self.config.operation_timeout)));
+        change.caller =
+            Some((context, deadline.unwrap_or(self.now.saturating_add(self.config.operation_timeout))));
     }
 
     fn get_first_array(&self) -> usize {

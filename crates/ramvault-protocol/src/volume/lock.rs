@@ -4,6 +4,7 @@
 use std::mem;
 
 use super::scheduler::Step;
+use super::sectors::EntryKey;
 use super::{OperationId, VolumeState};
 
 impl<C> VolumeState<C> {
@@ -29,15 +30,23 @@ impl<C> VolumeState<C> {
             return;
         }
         for index in 0..self.scheduler[id].targets.len() {
-            let entry = &mut self.sectors[self.scheduler[id].targets[index].entry];
-            if entry.lock_owner == Some(id) {
-                entry.lock_owner = entry.lock_waiters.pop_front();
-                if let Some(successor) = entry.lock_owner {
-                    self.scheduler.wake(successor);
-                }
-            } else if let Some(position) = entry.lock_waiters.iter().position(|&waiter| waiter == id) {
-                entry.lock_waiters.remove(position);
+            self.release_lock(id, self.scheduler[id].targets[index].entry);
+        }
+        for key in mem::take(&mut self.scheduler[id].kept_entries) {
+            self.release_lock(id, key);
+            self.sectors.unpin(key);
+        }
+    }
+
+    fn release_lock(&mut self, id: OperationId, key: EntryKey) {
+        let entry = &mut self.sectors[key];
+        if entry.lock_owner == Some(id) {
+            entry.lock_owner = entry.lock_waiters.pop_front();
+            if let Some(successor) = entry.lock_owner {
+                self.scheduler.wake(successor);
             }
+        } else if let Some(position) = entry.lock_waiters.iter().position(|&waiter| waiter == id) {
+            entry.lock_waiters.remove(position);
         }
     }
 }

@@ -15,6 +15,7 @@ mod array;
 mod attach;
 mod barrier;
 mod config;
+mod deadline;
 mod erase;
 mod error;
 mod header;
@@ -36,6 +37,7 @@ mod sectors;
 mod state;
 mod survey;
 mod timeout;
+mod update_many;
 mod write;
 mod write_back;
 

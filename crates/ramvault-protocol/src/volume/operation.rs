@@ -83,7 +83,7 @@ pub enum Operation {
 }
 
 /// Names an open operation. It is never valid for a later one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct OperationId {
     pub(super) key: u32,
     pub(super) generation: u32,
@@ -120,6 +120,10 @@ pub enum Outcome {
     LifecycleChanged,
     /// See `UpdateStart::value`. The sector stays locked until `finish_update`, `cancel_update` or the timeout.
     UpdateReady(SectorValue),
+    /// The same for `begin_update_many`, in the order of its sectors.
+    UpdateManyReady(Vec<SectorValue>),
+    /// `finish_update_many` kept every sector, and its inputs are committed and confirmed.
+    Unchanged,
 }
 
 /// Returns a caller's context with the result that it waited for.

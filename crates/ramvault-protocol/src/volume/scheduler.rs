@@ -1,7 +1,8 @@
 //! The table of open operations. Each has a next step, which runs once nothing blocks it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Index, IndexMut};
+use std::time::Duration;
 
 use smallvec::SmallVec;
 
@@ -16,7 +17,9 @@ pub(super) enum Step {
     Write,
     LockForUpdate,
     ReadForUpdate,
-    /// The caller's function has the value. Only `finish_update` leaves this step.
+    /// Runs before and after the locks are acquired.
+    LoadForUpdateMany,
+    /// The caller's function has the value. Only its decision leaves this step.
     AwaitDecision,
     /// The cache array has committed a write that includes a tombstone.
     WriteBackTombstones(VolumeVersion),
@@ -38,7 +41,11 @@ pub(super) struct OpenOperation<C> {
     /// `None` while an update is in `Step::AwaitDecision`.
     pub context: Option<C>,
     pub deadline: Timestamp,
+    /// Set if the caller chose `deadline`.
+    pub timeout: Option<Duration>,
     pub targets: SmallVec<[Target; 1]>,
+    /// Sectors that an update has read and does not write. They are locked and pinned until `release_locks`.
+    pub kept_entries: Vec<EntryKey>,
     pub step: Step,
     /// The token of a confirmation that was requested after the operation began; 0 if none was.
     pub confirmation_token: u64,
@@ -54,12 +61,22 @@ pub(super) struct OpenOperation<C> {
 pub(super) struct Scheduler<C> {
     operations: Pool<OpenOperation<C>>,
     runnable: VecDeque<OperationId>,
+    /// The deadlines that callers chose, of open operations only.
+    deadlines: BTreeSet<(Timestamp, OperationId)>,
+    /// Whether wait lists may still name an expired operation.
+    pub has_expired_waiters: bool,
     generation: u32,
 }
 
 impl<C> Scheduler<C> {
     pub fn new() -> Self {
-        Self { operations: Pool::with_capacity(0), runnable: VecDeque::new(), generation: 0 }
+        Self {
+            operations: Pool::with_capacity(0),
+            runnable: VecDeque::new(),
+            deadlines: BTreeSet::new(),
+            has_expired_waiters: false,
+            generation: 0,
+        }
     }
 
     pub fn insert(&mut self, deadline: Timestamp, targets: SmallVec<[Target; 1]>, step: Step) -> OperationId {
@@ -67,7 +84,9 @@ impl<C> Scheduler<C> {
         let key = self.operations.insert(OpenOperation {
             context: None,
             deadline,
+            timeout: None,
             targets,
+            kept_entries: Vec::new(),
             step,
             confirmation_token: 0,
             has_locks: false,
@@ -80,7 +99,21 @@ impl<C> Scheduler<C> {
     }
 
     pub fn remove(&mut self, id: OperationId) -> OpenOperation<C> {
-        self.operations.remove(id.key)
+        let operation = self.operations.remove(id.key);
+        if operation.timeout.is_some() {
+            self.deadlines.remove(&(operation.deadline, id));
+        }
+        operation
+    }
+
+    pub fn set_deadline(&mut self, id: OperationId, deadline: Timestamp, timeout: Duration) {
+        self.deadlines.remove(&(self[id].deadline, id));
+        self.deadlines.insert((deadline, id));
+        (self[id].deadline, self[id].timeout) = (deadline, Some(timeout));
+    }
+
+    pub fn get_first_deadline(&self) -> Option<(Timestamp, OperationId)> {
+        self.deadlines.first().copied()
     }
 
     pub fn get_open_count(&self) -> usize {

@@ -244,6 +244,7 @@ impl<C> VolumeState<C> {
             Step::Write => self.run_write(id)?,
             Step::LockForUpdate => self.acquire_locks(id, Step::ReadForUpdate),
             Step::ReadForUpdate => self.run_read_for_update(id),
+            Step::LoadForUpdateMany => self.run_update_many(id),
             Step::AwaitDecision => self.scheduler.block(id),
             Step::WriteBackTombstones(version) => self.write_back_tombstones(id, version),
             Step::CheckErasedVersion(version) => self.check_erased_version(id, version),

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use super::scheduler::{OpenOperation, Step};
-use super::{Outcome, Overload, UnavailableCause, UnknownCause, VolumeError, VolumeState, VolumeStatus};
+use super::{
+    OperationId, Outcome, Overload, UnavailableCause, UnknownCause, VolumeError, VolumeState, VolumeStatus,
+};
 use crate::Timestamp;
 use crate::backoff::{find_earliest, is_due};
 
@@ -15,7 +17,8 @@ impl<C> VolumeState<C> {
     /// When to call `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let attach_deadline = matches!(self.status, VolumeStatus::Attaching).then_some(self.attach.deadline);
-        find_earliest([attach_deadline, self.get_lifecycle_deadline(), self.expiry_deadline])
+        let call_deadline = self.scheduler.get_first_deadline().map(|(deadline, _)| deadline);
+        find_earliest([attach_deadline, self.get_lifecycle_deadline(), self.expiry_deadline, call_deadline])
     }
 
     /// May be called at any time.
@@ -24,6 +27,7 @@ impl<C> VolumeState<C> {
         self.finish_survey_if_complete();
         self.expire_attach();
         self.expire_lifecycle_change();
+        self.expire_deadlines();
         if is_due(self.expiry_deadline, self.now) {
             self.expire_operations();
         }
@@ -37,18 +41,25 @@ impl<C> VolumeState<C> {
             .filter(|(_, operation)| operation.deadline <= self.now)
             .map(|(id, operation)| (id, self.explain_timeout(operation)))
             .collect();
-        if !expired.is_empty() {
-            // Oldest first, so that each is near the front of its lock queues.
-            expired.sort_by_key(|(id, _)| id.generation);
-            for (id, error) in expired {
-                self.counters.timeout_count += 1;
-                self.fail_operation(id, error);
-            }
+        // Oldest first, so that each is near the front of its lock queues.
+        expired.sort_by_key(|(id, _)| id.generation);
+        for (id, error) in expired {
+            self.expire_operation(id, error);
+        }
+        if std::mem::take(&mut self.scheduler.has_expired_waiters) {
             self.remove_closed_waiters();
         }
         let next_scan = self.now.saturating_add(self.config.operation_timeout / SCANS_PER_TIMEOUT);
         let earliest_deadline = self.scheduler.iter().map(|(_, operation)| operation.deadline).min();
-        self.expiry_deadline = earliest_deadline.map(|deadline| deadline.max(next_scan));
+        // A caller's deadline may be far away, and later operations rely on this scan.
+        let last_scan = self.now.saturating_add(self.config.operation_timeout);
+        self.expiry_deadline = earliest_deadline.map(|deadline| deadline.clamp(next_scan, last_scan));
+    }
+
+    pub(super) fn expire_operation(&mut self, id: OperationId, error: VolumeError) {
+        self.counters.timeout_count += 1;
+        self.scheduler.has_expired_waiters = true;
+        self.fail_operation(id, error);
     }
 
     /// Without this, the wait lists of a silent array would grow with every retry.
@@ -63,8 +74,8 @@ impl<C> VolumeState<C> {
         }
     }
 
-    fn explain_timeout(&self, operation: &OpenOperation<C>) -> VolumeError {
-        let timeout = self.config.operation_timeout;
+    pub(super) fn explain_timeout(&self, operation: &OpenOperation<C>) -> VolumeError {
+        let timeout = operation.timeout.unwrap_or(self.config.operation_timeout);
         let homes = operation.targets.iter().map(|target| self.sectors[target.entry].location.home);
         let deciding = self.layout.get_deciding_array(self.sectors[operation.targets[0].entry].location.home);
         let arrays = [deciding].into_iter().chain(homes);
@@ -83,7 +94,7 @@ impl<C> VolumeState<C> {
                 let state = &self.arrays[array];
                 (is_erasure && state.stable_waits.get_open_count() == 0, state.members.is_healthy())
             });
-            self.describe_timeout(slowest.unwrap_or(deciding))
+            self.describe_timeout_after(slowest.unwrap_or(deciding), timeout)
         });
         if operation.is_sent {
             VolumeError::OutcomeUnknown(UnknownCause::Timeout(cause))
@@ -93,8 +104,7 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn describe_timeout(&self, array: usize) -> UnavailableCause {
-        let (timeout, members) = (self.config.operation_timeout, self.arrays[array].members);
-        UnavailableCause::Timeout { array: self.layout.get_array_name(array), timeout, members }
+        self.describe_timeout_after(array, self.config.operation_timeout)
     }
 
     pub(super) fn describe_attach_timeout(&self, array: usize, timeout: Duration) -> UnavailableCause {

@@ -37,6 +37,10 @@ pub struct EncodedEntry {
 }
 
 impl EncodeJob {
+    pub fn get_sector_count(&self) -> usize {
+        self.writes.len()
+    }
+
     pub fn run(&self) -> EncodedEntry {
         let Encoder { geometry, ref code, .. } = *self.encoder;
         let version = self.version;

@@ -244,7 +244,9 @@ fn remove_random<T>(items: &mut Vec<T>, random: &mut ChaCha8Rng) -> Option<T> {
 fn classify_result(result: Option<&OperationResult>) -> &'static str {
     match result {
         None => "abandoned",
-        Some(Ok(Outcome::Read(_) | Outcome::UpdateReady(_))) => "read",
+        Some(Ok(
+            Outcome::Read(_) | Outcome::Unchanged | Outcome::UpdateReady(_) | Outcome::UpdateManyReady(_),
+        )) => "read",
         Some(Ok(Outcome::Written(_))) => "written",
         Some(Ok(Outcome::Erased)) => "erased",
         Some(Err(VolumeError::Conflict { .. })) => "conflict",

@@ -121,7 +121,7 @@ impl World {
 
     pub fn begin_update(&mut self, signer: usize, sector: u64) -> usize {
         let record = self.add_record(Request::Read(sector));
-        match self.signers[signer].state.begin_update(self.now, sector, || record) {
+        match self.signers[signer].state.begin_update(self.now, sector, |_| record) {
             Ok(start) => {
                 self.updates.push(OpenUpdate { signer, record, sector, id: start.id, input: start.value })
             }

@@ -4,16 +4,43 @@ use ramvault_protocol::message::Body;
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayWriter, Peer, Slot, Timestamp};
 use ramvault_transport::{Endpoint, EndpointEvent};
 
-use super::senders::{FinishedJob, Job, SenderPool};
-use super::shared_state::ArrayLinks;
+use super::senders::{FinishedJob, Job, JobSender};
 use crate::ConnectionFailures;
+
+/// From this many sectors, encoding an entry or sealing a message takes longer than waking a sender thread.
+const MIN_JOB_SECTORS: usize = 16;
+
+/// One array's sessions.
+#[derive(Clone, Default)]
+pub(super) struct ArrayLinks {
+    pub connected_count: usize,
+    pub failures: ConnectionFailures,
+}
+
+/// What arrays tell the volume, each item with its array's index.
+#[derive(Default)]
+pub(super) struct Reports {
+    pub events: Vec<(usize, ArrayEvent)>,
+    pub links: Vec<(usize, ArrayLinks)>,
+}
+
+impl Reports {
+    pub fn is_empty(&self) -> bool {
+        self.events.is_empty() && self.links.is_empty()
+    }
+
+    pub fn append(&mut self, other: Self) {
+        self.events.extend(other.events);
+        self.links.extend(other.links);
+    }
+}
 
 pub(super) struct ArrayConnection {
     /// The array's index in the volume.
     pub index: usize,
     /// When this array next needs an iteration. Zero after any input.
     pub deadline: Timestamp,
-    pub senders: Option<SenderPool>,
+    pub job_sender: Option<JobSender>,
     slot_count: u8,
     writer: ArrayWriter,
     endpoint: Endpoint,
@@ -26,7 +53,7 @@ impl ArrayConnection {
         Self {
             index,
             deadline: Timestamp::ZERO,
-            senders: None,
+            job_sender: None,
             slot_count: slot_count as u8,
             writer,
             endpoint,
@@ -45,33 +72,21 @@ impl ArrayConnection {
     }
 
     pub fn handle_command(&mut self, now: Timestamp, command: ArrayCommand) {
-        if let ArrayCommand::Write { writes, .. } = &command {
-            self.has_written = true;
-            if let Some(senders) = &mut self.senders {
-                senders.record_writes(writes.iter().filter(|(_, value)| value.is_some()).count());
-            }
-        }
+        self.has_written |= matches!(command, ArrayCommand::Write { .. });
         self.writer.handle_command(now, command);
         self.deadline = Timestamp::ZERO;
     }
 
-    pub fn finish_jobs(&mut self, now: Timestamp) {
-        while let Some(job) = self.senders.as_ref().and_then(SenderPool::poll_finished_job) {
-            match job {
-                FinishedJob::Encode(entry) => self.writer.handle_encoded_entry(entry),
-                FinishedJob::Send(job) => self.endpoint.finish_send_job(now, job),
-            }
-            self.deadline = Timestamp::ZERO;
+    pub fn finish_job(&mut self, now: Timestamp, job: FinishedJob) {
+        match job {
+            FinishedJob::Encode(entry) => self.writer.handle_encoded_entry(entry),
+            FinishedJob::Send(job) => self.endpoint.finish_send_job(now, job),
         }
+        self.deadline = Timestamp::ZERO;
     }
 
-    pub fn get_active_senders(&mut self, now: Timestamp) -> Option<&SenderPool> {
-        let senders = self.senders.as_mut()?;
-        senders.is_needed(now).then_some(senders)
-    }
-
-    /// Reads from the sockets, and appends the writer's events to `events`.
-    pub fn receive(&mut self, now: Timestamp, events: &mut Vec<(usize, ArrayEvent)>) {
+    /// Reads from the sockets.
+    pub fn receive(&mut self, now: Timestamp, reports: &mut Reports) {
         while let Some(event) = self.endpoint.poll_event(now) {
             self.have_links_changed |= !matches!(event, EndpointEvent::Message { .. });
             match event {
@@ -90,40 +105,43 @@ impl ArrayConnection {
         }
         self.endpoint.raise_min_release(now, self.writer.record().min_release);
         self.endpoint.handle_timeout(now);
-        self.collect_events(events);
+        reports.links.extend(self.take_changed_links().map(|links| (self.index, links)));
+        self.collect_events(reports);
     }
 
     /// Runs the timers, group-commits the queued commands, writes to the sockets, and sets the next deadline.
-    pub fn send(&mut self, now: Timestamp, events: &mut Vec<(usize, ArrayEvent)>) {
-        let is_parallel = self.get_active_senders(now).is_some();
-        self.writer.flush_with_encoder(now, |job| match &self.senders {
-            Some(senders) if is_parallel => {
-                senders.submit_job(Job::Encode(job));
+    pub fn send(&mut self, now: Timestamp, reports: &mut Reports) {
+        // A send fails only after every sender thread has panicked, which stops the volume.
+        self.writer.flush_with_encoder(now, |job| match &self.job_sender {
+            Some(job_sender) if job.get_sector_count() >= MIN_JOB_SECTORS => {
+                let _ = job_sender.send(Job::Encode(job));
                 None
             }
             _ => Some(job.run()),
         });
         while let Some(transmit) = self.writer.poll_transmit() {
-            if is_parallel {
+            if self.job_sender.is_some() && count_sectors(&transmit.message.body) >= MIN_JOB_SECTORS {
                 self.endpoint.defer_send(now, transmit);
             } else {
                 self.endpoint.send(now, &transmit);
             }
         }
-        if let Some(senders) = &self.senders {
-            self.endpoint.take_send_jobs().for_each(|job| senders.submit_job(Job::Send(job)));
+        if let Some(job_sender) = &self.job_sender {
+            self.endpoint.take_send_jobs().for_each(|job| drop(job_sender.send(Job::Send(job))));
         }
         self.endpoint.flush(now);
-        self.collect_events(events);
+        self.collect_events(reports);
         let deadlines = [self.writer.poll_timeout(), self.endpoint.poll_timeout()];
         self.deadline = deadlines.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
     }
 
-    fn collect_events(&mut self, events: &mut Vec<(usize, ArrayEvent)>) {
-        events.extend(std::iter::from_fn(|| self.writer.poll_event()).map(|event| (self.index, event)));
+    fn collect_events(&mut self, reports: &mut Reports) {
+        reports
+            .events
+            .extend(std::iter::from_fn(|| self.writer.poll_event()).map(|event| (self.index, event)));
     }
 
-    pub fn take_changed_links(&mut self) -> Option<ArrayLinks> {
+    fn take_changed_links(&mut self) -> Option<ArrayLinks> {
         if !std::mem::take(&mut self.have_links_changed) {
             return None;
         }
@@ -138,7 +156,14 @@ impl ArrayConnection {
     pub fn send_final_commit(&mut self, now: Timestamp) {
         if self.has_written {
             self.writer.handle_command(now, ArrayCommand::Confirm { token: u64::MAX });
-            self.send(now, &mut Vec::new());
+            self.send(now, &mut Reports::default());
         }
+    }
+}
+
+fn count_sectors(body: &Body) -> usize {
+    match body {
+        Body::Write(write) => write.entries.iter().map(|entry| entry.shards.len()).sum(),
+        _ => 0,
     }
 }

@@ -1,182 +1,195 @@
-//! Connects callers, the volume's state machine and the I/O threads.
+//! Connects callers, the volume's state machine and the I/O threads (`journal/one-owner.md`).
 //!
-//! One lock guards the `VolumeState`. Each array's `ArrayWriter` and sockets belong to one worker
-//! thread, so encryption, coding and system calls happen outside that lock, as do waking a task and
-//! wiping a sector.
+//! ```text
+//! callers --calls--> volume thread --commands--> home threads, each with fixed arrays
+//!    ^----results----'    |      ^----events-----'
+//!                         '<--large jobs--> sender threads
+//! ```
 //!
-//! Inputs join one queue, which the next holder of the lock applies. Under a light load the thread that
-//! has an input takes the lock, which saves a wakeup. Under a heavy load all leave it to the last worker,
-//! the combiner, so that the state stays in one CPU's cache (`journal/throughput.md`).
+//! The volume thread owns the `VolumeState` and delivers every result. It also runs the cache array's writer
+//! and sockets, so a commit needs no other thread.
 
 mod array;
-mod calls;
+mod call;
+mod delivery;
 mod descriptors;
-mod erasure_barrier;
-mod inbox;
-mod inputs;
-mod lifecycle;
-mod outputs;
-mod results;
+mod group;
+mod home;
+mod mailbox;
+mod network;
+mod owner;
 mod senders;
-mod shared_state;
-mod signal;
 mod start;
-mod worker;
+#[cfg(test)]
+mod tests;
 
-use std::cell::Cell;
 use std::fmt;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
+use std::sync::atomic::Ordering::SeqCst;
+#[cfg(not(test))]
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Instant;
 
-use ramvault_protocol::volume::VolumeLayout;
-use ramvault_protocol::{ArrayEvent, Timestamp};
+use futures_channel::oneshot;
+use ramvault_protocol::Timestamp;
+use ramvault_protocol::volume::{Operation, OperationId, UpdateDecision};
+#[cfg(test)]
+use shuttle::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
-pub(crate) use self::calls::UpdateInput;
+pub(crate) use self::call::UpdateFunction;
+use self::call::{Call, Input, UpdateInput};
 pub(crate) use self::descriptors::reserve_descriptors;
-use self::inbox::Inbox;
-use self::inputs::Inputs;
-use self::results::Results;
-use self::shared_state::SharedState;
-use self::signal::WorkerSignal;
 pub(crate) use self::start::StateConstructor;
+use crate::metrics::Metrics;
+use crate::operation::OutcomeReceiver;
+use crate::{Error, Overload};
 
-/// The worker that runs the volume's timers. It serves home arrays, which keeps write-back off the
-/// cache array's thread.
-const TIMER_WORKER: usize = 0;
-
-/// Covers a lock hold for a single operation.
-const LOCK_ATTEMPT_COUNT: usize = 64;
-/// From this many open operations, only the combiner takes the lock for queued inputs.
-const MIN_COMBINING_OPERATIONS: usize = 128;
-
-thread_local! {
-    /// Keeps the allocations between operations.
-    static REUSABLE_RESULTS: Cell<Results> = Cell::default();
-}
-
+/// The callers' side of an attached volume. Only `get_metrics` takes a lock.
 pub(crate) struct Driver {
     clock_origin: Instant,
-    layout: VolumeLayout,
-    /// Not `parking_lot`'s, whose fair unlock hands the lock to a thread that may wait for a CPU.
-    state: Mutex<SharedState>,
-    inputs: Mutex<Inputs>,
-    /// As of the last lock hold.
-    open_operation_count: AtomicUsize,
+    capacity: u64,
+    inputs: mailbox::Sender<Input>,
+    /// The calls in `inputs` plus the open operations.
+    admitted_count: AtomicUsize,
     max_open_operations: usize,
-    /// Refusals that `SharedState::metrics` does not count.
-    early_refusal_count: AtomicU64,
-    /// Once set, a notification may reach no worker.
-    has_worker_exited: AtomicBool,
-    /// By worker, like `signals`.
-    inboxes: Vec<Mutex<Inbox>>,
-    signals: Vec<WorkerSignal>,
-}
-
-/// `ExitGuard` needs the state after a panic, so poisoning is ignored.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+    /// Refusals that the volume thread never sees.
+    refusal_count: AtomicU64,
+    /// Set before `inputs` closes.
+    has_thread_failed: AtomicBool,
+    /// The volume thread's last copy.
+    metrics: Mutex<Metrics>,
 }
 
 impl Driver {
+    fn new(capacity: u64, max_open_operations: usize, inputs: mailbox::Sender<Input>) -> Self {
+        Self {
+            clock_origin: Instant::now(),
+            capacity,
+            inputs,
+            admitted_count: AtomicUsize::new(0),
+            max_open_operations,
+            refusal_count: AtomicU64::new(0),
+            has_thread_failed: AtomicBool::new(false),
+            metrics: Mutex::default(),
+        }
+    }
+
     fn get_time(&self) -> Timestamp {
         self.clock_origin.elapsed()
     }
 
-    fn get_combiner(&self) -> usize {
-        self.signals.len() - 1
+    pub fn capacity(&self) -> u64 {
+        self.capacity
     }
 
-    fn is_combining(&self) -> bool {
-        self.open_operation_count.load(Ordering::Relaxed) >= MIN_COMBINING_OPERATIONS
+    /// Submits `operation`, or completes it with the error that its validation returned.
+    pub fn submit(&self, operation: Result<Operation, Error>, deadline: Option<Instant>) -> OutcomeReceiver {
+        let (sender, receiver) = oneshot::channel();
+        self.send_call(Call::Operation(operation, sender), deadline);
+        receiver
     }
 
-    fn try_lock_state(&self) -> Option<MutexGuard<'_, SharedState>> {
-        match self.state.try_lock() {
-            Ok(state) => Some(state),
-            Err(TryLockError::Poisoned(error)) => Some(error.into_inner()),
-            Err(TryLockError::WouldBlock) => {
-                std::hint::spin_loop();
-                None
-            }
-        }
+    /// Dropping the future or its result unlocks the sector.
+    pub async fn begin_update(&self, sector: u64, deadline: Option<Instant>) -> Result<UpdateInput, Error> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_call(Call::BeginUpdate(sector, sender), deadline);
+        receiver.await.unwrap_or_else(|_| Err(Error::from_thread_failure()))
     }
 
-    /// Runs the queued inputs and then `input` under the lock, and delivers the results outside it.
-    fn apply_input<T>(&self, input: impl FnOnce(&mut SharedState, Timestamp) -> T) -> T {
-        self.apply_locked_input(lock(&self.state), input)
-    }
-
-    fn apply_locked_input<T>(
+    pub fn update_many(
         &self,
-        mut state: MutexGuard<'_, SharedState>,
-        input: impl FnOnce(&mut SharedState, Timestamp) -> T,
-    ) -> T {
-        // Taken, not borrowed: a task's waker may call into the volume, and so may a thread-local destructor.
-        let mut results = REUSABLE_RESULTS.try_with(Cell::take).unwrap_or_default();
-        let now = self.get_time();
-        // Before any other input, so that each thread's calls take effect in order.
-        std::mem::swap(&mut state.inputs, &mut lock(&self.inputs));
-        state.apply_inputs(now, &mut results);
-        let output = input(&mut state, now);
-        let workers = self.publish_outputs(&mut state, now, &mut results);
-        drop(state);
-        workers.into_iter().for_each(|worker| self.signals[worker].notify());
-        results.deliver();
-        let _ = REUSABLE_RESULTS.try_with(|cell| cell.set(results));
-        output
+        sectors: &[u64],
+        function: UpdateFunction,
+        deadline: Option<Instant>,
+    ) -> OutcomeReceiver {
+        let (sender, receiver) = oneshot::channel();
+        self.send_call(Call::UpdateMany(sectors.into(), function, sender), deadline);
+        receiver
     }
 
-    /// Makes sure that some thread applies the queued inputs. It does not sleep on the lock, because a
-    /// caller that sleeps cannot submit, which starves the batches.
-    fn request_lock_hold(&self) {
-        let attempt_count = if self.is_combining() { 0 } else { LOCK_ATTEMPT_COUNT };
-        if let Some(state) = (0..attempt_count).find_map(|_| self.try_lock_state()) {
-            self.apply_locked_input(state, |_, _| ());
-        } else if self.has_worker_exited.load(Ordering::SeqCst) {
-            self.apply_input(|_, _| ());
-        } else {
-            self.signals[self.get_combiner()].notify();
+    fn send_call(&self, call: Call, deadline: Option<Instant>) {
+        if let Err(error) = self.admit_call() {
+            return call.fail(error);
+        }
+        let deadline = deadline.map(|deadline| deadline.saturating_duration_since(self.clock_origin));
+        self.send_input(Input::Call { call, submit_time: self.get_time(), deadline });
+    }
+
+    /// Refuses on the caller's thread, because the volume thread's time is what an overloaded volume lacks.
+    fn admit_call(&self) -> Result<(), Error> {
+        if self.inputs.is_closed() {
+            return Err(self.create_closed_error());
+        }
+        let limit = self.max_open_operations;
+        if self
+            .admitted_count
+            .fetch_update(SeqCst, SeqCst, |count| (count < limit).then(|| count + 1))
+            .is_ok()
+        {
+            return Ok(());
+        }
+        self.refusal_count.fetch_add(1, SeqCst);
+        Err(Error::Overloaded { cause: Overload::OpenOperations { limit } })
+    }
+
+    fn send_input(&self, input: Input) {
+        if let Err(input) = self.inputs.send(input) {
+            self.answer_after_exit(input);
         }
     }
 
-    /// Queues `worker`'s events. The combiner also applies what the other threads have left to it.
-    fn submit_events(&self, worker: usize, events: &mut Vec<(usize, ArrayEvent)>) {
-        if worker == self.get_combiner() {
-            let mut inputs = lock(&self.inputs);
-            inputs.events.append(events);
-            let is_empty = inputs.is_empty();
-            drop(inputs);
-            if !is_empty {
-                self.apply_input(|_, _| ());
-            }
-        } else if !events.is_empty() {
-            lock(&self.inputs).events.append(events);
-            self.request_lock_hold();
+    fn answer_after_exit(&self, input: Input) {
+        match input {
+            Input::Call { call, .. } => call.fail(self.create_closed_error()),
+            Input::FinishUpdate { sender, .. } => drop(sender.send(Err(self.create_closed_error()))),
+            Input::Close(sender) if !self.has_thread_failed.load(SeqCst) => _ = sender.send(()),
+            Input::Close(_) | Input::CancelUpdate(_) => {}
         }
     }
 
-    fn run_timers(&self) {
-        self.apply_input(|state, now| {
-            lock(&self.inboxes[TIMER_WORKER]).timer_deadline = Timestamp::MAX;
-            state.run_timers(now);
-        });
+    fn create_closed_error(&self) -> Error {
+        if self.has_thread_failed.load(SeqCst) { Error::from_thread_failure() } else { Error::Closed }
     }
 
-    fn record_worker_exit(&self, has_failed: bool) {
-        // A submission that was queued before this is applied below.
-        self.has_worker_exited.store(true, Ordering::SeqCst);
-        // Dropped outside the lock, because that wipes every cached sector and wakes tasks.
-        let (volume, close_senders) = self.apply_input(|state, _| state.record_worker_exit(has_failed));
-        drop(volume);
-        for sender in close_senders {
-            let _ = sender.send(());
-        }
+    /// The receiver completes when the I/O threads have exited, and is canceled if one failed.
+    pub fn start_close(&self) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_input(Input::Close(sender));
+        receiver
+    }
+
+    pub fn get_metrics(&self) -> Metrics {
+        let mut metrics = self.metrics.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        metrics.0.overloaded_count += self.refusal_count.load(SeqCst);
+        metrics
     }
 }
 
 impl fmt::Debug for Driver {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("Driver").finish_non_exhaustive()
+    }
+}
+
+/// The lock of a sector whose update waits for its function. Dropping it unlocks the sector.
+pub(crate) struct UpdateLock {
+    driver: Arc<Driver>,
+    id: Option<OperationId>,
+}
+
+impl UpdateLock {
+    /// It is never refused as overloaded, because the update is an open operation.
+    pub fn finish_update(mut self, decision: UpdateDecision) -> OutcomeReceiver {
+        let (sender, receiver) = oneshot::channel();
+        let (id, submit_time) =
+            (self.id.take().expect("only this call takes the id"), self.driver.get_time());
+        self.driver.send_input(Input::FinishUpdate { id, decision, sender, submit_time });
+        receiver
+    }
+}
+
+impl Drop for UpdateLock {
+    fn drop(&mut self) {
+        self.id.into_iter().for_each(|id| self.driver.send_input(Input::CancelUpdate(id)));
     }
 }

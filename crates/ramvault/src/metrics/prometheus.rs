@@ -63,6 +63,11 @@ impl Metrics {
         let gauges = [
             ("ramvault_client_open_operations", "Unfinished operations.", counters.open_operation_count),
             ("ramvault_client_dirty_lines", "Cache lines in use.", counters.dirty_line_count),
+            (
+                "ramvault_client_unloaded_sectors",
+                "Sectors that the background load has yet to read.",
+                counters.unloaded_sector_count,
+            ),
             ("ramvault_client_connected_members", "Members with a session.", counters.connected_member_count),
             ("ramvault_client_fenced", "1 once a successor has attached.", counters.is_fenced.into()),
         ];

@@ -189,7 +189,7 @@ impl VolumeWorkload {
         let (start, update_index) = (self.record_start(cluster, sector), self.update_count);
         self.update_count += 1;
         let signer = &mut self.signers[index];
-        let create_context = || (Request::BeginUpdate { update_index }, start.clone());
+        let create_context = |_| (Request::BeginUpdate { update_index }, start.clone());
         if let Ok(begun) = signer.volume.begin_update(signer.get_time(cluster), sector, create_context) {
             signer.updates.push(OpenUpdate { update_index, id: begun.id, sector, start, value: begun.value });
         }

@@ -1,0 +1,112 @@
+//! Updates of several sectors: load all, lock all, hand the values to a function, and send one write.
+
+use std::mem;
+
+use super::scheduler::{Step, Target};
+use super::{OperationId, Outcome, UpdateDecision, VolumeError, VolumeState};
+use crate::Timestamp;
+
+impl<C> VolumeState<C> {
+    /// Completes with `Outcome::UpdateManyReady`. Follow that with `finish_update_many` or `cancel_update`.
+    ///
+    /// It takes the locks only once every sector is in memory, so later operations can overtake it.
+    pub fn begin_update_many(
+        &mut self,
+        now: Timestamp,
+        sectors: &[u64],
+        make_context: impl FnOnce(OperationId) -> C,
+    ) -> Result<OperationId, VolumeError> {
+        self.advance_clock(now);
+        let id = self.open_update_many(sectors).inspect_err(|error| self.count_error(error))?;
+        self.scheduler[id].context = Some(make_context(id));
+        self.run_operation(id);
+        self.run_woken_operations();
+        Ok(id)
+    }
+
+    fn open_update_many(&mut self, sectors: &[u64]) -> Result<OperationId, VolumeError> {
+        let locations = self.check_batch(sectors.iter().copied())?;
+        self.check_admission(&locations)?;
+        let create_target = |(&sector, location)| {
+            let entry = self.sectors.pin_sector(sector as u32, location);
+            self.counters.memory_read_count += u64::from(self.sectors[entry].value.is_some());
+            Target { entry, body: None, is_discard: false, expected_version: None }
+        };
+        let targets = sectors.iter().zip(locations).map(create_target).collect();
+        Ok(self.open_operation(targets, Step::LoadForUpdateMany))
+    }
+
+    /// A load under the locks would stall every other writer of these sectors for its round trip. The targets
+    /// pin their entries, so the values are still in memory when the locks arrive.
+    pub(super) fn run_update_many(&mut self, id: OperationId) {
+        for index in 0..self.scheduler[id].targets.len() {
+            self.get_or_load_value(self.scheduler[id].targets[index].entry, id);
+        }
+        if self.scheduler.is_blocked(id) {
+            return;
+        }
+        if !self.scheduler[id].has_locks {
+            return self.acquire_locks(id, Step::LoadForUpdateMany);
+        }
+        let operation = &mut self.scheduler[id];
+        let values = operation.targets.iter().map(|target| self.sectors[target.entry].value.clone());
+        let values = values.collect::<Option<_>>().expect("every sector was just found in memory");
+        let context = operation.context.take().expect("only AwaitDecision lacks a context");
+        operation.step = Step::AwaitDecision;
+        self.push_completion(context, Ok(Outcome::UpdateManyReady(values)));
+    }
+
+    /// Writes the sectors that are not kept as one batch, and unlocks all without waiting for the commit.
+    /// Completes with `Outcome::Written`, or with `Outcome::Unchanged` if all are kept. Either proves every input.
+    ///
+    /// # Panics
+    /// Unless there is one decision for each sector.
+    pub fn finish_update_many(
+        &mut self,
+        now: Timestamp,
+        id: OperationId,
+        decisions: Vec<UpdateDecision>,
+        context: C,
+    ) {
+        self.advance_clock(now);
+        if let Err(error) = self.check_decision_is_awaited(id) {
+            return self.push_completion(context, Err(error));
+        }
+        assert_eq!(decisions.len(), self.scheduler[id].targets.len(), "expected one decision per sector");
+        self.scheduler[id].context = Some(context);
+        if decisions.iter().all(|decision| matches!(decision, UpdateDecision::Keep)) {
+            self.prove_inputs(id);
+        } else {
+            self.prepare_write(id, decisions);
+        }
+        self.scheduler.wake(id);
+        self.run_woken_operations();
+    }
+
+    fn prove_inputs(&mut self, id: OperationId) {
+        for index in 1..self.scheduler[id].targets.len() {
+            self.wait_for_commit(self.sectors[self.scheduler[id].targets[index].entry].last_write, id);
+        }
+        self.complete_after_proof(id, self.scheduler[id].targets[0].entry, Ok(Outcome::Unchanged));
+    }
+
+    fn prepare_write(&mut self, id: OperationId, decisions: Vec<UpdateDecision>) {
+        self.scheduler[id].step = Step::Write;
+        for (mut target, decision) in mem::take(&mut self.scheduler[id].targets).into_iter().zip(decisions) {
+            match decision {
+                UpdateDecision::Keep => {
+                    // The write may go to another array than this value did, and must not commit without it.
+                    self.wait_for_commit(self.sectors[target.entry].last_write, id);
+                    self.scheduler[id].kept_entries.push(target.entry);
+                    continue;
+                }
+                UpdateDecision::Discard => target.is_discard = true,
+                UpdateDecision::Write(body) => match self.check_body(&body) {
+                    Ok(()) => target.body = Some(body),
+                    Err(cause) => self.scheduler[id].step = Step::Complete(Err(cause.into())),
+                },
+            }
+            self.scheduler[id].targets.push(target);
+        }
+    }
+}

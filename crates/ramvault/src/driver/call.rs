@@ -1,0 +1,77 @@
+//! What callers send to the volume thread, and where its answers go.
+
+use futures_channel::oneshot;
+use ramvault_protocol::Timestamp;
+use ramvault_protocol::volume::{Operation, OperationId, SectorValue, UpdateDecision};
+use smallvec::SmallVec;
+
+use super::UpdateLock;
+use crate::Error;
+use crate::operation::OutcomeSender;
+
+/// Returns one decision for each value. An error cancels the update.
+pub(crate) type UpdateFunction =
+    Box<dyn FnOnce(Vec<SectorValue>) -> Result<Vec<UpdateDecision>, Error> + Send>;
+pub(super) type UpdateInput = (SectorValue, UpdateLock);
+pub(super) type UpdateInputSender = oneshot::Sender<Result<UpdateInput, Error>>;
+
+pub(super) enum Input {
+    Call { call: Call, submit_time: Timestamp, deadline: Option<Timestamp> },
+    FinishUpdate { id: OperationId, decision: UpdateDecision, sender: OutcomeSender, submit_time: Timestamp },
+    CancelUpdate(OperationId),
+    Close(oneshot::Sender<()>),
+}
+
+impl Input {
+    pub fn get_operation(&self) -> Option<&Operation> {
+        match self {
+            Self::Call { call: Call::Operation(operation, _), .. } => operation.as_ref().ok(),
+            _ => None,
+        }
+    }
+}
+
+/// Opens an operation.
+pub(super) enum Call {
+    /// An operation, or the error that its validation returned.
+    Operation(Result<Operation, Error>, OutcomeSender),
+    BeginUpdate(u64, UpdateInputSender),
+    UpdateMany(SmallVec<[u64; 2]>, UpdateFunction, OutcomeSender),
+}
+
+impl Call {
+    pub fn fail(self, error: Error) {
+        self.create_refusal(error).send();
+    }
+
+    pub fn create_refusal(self, error: Error) -> Answer {
+        match self {
+            Self::Operation(_, sender) | Self::UpdateMany(_, _, sender) => {
+                Answer::Outcome(sender, Err(error))
+            }
+            Self::BeginUpdate(_, sender) => Answer::UpdateInput(sender, Err(error)),
+        }
+    }
+}
+
+/// The context of one operation in the `VolumeState`.
+pub(crate) enum Request {
+    Outcome { sender: OutcomeSender, submit_time: Timestamp },
+    UpdateInput { id: OperationId, sender: UpdateInputSender },
+    UpdateMany { id: OperationId, function: UpdateFunction, sender: OutcomeSender, submit_time: Timestamp },
+}
+
+pub(super) enum Answer {
+    Outcome(OutcomeSender, Result<ramvault_protocol::volume::Outcome, Error>),
+    UpdateInput(UpdateInputSender, Result<UpdateInput, Error>),
+}
+
+impl Answer {
+    /// Wakes the caller's task. If the caller has dropped its future, the answer is dropped.
+    pub fn send(self) {
+        match self {
+            Self::Outcome(sender, result) => drop(sender.send(result)),
+            Self::UpdateInput(sender, result) => drop(sender.send(result)),
+        }
+    }
+}

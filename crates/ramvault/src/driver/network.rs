@@ -1,0 +1,141 @@
+//! The volume thread's view of the arrays: the cache array is its own, and each home belongs to a home thread.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use ramvault_protocol::{ArrayCommand, Timestamp};
+
+use super::array::Reports;
+use super::group::ArrayGroup;
+use super::home::{HomeInput, HomeThread};
+use super::mailbox::{self, create_mailbox};
+use super::owner::Arrays;
+use super::senders::{FinishedJob, create_job_queue, run_jobs};
+use crate::set_thread_cpus;
+
+/// Each answers a command, a job or a change of a link, so the volume's limits bound them.
+pub(super) enum ThreadOutput {
+    Reports(Reports),
+    Job(FinishedJob),
+    Panic(Box<dyn std::any::Any + Send>),
+}
+
+/// Dropping it ends the home thread, also after a failed start.
+struct HomeHandle {
+    inputs: mailbox::Sender<HomeInput>,
+    queued_commands: Vec<(usize, ArrayCommand)>,
+}
+
+impl Drop for HomeHandle {
+    fn drop(&mut self) {
+        let _ = self.inputs.send(HomeInput::Stop);
+    }
+}
+
+pub(super) struct Network {
+    /// The cache array, if there is one.
+    group: ArrayGroup,
+    /// Home `index` belongs to thread `index % homes.len()`.
+    homes: Vec<HomeHandle>,
+    home_count: usize,
+    threads: Vec<JoinHandle<()>>,
+    thread_cpus: Vec<usize>,
+    output_sender: Arc<mailbox::Sender<ThreadOutput>>,
+    outputs: mailbox::Receiver<ThreadOutput>,
+    received_outputs: Vec<ThreadOutput>,
+    clock_origin: Instant,
+}
+
+impl Network {
+    pub fn new(group: ArrayGroup, home_count: usize, clock_origin: Instant, thread_cpus: Vec<usize>) -> Self {
+        let (output_sender, outputs) = create_mailbox(Arc::clone(&group.wake));
+        Self {
+            group,
+            homes: Vec::new(),
+            home_count,
+            threads: Vec::new(),
+            thread_cpus,
+            output_sender: Arc::new(output_sender),
+            outputs,
+            received_outputs: Vec::new(),
+            clock_origin,
+        }
+    }
+
+    pub fn start_home_thread(&mut self, group: ArrayGroup, polling_duration: Duration) -> io::Result<()> {
+        let name = format!("ramvault-home{}", self.homes.len());
+        let (sender, inputs) = create_mailbox(Arc::clone(&group.wake));
+        self.homes.push(HomeHandle { inputs: sender, queued_commands: Vec::new() });
+        let (outputs, clock_origin) = (Arc::clone(&self.output_sender), self.clock_origin);
+        self.start_thread(name, move || {
+            HomeThread { group, inputs, outputs, clock_origin, polling_duration }.run()
+        })
+    }
+
+    /// They serve the cache array, and end with it.
+    pub fn start_sender_threads(&mut self, thread_count: usize) -> io::Result<()> {
+        let Some(cache) = self.group.arrays.first_mut().filter(|_| thread_count > 0) else { return Ok(()) };
+        let (job_sender, jobs) = create_job_queue();
+        cache.job_sender = Some(job_sender);
+        (0..thread_count).try_for_each(|index| {
+            let (jobs, outputs) = (jobs.clone(), Arc::clone(&self.output_sender));
+            self.start_thread(format!("ramvault-send{index}"), move || run_jobs(&jobs, &outputs))
+        })
+    }
+
+    fn start_thread(&mut self, name: String, run: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        let (cpus, outputs) = (self.thread_cpus.clone(), Arc::clone(&self.output_sender));
+        self.threads.push(thread::Builder::new().name(name).spawn(move || {
+            set_thread_cpus(&cpus);
+            if let Err(panic) = catch_unwind(AssertUnwindSafe(run)) {
+                let _ = outputs.send(ThreadOutput::Panic(panic));
+            }
+        })?);
+        Ok(())
+    }
+}
+
+impl Arrays for Network {
+    fn wait_for_input(&mut self, deadline: Timestamp) {
+        self.group.wait_for_input(self.clock_origin, deadline, &self.outputs);
+    }
+
+    fn receive(&mut self, now: Timestamp, reports: &mut Reports) {
+        self.outputs.receive_messages(usize::MAX, &mut self.received_outputs);
+        for output in self.received_outputs.drain(..) {
+            match output {
+                ThreadOutput::Reports(other) => reports.append(other),
+                ThreadOutput::Job(job) => self.group.arrays[0].finish_job(now, job),
+                ThreadOutput::Panic(panic) => resume_unwind(panic),
+            }
+        }
+        self.group.receive(now, reports);
+    }
+
+    fn queue_command(&mut self, now: Timestamp, array: usize, command: ArrayCommand) {
+        if array < self.home_count {
+            let thread = array % self.homes.len();
+            self.homes[thread].queued_commands.push((array, command));
+        } else {
+            self.group.handle_command(now, array, command);
+        }
+    }
+
+    fn send(&mut self, now: Timestamp, reports: &mut Reports) {
+        // The homes go first, because an operation that waits for a read still has its commit ahead.
+        for home in self.homes.iter_mut().filter(|home| !home.queued_commands.is_empty()) {
+            // The send fails only after a panic, which `receive` reports.
+            let _ = home.inputs.send(HomeInput::Commands(mem::take(&mut home.queued_commands)));
+        }
+        self.group.send(now, reports);
+    }
+
+    fn stop(self, now: Timestamp) {
+        drop(self.homes);
+        self.group.stop(now);
+        self.threads.into_iter().for_each(|thread| drop(thread.join()));
+    }
+}

@@ -1,0 +1,240 @@
+//! The loop of the volume thread, and its inputs. `delivery.rs` has its outputs.
+
+use std::mem;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use futures_channel::oneshot;
+use ramvault_protocol::volume::{Body, VolumeState, VolumeStatus};
+use ramvault_protocol::{ArrayCommand, Timestamp};
+
+use super::array::{ArrayLinks, Reports};
+use super::call::{Answer, Call, Input, Request};
+use super::{Driver, mailbox};
+use crate::Error;
+use crate::metrics::Metrics;
+
+/// Bounds how long a flood of calls keeps the thread from its sockets.
+const MAX_INPUTS_PER_ITERATION: usize = 256;
+/// What one prefetch loads must stay in the first-level cache.
+const PREFETCH_CHUNK_LENGTH: usize = 32;
+/// How long close waits for writes whose callers have timed out, and for write-backs in flight.
+const CLOSE_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) type AttachResult = Result<VolumeStatus, Error>;
+
+/// The volume's arrays. A method panics if one of their threads has failed.
+pub(super) trait Arrays {
+    /// Returns by `deadline`, and as soon as an array has input or the calls' mailbox wakes the thread.
+    fn wait_for_input(&mut self, deadline: Timestamp);
+    fn receive(&mut self, now: Timestamp, reports: &mut Reports);
+    fn queue_command(&mut self, now: Timestamp, array: usize, command: ArrayCommand);
+    fn send(&mut self, now: Timestamp, reports: &mut Reports);
+    /// Disconnects, and waits for the threads.
+    fn stop(self, now: Timestamp);
+}
+
+pub(super) struct Owner {
+    pub driver: Arc<Driver>,
+    pub volume: VolumeState<Request>,
+    pub metrics: Metrics,
+    /// By array.
+    pub links: Vec<ArrayLinks>,
+    pub attach_sender: Option<oneshot::Sender<AttachResult>>,
+    pub answers: Vec<Answer>,
+    pub released_bodies: Vec<Body>,
+    /// This thread's share of `Driver::admitted_count`.
+    pub admitted_count: usize,
+    /// Not empty once the volume is closing.
+    close_senders: Vec<oneshot::Sender<()>>,
+    /// Set once a closing volume has no open operation.
+    close_deadline: Option<Timestamp>,
+    /// How long to poll instead of sleep after an input.
+    polling_duration: Duration,
+}
+
+impl Owner {
+    pub fn new(
+        driver: Arc<Driver>,
+        volume: VolumeState<Request>,
+        polling_duration: Duration,
+    ) -> (Self, oneshot::Receiver<AttachResult>) {
+        let (attach_sender, attach_receiver) = oneshot::channel();
+        let owner = Self {
+            driver,
+            links: vec![ArrayLinks::default(); volume.get_layout().array_count()],
+            volume,
+            metrics: Metrics::default(),
+            attach_sender: Some(attach_sender),
+            answers: Vec::new(),
+            released_bodies: Vec::new(),
+            admitted_count: 0,
+            close_senders: Vec::new(),
+            close_deadline: None,
+            polling_duration,
+        };
+        (owner, attach_receiver)
+    }
+
+    /// Serves until the volume is closed or a thread fails, and leaves no call unanswered.
+    pub fn run(mut self, inputs: mailbox::Receiver<Input>, mut arrays: impl Arrays) {
+        let driver = Arc::clone(&self.driver);
+        // The state is only dropped after a panic, which a caller's waker can cause too.
+        let has_failed = catch_unwind(AssertUnwindSafe(|| self.serve(&inputs, &mut arrays))).is_err();
+        driver.has_thread_failed.store(has_failed, SeqCst);
+        if catch_unwind(AssertUnwindSafe(|| arrays.stop(driver.get_time()))).is_err() {
+            driver.has_thread_failed.store(true, SeqCst);
+        }
+        self.links.fill(ArrayLinks::default());
+        self.publish_metrics(0);
+        let close_senders = mem::take(&mut self.close_senders);
+        // Wipes the cached sectors. An operation that is still open ends with an unknown outcome.
+        drop(self);
+        for input in inputs.close().into_iter().chain(close_senders.into_iter().map(Input::Close)) {
+            driver.answer_after_exit(input);
+        }
+    }
+
+    fn serve(&mut self, mailbox: &mailbox::Receiver<Input>, arrays: &mut impl Arrays) {
+        let (mut inputs, mut reports) = (Vec::new(), Reports::default());
+        let (mut deadline, mut polling_deadline) = (Timestamp::ZERO, Timestamp::ZERO);
+        loop {
+            mailbox.receive_messages(MAX_INPUTS_PER_ITERATION, &mut inputs);
+            let now = self.driver.get_time();
+            arrays.receive(now, &mut reports);
+            if !inputs.is_empty() {
+                polling_deadline = now + self.polling_duration;
+            }
+            if !inputs.is_empty() || !reports.is_empty() || deadline <= now {
+                self.apply_reports(now, &mut reports);
+                // Before the inputs, so that an update whose deadline has passed sends nothing.
+                if deadline <= now {
+                    self.volume.handle_timeout(now);
+                }
+                self.apply_inputs(now, &mut inputs);
+                self.collect_completions(now);
+                while let Some((array, command)) = self.volume.poll_command() {
+                    arrays.queue_command(now, array, command);
+                }
+                self.deliver_answers();
+                if self.advance_close(now) {
+                    return;
+                }
+                let deadlines = [self.volume.poll_timeout(), self.close_deadline];
+                deadline = deadlines.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
+            }
+            arrays.send(now, &mut reports);
+            let can_sleep = now >= polling_deadline && reports.is_empty() && mailbox.prepare_sleep();
+            arrays.wait_for_input(if can_sleep { deadline } else { Timestamp::ZERO });
+            mailbox.finish_sleep();
+        }
+    }
+
+    fn apply_reports(&mut self, now: Timestamp, reports: &mut Reports) {
+        for (array, links) in reports.links.drain(..) {
+            self.links[array] = links;
+        }
+        let mut events = reports.events.drain(..);
+        while events.len() > 0 {
+            self.volume.prefetch_events(&events.as_slice()[..events.len().min(PREFETCH_CHUNK_LENGTH)]);
+            for (array, event) in events.by_ref().take(PREFETCH_CHUNK_LENGTH) {
+                self.volume.handle_event(now, array, event);
+            }
+        }
+    }
+
+    fn apply_inputs(&mut self, now: Timestamp, inputs: &mut Vec<Input>) {
+        let mut inputs = inputs.drain(..);
+        while inputs.len() > 0 {
+            let chunk = inputs.as_slice().iter().take(PREFETCH_CHUNK_LENGTH);
+            self.volume.prefetch_operations(chunk.filter_map(Input::get_operation));
+            inputs.by_ref().take(PREFETCH_CHUNK_LENGTH).for_each(|input| self.apply_input(now, input));
+        }
+    }
+
+    fn apply_input(&mut self, now: Timestamp, input: Input) {
+        match input {
+            Input::Call { call, submit_time, deadline } => {
+                self.admitted_count += 1;
+                if !self.close_senders.is_empty() {
+                    self.answers.push(call.create_refusal(Error::Closed));
+                } else if let Err(error) = self.volume.check_deadline(now, deadline) {
+                    self.refuse_call(call, error.into());
+                } else {
+                    self.start_call(now, call, submit_time, deadline);
+                }
+            }
+            Input::FinishUpdate { id, decision, sender, submit_time } => {
+                self.volume.finish_update(now, id, decision, Request::Outcome { sender, submit_time });
+            }
+            Input::CancelUpdate(id) => self.volume.cancel_update(now, id),
+            Input::Close(sender) => {
+                self.close_senders.retain(|sender| !sender.is_canceled());
+                self.close_senders.push(sender);
+            }
+        }
+    }
+
+    fn start_call(
+        &mut self,
+        now: Timestamp,
+        call: Call,
+        submit_time: Timestamp,
+        deadline: Option<Timestamp>,
+    ) {
+        match call {
+            Call::Operation(Ok(operation), sender) => {
+                let request = Request::Outcome { sender, submit_time };
+                self.volume.submit_with_deadline(now, operation, deadline, request);
+            }
+            Call::Operation(Err(ref error), _) => {
+                let error = error.clone();
+                self.refuse_call(call, error);
+            }
+            Call::BeginUpdate(sector, sender) => {
+                // The volume asks for a context only if the value is not at hand.
+                let mut sender = Some(sender);
+                let create_request =
+                    |id| Request::UpdateInput { id, sender: sender.take().expect("one call") };
+                let result = self.volume.begin_update(now, sector, create_request);
+                result.iter().for_each(|start| self.volume.set_deadline(start.id, deadline));
+                if let Some(sender) = sender {
+                    let input = result.map(|start| (start.value.expect("a value or a context"), start.id));
+                    self.answer_update_input(sender, input);
+                }
+            }
+            Call::UpdateMany(sectors, function, sender) => {
+                let mut parts = Some((function, sender));
+                let create_request = |id| {
+                    let (function, sender) = parts.take().expect("one call");
+                    Request::UpdateMany { id, function, sender, submit_time }
+                };
+                match self.volume.begin_update_many(now, &sectors, create_request) {
+                    Ok(id) => self.volume.set_deadline(id, deadline),
+                    Err(error) => {
+                        let (function, sender) = parts.expect("a refusal creates no context");
+                        self.refuse_call(Call::UpdateMany(sectors, function, sender), error.into());
+                    }
+                }
+            }
+        }
+    }
+
+    fn refuse_call(&mut self, call: Call, error: Error) {
+        let error = self.report_error(error);
+        self.answers.push(call.create_refusal(error));
+    }
+
+    /// Returns whether the volume has finished closing.
+    fn advance_close(&mut self, now: Timestamp) -> bool {
+        if self.close_senders.is_empty() || self.volume.get_open_operation_count() > 0 {
+            return false;
+        }
+        let deadline = *self.close_deadline.get_or_insert(now + CLOSE_IDLE_TIMEOUT);
+        !matches!(self.volume.get_status(), VolumeStatus::Serving { .. })
+            || self.volume.is_idle()
+            || deadline <= now
+    }
+}
