@@ -9,6 +9,7 @@ mod gather;
 mod identifiers;
 mod lifecycle;
 mod limits;
+mod log_position;
 mod member;
 pub mod message;
 pub mod migration;
@@ -38,7 +39,7 @@ pub use message::{
 };
 pub use record::{Genesis, GenesisError, Occupancy, Owner, Record};
 pub use shard_batch::{Content, SectorShards, ShardBatch};
-pub use writer::{ArrayWriter, EncodeJob, EncodedEntry, SparePolicy, WriterConfig, WriterSetup};
+pub use writer::{ArrayWriter, EncodeJob, EncodedEntry, WriterConfig, WriterSetup};
 
 /// The most sector writes in one entry, which commits as a whole.
 pub const MAX_ENTRY_WRITES: usize = 64;

@@ -3,6 +3,7 @@
 //! Adjacent releases must understand each other, so a released message never changes: its version
 //! moves to a module of its own, with conversions (`docs/compatibility.md`).
 
+mod compact_entries;
 mod encoding;
 mod version1;
 
@@ -216,7 +217,7 @@ pub struct Attach {
     pub lifecycle: Lifecycle,
 }
 
-/// One slot's part of an entry.
+/// One slot's part of an entry, or only the spares of a part that the slot has acknowledged.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub version: Version,
@@ -232,6 +233,7 @@ pub struct Write {
     pub stable: Version,
     /// The highest sequence number that the writer has sent to this member.
     pub sent_through: Version,
+    #[serde(with = "compact_entries")]
     pub entries: Vec<Arc<Entry>>,
 }
 
@@ -243,6 +245,8 @@ pub struct Ack {
     /// The first and last sequence number of the first run that was sent and has not arrived.
     pub gap: Option<(Version, Version)>,
     pub is_spare_memory_full: bool,
+    /// Whether the member, as a proposer, counts shards to choose `start`. One of protocol version 1 does not.
+    pub counts_shards: bool,
 }
 
 /// Asks a voter for its table's shards. It answers only once it has applied `position`, which is committed.
@@ -280,7 +284,8 @@ mod sector_bytes {
 pub struct Progress {
     pub is_voter: bool,
     pub last: Version,
-    /// `last`, or less if the member holds an entry above `stable` without its spares.
+    /// `last`, or less if the member holds an uncommitted entry without its spares. In a `CatchUpReply` and in
+    /// protocol version 1, a committed entry without spares lowers it too.
     pub protected: Version,
     pub commit: Version,
     /// `min(last, commit)`, or less while the member needs its peers' spares for a repair.

@@ -79,6 +79,21 @@ impl Item {
         }
     }
 
+    /// Returns the sector and three bits of kind: `DATA` with its two shard bits, or else `EMPTY`.
+    fn pack(self) -> u64 {
+        let kind = if self.kind & DATA == 0 { self.kind & EMPTY } else { 4 | self.kind >> 2 & 3 };
+        u64::from(self.sector.0) << 3 | u64::from(kind)
+    }
+
+    fn unpack(bits: u64, version: Version) -> Option<Self> {
+        let kind = match bits as u8 & 7 {
+            kind @ (UNKNOWN | EMPTY) => kind,
+            kind @ 4.. => DATA | (kind & 3) << 2,
+            _ => return None,
+        };
+        Some(Self { sector: SectorIndex((bits >> 3).try_into().ok()?), version, offset: 0, kind })
+    }
+
     fn count_shards(self) -> usize {
         (self.kind & (HAS_PRIMARY | HAS_SPARE)).count_ones() as usize
     }
@@ -113,6 +128,28 @@ impl ShardBatch {
         }
     }
 
+    /// The inverse of [`Self::iter_packed_items`]. Returns `None` unless `bytes` divides into the items' shards.
+    pub(crate) fn from_packed_items(
+        version: Version,
+        packed_items: &[u64],
+        bytes: SecretBytes,
+    ) -> Option<Self> {
+        let iter_items = || packed_items.iter().map(|&bits| Item::unpack(bits, version));
+        let shard_count: usize = iter_items().map(|item| item.map(Item::count_shards)).sum::<Option<_>>()?;
+        let shard_bytes = bytes.len().checked_div(shard_count).unwrap_or(0);
+        let (mut items, mut offset) = (SecretBytes::with_capacity(packed_items.len() * ITEM_BYTES), 0);
+        for item in iter_items().flatten() {
+            items.extend_from_slice(&Item { offset, ..item }.to_bytes());
+            offset += item.count_shards() * shard_bytes;
+        }
+        (offset == bytes.len()).then_some(Self { items, bytes })
+    }
+
+    /// Omits the versions and offsets, so it suits only a batch of one version in which nothing was erased.
+    pub(crate) fn iter_packed_items(&self) -> impl Iterator<Item = u64> {
+        self.iter_items().map(Item::pack)
+    }
+
     pub fn len(&self) -> usize {
         self.items.len() / ITEM_BYTES
     }
@@ -121,7 +158,7 @@ impl ShardBatch {
         self.len() == 0
     }
 
-    pub(crate) fn get_shard_bytes(&self) -> &[u8] {
+    pub(crate) fn get_shard_bytes(&self) -> &SecretBytes {
         &self.bytes
     }
 
@@ -230,6 +267,10 @@ impl ShardBatch {
 
     pub(crate) fn lacks_spares(&self, geometry: Geometry) -> bool {
         geometry.has_spares() && self.iter_items().any(|item| item.kind & (DATA | HAS_SPARE) == DATA)
+    }
+
+    pub(crate) fn lacks_primaries(&self) -> bool {
+        self.iter_items().any(|item| item.kind & (DATA | HAS_PRIMARY) == DATA)
     }
 
     pub(crate) fn iter_sectors(&self) -> impl Iterator<Item = SectorIndex> {

@@ -68,7 +68,13 @@ fn create_version_1_messages() -> Vec<Message> {
         }),
         Body::Join { slot: Slot(12), replaces: Segment(3) },
         Body::Write(Write { stamp: 51, commit: second, stable: first, sent_through: Version(43), entries }),
-        Body::Ack(Ack { stamp: 51, progress, gap: Some((first, second)), is_spare_memory_full: true }),
+        Body::Ack(Ack {
+            stamp: 51,
+            progress,
+            gap: Some((first, second)),
+            is_spare_memory_full: true,
+            counts_shards: false,
+        }),
         Body::Sealed,
         Body::Fetch(Fetch { request_id, position: first, sectors: sectors.clone().into() }),
         Body::FetchReply { request_id, progress, shards: create_shard_batch() },
@@ -127,4 +133,35 @@ fn the_fixture_lists_every_variant() {
         let result = Message::decode_version(1, &bytes);
         assert!(matches!(result, Err(MessageError::Malformed { .. })), "the fixture lacks {result:?}");
     }
+}
+
+fn encode_entry(shards: ShardBatch) -> (Message, SecretBytes) {
+    let (version, mut bytes) = (Version(400), SecretBytes::default());
+    let entries = vec![Arc::new(Entry { version, shards })];
+    let write = Write { stamp: 51, commit: Version(1), stable: Version(1), sent_through: version, entries };
+    let message = Message { segment: Segment(7), body: Body::Write(write) };
+    message.encode(&mut bytes);
+    (message, bytes)
+}
+
+#[test]
+fn an_entry_keeps_every_kind_of_item_and_spends_three_bytes_on_each() {
+    let mut shards = create_shard_batch();
+    let (version, shard) = (Version(400), Some(&[0xcc; 4][..]));
+    let (primary, spare) =
+        (Content::Data { primary: shard, spare: None }, Content::Data { primary: None, spare: shard });
+    shards.push(SectorShards { sector: SectorIndex(u32::MAX), version, content: spare });
+    let shorter_length = encode_entry(shards.clone()).1.len();
+    shards.push(SectorShards { sector: SectorIndex((1 << 18) - 1), version, content: primary });
+    let (message, bytes) = encode_entry(shards);
+    assert_eq!(bytes.len() - shorter_length, 3 + 4);
+    assert_eq!(Message::decode(&bytes), Ok(message));
+}
+
+#[test]
+fn an_entry_whose_bytes_do_not_divide_into_its_shards_is_malformed() {
+    let mut shards = ShardBatch::default();
+    let content = Content::Data { primary: Some(&[1; 4]), spare: Some(&[2; 3]) };
+    shards.push(SectorShards { sector: SectorIndex(0), version: Version(400), content });
+    assert!(matches!(Message::decode(&encode_entry(shards).1), Err(MessageError::Malformed { .. })));
 }

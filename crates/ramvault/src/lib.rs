@@ -56,7 +56,7 @@ pub use ramvault_protocol::volume::{
     UnknownCause, VolumeVersion as Version, WriteRouting,
 };
 pub use ramvault_protocol::{
-    Genesis, Lifecycle, MemberStates, NodeKey, Release, SlotSet, SparePolicy, Unavailability, VolumeId,
+    Genesis, Lifecycle, MemberStates, NodeKey, Release, SlotSet, Unavailability, VolumeId,
 };
 pub use ramvault_transport::{Address, Relay};
 

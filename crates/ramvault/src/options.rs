@@ -6,7 +6,7 @@ use std::time::Duration;
 use ramvault_protocol::WriterConfig;
 use ramvault_protocol::volume::VolumeConfig;
 
-use crate::{Error, SparePolicy, Tuning, WriteRouting};
+use crate::{Error, Tuning, WriteRouting};
 
 /// With fewer cores, a polling thread takes its core from the signer's other threads.
 const MIN_POLLING_CORE_COUNT: usize = 8;
@@ -121,19 +121,17 @@ impl Options {
             WriterConfig {
                 max_open_entries: 2,
                 notice_delay: HOME_NOTICE_DELAY,
-                spare_policy: SparePolicy::OnDemand,
+                late_member_margin: 0,
                 min_spare_delay: self.tuning.home_spare_delay.unwrap_or(HOME_SPARE_DELAY),
                 ..WriterConfig::default()
             }
         } else {
-            WriterConfig {
-                eager_count: 0,
-                max_open_entries: CACHE_OPEN_ENTRY_COUNT,
-                spare_policy: SparePolicy::UnlessCongested,
-                ..WriterConfig::default()
-            }
+            WriterConfig { max_open_entries: CACHE_OPEN_ENTRY_COUNT, ..WriterConfig::default() }
         };
-        WriterConfig { spare_policy: self.tuning.spare_policy.unwrap_or(config.spare_policy), ..config }
+        WriterConfig {
+            late_member_margin: self.tuning.late_member_margin.unwrap_or(config.late_member_margin),
+            ..config
+        }
     }
 
     pub(crate) fn create_volume_config(&self) -> VolumeConfig {

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use crate::SparePolicy;
-
 /// Switches for trade-offs. Most signers need none, and none affects safety.
 #[derive(Clone, Debug, Default)]
 pub struct Tuning {
@@ -15,9 +13,10 @@ pub struct Tuning {
     pub volume_thread_cpus: Vec<usize>,
     /// The same for the home and sender threads.
     pub io_thread_cpus: Vec<usize>,
-    /// Replaces every array's rule for spare shards. [`SparePolicy::Always`] hides a late member from direct
-    /// writes. It is off because it doubles their bytes. Set it on a fast link (`journal/omitting-spares.md`).
-    pub spare_policy: Option<SparePolicy>,
+    /// How many members of an array with spares may become late without delaying a commit. The default is 0 for a
+    /// home and 2 for a cache array. 2 hides slow members from direct writes, and costs them 54% more bytes; 5 costs
+    /// twice the bytes. Set it if callers wait for direct writes on a fast link (`journal/commit-bytes.md`).
+    pub late_member_margin: Option<usize>,
     /// Replaces the time that a home's member may be late before the others get spares. A shorter one ends
     /// that stall sooner. It is off because it also sends spares after each scheduling delay. Set it if callers
     /// wait for direct writes (`journal/omitting-spares.md`).

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ramvault::{Options, SparePolicy};
+use ramvault::Options;
 use ramvault_host::{Cluster, Layout};
 use tokio::net::UnixListener;
 use tokio::signal::unix::{SignalKind, signal};
@@ -53,7 +53,7 @@ fn create_options(layout: &Layout) -> Options {
     options.tuning.io_thread_cpus.retain(|cpu| !member_cpus.contains(cpu));
     options.sender_thread_count = options.sender_thread_count.min(MAX_SENDER_THREADS);
     // Without spares a commit waits for all 13 members, and a long request for the slowest of all homes.
-    options.tuning.spare_policy = Some(SparePolicy::Always);
+    options.tuning.late_member_margin = Some(5);
     options
 }
 

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
 use anyhow::Context;
-use ramvault::{Error, SparePolicy, Volume};
+use ramvault::{Error, Volume};
 use ramvault_codec::{DataKey, SectorCipher, StripeId, VerifiedStripe};
 use ramvault_harness::chaos::retry_until_ok;
 use ramvault_harness::proxy::{Action, Parties};
@@ -175,14 +175,14 @@ fn find_provisional_shards(fixture: &Fixture, slot: u8, table_cell: &[u8], versi
 
 #[test]
 fn rollback_leaves_no_shard_in_any_member() {
-    check_rollback(SparePolicy::Always, 2);
-    check_rollback(SparePolicy::OnDemand, 1);
+    check_rollback(2, 2);
+    check_rollback(0, 1);
 }
 
-fn check_rollback(spare_policy: SparePolicy, shards_per_holder: usize) {
+fn check_rollback(late_member_margin: usize, shards_per_holder: usize) {
     let Some(fixture) = Fixture::start_with_memory_access(&create_options(false, 256)) else { return };
     let mut options = create_signer_options(REFUSAL_TIMEOUT);
-    options.tuning.spare_policy = Some(spare_policy);
+    options.tuning.late_member_margin = Some(late_member_margin);
     // The holders are fewer than a quorum, so only a long silence of the others would add spares.
     options.tuning.home_spare_delay = Some(TIMEOUT);
     let volume = fixture.try_attach_with_options(&fixture.cluster().get_addresses(), options).unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ramvault_codec::Geometry;
 use ramvault_protocol::volume::{VolumeConfig, WriteRouting, compute_home_sector_count};
-use ramvault_protocol::{Limits, MAX_WINDOW, MemberConfig, RefillMode, SparePolicy, WriterConfig};
+use ramvault_protocol::{Limits, MAX_WINDOW, MemberConfig, RefillMode, Slot, WriterConfig};
 
 use super::adversary::Fault;
 use super::cluster::{FaultRates, NetworkFaults};
@@ -130,6 +130,7 @@ impl Scenario {
             sector_counts,
             member: draw_member_config(random, limits),
             writer: draw_writer_config(random, limits),
+            version_1_slots: random.draw_bool(0.15).then_some(Slot(1)).into_iter().collect(),
             seed: random.draw_seed(),
             trace: None,
         };
@@ -228,7 +229,6 @@ fn draw_member_config(random: &mut Random, limits: Limits) -> MemberConfig {
         ]),
         orphan_timeout: from_millis(random.choose(&[20, 100, 1000])),
         status_timeout: defaults.status_timeout / divisor,
-        spare_timeout: random.choose(&[from_millis(50), defaults.spare_timeout]) / divisor,
         vacancy_timeout: defaults.vacancy_timeout / divisor,
         spare_limit: random.choose(&[None, None, Some(1), Some(2), Some(4)]),
         scrub_period: from_millis(if has_scrub { 300 } else { 4000 }),
@@ -246,14 +246,7 @@ fn draw_writer_config(random: &mut Random, limits: Limits) -> WriterConfig {
     WriterConfig {
         window: random.choose(&[1, 3, 8, MAX_WINDOW]),
         tail_limit: random.choose(&[0, 0, 2, defaults.tail_limit]),
-        commit_quorum: random.choose(&[0, 0, 0, usize::MAX]),
-        eager_count: random.choose(&[0, usize::MAX, usize::MAX]),
-        lazy_delay: from_millis(random.choose(&[1, 20])),
-        spare_policy: random.choose(&[
-            SparePolicy::Always,
-            SparePolicy::UnlessCongested,
-            SparePolicy::OnDemand,
-        ]),
+        late_member_margin: random.choose(&[0, 0, 1, 2, Geometry::MAX_SLOTS]),
         min_spare_delay: from_millis(random.choose(&[0, 1, 10, 10_000])),
         max_open_entries: random.choose(&[1, 2, usize::MAX, usize::MAX]),
         notice_delay: from_millis(random.choose(&[1, 10, 100])),

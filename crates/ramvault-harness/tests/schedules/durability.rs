@@ -44,7 +44,7 @@ fn acks_of_members_that_restarted_in_turn_form_no_quorum() {
 /// BookKeeper 2612 and TigerBeetle 2767: a wiped node denies a write that it acknowledged.
 #[test]
 fn blank_members_that_answer_first_cannot_deny_a_write() {
-    let mut script = Script::start();
+    let mut script = Script::start_with_all_spares();
     let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
     script.restrict_writer(writer, &founders[..8]);
     script.write(writer, SECTOR, V2);

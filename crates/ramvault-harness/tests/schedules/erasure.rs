@@ -23,7 +23,7 @@ fn find_holders(script: &mut Script, shards: &BTreeMap<usize, Vec<u8>>) -> Vec<N
 /// Signal's SVR2 left old keys behind when rows moved.
 #[test]
 fn a_deleted_marker_does_not_return_by_replay_or_refill() {
-    let mut script = Script::start();
+    let mut script = Script::start_with_all_spares();
     let (writer, founders) = (script.writer, script.founders.clone());
     let recording = script.copy_messages(|_| true);
     script.write(writer, SECTOR, V2);

@@ -97,7 +97,7 @@ fn thirteen_replaced_members_that_are_kept_alive_serve_nothing() {
 #[test]
 fn a_write_that_is_one_ack_short_is_never_both_acknowledged_and_rolled_back() {
     for is_last_member_asked in [true, false] {
-        let mut script = Script::start();
+        let mut script = Script::start_with_all_spares();
         let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
         let last_member = founders[12];
         script.hold_messages(move |envelope| envelope.to == last_member && carries_entry(envelope, version));

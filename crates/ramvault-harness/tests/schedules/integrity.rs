@@ -105,7 +105,7 @@ fn a_zeroed_parity_shard_does_not_spread_through_later_refills() {
 /// ISA-L 10: one set of survivors gave a singular matrix, and the caller returned wrong data.
 #[test]
 fn every_set_of_ten_survivors_decodes() {
-    let mut script = Script::start();
+    let mut script = Script::start_with_all_spares();
     let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
     let recording = script.copy_messages(move |envelope| carries_entry(envelope, version));
     script.write(writer, SECTOR, V2);
@@ -134,7 +134,9 @@ fn every_set_of_ten_survivors_decodes() {
 /// catch-up reply, the requester would take it for superseded and keep the older shard.
 #[test]
 fn a_damaged_cell_does_not_make_a_peer_skip_a_write() {
-    let mut script = Script::start_with(|config| config.writer.tail_limit = 0);
+    let mut script = Script::start_with(|config| {
+        (config.writer.tail_limit, config.writer.late_member_margin) = (0, SLOT_COUNT)
+    });
     let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
     let (laggard, damaged) = (founders[0], founders[12]);
     let partition = script.isolate(&[laggard]);

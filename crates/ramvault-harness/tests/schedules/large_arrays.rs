@@ -245,7 +245,7 @@ fn large_arrays_keep_every_write_under_link_failures_and_restarts() {
     for seed in 0..std::env::var("RAMVAULT_LARGE_SEED_COUNT").map_or(1, |count| count.parse().unwrap()) {
         let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let sector_count = if seed % 4 == 3 { 1 << 18 } else { 8000 };
-        let config = WriterConfig { spare_policy: SparePolicy::OnDemand, ..WriterConfig::default() };
+        let config = WriterConfig { late_member_margin: 0, ..WriterConfig::default() };
         let mut array = Array::start_with(sector_count, Geometry::STANDARD, config);
         let body = Arc::new(SecretBytes::zeroed(4096));
         let (mut headers, mut last_token) = (vec![0; 8000], 0);

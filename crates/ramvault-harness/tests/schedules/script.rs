@@ -45,6 +45,11 @@ impl Script {
         Self::start_with(|_| {})
     }
 
+    /// For a schedule that needs both shards in every slot, so that a write commits with only 8 holders.
+    pub fn start_with_all_spares() -> Self {
+        Self::start_with(|config| config.writer.late_member_margin = SLOT_COUNT)
+    }
+
     /// Starts an array with an attached writer, `V1` in every sector, and no spares.
     pub fn start_with(configure: impl FnOnce(&mut ClusterConfig)) -> Self {
         let mut config = ClusterConfig { sector_counts: vec![SECTOR_COUNT], ..ClusterConfig::new(10, 3) };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ramvault_harness::simulator::ReadValue::Written;
 use ramvault_harness::simulator::{ClusterConfig, MessageKind};
-use ramvault_protocol::{Role, SparePolicy};
+use ramvault_protocol::Role;
 use rand::{RngExt, SeedableRng};
 
 use crate::script::*;
@@ -79,7 +79,7 @@ fn run_partitions_and_clones(seed: u64, spare_limit: Option<u64>) -> u64 {
     let mut script = Script::start_with(|config| {
         remove_spare_limit_floor(config);
         (config.seed, config.member.spare_limit) = (seed, spare_limit);
-        config.writer.spare_policy = [SparePolicy::OnDemand, SparePolicy::Always][seed as usize % 2];
+        config.writer.late_member_margin = [0, 5][seed as usize % 2];
     });
     let writer = script.writer;
     let mut values = vec![V1; SECTOR_COUNT as usize];

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ramvault_harness::simulator::{Cluster, ClusterConfig, Envelope, ReadValue};
-use ramvault_protocol::SparePolicy::{Always, OnDemand};
 use ramvault_protocol::{Role, Timestamp};
 
 /// In simulated time, so the limit does not depend on the machine.
@@ -35,9 +34,9 @@ impl DistantCluster {
 
 #[test]
 fn seals_and_refills_finish_when_the_round_trip_exceeds_every_first_timeout() {
-    for (round_trip_ms, spare_policy) in [(20, Always), (60, Always), (200, Always), (200, OnDemand)] {
+    for (round_trip_ms, late_member_margin) in [(20, 2), (60, 2), (200, 5), (200, 2), (200, 0)] {
         let mut config = ClusterConfig::new(10, 3);
-        config.writer.spare_policy = spare_policy;
+        config.writer.late_member_margin = late_member_margin;
         let mut cluster = Cluster::new(config);
         cluster.hold_messages(|_| true);
         let round_trip = Duration::from_millis(round_trip_ms);

@@ -1,104 +1,193 @@
-//! When a writer omits spares, and that it supplies them without any traffic between members.
+//! Which shards a writer sends, and that the writes that they commit survive three losses.
 
 use std::time::Duration;
 
 use ramvault_harness::simulator::MessageKind::{CatchUp, Write};
 use ramvault_harness::simulator::{Cluster, ClusterConfig, NodeId, ReadValue};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{Content, SparePolicy};
+use ramvault_protocol::{Content, Slot};
 
-/// Returns a stable array that drops every catch-up request, with its writer and members.
-fn start_cluster(spare_policy: SparePolicy) -> (Cluster, NodeId, Vec<NodeId>) {
-    let mut config = ClusterConfig::new(10, 3);
-    config.writer.spare_policy = spare_policy;
+/// The margin of a home array, the margin of a cache array with spares, and a cache array without.
+const SHAPES: [((usize, usize), usize); 3] = [((10, 3), 0), ((10, 3), 2), ((7, 6), 2)];
+
+fn create_config(((data_count, parity_count), late_member_margin): ((usize, usize), usize)) -> ClusterConfig {
+    let mut config = ClusterConfig::new(data_count, parity_count);
+    config.writer.late_member_margin = late_member_margin;
+    config
+}
+
+/// Returns a stable array with its writer and members.
+fn start_cluster(config: ClusterConfig) -> (Cluster, NodeId, Vec<NodeId>) {
     let mut cluster = Cluster::new(config);
     let (writer, members) = (cluster.attach(0), cluster.get_members(0));
     cluster.write(writer, 0, 1);
     cluster.wait_until_stable(writer);
-    cluster.drop_messages(|sent| sent.get_kind() == CatchUp);
     (cluster, writer, members)
 }
 
-/// Commits a write, and returns for each copy of it that `member` was sent whether it had a spare.
-fn trace_write(cluster: &mut Cluster, writer: NodeId, member: NodeId, value: u64) -> Vec<bool> {
-    let rule = cluster.copy_messages(move |sent| sent.to == member && sent.get_kind() == Write);
-    cluster.write(writer, 0, value);
-    let (geometry, version) = (cluster.get_config().geometry, cluster.get_commit(0));
-    let entries = cluster.remove_rule(rule).into_iter().flat_map(|sent| match sent.message.body {
-        Body::Write(write) => write.entries,
-        _ => Vec::new(),
-    });
-    (entries.filter(|entry| entry.version == version))
-        .map(|entry| matches!(entry.shards.get(geometry, 0).content, Content::Data { spare: Some(_), .. }))
-        .collect()
-}
-
-#[test]
-fn spares_are_sent_only_while_a_member_is_late() {
-    let (mut cluster, writer, members) = start_cluster(SparePolicy::OnDemand);
-    assert_eq!(trace_write(&mut cluster, writer, members[0], 2), [false]);
-
-    let laggard = members[12];
-    let lag = cluster.hold_messages(move |sent| sent.to == laggard);
-    assert_eq!(trace_write(&mut cluster, writer, members[0], 3), [false, true]);
-    assert_eq!(trace_write(&mut cluster, writer, members[0], 4), [true]);
-
-    cluster.release(lag);
-    cluster.wait_until_stable(writer);
-    assert_eq!(trace_write(&mut cluster, writer, members[0], 5), [false]);
-}
-
-#[test]
-fn a_write_whose_spares_were_supplied_survives_the_loss_of_three_holders() {
-    let (mut cluster, writer, members) = start_cluster(SparePolicy::OnDemand);
-    cluster.isolate(&members[10..]);
-    cluster.write(writer, 0, 2);
-    for node in [writer, members[0], members[1], members[2]] {
-        cluster.kill(node);
+/// Returns the numbers of primaries and spares that arrive during `action`, except where an older rule holds them.
+fn count_shards(cluster: &mut Cluster, action: impl FnOnce(&mut Cluster)) -> (usize, usize) {
+    let rule = cluster.copy_messages(|sent| matches!(sent.get_kind(), Write | CatchUp));
+    action(cluster);
+    let (geometry, mut counts) = (cluster.get_config().geometry, (0, 0));
+    for sent in cluster.remove_rule(rule) {
+        let Body::Write(write) = sent.message.body else { panic!("a member asked its peers for shards") };
+        for shards in write.entries.iter().flat_map(|entry| entry.shards.iter(geometry)) {
+            if let Content::Data { primary, spare } = shards.content {
+                counts = (counts.0 + usize::from(primary.is_some()), counts.1 + usize::from(spare.is_some()));
+            }
+        }
     }
-    cluster.heal();
-    let successor = cluster.attach(0);
-    assert_eq!(cluster.read(successor, 0), ReadValue::Written(2));
+    counts
+}
+
+fn count_shards_of_write(cluster: &mut Cluster, writer: NodeId, value: u64) -> (usize, usize) {
+    count_shards(cluster, |cluster| {
+        cluster.write(writer, 0, value);
+        cluster.run_for(Duration::from_millis(30));
+    })
 }
 
 #[test]
-fn a_committed_entry_that_is_not_stable_gets_its_spares_too() {
-    let (mut cluster, writer, members) = start_cluster(SparePolicy::OnDemand);
-    cluster.write(writer, 1, 2);
+fn the_timely_members_get_a_fixed_number_of_shards_and_none_twice() {
+    let expected_counts = [
+        [(13, 0), (12, 4), (11, 5), (10, 6)],
+        [(13, 7), (12, 8), (11, 9), (10, 10)],
+        [(13, 0), (12, 0), (11, 0), (10, 0)],
+    ];
+    for (shape, expected) in SHAPES.into_iter().zip(expected_counts) {
+        for (late_count, expected) in expected.into_iter().enumerate() {
+            let (mut cluster, writer, members) = start_cluster(create_config(shape));
+            let late_members = members[..late_count].to_vec();
+            let lag = cluster.hold_messages(move |sent| late_members.contains(&sent.to));
+            let (primary_count, spare_count) = count_shards_of_write(&mut cluster, writer, 2);
+            assert!(primary_count == expected.0 && spare_count <= expected.1, "{shape:?}, {late_count} late");
+            assert_eq!(count_shards_of_write(&mut cluster, writer, 3), expected, "{shape:?}");
+
+            cluster.release(lag);
+            cluster.wait_until_stable(writer);
+            let healthy_spare_count = if shape == SHAPES[1] { 7 } else { 0 };
+            assert_eq!(count_shards_of_write(&mut cluster, writer, 4), (13, healthy_spare_count));
+        }
+    }
+}
+
+#[test]
+fn a_delay_common_to_all_members_adds_no_shard() {
+    for shape in SHAPES {
+        let (mut cluster, writer, _) = start_cluster(create_config(shape));
+        let expected = count_shards_of_write(&mut cluster, writer, 2);
+        for delay_ms in [1, 8, 50, 400] {
+            let queue = cluster.hold_messages(|sent| sent.get_kind() == Write);
+            let actual = count_shards(&mut cluster, |cluster| {
+                let token = cluster.begin_write(writer, 0, 3);
+                cluster.run_for(Duration::from_millis(delay_ms));
+                cluster.release(queue);
+                cluster.wait_until("the write commits", |cluster| cluster.is_committed(writer, token));
+                cluster.run_for(Duration::from_millis(30));
+            });
+            assert_eq!(actual, expected, "{shape:?}, delay {delay_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn members_within_the_margin_do_not_delay_a_commit() {
+    for (shape, late_count) in [(SHAPES[1], 2), (SHAPES[2], 3)] {
+        let (mut cluster, writer, members) = start_cluster(create_config(shape));
+        cluster.hold_messages(move |sent| members[..late_count].contains(&sent.to));
+        let token = cluster.begin_write(writer, 0, 2);
+        // One round trip takes 200 us.
+        cluster.run_for(Duration::from_micros(300));
+        assert!(cluster.is_committed(writer, token), "{shape:?}");
+    }
+}
+
+#[test]
+fn a_write_without_three_members_survives_the_loss_of_its_three_largest_holders() {
+    for shape in SHAPES {
+        let (mut cluster, writer, members) = start_cluster(create_config(shape));
+        cluster.isolate(&members[10..]);
+        // The members never learn of the commit, so only the seal's count keeps the write.
+        let commit = cluster.get_commit(0);
+        cluster.drop_messages(move |sent| {
+            sent.from == writer && matches!(&sent.message.body, Body::Write(write) if write.commit > commit)
+        });
+        cluster.write(writer, 0, 2);
+        for node in [writer, members[0], members[1], members[2]] {
+            cluster.kill(node);
+        }
+        cluster.heal();
+        let successor = cluster.attach(0);
+        assert_eq!(cluster.read(successor, 0), ReadValue::Written(2), "{shape:?}");
+    }
+}
+
+#[test]
+fn beside_a_member_of_version_1_a_commit_needs_a_write_quorum_of_spares() {
+    let mut config = create_config(SHAPES[0]);
+    config.version_1_slots.insert(Slot(12));
+    let (mut cluster, writer, members) = start_cluster(config);
+    assert_eq!(count_shards_of_write(&mut cluster, writer, 2), (13, 13));
+
+    // Seven members acknowledge both shards and five their primary, which would commit by the count.
+    let queue = cluster.hold_messages(|sent| sent.get_kind() == Write);
+    let acks = cluster.hold_messages(move |sent| sent.to == writer);
+    let (commit, token) = (cluster.get_commit(0), cluster.begin_write(writer, 0, 3));
+    cluster.run_for(Duration::from_millis(1));
+    cluster.release(queue);
+    cluster.run_for(Duration::from_millis(1));
+    let sent_acks = cluster.remove_rule(acks);
+    for mut sent in sent_acks.iter().filter(|sent| sent.from != members[12]).cloned() {
+        if let (Body::Ack(ack), true) = (&mut sent.message.body, members[7..].contains(&sent.from)) {
+            ack.progress.protected = commit;
+        }
+        cluster.deliver(sent);
+    }
+    assert!(!cluster.is_committed(writer, token));
+    sent_acks.into_iter().filter(|sent| sent.from == members[7]).for_each(|sent| cluster.deliver(sent));
+    assert!(cluster.is_committed(writer, token));
+}
+
+#[test]
+fn a_long_outage_makes_no_member_decode_spares() {
+    let (mut cluster, writer, members) = start_cluster(create_config(SHAPES[0]));
     cluster.kill(members[12]);
-    cluster.write(writer, 0, 3);
-    let supplied_count = |&member: &NodeId| cluster.get_status(member).counters.supplied_spares;
-    assert!(members.iter().take(12).filter(|member| supplied_count(member) == 2).count() >= 8);
+    cluster.write(writer, 1, 2);
+    let counts = count_shards(&mut cluster, |cluster| cluster.run_for(Duration::from_secs(10)));
+    assert_eq!(counts, (0, 0));
+
+    // The next holder of spares needs them for new entries only.
+    cluster.kill(members[0]);
+    assert_eq!(count_shards_of_write(&mut cluster, writer, 3), (11, 5));
 }
 
 #[test]
 fn lost_spares_are_sent_again() {
-    let (mut cluster, writer, members) = start_cluster(SparePolicy::OnDemand);
-    cluster.kill(members[12]);
+    let (mut cluster, writer, members) = start_cluster(create_config(SHAPES[0]));
+    cluster.hold_messages({
+        let laggard = members[12];
+        move |sent| sent.to == laggard
+    });
     let token = cluster.begin_write(writer, 0, 2);
     cluster.wait_until("a member has the entry", |cluster| {
         cluster.get_status(members[0]).provisional_count == 1
     });
     let loss = cluster.drop_messages(|sent| sent.get_kind() == Write);
-    cluster.run_for(Duration::from_millis(5));
+    cluster.run_for(Duration::from_millis(50));
     assert!(!cluster.is_committed(writer, token));
     cluster.remove_rule(loss);
     cluster.wait_until("the write commits", |cluster| cluster.is_committed(writer, token));
 }
 
 #[test]
-fn spares_are_omitted_while_queues_lengthen_the_round_trip() {
-    let (mut cluster, writer, members) = start_cluster(SparePolicy::UnlessCongested);
-    assert_eq!(trace_write(&mut cluster, writer, members[0], 2), [true]);
-    for _ in 0..10 {
-        let queue = cluster.hold_messages(|sent| sent.get_kind() == Write);
-        cluster.begin_write(writer, 0, 3);
-        cluster.run_for(Duration::from_millis(8));
-        cluster.release(queue);
-        cluster.run_for(Duration::from_micros(150));
-    }
+fn a_member_that_stops_before_its_spares_arrive_is_replaced_by_the_next() {
+    let (mut cluster, writer, members) = start_cluster(create_config(SHAPES[0]));
+    let (laggard, holder) = (members[12], members[0]);
+    cluster.hold_messages(move |sent| sent.to == laggard);
+    let token = cluster.begin_write(writer, 0, 2);
     cluster.run_for(Duration::from_millis(1));
-    assert_eq!(trace_write(&mut cluster, writer, members[0], 4), [false]);
-    (0..20).for_each(|_| cluster.write(writer, 0, 5));
-    assert_eq!(trace_write(&mut cluster, writer, members[0], 6), [true]);
+    cluster.hold_messages(move |sent| sent.to == holder);
+    cluster.run_for(Duration::from_millis(50));
+    assert!(cluster.is_committed(writer, token));
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Member;
-use super::forced_level::LogPosition;
+use crate::log_position::LogPosition;
 use crate::message::{Ballot, Body};
 use crate::{Record, Slot, Timestamp, Version};
 

@@ -114,8 +114,9 @@ impl DamageProof {
     pub fn find(geometry: Geometry, requester: Slot, replies: &[Reply], version: Version) -> Option<Self> {
         let answered: SlotSet = replies.iter().map(|reply| reply.from).chain([requester]).collect();
         let holders = replies.iter().filter(|reply| reply.through >= version);
-        let has_enough_holders = holders.clone().count() >= geometry.read_quorum()
-            || holders.filter(|reply| reply.protected >= version).count() >= geometry.decode_quorum();
+        let count_shards =
+            |reply: &Reply| if reply.protected >= version { geometry.shards_per_slot() } else { 1 };
+        let has_enough_holders = holders.map(count_shards).sum::<usize>() >= geometry.data_count();
         (has_enough_holders && answered.len() >= geometry.read_quorum()).then_some(Self { version })
     }
 

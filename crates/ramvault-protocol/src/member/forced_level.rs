@@ -5,17 +5,10 @@
 
 use super::Member;
 use super::evidence::{DamageProof, PromiseProof};
-use crate::Version;
+use crate::log_position::LogPosition;
 
 /// Leveling is forced only after this many attempts in which every voter had time to promise.
 const FORCED_LEVEL_FAILURES: u32 = 3;
-
-/// How far a member holds the log.
-#[derive(Clone, Copy)]
-pub(super) struct LogPosition {
-    pub last: Version,
-    pub protected: Version,
-}
 
 impl Member {
     /// The failures only delay what `proof` permits.

@@ -6,17 +6,12 @@ use super::Member;
 use super::evidence::PromiseProof;
 use super::proposal_reasons::ProbeResult;
 use crate::backoff::{compute_backoff, is_due};
+use crate::log_position::{LogPosition, find_durable_version};
 use crate::message::{Ballot, Body};
 use crate::{Destination, Record, Slot, SlotSet, Timestamp, Version};
 
 /// A phase is abandoned after this many retransmissions without a new answer.
 const MAX_PHASE_RETRIES: u32 = 3;
-
-/// What one promise reports.
-struct Holding {
-    last: Version,
-    protected: Version,
-}
 
 enum Phase {
     Probe {
@@ -26,7 +21,7 @@ enum Phase {
     Prepare {
         ballot: Ballot,
         probe: ProbeResult,
-        holdings: Vec<Holding>,
+        positions: Vec<LogPosition>,
         undamaged_promises: SlotSet,
         adopted: Option<(Ballot, Arc<Record>)>,
     },
@@ -194,11 +189,11 @@ impl Member {
                 }
             }
             (
-                Phase::Prepare { probe, holdings, undamaged_promises, adopted, .. },
+                Phase::Prepare { probe, positions, undamaged_promises, adopted, .. },
                 Body::Promise { ballot, last, protected, accepted, is_damaged },
             ) if Some(ballot) == own_ballot => {
                 probe.answered.insert(from);
-                holdings.push(Holding { last, protected });
+                positions.push(LogPosition { last, protected });
                 if !is_damaged {
                     undamaged_promises.insert(from);
                 }
@@ -237,7 +232,7 @@ impl Member {
                 self.start_phase(Phase::Prepare {
                     ballot,
                     probe: result,
-                    holdings: Vec::new(),
+                    positions: Vec::new(),
                     undamaged_promises: SlotSet::default(),
                     adopted: None,
                 });
@@ -251,8 +246,8 @@ impl Member {
                 let proof = PromiseProof::from_accepted_record(&accepted);
                 self.start_level(ballot, accepted.1, Some(proof));
             }
-            Phase::Prepare { ballot, probe, holdings, undamaged_promises, adopted: None } => {
-                let start = self.choose_start(holdings);
+            Phase::Prepare { ballot, probe, positions, undamaged_promises, adopted: None } => {
+                let start = self.choose_start(positions);
                 let record = Arc::new(self.create_next_record(start, &probe, undamaged_promises));
                 let proof = PromiseProof::from_promises(&self.record, &record, proposal.answered);
                 self.start_level(ballot, record, proof);
@@ -294,14 +289,11 @@ impl Member {
     }
 
     /// Returns the lowest sequence number that covers every write that may have committed.
-    fn choose_start(&self, mut holdings: Vec<Holding>) -> Version {
-        // At most `slot_count - write_quorum` slots lack a write that committed with spares. At least
-        // `decode_quorum` of the promises hold everything through the next value in ascending order.
-        holdings.sort_unstable_by_key(|holding| holding.protected);
-        let with_spares = holdings[self.geometry.slot_count() - self.geometry.write_quorum()].protected;
-        // Every slot has a write that committed without spares, and a read quorum's primaries decode.
-        let without_spares = holdings.iter().map(|holding| holding.last).min().unwrap_or_default();
-        with_spares.max(without_spares).max(self.record.start)
+    fn choose_start(&self, positions: Vec<LogPosition>) -> Version {
+        // A slot that has not promised may hold anything. At most `loss_tolerance` are assumed to, so the
+        // promises alone decode everything through the result.
+        let positions = positions.into_iter().chain(std::iter::repeat(LogPosition::MAX));
+        find_durable_version(self.geometry, positions.take(self.geometry.slot_count())).max(self.record.start)
     }
 
     fn announce_decision(&mut self, record: Arc<Record>) {

@@ -61,7 +61,8 @@ impl Member {
         Cap::ProvisionalWrites.mark_if(provisional_count == limits.provisional_writes);
         let is_in_window =
             *version <= self.sequence.commit() || provisional_count <= limits.provisional_writes;
-        if !(is_valid && is_in_window && self.sequence.insert(*version, limits.entry_runs)) {
+        let is_complete = is_valid && !shards.lacks_primaries();
+        if !(is_complete && is_in_window && self.sequence.insert(*version, limits.entry_runs)) {
             self.counters.refused_messages += 1;
             return;
         }
@@ -85,7 +86,6 @@ impl Member {
 
     fn finish_store(&mut self, sector: SectorIndex, version: Version, outcome: Outcome, origin: Origin) {
         self.supersede_gathered_shards(sector, version);
-        self.supersede_catch_up_shards(sector, version);
         self.track_damage(sector, version, outcome, origin);
     }
 
@@ -122,6 +122,7 @@ impl Member {
                 progress: self.get_progress(),
                 gap: (gap_start <= gap_end).then_some((gap_start, gap_end)),
                 is_spare_memory_full: Cap::SpareLimit.mark_if(self.storage.spare_count() >= self.spare_limit),
+                counts_shards: true,
             })
         };
         let destination = Destination::Node(self.record.owner?.key);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ack, Ballot, Fetch, Progress, Write};
+use super::{Ballot, Entry, Fetch, Progress};
 use crate::shard_batch::without_shards;
 use crate::{
     Epoch, Lifecycle, NodeKey, Occupancy, Release, SectorIndex, Segment, ShardBatch, Slot, SlotSet, Version,
@@ -30,8 +30,19 @@ enum Body {
         slot: Slot,
         replaces: Segment,
     },
-    Write(Write),
-    Ack(Ack),
+    Write {
+        stamp: u64,
+        commit: Version,
+        stable: Version,
+        sent_through: Version,
+        entries: Vec<Arc<Entry>>,
+    },
+    Ack {
+        stamp: u64,
+        progress: Progress,
+        gap: Option<(Version, Version)>,
+        is_spare_memory_full: bool,
+    },
     Sealed,
     Fetch(Fetch),
     FetchReply {
@@ -120,7 +131,7 @@ struct Record {
 macro_rules! convert_body {
     ($body:expr, $from:ident => $to:ident, $($arms:tt)*) => {
         convert_body!(@ $body, $from, $to, [
-            GetRecord, Blank, Sealed, Join { slot, replaces }, Write(write), Ack(ack), Fetch(fetch),
+            GetRecord, Blank, Sealed, Join { slot, replaces }, Fetch(fetch),
             FetchReply { request_id, progress, shards }, Status { progress, is_request }, Probe { probe_id },
             Prepare { ballot }, Level { ballot, start, is_forced }, Leveled { ballot }, Accepted { ballot },
             Rejected { promised }, CatchUp { request_id, after, until },
@@ -159,6 +170,12 @@ impl Message {
     /// Returns `None` if version 1 cannot express `message`. Dropping it is as safe as losing it.
     pub fn downgrade(super::Message { segment, body }: super::Message) -> Option<Self> {
         let body = convert_body!(body, CurrentBody => Body,
+            CurrentBody::Write(super::Write { stamp, commit, stable, sent_through, entries }) => {
+                Body::Write { stamp, commit, stable, sent_through, entries }
+            }
+            CurrentBody::Ack(super::Ack { stamp, progress, gap, is_spare_memory_full, counts_shards: _ }) => {
+                Body::Ack { stamp, progress, gap, is_spare_memory_full }
+            }
             CurrentBody::Record(record) => Body::Record(Record::downgrade(&record)?),
             CurrentBody::Accept { ballot, record } => Body::Accept { ballot, record: Record::downgrade(&record)? },
             CurrentBody::Promise { ballot, last, protected, accepted, is_damaged: _ } => {
@@ -185,6 +202,12 @@ impl Message {
 
     pub fn upgrade(self) -> super::Message {
         let body = convert_body!(self.body, Body => CurrentBody,
+            Body::Write { stamp, commit, stable, sent_through, entries } => {
+                CurrentBody::Write(super::Write { stamp, commit, stable, sent_through, entries })
+            }
+            Body::Ack { stamp, progress, gap, is_spare_memory_full } => {
+                CurrentBody::Ack(super::Ack { stamp, progress, gap, is_spare_memory_full, counts_shards: false })
+            }
             Body::Record(record) => CurrentBody::Record(record.upgrade()),
             Body::Accept { ballot, record } => CurrentBody::Accept { ballot, record: record.upgrade() },
             Body::Promise { ballot, last, protected, accepted } => {

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::ArrayWriter;
 use super::link::Tally;
+use crate::log_position::{LogPosition, find_durable_version};
 use crate::message::Ack;
 use crate::{ArrayEvent, Slot, Timestamp, Version};
 
@@ -57,12 +58,26 @@ impl ArrayWriter {
         if tally.acknowledged_stamp < tally.sent_stamp {
             link.record_request(self.now);
         }
+        link.counts_shards = ack.counts_shards;
 
-        // A write survives `parity_count` losses once a write quorum has both shards, or every slot has one.
-        let with_spares = self.find_quorum_value(self.config.commit_quorum, |tally| tally.protected);
-        self.raise_commit(with_spares.max(self.find_version_held_by_all()));
+        // A slot that is vacant or refilling is down already, so one shard in every member is enough too.
+        self.raise_commit(self.find_durable_version().max(self.find_version_held_by_all()));
         self.complete_confirmations();
         self.raise_stable(ack.progress.stable);
+    }
+
+    /// A proposer of protocol version 1 keeps only what a write quorum holds with spares, or what all members hold.
+    pub(super) fn can_count_shards(&self) -> bool {
+        self.iter_links().all(|(_, link)| link.counts_shards)
+    }
+
+    fn find_durable_version(&self) -> Version {
+        if !self.can_count_shards() {
+            return self.find_quorum_value(self.geometry.write_quorum(), |tally| tally.protected);
+        }
+        let tallies = self.iter_links().filter(|(_, link)| link.is_voter).map(|(_, link)| &link.tally);
+        let positions = tallies.map(|tally| LogPosition { last: tally.last, protected: tally.protected });
+        find_durable_version(self.geometry, positions)
     }
 
     /// Returns the highest value that `quorum` voters have reached in this segment.
@@ -91,7 +106,7 @@ impl ArrayWriter {
         self.events.extend(last_token.map(|token| ArrayEvent::Committed { token }));
     }
 
-    pub(super) fn find_version_held_by_all(&self) -> Version {
+    fn find_version_held_by_all(&self) -> Version {
         self.iter_links().map(|(_, link)| link.tally.last).min().unwrap_or_default()
     }
 
@@ -110,7 +125,7 @@ impl ArrayWriter {
         let applied_by_all = self.iter_links().map(|(_, link)| link.tally.applied).min().unwrap_or_default();
         let stable = self.log.stable.max(applied_by_all.max(reported).min(self.log.commit));
         self.log.stable = stable;
-        self.trim_tail();
+        self.log.trim_tail(stable.max(self.find_version_held_by_all()), self.config.tail_limit);
         let reached =
             std::iter::from_fn(|| self.waiters.stable.pop_front_if(|(version, _)| *version <= stable));
         self.events.extend(reached.last().map(|(_, token)| ArrayEvent::Stable { token }));

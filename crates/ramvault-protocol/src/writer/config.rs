@@ -4,32 +4,16 @@ use std::time::Duration;
 
 use crate::Limits;
 
-/// When entries carry spares. Without them an entry has half the bytes, and its commit waits for all members
-/// instead of a quorum. They are supplied as soon as a member is late (`journal/omitting-spares.md`).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SparePolicy {
-    /// The lowest latency, if the link carries the bytes.
-    Always,
-    /// Unless queues have lengthened the round trip.
-    UnlessCongested,
-    /// Only while a member is late.
-    OnDemand,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriterConfig {
     /// The most uncommitted sector writes, between 1 and `MAX_WINDOW`.
     pub window: usize,
     /// The most committed sector writes that are kept for resending. Catch-up covers older ones.
     pub tail_limit: usize,
-    /// Acknowledgments that commit an entry, between the write quorum and the read quorum.
-    pub commit_quorum: usize,
-    /// The members that get an entry at once. The others get it within `lazy_delay`, with later entries,
-    /// which saves their wakeups and also covers for an eager member that has stopped.
-    pub eager_count: usize,
-    pub lazy_delay: Duration,
-    pub spare_policy: SparePolicy,
-    /// The shortest time that a member may trail a write quorum before the others get the omitted spares.
+    /// How many more members may become late without delaying a commit. Each adds two spares to an entry, and the
+    /// first five. A geometry without spares always allows `loss_tolerance` (`journal/commit-bytes.md`).
+    pub late_member_margin: usize,
+    /// The shortest time that a member may trail a write quorum before it is late, and others get spares for it.
     pub min_spare_delay: Duration,
     /// New writes wait, and so share an entry, while this many entries are uncommitted. A full entry never waits.
     /// Reads share a request in the same way.
@@ -57,11 +41,8 @@ impl Default for WriterConfig {
         Self {
             window: crate::MAX_WINDOW,
             tail_limit: 512,
-            commit_quorum: 0,
-            eager_count: usize::MAX,
-            lazy_delay: Duration::from_millis(1),
-            spare_policy: SparePolicy::Always,
-            min_spare_delay: Duration::from_millis(1),
+            late_member_margin: 2,
+            min_spare_delay: Duration::from_millis(10),
             max_open_entries: usize::MAX,
             notice_delay: Duration::from_millis(10),
             stable_notice_delay: Duration::from_millis(350),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ramvault_codec::{ErasureCode, Geometry, SectorCipher, StripeId, VerifiedStripe};
+use ramvault_codec::{ErasureCode, Geometry, SecretBytes, SectorCipher, StripeId, VerifiedStripe};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use smallvec::SmallVec;
@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::log::SectorWrite;
 use crate::gather::{Resolution, encode_resolution};
 use crate::message::Entry;
-use crate::{Content, Plaintext, SectorIndex, SectorShards, ShardBatch, Slot, Version};
+use crate::{Content, Plaintext, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Version};
 
 pub(super) struct Encoder {
     pub geometry: Geometry,
@@ -24,7 +24,7 @@ pub struct EncodeJob {
     pub(super) encoder: Arc<Encoder>,
     pub(super) version: Version,
     pub(super) writes: Arc<[SectorWrite]>,
-    pub(super) has_spares: bool,
+    pub(super) spare_slots: SlotSet,
     /// Secret, and used for this entry only. Versions repeat after a rollback and across arrays, so nonces are random.
     pub(super) nonce_seed: [u8; 32],
 }
@@ -44,8 +44,8 @@ impl EncodeJob {
     pub fn run(&self) -> EncodedEntry {
         let Encoder { geometry, ref code, .. } = *self.encoder;
         let version = self.version;
-        let mut batches: SmallVec<[_; 16]> =
-            (0..geometry.slot_count()).map(|_| self.create_batch()).collect();
+        let slots = (0..geometry.slot_count() as u8).map(Slot);
+        let mut batches: SmallVec<[_; 16]> = slots.clone().map(|slot| self.create_batch(slot)).collect();
         for (sector, stripe) in self.encrypt_writes() {
             let Some(stripe) = stripe else {
                 for batch in &mut batches {
@@ -53,11 +53,17 @@ impl EncodeJob {
                 }
                 continue;
             };
-            let mut outputs: SmallVec<[_; 16]> = batches
-                .iter_mut()
-                .map(|batch| batch.reserve_shards(geometry, sector, version, self.has_spares))
-                .collect();
-            code.encode(&stripe, &mut outputs);
+            let mut primaries = SmallVec::<[_; 16]>::new();
+            for (slot, batch) in slots.clone().zip(&mut batches) {
+                let has_spare = self.spare_slots.contains(slot);
+                let shards = batch.reserve_shards(geometry, sector, version, has_spare);
+                let (primary, spare) = shards.split_at_mut(geometry.shard_bytes());
+                if has_spare {
+                    code.encode_shard(&stripe, geometry.slot_count() + slot.index(), spare);
+                }
+                primaries.push(primary);
+            }
+            code.encode(&stripe, &mut primaries);
         }
         let parts = batches.into_iter().map(|shards| Arc::new(Entry { version, shards })).collect();
         EncodedEntry { version, parts }
@@ -66,8 +72,8 @@ impl EncodeJob {
     /// Returns the part that [`run`](Self::run) returns for `slot`.
     pub(super) fn encode_part(&self, slot: Slot) -> Entry {
         let Encoder { geometry, ref code, .. } = *self.encoder;
-        let (version, mut shards) = (self.version, self.create_batch());
-        let stable = if self.has_spares { Version(0) } else { version };
+        let (version, mut shards) = (self.version, self.create_batch(slot));
+        let stable = if self.spare_slots.contains(slot) { Version(0) } else { version };
         for (sector, stripe) in self.encrypt_writes() {
             let resolution =
                 stripe.map_or(Resolution::Empty(version), |stripe| Resolution::Decoded(version, stripe));
@@ -76,9 +82,24 @@ impl EncodeJob {
         Entry { version, shards }
     }
 
-    fn create_batch(&self) -> ShardBatch {
+    /// Returns the spares of `slot` without their primaries.
+    pub(super) fn encode_spares(&self, slot: Slot) -> Entry {
+        let Encoder { geometry, ref code, .. } = *self.encoder;
+        let (version, mut shards) = (self.version, self.create_batch(slot));
+        let mut spare = SecretBytes::zeroed(geometry.shard_bytes());
+        for (sector, stripe) in self.encrypt_writes() {
+            let content = stripe.map_or(Content::Empty, |stripe| {
+                code.encode_shard(&stripe, geometry.slot_count() + slot.index(), &mut spare);
+                Content::Data { primary: None, spare: Some(&spare) }
+            });
+            shards.push(SectorShards { sector, version, content });
+        }
+        Entry { version, shards }
+    }
+
+    fn create_batch(&self, slot: Slot) -> ShardBatch {
         let shard_count = self.writes.iter().filter(|(_, value)| value.is_some()).count()
-            * (1 + usize::from(self.has_spares));
+            * (1 + usize::from(self.spare_slots.contains(slot)));
         ShardBatch::with_capacity(self.writes.len(), shard_count * self.encoder.geometry.shard_bytes())
     }
 
@@ -97,7 +118,7 @@ impl EncodeJob {
 
 #[cfg(test)]
 mod tests {
-    use ramvault_codec::{DataKey, SecretBytes};
+    use ramvault_codec::DataKey;
 
     use super::*;
 
@@ -110,9 +131,10 @@ mod tests {
         let writes: Arc<[_]> =
             [(SectorIndex(9), Some(value.clone())), (SectorIndex(4), None), (SectorIndex(7), Some(value))]
                 .into();
-        for has_spares in [false, true] {
+        for spare_count in [0, 7, 13] {
+            let spare_slots = (0..spare_count).map(Slot).collect();
             let (encoder, writes) = (Arc::clone(&encoder), Arc::clone(&writes));
-            let job = EncodeJob { encoder, version: Version(5), writes, has_spares, nonce_seed: [6; 32] };
+            let job = EncodeJob { encoder, version: Version(5), writes, spare_slots, nonce_seed: [6; 32] };
             let parts: Vec<_> = (0..13).map(|slot| Arc::new(job.encode_part(Slot(slot)))).collect();
             assert_eq!(parts, job.run().parts);
             assert_ne!(parts, EncodeJob { nonce_seed: [7; 32], ..job }.run().parts);

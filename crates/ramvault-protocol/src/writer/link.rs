@@ -8,10 +8,6 @@ use crate::{Slot, SlotSet, Timestamp, Version};
 
 /// Keeps every timeout that derives from the round trip in range, whatever the clock does.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
-/// Jitter and batching alone put the average at up to three times the minimum.
-const CONGESTION_FACTOR: u32 = 4;
-/// Within one machine, waiting for a CPU explains a shorter one.
-const MIN_CONGESTED_ROUND_TRIP: Duration = Duration::from_millis(2);
 
 /// What one member has been sent and has acknowledged, all in the current segment.
 #[derive(Clone, Default)]
@@ -42,6 +38,8 @@ pub(super) struct Link {
     pub has_answered: bool,
     /// Never reverts for one member, so it outlives a segment.
     pub is_voter: bool,
+    /// From its last acknowledgment. It also outlives a segment.
+    pub counts_shards: bool,
     pub presence: Option<Presence>,
     /// Whether the member answered as one of protocol version 1, which sends no `Presence`.
     pub is_version_1: bool,
@@ -87,21 +85,14 @@ impl Link {
 #[derive(Default)]
 pub(super) struct RoundTrip {
     pub average: Duration,
-    minimum: Option<Duration>,
 }
 
 impl RoundTrip {
-    /// Whether most of the round trip is spent in queues.
-    pub fn is_congested(&self) -> bool {
-        self.average >= (self.minimum.unwrap_or_default() * CONGESTION_FACTOR).max(MIN_CONGESTED_ROUND_TRIP)
-    }
-
     pub fn add_sample(&mut self, now: Timestamp, stamp: u64) {
         // The cap keeps a member that resumes after a pause from inflating every timeout.
         let cap = self.average * 4 + Duration::from_millis(1);
         let sample = now.saturating_sub(Duration::from_nanos(stamp)).min(MAX_ROUND_TRIP);
         self.average = (self.average * 15 + sample.min(cap)) / 16;
-        self.minimum = Some(self.minimum.unwrap_or(sample).min(sample));
     }
 }
 
@@ -112,6 +103,10 @@ impl ArrayWriter {
 
     pub(super) fn get_retry_timeout(&self) -> Duration {
         (self.round_trip.average * 4).max(self.config.min_retry_timeout)
+    }
+
+    pub(super) fn get_stall_timeout(&self) -> Duration {
+        self.config.stall_timeout.max(self.get_retry_timeout() * 2)
     }
 
     /// Returns the occupied slots whose links satisfy `predicate`.

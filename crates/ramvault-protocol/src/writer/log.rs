@@ -10,7 +10,7 @@ use super::encoder::{EncodeJob, EncodedEntry};
 use super::link::Link;
 use crate::array_interface::ArrayWrites;
 use crate::message::Entry;
-use crate::{Cap, Plaintext, SectorIndex, Slot, Timestamp, Version};
+use crate::{Cap, Plaintext, SectorIndex, Slot, Version};
 
 pub(super) type SectorWrite = (SectorIndex, Option<Plaintext>);
 
@@ -38,19 +38,10 @@ pub(super) struct LogEntry {
     parts: Vec<Arc<Entry>>,
     /// The share of the window. An empty entry takes one.
     pub weight: usize,
-    /// Whether the entry was created without spares, which `source` may have gained since.
-    pub omits_spares: bool,
     pub last_write_token: Option<u64>,
-    pub created: Timestamp,
 }
 
 impl LogEntry {
-    pub fn add_spares(&mut self) {
-        if !std::mem::replace(&mut self.source.has_spares, true) {
-            self.parts = self.source.run().parts;
-        }
-    }
-
     pub fn get_part(&self, slot: Slot) -> Arc<Entry> {
         self.parts.get(slot.index()).cloned().unwrap_or_else(|| Arc::new(self.source.encode_part(slot)))
     }
@@ -89,6 +80,12 @@ impl Log {
             .filter(|&index| index < self.tail.len())
     }
 
+    /// Returns nothing unless the tail has `first`.
+    pub fn iter_range(&self, first: Version, last: Version) -> impl Iterator<Item = &LogEntry> {
+        let entries = self.tail.range(self.find_index(first).unwrap_or(self.tail.len())..);
+        entries.take_while(move |entry| entry.source.version <= last)
+    }
+
     pub fn add_encoded_entry(&mut self, EncodedEntry { version, parts }: EncodedEntry) {
         let index = version.0.checked_sub(self.assigned.next().0);
         // A fenced writer has dropped its log.
@@ -117,10 +114,12 @@ impl Log {
         self.queue.iter().take(entry_writes).map(QueuedWrite::get_weight).sum::<usize>() >= entry_writes
     }
 
-    /// Erases the oldest committed entries while `should_erase` holds for one and `committed_weight`.
-    pub fn trim_tail(&mut self, should_erase: impl Fn(&LogEntry, usize) -> bool) {
-        while let Some(entry) = (self.tail).pop_front_if(|entry| {
-            entry.source.version <= self.commit && should_erase(entry, self.committed_weight)
+    /// Erases the committed entries through `held_by_all`, and older ones until `tail_limit` writes remain.
+    pub fn trim_tail(&mut self, held_by_all: Version, tail_limit: usize) {
+        while let Some(entry) = self.tail.pop_front_if(|LogEntry { source, .. }| {
+            source.version <= self.commit
+                && (source.version <= held_by_all
+                    || Cap::TailWrites.mark_if(self.committed_weight > tail_limit))
         }) {
             self.committed_weight -= entry.weight;
         }
@@ -177,21 +176,18 @@ impl ArrayWriter {
             }
         }
         let weight = writes.len().max(1);
-        let (encoder, has_spares) = (Arc::clone(&self.encoder), !self.can_omit_spares());
         let job = EncodeJob {
-            encoder,
+            encoder: Arc::clone(&self.encoder),
             version,
             writes: writes.into(),
-            has_spares,
+            spare_slots: self.spare_slots,
             nonce_seed: self.nonces.random(),
         };
         self.log.encoding.push_back(LogEntry {
             source: job.clone(),
             parts: Vec::new(),
             weight,
-            omits_spares: !has_spares && self.geometry.has_spares(),
             last_write_token,
-            created: self.now,
         });
         self.log.uncommitted_weight += weight;
         job

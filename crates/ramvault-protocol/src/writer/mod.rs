@@ -20,13 +20,13 @@ use ramvault_codec::{DataKey, ErasureCode, Geometry, KeyPurpose, SectorCipher, d
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-pub use self::config::{SparePolicy, WriterConfig};
+pub use self::config::WriterConfig;
 pub use self::encoder::{EncodeJob, EncodedEntry};
 use crate::backoff::find_earliest;
 use crate::message::Body;
 use crate::{
     ArrayCommand, ArrayEvent, ArrayProbe, Destination, Genesis, MAX_ENTRY_WRITES, Message, NodeKey, Peer,
-    Record, Slot, Timestamp, Transmit, Version,
+    Record, Slot, SlotSet, Timestamp, Transmit, Version,
 };
 
 /// The host controls the clock, and confirmations need stamps that only increase. The clock therefore
@@ -64,6 +64,8 @@ pub struct ArrayWriter {
     links: Vec<link::Link>,
     round_trip: link::RoundTrip,
     lag: spares::LagMeter,
+    /// The slots that should hold spares, as the last flush chose them.
+    spare_slots: SlotSet,
     availability: availability::Availability,
     reported_probe: Option<ArrayProbe>,
     lifecycle_request: Option<lifecycle::LifecycleRequest>,
@@ -83,8 +85,6 @@ impl ArrayWriter {
         let WriterSetup { genesis, key, data_key, seed, mut config } = setup;
         let geometry = genesis.geometry;
         config.window = config.window.clamp(1, config.limits.provisional_writes);
-        config.commit_quorum = config.commit_quorum.min(geometry.read_quorum()).max(geometry.write_quorum());
-        config.eager_count = config.eager_count.max(config.commit_quorum);
         config.max_open_entries = config.max_open_entries.max(1);
         let record = Arc::new(genesis.create_first_record());
         Self {
@@ -107,6 +107,7 @@ impl ArrayWriter {
             record,
             round_trip: link::RoundTrip::default(),
             lag: spares::LagMeter::default(),
+            spare_slots: SlotSet::default(),
             availability: availability::Availability::default(),
             reported_probe: None,
             lifecycle_request: None,
@@ -253,7 +254,7 @@ impl ArrayWriter {
             }
             attach::State::Attaching(_) => self.send_attach_requests(),
             attach::State::Attached => {
-                self.update_lag();
+                self.update_spare_slots();
                 self.create_entries(encode);
                 self.send_reads();
                 self.send_writes();

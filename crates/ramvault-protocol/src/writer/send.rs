@@ -1,32 +1,24 @@
 //! Decides what each member is sent and when. Every message costs its receiver a wakeup, so only
 //! what a caller waits for goes at once.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use super::ArrayWriter;
 use super::link::Link;
-use super::log::LogEntry;
 use crate::backoff::{compute_backoff, find_earliest, is_due};
-use crate::message::{Body, Write};
+use crate::message::{Body, Entry, Write};
 use crate::{Cap, Destination, Slot, SlotSet, Timestamp, Version};
-
-/// The members that get entries and confirmation requests without delay.
-#[derive(Clone, Copy)]
-struct EagerSlots {
-    entries: SlotSet,
-    confirmations: SlotSet,
-}
 
 impl ArrayWriter {
     pub(super) fn send_writes(&mut self) {
-        let eager = EagerSlots {
-            entries: self.choose_voters(self.config.eager_count),
-            confirmations: self.choose_voters(self.geometry.confirm_quorum()),
-        };
+        let confirmers = self.choose_voters(self.geometry.confirm_quorum());
         self.send_deadline = None;
         for slot in self.record.get_occupied_slots().iter() {
-            let mut deadline = self.find_send_time(slot, eager);
+            let mut deadline = self.find_send_time(slot, confirmers);
             if is_due(deadline, self.now) {
                 self.send_write(slot);
-                deadline = self.find_send_time(slot, eager);
+                deadline = self.find_send_time(slot, confirmers);
             }
             self.send_deadline = find_earliest([self.send_deadline, deadline]);
         }
@@ -36,30 +28,29 @@ impl ArrayWriter {
     }
 
     fn is_stalled(&self, link: &Link) -> bool {
-        link.is_silent(self.now, self.config.stall_timeout.max(self.get_retry_timeout() * 2))
+        link.is_silent(self.now, self.get_stall_timeout())
     }
 
-    fn find_send_time(&self, slot: Slot, eager: EagerSlots) -> Option<Timestamp> {
+    fn find_send_time(&self, slot: Slot, confirmers: SlotSet) -> Option<Timestamp> {
         let link = &self.links[slot.index()];
         let retry_time = self.find_retry_time(link);
         if self.is_stalled(link) {
             return retry_time;
         }
         let tally = &link.tally;
-        // Distinct delays keep the lazy members' large messages out of the same round.
-        let lazy_delay = self.config.lazy_delay - self.config.lazy_delay / 32 * u32::from(slot.0);
-        let delay = |is_eager: bool, since: Timestamp| if is_eager { since } else { since + lazy_delay };
-
-        let first_unsent = self.log.find_index(tally.sent_through.next().max(self.log.get_tail_start()));
-        // An entry without spares waits for every member.
-        let is_eager =
-            eager.entries.contains(slot) || self.log.tail.back().is_some_and(|entry| entry.omits_spares);
-        let entry_time = first_unsent.map(|index| delay(is_eager, self.log.tail[index].created));
+        let has_entries =
+            self.log.find_index(tally.sent_through.next().max(self.log.get_tail_start())).is_some()
+                || self.find_resend_range(link).is_some()
+                || self.iter_missing_spares(slot).next().is_some();
+        if has_entries || self.needs_commit_notice(slot) {
+            return Some(self.now);
+        }
+        // The other members are asked only if the `confirmers` are slow.
+        let confirmation_delay =
+            if confirmers.contains(slot) { Duration::ZERO } else { self.get_hedge_timeout() };
         let unsent_confirmation =
             self.waiters.confirmations.iter().find(|waiter| waiter.stamp > tally.sent_stamp);
-        let confirmation_time =
-            unsent_confirmation.map(|waiter| delay(eager.confirmations.contains(slot), waiter.requested));
-        let resend_time = self.find_resend_range(link).or(self.find_spare_range(link)).map(|_| self.now);
+        let confirmation_time = unsent_confirmation.map(|waiter| waiter.requested + confirmation_delay);
         let notice_time = if tally.sent_commit == self.log.commit {
             (tally.sent_stable < self.log.stable)
                 .then(|| link.last_send_time + self.config.stable_notice_delay)
@@ -68,7 +59,7 @@ impl ArrayWriter {
         } else {
             Some(self.now)
         };
-        find_earliest([retry_time, entry_time, confirmation_time, resend_time, notice_time])
+        find_earliest([retry_time, confirmation_time, notice_time])
     }
 
     /// Returns when to ask again, if the writer still expects something of this member.
@@ -107,16 +98,14 @@ impl ArrayWriter {
             // It will ask for what it missed, at its own pace.
             let tally = &mut self.links[slot.index()].tally;
             tally.sent_through = tally.sent_through.max(self.log.commit);
-            self.send_entries(slot, Version(1), Version(0));
+            self.send_message(slot, Vec::new());
         } else {
             if let Some((first, last)) = self.find_resend_range(link) {
                 self.send_entries(slot, first, last);
                 let tally = &mut self.links[slot.index()].tally;
                 (tally.gap, tally.resend_stamp) = (None, tally.sent_stamp);
             }
-            if let Some((first, last)) = self.find_spare_range(&self.links[slot.index()]) {
-                self.send_spares(slot, first, last);
-            }
+            self.send_spares(slot);
             loop {
                 let tally = &mut self.links[slot.index()].tally;
                 tally.sent_through = tally.sent_through.max(self.log.get_tail_start().previous());
@@ -133,38 +122,44 @@ impl ArrayWriter {
         link.record_request(self.now);
     }
 
-    fn send_spares(&mut self, slot: Slot, mut first: Version, last: Version) {
-        let entries = self.log.tail.iter_mut().filter(|entry| (first..=last).contains(&entry.source.version));
-        entries.for_each(LogEntry::add_spares);
-        while first <= last {
-            first = self.send_entries(slot, first, last).next();
+    /// Sends one message with spares that `slot` lacks, if it lacks any. The rest follow its acknowledgment.
+    fn send_spares(&mut self, slot: Slot) {
+        let parts = self.iter_missing_spares(slot).map(|entry| Arc::new(entry.source.encode_spares(slot)));
+        let entries = self.fill_message(parts);
+        if !entries.is_empty() {
+            self.links[slot.index()].tally.spare_stamp = self.send_message(slot, entries);
         }
-        let tally = &mut self.links[slot.index()].tally;
-        tally.spare_stamp = tally.sent_stamp;
     }
 
     /// Sends one message with the entries from `first` through at most `last`. Returns the version before
     /// the first that it left out.
     fn send_entries(&mut self, slot: Slot, first: Version, last: Version) -> Version {
+        let entries = self.fill_message(self.log.iter_range(first, last).map(|entry| entry.get_part(slot)));
+        let end = entries.last().map_or(first.previous(), |entry| entry.version);
+        self.send_message(slot, entries);
+        end
+    }
+
+    fn fill_message(&self, mut parts: impl Iterator<Item = Arc<Entry>>) -> Vec<Arc<Entry>> {
         let (mut entries, mut byte_count) = (Vec::new(), 0);
-        let stamp = self.create_stamp();
-        let tally = &mut self.links[slot.index()].tally;
-        let start_index = self.log.find_index(first).unwrap_or(self.log.tail.len());
-        for entry in self.log.tail.range(start_index..) {
-            if entry.source.version > last
-                || Cap::WriteBytes.mark_if(byte_count >= self.config.limits.message_bytes)
-            {
-                break;
-            }
-            let part = entry.get_part(slot);
+        while !Cap::WriteBytes.mark_if(byte_count >= self.config.limits.message_bytes)
+            && let Some(part) = parts.next()
+        {
             byte_count += part.shards.estimate_encoded_bytes();
-            tally.sent_through = tally.sent_through.max(part.version);
             entries.push(part);
         }
+        entries
+    }
+
+    /// Returns the message's stamp.
+    fn send_message(&mut self, slot: Slot, entries: Vec<Arc<Entry>>) -> u64 {
+        let stamp = self.create_stamp();
+        let tally = &mut self.links[slot.index()].tally;
+        tally.sent_through =
+            entries.last().map_or(tally.sent_through, |entry| entry.version.max(tally.sent_through));
         let (commit, stable, sent_through) = (self.log.commit, self.log.stable, tally.sent_through);
         (tally.sent_stamp, tally.sent_commit, tally.sent_stable) = (stamp, commit, stable);
-        let end = entries.last().map_or(first.previous(), |entry| entry.version);
         self.send_to_slot(slot, Body::Write(Write { stamp, commit, stable, sent_through, entries }));
-        end
+        stamp
     }
 }

@@ -1,21 +1,22 @@
-//! Decides whether entries carry spares, and supplies the omitted ones once a member is late
-//! (journal/omitting-spares.md). Commits count only what members report, so none of this affects safety.
+//! Chooses the members that get spares (journal/commit-bytes.md). Commits count only what members report, so
+//! none of this affects safety.
 
 use std::time::Duration;
 
+use super::ArrayWriter;
 use super::link::Link;
-use super::{ArrayWriter, SparePolicy};
-use crate::{Cap, Timestamp, Version};
+use crate::log_position::count_required_spares;
+use crate::{Slot, SlotSet, Timestamp, Version};
 
-/// Times the slowest member against a write quorum, so that a delay common to all makes none late.
+/// Times the members against a write quorum, so that a delay common to all makes none late.
 #[derive(Default)]
 pub(super) struct LagMeter {
     /// A write quorum holds this version.
     version: Version,
     /// When every member should hold it too. `None` once they do, or once it has passed.
     pub deadline: Option<Timestamp>,
-    /// Lasts until a deadline is met.
-    is_member_late: bool,
+    /// The slots that missed the last deadline.
+    late_slots: SlotSet,
 }
 
 impl LagMeter {
@@ -23,79 +24,77 @@ impl LagMeter {
     pub fn restart(&mut self) {
         (self.version, self.deadline) = (Version(0), None);
     }
-
-    fn record_version_held_by_all(&mut self, version: Version) {
-        if version >= self.version && self.deadline.take().is_some() {
-            self.is_member_late = false;
-        }
-    }
 }
 
 impl ArrayWriter {
-    /// Supplying spares takes a round trip and twice an entry's bytes, so a shorter wait gains little.
+    /// Supplying spares takes a round trip, so a shorter wait gains little.
     fn get_spare_delay(&self) -> Duration {
         (self.round_trip.average * 2).max(self.config.min_spare_delay)
     }
 
-    pub(super) fn update_lag(&mut self) {
-        let held_by_all = self.find_version_held_by_all();
-        let held_by_quorum = self.find_quorum_value(self.config.commit_quorum, |tally| tally.last);
-        self.lag.record_version_held_by_all(held_by_all);
-        if held_by_all >= self.lag.version && held_by_quorum > self.lag.version {
+    pub(super) fn update_spare_slots(&mut self) {
+        if !self.geometry.has_spares() {
+            return;
+        }
+        self.check_lag_deadline();
+        let held_by_quorum = self.find_quorum_value(self.geometry.write_quorum(), |tally| tally.last);
+        if self.lag.deadline.is_none() && held_by_quorum > self.lag.version {
             self.lag.version = held_by_quorum;
             self.lag.deadline = Some(self.now.saturating_add(self.get_spare_delay()));
-            self.lag.record_version_held_by_all(held_by_all);
+            self.check_lag_deadline();
         }
-        self.lag.is_member_late |= self.lag.deadline.take_if(|deadline| *deadline <= self.now).is_some();
+        self.spare_slots = self.choose_spare_slots();
     }
 
-    pub(super) fn needs_spares(&self) -> bool {
-        let silence_timeout = self.config.stall_timeout.max(self.get_spare_delay());
-        self.lag.is_member_late
-            // A repair holds `stable` back, and the tail cannot keep every entry until it moves.
-            || self.log.committed_weight > self.config.tail_limit + self.config.window
-            || self.iter_links().any(|(_, link)| link.is_silent(self.now, silence_timeout))
-    }
-
-    pub(super) fn can_omit_spares(&self) -> bool {
-        let prefers_omission = match self.config.spare_policy {
-            SparePolicy::Always => false,
-            SparePolicy::UnlessCongested => self.round_trip.is_congested(),
-            SparePolicy::OnDemand => true,
-        };
-        !self.geometry.has_spares() || prefers_omission && !self.needs_spares()
-    }
-
-    /// Returns the next run of entries to send again with spares. A late member gets none, since its
-    /// link may be congested, and no member gets a second run before it has acknowledged the first.
-    pub(super) fn find_spare_range(&self, Link { tally, .. }: &Link) -> Option<(Version, Version)> {
-        let is_ready = tally.protected < tally.last
-            && tally.last >= self.lag.version
-            && tally.acknowledged_stamp >= tally.spare_stamp;
-        if !is_ready || !self.needs_spares() {
-            return None;
+    fn check_lag_deadline(&mut self) {
+        let Some(deadline) = self.lag.deadline else { return };
+        let trailing_slots = self.select_slots(|link| link.tally.last < self.lag.version);
+        if trailing_slots.is_empty() || deadline <= self.now {
+            (self.lag.late_slots, self.lag.deadline) = (trailing_slots, None);
         }
-        let first = tally.protected.max(self.log.stable).next();
-        let entries = self.log.tail.range(self.log.find_index(first)?..);
-        let run =
-            entries.take_while(|entry| entry.omits_spares && entry.source.version <= tally.sent_through);
-        Some((first, run.last()?.source.version))
     }
 
-    /// Drops the entries that no member will need again.
-    pub(super) fn trim_tail(&mut self) {
-        let protected = self.find_quorum_value(self.config.commit_quorum, |tally| tally.protected);
-        let (held_by_all, stable) = (self.find_version_held_by_all(), self.log.stable);
-        let (tail_limit, window) = (self.config.tail_limit, self.config.window);
-        self.log.trim_tail(|entry, committed_weight| match entry.source.version {
-            version if version <= stable => true,
-            version if entry.omits_spares && version > protected => {
-                Cap::TailWritesWithoutSpares.mark_if(committed_weight > tail_limit + 2 * window)
-            }
-            version => {
-                version <= held_by_all && !entry.omits_spares
-                    || Cap::TailWrites.mark_if(committed_weight > tail_limit)
-            }
-        });
+    /// The lag meter follows `last`, so it cannot see a member that stops while its spares are being sent.
+    fn is_responsive(&self, link: &Link) -> bool {
+        let awaits_spares = link.tally.acknowledged_stamp < link.tally.spare_stamp;
+        !link.is_silent(
+            self.now,
+            if awaits_spares { self.get_retry_timeout() } else { self.get_stall_timeout() },
+        )
+    }
+
+    /// Returns the fewest slots whose spares let an entry commit without the late members and
+    /// `late_member_margin` more.
+    fn choose_spare_slots(&self) -> SlotSet {
+        let (occupied_slots, margin) = (self.record.get_occupied_slots(), self.config.late_member_margin);
+        let timely_slots = self.select_slots(|link| self.is_responsive(link)).difference(self.lag.late_slots);
+        let voters = timely_slots.difference(self.select_slots(|link| !link.is_voter));
+        let holder_count = voters.len().saturating_sub(margin);
+        if !self.can_count_shards() || voters.len() < self.geometry.write_quorum() {
+            occupied_slots
+        } else if margin == 0 && timely_slots == occupied_slots {
+            SlotSet::default()
+        } else {
+            voters.take_first(count_required_spares(self.geometry, holder_count).saturating_add(margin))
+        }
+    }
+
+    /// Returns the uncommitted entries that `slot` has acknowledged and whose spares it should now get. A member
+    /// gets no second run before it has acknowledged the first.
+    pub(super) fn iter_missing_spares(&self, slot: Slot) -> impl Iterator<Item = &super::log::LogEntry> {
+        let tally = &self.links[slot.index()].tally;
+        let is_ready = self.spare_slots.contains(slot) && tally.acknowledged_stamp >= tally.spare_stamp;
+        let after = if is_ready { tally.protected.max(self.log.commit) } else { tally.last };
+        self.log
+            .iter_range(after.next(), tally.last)
+            .filter(move |entry| !entry.source.spare_slots.contains(slot))
+    }
+
+    /// A committed entry needs no spare, but holds `protected` back until the member learns of the commit.
+    pub(super) fn needs_commit_notice(&self, slot: Slot) -> bool {
+        let (tally, commit) = (&self.links[slot.index()].tally, self.log.commit);
+        self.spare_slots.contains(slot)
+            && tally.protected.max(tally.sent_commit) < commit
+            && commit < tally.last
     }
 }

@@ -43,6 +43,8 @@ pub struct ClusterConfig {
     pub sector_counts: Vec<u32>,
     pub member: MemberConfig,
     pub writer: WriterConfig,
+    /// The slots whose acknowledgments reach a writer as those of protocol version 1 do.
+    pub version_1_slots: SlotSet,
     pub seed: u64,
     /// Receives one line per step. [`ClusterConfig::new`] sets it if `RAMVAULT_TRACE` is set.
     pub trace: Option<fn(fmt::Arguments<'_>)>,
@@ -57,6 +59,7 @@ impl ClusterConfig {
             sector_counts: vec![8],
             member: MemberConfig::default(),
             writer: WriterConfig::default(),
+            version_1_slots: SlotSet::default(),
             seed: 0,
             trace: std::env::var_os("RAMVAULT_TRACE").map(|_| print_line),
         }
@@ -268,7 +271,7 @@ impl Cluster {
     }
 
     /// Hands a message to its receiver at once, past all rules.
-    pub fn deliver(&mut self, Envelope { from, to, message }: Envelope) {
+    pub fn deliver(&mut self, Envelope { from, to, mut message }: Envelope) {
         if !self.is_alive(to) {
             return;
         }
@@ -290,6 +293,9 @@ impl Cluster {
             Process::Writer(writer) => {
                 if let (Body::Blank, Some(slot)) = (&message.body, sender_slot) {
                     writer.record_assigned_slot(from.get_key(), slot);
+                }
+                if let (Body::Ack(ack), Some(slot)) = (&mut message.body, sender_slot) {
+                    ack.counts_shards &= !self.config.version_1_slots.contains(slot);
                 }
                 writer.handle_message(now, peer, message);
             }
