@@ -3,10 +3,9 @@
 mod support;
 
 use std::net::{Ipv4Addr, TcpListener};
-use std::time::Duration;
 
-use ramvault::{Addresses, Options, Volume, block_on};
-use ramvault_host::{Cluster, ClusterStatus, PortReservation};
+use ramvault::{Volume, block_on};
+use ramvault_host::{Cluster, ClusterStatus};
 use support::deployment::{TestDeployment, TestHost};
 use support::enclave::read_process_number;
 use support::updates::UpdateLoad;
@@ -74,39 +73,6 @@ fn a_domain_fails_and_its_restarted_hosts_resume_their_slots() {
     hosts[..2].iter_mut().for_each(TestHost::start);
     cluster.wait_until_healthy();
     load.verify_with(|| cluster.attach());
-}
-
-#[test]
-fn a_signer_uses_the_relays_and_outlasts_their_hosts() {
-    // The ports are fixed, so each host and each run of this test has its own loopback address.
-    let [.., high, low] = std::process::id().to_be_bytes();
-    let configure_host = |index| {
-        (Ipv4Addr::new(127, 1 + index as u8, high, low), "ports = [7401, 7420]\nrelay_port = 7399".into())
-    };
-    let (cluster, mut hosts) =
-        TestDeployment::start_with(&SIX_DOMAINS[..5], configure_host).create_volume(&SMALL_VOLUME);
-    let path = cluster.cluster().directory().get_addresses_path();
-    let mut addresses: Addresses = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
-    assert_eq!(addresses.relays.len(), hosts.len());
-    let load = UpdateLoad::start(cluster.attach());
-    for host in &mut hosts[..2] {
-        host.kill();
-        load.wait_for_progress();
-        host.start();
-        cluster.wait_until_healthy();
-    }
-    // A commit now needs the restarted relays.
-    send_signal(hosts[2].pid(), Signal::STOP);
-    load.wait_for_progress();
-    send_signal(hosts[2].pid(), Signal::CONT);
-    load.verify_with(|| cluster.attach());
-
-    let closed_port = PortReservation::reserve_address((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
-    addresses.relays.iter_mut().for_each(|relay| relay.address.set_port(closed_port.address().port()));
-    let credential = cluster.cluster().load_credential().unwrap();
-    let attach_volume = |options| block_on(Volume::attach_with_options(&credential, &addresses, options));
-    assert!(attach_volume(Options { attach_timeout: Duration::from_secs(1), ..Options::default() }).is_err());
-    attach_volume(Options { relay_interval: None, ..Options::default() }).unwrap();
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use ramvault_transport::Relay;
+use ramvault_relay::Relay;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{FORMAT_VERSION, FormatHeader, write_atomically};
@@ -38,9 +38,8 @@ pub struct HostConfig {
     pub advertised_address: Option<String>,
     /// The first and last port for enclaves. The kernel picks ports if this is absent.
     pub ports: Option<[u16; 2]>,
-    /// The port of a relay, through which signers reach this host's members over one connection. On a network
-    /// that limits packets it saves two thirds of them. It is off because it lengthens each round trip; turn it
-    /// on behind a user-space tunnel or proxy (journal/relay.md).
+    /// The port of the relay, through which signers reach this host's members over one connection. If this is
+    /// absent, the host takes a port as it does for an enclave.
     pub relay_port: Option<u16>,
     /// `HOSTNAME:PORT` of the Prometheus endpoint, which is off if this is absent.
     pub metrics_address: Option<String>,
@@ -126,8 +125,11 @@ impl HostConfig {
     }
 
     /// `ip` is the address of this host's members.
-    pub(crate) fn get_relay(&self, ip: IpAddr) -> Option<Relay> {
-        Some(Relay { address: SocketAddr::new(ip, self.relay_port?), member_ports: self.get_port_range()? })
+    pub(crate) fn create_relay(&self, ip: IpAddr, port: u16) -> Relay {
+        Relay {
+            address: SocketAddr::new(ip, port),
+            member_ports: self.get_port_range().unwrap_or(1..=u16::MAX),
+        }
     }
 
     /// Returns every address at which this host may be reachable.
@@ -163,9 +165,8 @@ impl HostConfig {
             ensure!(0 < first && first <= last, "ports is [{first}, {last}]; expected 0 < first <= last");
         }
         if let Some(port) = self.relay_port {
-            let ports = self
-                .get_port_range()
-                .context("relay_port needs ports, which limits where the relay connects")?;
+            let ports =
+                self.get_port_range().context("relay_port needs ports, so that no enclave takes it")?;
             ensure!(
                 port != 0 && !ports.contains(&port),
                 "relay_port is {port}; expected a port above 0 and outside ports"

@@ -53,9 +53,7 @@ impl ClusterDirectory {
 
     /// Returns the IP address of the host's slots in its state file.
     pub(crate) fn find_enclave_ip(&self, host_name: &str) -> Option<IpAddr> {
-        let layout: Layout = load_json(&self.get_host_state_path(host_name)).ok()?;
-        let mut members = layout.iter_members();
-        members.find(|(_, member)| member.host == host_name).map(|(_, member)| member.address.ip())
+        load_json::<Layout>(&self.get_host_state_path(host_name)).ok()?.find_host_ip(host_name)
     }
 
     pub(crate) fn get_host_lock_path(&self, host_name: &str) -> PathBuf {

@@ -1,7 +1,7 @@
 //! The layout: which host runs each slot, at which address, with which build.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Result, ensure};
 use ramvault::Addresses;
@@ -9,8 +9,6 @@ use ramvault_channel::ReleaseCertificate;
 use ramvault_protocol::{ArrayId, Genesis, MemberConfig};
 use ramvault_transport::Address;
 use serde::{Deserialize, Serialize};
-
-use crate::{Deployment, HostConfig};
 
 /// Home arrays are numbered from 0. The cache array, if there is one, is last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -103,17 +101,21 @@ impl Layout {
         self.iter_members().filter(|(_, member)| member.host == host_name).map(|(id, _)| id).collect()
     }
 
-    pub fn get_addresses(&self, deployment: &Deployment) -> Addresses {
-        let find_relay = |host: &HostConfig| {
-            let (_, member) = self.iter_members().find(|(_, member)| member.host == host.name)?;
-            host.get_relay(member.address.ip())
-        };
+    /// Returns the advertised IP address of the host's members, if it has any.
+    pub(crate) fn find_host_ip(&self, host_name: &str) -> Option<IpAddr> {
+        self.iter_members()
+            .find(|(_, member)| member.host == host_name)
+            .map(|(_, member)| member.address.ip())
+    }
+
+    /// Lists no relay, because the hosts choose their ports.
+    pub(crate) fn get_addresses(&self) -> Addresses {
         let select_arrays =
             |role| self.arrays.iter().filter(move |array| array.role == role).map(ArrayLayout::get_addresses);
         Addresses {
             cache: select_arrays(ArrayRole::Cache).next(),
             homes: select_arrays(ArrayRole::Home).collect(),
-            relays: deployment.hosts.iter().filter_map(find_relay).collect(),
+            relays: Vec::new(),
         }
     }
 

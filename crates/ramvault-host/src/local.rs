@@ -121,7 +121,7 @@ impl ClusterDirectory {
     pub(crate) fn probe_local_volume(&self) -> Option<ProbeReport> {
         let credential = Credential::load(self.get_credential_path()).ok()?;
         let addresses: Addresses = match self.find_local_layout() {
-            Some(layout) => layout.get_addresses(&Deployment::new_local(UNUSED_ADDRESS, UNUSED_ADDRESS)),
+            Some(layout) => layout.get_addresses(),
             None => load_json(&self.get_addresses_path()).ok()?,
         };
         // A probe of a dead volume lasts until its timeout, and other programs may have taken a few ports.
@@ -147,9 +147,6 @@ impl ClusterDirectory {
         paths.iter().chain([&state_path]).try_for_each(|path| remove_path(path))
     }
 }
-
-/// The addresses of a layout depend on the deployment only for relays, and a local host has none.
-const UNUSED_ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 fn is_port_open(address: &SocketAddr) -> bool {
     !TcpStream::connect_timeout(address, CONNECT_TIMEOUT)

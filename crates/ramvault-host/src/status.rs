@@ -43,6 +43,8 @@ pub struct HostStatus {
     /// A drain is under way or has finished, so the host starts no member.
     #[serde(default)]
     pub is_drained: bool,
+    /// Where its relay listens, if it has one.
+    pub relay_port: Option<u16>,
     pub available_memory_bytes: u64,
     /// Used by the host process and all its enclaves so far, including those that have exited.
     pub cpu_seconds: f64,
@@ -241,6 +243,7 @@ impl HostStatus {
                 version: report.version.clone(),
                 layout_generation: report.layout_generation,
                 is_drained: report.is_drained,
+                relay_port: report.relay_port,
                 available_memory_bytes: report.available_memory_bytes,
                 cpu_seconds: report.cpu_seconds,
                 ..status

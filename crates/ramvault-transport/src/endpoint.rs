@@ -3,6 +3,7 @@
 mod io;
 mod offload;
 mod routing;
+mod streams;
 
 use std::collections::VecDeque;
 use std::os::fd::AsRawFd;
@@ -17,9 +18,10 @@ use ramvault_protocol::{Genesis, Message, NodeKey, Peer, Release, Slot, Timestam
 use self::io::Link;
 pub use self::offload::SendJob;
 use self::routing::Route;
+use self::streams::{SIGNAL_INDEX, Streams};
 use crate::connection::Context;
 use crate::dialer::{BackoffLimits, SlotDialer};
-use crate::{Address, Listener, RelayDialer, SlotStatus, TransportCounters, TransportStatus};
+use crate::{Address, Listener, SlotStatus, TransportCounters, TransportStatus};
 
 /// A token is the endpoint's index, followed by this many bits for the connection's.
 const CONNECTION_TOKEN_BITS: u32 = 16;
@@ -75,7 +77,7 @@ pub struct Endpoint {
     /// The established sessions, oldest first.
     routes: Vec<Route>,
     dialers: Vec<SlotDialer>,
-    relay_dialer: Option<Arc<RelayDialer>>,
+    streams: Option<Streams>,
     backoff_limits: BackoffLimits,
     /// Readable links between a client and a member.
     foreground_reads: VecDeque<usize>,
@@ -116,7 +118,7 @@ impl Endpoint {
             links: Vec::new(),
             routes: Vec::new(),
             dialers,
-            relay_dialer: None,
+            streams: None,
             foreground_reads: VecDeque::new(),
             background_reads: VecDeque::new(),
             iteration_reads: None,
@@ -147,6 +149,7 @@ impl Endpoint {
     pub fn handle_event(&mut self, event: &Event) {
         match event.token().0 & LISTENER_INDEX {
             LISTENER_INDEX => (self.accept_at, self.deadline) = (Some(Timestamp::ZERO), Timestamp::ZERO),
+            SIGNAL_INDEX => self.handle_stream_signal(),
             index => self.record_readiness(index, event),
         }
     }
@@ -184,6 +187,7 @@ impl Endpoint {
             self.accept_links(now);
         }
         self.handle_link_timeouts(now);
+        self.redial_outdated_links(now);
         self.dial_due_slots(now);
         let link_deadlines = self.links.iter().flatten().map(|link| link.connection.get_deadline());
         let dial_times = (0..self.dialers.len()).filter_map(|slot| self.get_dial_time(Slot(slot as u8)));
@@ -228,11 +232,6 @@ impl Endpoint {
             self.request_dial(slot, address);
         }
         true
-    }
-
-    /// Makes later dials use the relays of `dialer`.
-    pub fn set_relay_dialer(&mut self, dialer: Arc<RelayDialer>) {
-        self.relay_dialer = Some(dialer);
     }
 
     /// Refuses members below `min_release` from now on, and closes their sessions.

@@ -9,15 +9,15 @@ mod dialer;
 mod endpoint;
 mod format_check;
 mod reader;
-mod relay;
 mod sender;
 mod socket;
 mod status;
+mod stream;
 
 pub use address::{Address, AddressError};
 pub use endpoint::{Endpoint, EndpointEvent, EndpointSetup, SendJob};
 pub use ramvault_channel::{MAX_FRAME_BYTES, Preamble, Refusal};
 pub use reader::{FrameReader, ReadError, ReadOutcome};
-pub use relay::{Relay, RelayDialer, serve_relay_connection};
-pub use socket::Listener;
+pub use socket::{Listener, connect_socket};
 pub use status::{SlotStatus, TransportCounters, TransportStatus};
+pub use stream::{Priority, Stream, StreamDialer};

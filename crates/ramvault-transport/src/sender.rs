@@ -6,10 +6,12 @@ use std::sync::Arc;
 
 use ramvault_channel::{LENGTH_BYTES, MAX_FRAME_BYTES, Sealer};
 use ramvault_codec::SecretBytes;
+use ramvault_protocol::message::Body;
 use ramvault_protocol::{Message, PROTOCOL_VERSION};
-use socket2::Socket;
 
+use crate::Priority;
 use crate::connection::CONTENT_MESSAGE;
+use crate::socket::Carrier;
 
 /// Messages are dropped while this much waits for the socket. It holds 16 messages of the largest size.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
@@ -32,9 +34,12 @@ thread_local! {
     static SEAL_BUFFERS: RefCell<SealBuffers> = RefCell::default();
 }
 
-/// Frames are encrypted before they are queued, so both buffers hold only ciphertext.
+/// Frames are encrypted before they are queued, so both buffers hold only ciphertext. A stream has its own queue,
+/// and leaves them empty.
 pub(crate) struct SendHalf {
-    socket: Arc<Socket>,
+    carrier: Arc<Carrier>,
+    /// Whether a stream has got frames since its last flush.
+    needs_flush: bool,
     sealer: Option<Sealer>,
     /// The session's protocol version.
     version: u16,
@@ -45,9 +50,10 @@ pub(crate) struct SendHalf {
 }
 
 impl SendHalf {
-    pub(crate) fn new(socket: Arc<Socket>) -> Self {
+    pub(crate) fn new(carrier: Arc<Carrier>) -> Self {
         Self {
-            socket,
+            carrier,
+            needs_flush: false,
             sealer: None,
             version: PROTOCOL_VERSION,
             draining: SecretBytes::default(),
@@ -58,11 +64,11 @@ impl SendHalf {
 
     /// Returns this half, and leaves one without a key, which drops every sealed frame.
     pub(crate) fn replace_with_placeholder(&mut self) -> Self {
-        std::mem::replace(self, Self::new(Arc::clone(&self.socket)))
+        std::mem::replace(self, Self::new(Arc::clone(&self.carrier)))
     }
 
     pub(crate) fn has_same_socket(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.socket, &other.socket)
+        Arc::ptr_eq(&self.carrier, &other.carrier)
     }
 
     pub(crate) fn set_sealer(&mut self, sealer: Sealer, version: u16) {
@@ -73,21 +79,41 @@ impl SendHalf {
         self.draining.len() - self.written_bytes + self.filling.len()
     }
 
+    /// Returns whether `write_queued` has anything to do.
+    pub(crate) fn has_output(&self) -> bool {
+        self.needs_flush || self.get_queued_bytes() > 0
+    }
+
     pub(crate) fn is_full(&self) -> bool {
-        self.get_queued_bytes() >= MAX_QUEUED_BYTES
+        MAX_QUEUED_BYTES
+            <= match &*self.carrier {
+                Carrier::Socket(_) => self.get_queued_bytes(),
+                Carrier::Stream(stream, _) => stream.get_queued_bytes(),
+            }
+    }
+
+    fn append_bytes(&mut self, bytes: &[u8], is_write: bool) {
+        match &*self.carrier {
+            Carrier::Socket(_) => self.filling.extend_from_slice(bytes),
+            Carrier::Stream(stream, write_priority) => {
+                // On a stream of commits, a request may be all that a commit waits for.
+                let limit = if is_write { Priority::Background } else { Priority::Request };
+                stream.queue_bytes(bytes, limit.min(*write_priority));
+                self.needs_flush = true;
+            }
+        }
     }
 
     pub(crate) fn queue_cleartext(&mut self, frame: &[u8]) {
         if !self.is_full() {
-            self.filling.extend_from_slice(&(frame.len() as u32).to_le_bytes());
-            self.filling.extend_from_slice(frame);
+            self.append_bytes(&[&(frame.len() as u32).to_le_bytes(), frame].concat(), false);
         }
     }
 
     /// Drops a message that the session's version cannot express. Returns what `queue_sealed` does.
     pub(crate) fn queue_message(&mut self, message: &Message) -> Option<usize> {
         let version = self.version;
-        self.queue_sealed(|output| {
+        self.queue_frame(matches!(message.body, Body::Write(_)), |output| {
             output.extend_from_slice(&[CONTENT_MESSAGE]);
             message.encode_head(version, output)
         })
@@ -99,28 +125,38 @@ impl SendHalf {
         &mut self,
         write_payload: impl FnOnce(&mut SecretBytes) -> Option<&'a [u8]>,
     ) -> Option<usize> {
+        self.queue_frame(false, write_payload)
+    }
+
+    fn queue_frame<'a>(
+        &mut self,
+        is_write: bool,
+        write_payload: impl FnOnce(&mut SecretBytes) -> Option<&'a [u8]>,
+    ) -> Option<usize> {
         let (is_full, is_empty) = (self.is_full(), self.get_queued_bytes() == 0);
-        let sealer = self.sealer.as_mut().filter(|_| !is_full)?;
         SEAL_BUFFERS.with_borrow_mut(|SealBuffers { head, frame }| {
+            let sealer = self.sealer.as_mut().filter(|_| !is_full)?;
             let Some(tail) = write_payload(head) else {
                 head.clear();
                 return None;
             };
             let frame_bytes = Sealer::OVERHEAD_BYTES + head.len() + tail.len();
             // The receiver would close the connection on an oversized frame.
-            let result = (frame_bytes <= LENGTH_BYTES + MAX_FRAME_BYTES).then(|| {
-                frame.resize(frame.len().max(frame_bytes), 0);
-                let frame = &mut frame[..frame_bytes];
-                sealer.seal_parts(head, tail, frame);
-                let is_direct = is_empty && frame.len() >= MIN_DIRECT_FRAME_BYTES && !sealer.is_exhausted();
-                // After an error the frame is queued, so `write_queued` fails too.
-                let result = is_direct.then(|| self.socket.send_with_flags(frame, libc::MSG_NOSIGNAL));
-                let sent_bytes = result.and_then(Result::ok).unwrap_or(0);
-                self.filling.extend_from_slice(&frame[sent_bytes..]);
-                sent_bytes
-            });
+            if frame_bytes > LENGTH_BYTES + MAX_FRAME_BYTES {
+                head.clear();
+                return None;
+            }
+            frame.resize(frame.len().max(frame_bytes), 0);
+            let frame = &mut frame[..frame_bytes];
+            sealer.seal_parts(head, tail, frame);
             head.clear();
-            result
+            let is_direct = is_empty && frame.len() >= MIN_DIRECT_FRAME_BYTES && !sealer.is_exhausted();
+            // After an error the frame is queued, so `write_queued` fails too.
+            let socket = self.carrier.as_socket().filter(|_| is_direct);
+            let result = socket.map(|socket| socket.send_with_flags(frame, libc::MSG_NOSIGNAL));
+            let sent_bytes = result.and_then(Result::ok).unwrap_or(0);
+            self.append_bytes(&frame[sent_bytes..], is_write);
+            Some(sent_bytes)
         })
     }
 
@@ -129,16 +165,22 @@ impl SendHalf {
         if self.sealer.as_ref().is_some_and(Sealer::is_exhausted) {
             return Err(io::Error::other("the session key reached its usage limit"));
         }
-        if self.get_queued_bytes() == 0 {
-            return Ok(0);
-        }
+        let socket = match &*self.carrier {
+            Carrier::Socket(socket) if self.get_queued_bytes() > 0 => socket,
+            Carrier::Socket(_) => return Ok(0),
+            Carrier::Stream(stream, _) => {
+                self.needs_flush = false;
+                stream.flush();
+                return Ok(0);
+            }
+        };
         let draining = &self.draining[self.written_bytes..];
         let draining = &draining[..draining.len().min(MAX_WRITE_BYTES)];
         let filling = &self.filling[..self.filling.len().min(MAX_WRITE_BYTES - draining.len())];
         let result = if draining.is_empty() {
-            self.socket.send_with_flags(filling, libc::MSG_NOSIGNAL)
+            socket.send_with_flags(filling, libc::MSG_NOSIGNAL)
         } else {
-            self.socket.send_vectored_with_flags(
+            socket.send_vectored_with_flags(
                 &[IoSlice::new(draining), IoSlice::new(filling)],
                 libc::MSG_NOSIGNAL,
             )

@@ -3,13 +3,27 @@
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::{fs, io};
 
 use socket2::{SockAddr, Socket, Type};
 
-use crate::Address;
+use crate::{Address, Priority, Stream};
 
 const LISTEN_BACKLOG: i32 = 256;
+
+/// What carries the bytes of a connection.
+pub(crate) enum Carrier {
+    Socket(Socket),
+    /// With the priority of its `Write` messages.
+    Stream(Arc<dyn Stream>, Priority),
+}
+
+impl Carrier {
+    pub(crate) fn as_socket(&self) -> Option<&Socket> {
+        if let Self::Socket(socket) = self { Some(socket) } else { None }
+    }
+}
 
 /// A listening socket. Connections wait in its backlog until an `Endpoint` takes it.
 #[derive(Debug)]
@@ -50,7 +64,7 @@ impl AsRawFd for Listener {
 }
 
 /// Starts to connect. The first read or write reports a later failure.
-pub(crate) fn connect_socket(address: &Address) -> io::Result<Socket> {
+pub fn connect_socket(address: &Address) -> io::Result<Socket> {
     let socket_address = address.to_socket_address()?;
     let socket = create_socket(&socket_address)?;
     match socket.connect(&socket_address) {
@@ -59,7 +73,7 @@ pub(crate) fn connect_socket(address: &Address) -> io::Result<Socket> {
     }
 }
 
-pub(crate) fn create_socket(address: &SockAddr) -> io::Result<Socket> {
+fn create_socket(address: &SockAddr) -> io::Result<Socket> {
     let socket = Socket::new(address.domain(), Type::STREAM.nonblocking(), None)?;
     if address.as_socket().is_some() {
         socket.set_tcp_nodelay(true)?;

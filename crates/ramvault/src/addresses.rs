@@ -1,6 +1,7 @@
 //! Where to dial a volume's members.
 
-use ramvault_transport::{Address, Relay};
+use ramvault_relay::Relay;
+use ramvault_transport::Address;
 use serde::{Deserialize, Serialize};
 
 use crate::{ArrayName, Credential, Error};
@@ -15,7 +16,7 @@ pub struct Addresses {
     pub cache: Option<Vec<Address>>,
     /// By home array, then by slot.
     pub homes: Vec<Vec<Address>>,
-    /// The members behind one of these are dialed through it.
+    /// The members behind one of these are dialed through it while it answers, and otherwise directly.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub relays: Vec<Relay>,
 }

@@ -19,7 +19,6 @@ const CACHE_OPEN_ENTRY_COUNT: usize = 3;
 const HOME_NOTICE_DELAY: Duration = Duration::from_millis(20);
 /// No caller waits for a write-back, and a home member often waits milliseconds for a CPU.
 const HOME_SPARE_DELAY: Duration = Duration::from_millis(10);
-const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(100);
 /// Each can hold a sector, so this many take 4 GiB.
 const MAX_OPEN_OPERATIONS: usize = 1 << 20;
 const MAX_SENDER_THREAD_COUNT: usize = 64;
@@ -57,8 +56,8 @@ pub struct Options {
     /// because it takes 4.4 KB of memory per written sector, and reads the whole volume after each attach. Turn
     /// it on if updates of cold sectors decide the latency (`journal/hot-sectors.md`).
     pub keep_volume_in_memory: bool,
-    /// How often the signer sends to each of [`Addresses::relays`](crate::Addresses::relays). A longer interval
-    /// saves packets, and adds half its length to a round trip. `None` ignores the relays. The default is 0.5 ms.
+    /// `None` ignores [`Addresses::relays`](crate::Addresses::relays), and dials every member directly. The duration
+    /// has no effect, because a relay's answers decide when the signer sends.
     pub relay_interval: Option<Duration>,
     /// Switches for trade-offs.
     pub tuning: Tuning,
@@ -79,7 +78,7 @@ impl Default for Options {
             write_routing: config.write_routing,
             keep_volume_in_memory: config.keep_volume_in_memory,
             tuning: Tuning::default(),
-            relay_interval: Some(Duration::from_micros(500)),
+            relay_interval: Some(Duration::ZERO),
         }
     }
 }
@@ -95,10 +94,6 @@ impl Options {
             durations.iter().find(|(_, value)| value.is_zero() || *value > MAX_TIMEOUT)
         {
             let message = format!("{name} is {value:?}, expected more than 0 and at most {MAX_TIMEOUT:?}");
-            return Err(Error::InvalidConfiguration(message));
-        }
-        if let Some(interval) = self.relay_interval.filter(|interval| *interval > MAX_RELAY_INTERVAL) {
-            let message = format!("relay_interval is {interval:?}, expected at most {MAX_RELAY_INTERVAL:?}");
             return Err(Error::InvalidConfiguration(message));
         }
         let counts = [

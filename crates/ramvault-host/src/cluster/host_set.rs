@@ -4,10 +4,12 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use ramvault::Geometry;
+use parking_lot::Mutex;
+use ramvault::{Geometry, Relay};
 use ramvault_channel::Measurement;
 use ramvault_protocol::ArrayId;
 
+use super::addresses::load_relays;
 use super::{STATUS_TIMEOUT, save_layout};
 use crate::control::{HostClient, Keyring, REQUEST_TIMEOUT, Request, query_hosts};
 use crate::files::try_lock_file;
@@ -19,13 +21,15 @@ pub(super) struct HostSet {
     pub deployment: Deployment,
     pub keyring: Arc<Keyring>,
     pub volume_id: Option<ArrayId>,
+    pub relays: Mutex<Vec<Relay>>,
 }
 
 impl HostSet {
     pub fn load(directory: &ClusterDirectory, volume_id: Option<ArrayId>) -> Result<Self> {
         let deployment = Deployment::load(&directory.get_deployment_path())?;
         let keyring = Keyring::load_for_operator(directory)?;
-        Ok(Self { directory: directory.clone(), deployment, keyring, volume_id })
+        let relays = Mutex::new(load_relays(directory));
+        Ok(Self { directory: directory.clone(), deployment, keyring, volume_id, relays })
     }
 
     pub fn create_client(&self, host: &HostConfig) -> HostClient {

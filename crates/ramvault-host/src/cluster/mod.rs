@@ -1,5 +1,6 @@
 //! The operator's side of a cluster. It works from any machine that has the cluster directory.
 
+mod addresses;
 mod claim;
 mod commit;
 mod compatibility;
@@ -80,7 +81,7 @@ impl Cluster {
     }
 
     pub fn get_addresses(&self) -> Addresses {
-        self.get_layout().get_addresses(self.deployment())
+        self.hosts.get_addresses(&self.get_layout())
     }
 
     pub fn load_credential(&self) -> Result<Credential> {
@@ -94,7 +95,7 @@ impl Cluster {
             own_host: None,
             layout: self.get_layout(),
         };
-        sources.collect_status(|reports| {
+        let status = sources.collect_status(|reports| {
             for layout in reports.iter().filter_map(|report| report.newer_layout.as_ref()) {
                 if layout.validate().is_ok() && self.hosts.keyring.verify_layout(layout).is_ok() {
                     // The files are a cache here, and a read-only directory must not fail `status`.
@@ -102,7 +103,9 @@ impl Cluster {
                 }
             }
             self.get_layout()
-        })
+        });
+        self.hosts.record_relays(&self.layout.lock(), &status.hosts).ok();
+        status
     }
 
     pub fn wait_until_healthy(&self, timeout: Duration) -> Result<ClusterStatus> {
@@ -182,9 +185,9 @@ fn load_layout(directory: &ClusterDirectory) -> Result<Option<Layout>> {
     Ok(Some(layout))
 }
 
-fn save_layout(HostSet { directory, deployment, .. }: &HostSet, layout: &Layout) -> Result<()> {
-    save_json(&directory.get_addresses_path(), &layout.get_addresses(deployment), 0o644)?;
-    save_json(&directory.get_layout_path(), layout, 0o644)
+fn save_layout(hosts: &HostSet, layout: &Layout) -> Result<()> {
+    hosts.save_addresses(layout)?;
+    save_json(&hosts.directory.get_layout_path(), layout, 0o644)
 }
 
 /// Describes a host that holds nothing yet.

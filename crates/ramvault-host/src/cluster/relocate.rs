@@ -235,6 +235,10 @@ fn describe_target(host: &HostConfig, member_bytes: &[u64], status: &ClusterStat
     let resident_bytes: u64 = members().map(|member| member.resident_bytes).sum();
     let mut candidate =
         create_candidate(host, reported.map_or(0, |host| host.available_memory_bytes) + resident_bytes);
+    let relay_port = reported.and_then(|status| status.relay_port);
+    if host.get_port_range().zip(relay_port).is_some_and(|(ports, port)| ports.contains(&port)) {
+        candidate.free_port_count -= 1;
+    }
     for member in members() {
         candidate.free_bytes = candidate.free_bytes.saturating_sub(member_bytes[member.array]);
         candidate.free_port_count = candidate.free_port_count.saturating_sub(1);

@@ -168,6 +168,7 @@ pub(crate) struct HostReport {
     pub cpu_seconds: f64,
     #[serde(default)]
     pub is_drained: bool,
+    pub relay_port: Option<u16>,
     pub newer_layout: Option<Arc<Layout>>,
     pub version: Option<String>,
     pub layout_generation: Option<u64>,

@@ -17,7 +17,6 @@ use anyhow::{Context, Result};
 use listener::accept_connections;
 use lock::HostLock;
 use metrics_server::MetricsServer;
-use ramvault_transport::serve_relay_connection;
 use service::Service;
 
 use crate::supervisor::EnclaveLifetime;
@@ -27,8 +26,6 @@ use crate::{AddressTranslator, ClusterDirectory, Deployment, Supervisor, raise_d
 
 /// Further connections are closed at once. One that does not authenticate holds its thread for 5 s at most.
 const MAX_CONTROL_CONNECTIONS: usize = 64;
-/// A signer needs one.
-const MAX_RELAY_CONNECTIONS: usize = 32;
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(5);
 const BUILD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -73,22 +70,19 @@ impl Host {
         let lock = HostLock::acquire(directory, &config.name)?;
 
         let address = config.resolve_address(directory.find_enclave_ip(&config.name))?;
-        let bind_listener = |address| {
-            TcpListener::bind(address).map(Arc::new).with_context(|| format!("cannot listen on {address}"))
-        };
-        let listener = bind_listener(address)?;
-        let relay = config.get_relay(address.ip());
-        let relay_listener = relay.as_ref().map(|relay| bind_listener(relay.address)).transpose()?;
+        let listener =
+            Arc::new(TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?);
         let metrics_server = config.metrics_address.as_deref().map(MetricsServer::bind).transpose()?;
         let supervisor =
             Supervisor::new(directory, &config, address.ip(), translator, lifetime, !deployment.local)?;
-        let service = Arc::new(Service::new(directory.clone(), deployment, config, supervisor)?);
+        let service =
+            Arc::new(Service::new(directory.clone(), deployment, config, address.ip(), supervisor)?);
         service.resume_slots()?;
         tracing::info!(name, %address, "host started");
 
         let is_stopping = Arc::new(AtomicBool::new(false));
         let metrics_listener = metrics_server.as_ref().map(MetricsServer::get_listener);
-        let listeners = relay_listener.iter().chain([&listener]).cloned().chain(metrics_listener).collect();
+        let listeners = metrics_listener.into_iter().chain([listener.clone()]).collect();
         let mut host = Self { service, listeners, is_stopping, threads: Vec::new(), _lock: lock };
         host.spawn_task("control", move |service, is_stopping| {
             set_nice_offset(STATUS_NICE_OFFSET);
@@ -97,16 +91,7 @@ impl Host {
                 service.serve_connection(stream);
             });
         })?;
-        if let Some((relay, listener)) = relay.zip(relay_listener) {
-            host.spawn_task("relay", move |_, is_stopping| {
-                let relay = relay.clone();
-                accept_connections(&listener, ("relay", MAX_RELAY_CONNECTIONS), is_stopping, move |stream| {
-                    if let Err(error) = serve_relay_connection(stream, &relay) {
-                        tracing::info!(%error, "a relay connection failed");
-                    }
-                });
-            })?;
-        }
+        host.spawn_task("relay", Service::serve_relay)?;
         host.spawn_periodic_task("health", LOSS_CHECK_INTERVAL, Service::check_for_lost_arrays)?;
         host.spawn_periodic_task("synchronization", SYNCHRONIZATION_INTERVAL, Service::synchronize_layout)?;
         let directory = directory.clone();
@@ -164,6 +149,7 @@ impl Drop for Host {
     fn drop(&mut self) {
         self.is_stopping.store(true, Ordering::Relaxed);
         self.listeners.iter().for_each(|listener| shut_down_listener(listener));
+        self.service.stop_relay();
         for thread in self.threads.drain(..) {
             thread.thread().unpark();
             thread.join().ok();

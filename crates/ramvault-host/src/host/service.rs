@@ -3,10 +3,11 @@
 mod creation;
 mod health;
 mod maintenance;
+mod relay;
 mod synchronization;
 mod voting;
 
-use std::net::TcpStream;
+use std::net::{IpAddr, TcpStream};
 use std::sync::Arc;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -15,6 +16,7 @@ use anyhow::{Result, bail, ensure};
 use creation::Creation;
 use maintenance::Drain;
 use parking_lot::Mutex;
+use relay::RelayListener;
 use serde_json::{Value, to_value};
 
 use crate::agreement::Acceptor;
@@ -37,6 +39,7 @@ pub(super) struct Service {
     deployment: Deployment,
     keyring: Arc<Keyring>,
     health: health::Health,
+    relay: RelayListener,
     layout: Mutex<Option<Arc<Layout>>>,
     /// Saving `layout` has failed, and is retried.
     is_layout_unsaved: AtomicBool,
@@ -56,10 +59,12 @@ impl Service {
         directory: ClusterDirectory,
         deployment: Deployment,
         config: HostConfig,
+        ip: IpAddr,
         supervisor: Supervisor,
     ) -> Result<Self> {
         Ok(Self {
             keyring: Keyring::load_for_host(&directory, &config.name)?,
+            relay: RelayListener::new(&config, ip)?,
             config,
             supervisor,
             refused_connection_count: AtomicU64::new(0),

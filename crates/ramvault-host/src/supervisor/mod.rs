@@ -285,6 +285,10 @@ impl Supervisor {
         table.slots.get_mut(&id).with_context(|| format!("host {} does not run {id}", self.config.name))
     }
 
+    pub(crate) fn has_slot_at(&self, port: u16) -> bool {
+        self.shared.table.lock().slots.values().any(|slot| slot.listen_address.port() == port)
+    }
+
     /// Reserves the port that the next slot would get.
     pub(crate) fn reserve_free_port(&self) -> Result<PortReservation> {
         self.reserve_port(&self.shared.table.lock())

@@ -15,6 +15,7 @@ use socket2::Socket;
 use super::Endpoint;
 use crate::connection::{Connection, Effects};
 use crate::sender::{MAX_WRITE_BYTES, SendHalf};
+use crate::socket::Carrier;
 use crate::{Address, FrameReader, ReadError, ReadOutcome};
 
 /// Beyond this many accepted connections without a session, the oldest is closed.
@@ -33,7 +34,7 @@ pub(super) struct Link {
     /// Whether a `SendJob` holds the connection's sending half.
     pub(super) is_lent: bool,
     pub(super) deferred_messages: Vec<Message>,
-    socket: Arc<Socket>,
+    pub(super) carrier: Arc<Carrier>,
     reader: FrameReader,
     is_read_scheduled: bool,
     is_write_scheduled: bool,
@@ -45,15 +46,23 @@ pub(super) struct Link {
 }
 
 /// Counts the bytes that it reads.
-struct CountingReader<'a>(&'a Socket, &'a mut u64);
+struct CountingReader<'a>(&'a Carrier, &'a mut u64);
 
 impl Read for CountingReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.0.read(buffer).inspect(|count| *self.1 += *count as u64)
+        let result = match self.0 {
+            Carrier::Socket(socket) => { socket }.read(buffer),
+            Carrier::Stream(stream, _) => stream.read_vectored(&mut [io::IoSliceMut::new(buffer)]),
+        };
+        result.inspect(|count| *self.1 += *count as u64)
     }
 
     fn read_vectored(&mut self, buffers: &mut [io::IoSliceMut<'_>]) -> io::Result<usize> {
-        self.0.read_vectored(buffers).inspect(|count| *self.1 += *count as u64)
+        let result = match self.0 {
+            Carrier::Socket(socket) => { socket }.read_vectored(buffers),
+            Carrier::Stream(stream, _) => stream.read_vectored(buffers),
+        };
+        result.inspect(|count| *self.1 += *count as u64)
     }
 }
 
@@ -62,23 +71,28 @@ impl Endpoint {
         self.links[index].as_mut().expect("close_link removes every reference to a link")
     }
 
+    /// Returns the index of the next link that is added.
+    pub(super) fn find_free_index(&self) -> usize {
+        self.links.iter().position(Option::is_none).unwrap_or(self.links.len())
+    }
+
     pub(super) fn add_link(
         &mut self,
         now: Timestamp,
-        socket: Socket,
+        carrier: Carrier,
         dial_target: Option<(Slot, Address)>,
     ) -> io::Result<usize> {
-        let index = self.links.iter().position(Option::is_none).unwrap_or_else(|| {
-            self.links.push(None);
-            self.links.len() - 1
-        });
-        self.registry.register(
-            &mut SourceFd(&socket.as_raw_fd()),
-            self.get_token(index),
-            Interest::READABLE,
-        )?;
-        let socket = Arc::new(socket);
-        let sender = SendHalf::new(Arc::clone(&socket));
+        let index = self.find_free_index();
+        self.links.resize_with(self.links.len().max(index + 1), || None);
+        if let Some(socket) = carrier.as_socket() {
+            self.registry.register(
+                &mut SourceFd(&socket.as_raw_fd()),
+                self.get_token(index),
+                Interest::READABLE,
+            )?;
+        }
+        let carrier = Arc::new(carrier);
+        let sender = SendHalf::new(Arc::clone(&carrier));
         self.links[index] = Some(Link {
             connection: match dial_target {
                 Some(_) => Connection::dial(sender, now, &self.context),
@@ -87,7 +101,7 @@ impl Endpoint {
             dial_target,
             is_lent: false,
             deferred_messages: Vec::new(),
-            socket,
+            carrier,
             reader: FrameReader::default(),
             is_read_scheduled: false,
             is_write_scheduled: false,
@@ -101,7 +115,9 @@ impl Endpoint {
     pub(super) fn close_link(&mut self, now: Timestamp, index: usize) {
         let Some(link) = self.links[index].take() else { return };
         // Closing alone would leave the registration while a forked child holds the descriptor.
-        let _ = self.registry.deregister(&mut SourceFd(&link.socket.as_raw_fd()));
+        if let Some(socket) = link.carrier.as_socket() {
+            let _ = self.registry.deregister(&mut SourceFd(&socket.as_raw_fd()));
+        }
         self.foreground_reads.retain(|other| *other != index);
         self.background_reads.retain(|other| *other != index);
         self.pending_writes.retain(|other| *other != index);
@@ -132,7 +148,7 @@ impl Endpoint {
             self.close_link(now, oldest_index);
         }
         if self.links.iter().flatten().count() < MAX_LINKS {
-            self.add_link(now, socket, None)?;
+            self.add_link(now, Carrier::Socket(socket), None)?;
         }
         Ok(())
     }
@@ -162,7 +178,7 @@ impl Endpoint {
         }
     }
 
-    fn schedule_read(&mut self, index: usize) {
+    pub(super) fn schedule_read(&mut self, index: usize) {
         let is_client = self.listener.is_none();
         let link = self.get_link(index);
         if !std::mem::replace(&mut link.is_read_scheduled, true) {
@@ -201,7 +217,7 @@ impl Endpoint {
         link.is_read_scheduled = false;
         let (mut effects, mut read_bytes) = (Effects::default(), 0);
         let result = link.reader.read_frames(
-            CountingReader(&link.socket, &mut read_bytes),
+            CountingReader(&link.carrier, &mut read_bytes),
             &mut self.scratch,
             link.connection.get_max_frame_bytes(),
             |frame| link.connection.handle_frame(now, frame, &mut self.context, &mut effects),
@@ -250,7 +266,7 @@ impl Endpoint {
     pub(super) fn schedule_write(&mut self, index: usize) {
         let link = self.get_link(index);
         let deadline = link.connection.get_deadline();
-        if !link.is_write_scheduled && !link.is_blocked && link.connection.sender.get_queued_bytes() > 0 {
+        if !link.is_write_scheduled && !link.is_blocked && link.connection.sender.has_output() {
             link.is_write_scheduled = true;
             self.pending_writes.push(index);
         }
@@ -269,8 +285,10 @@ impl Endpoint {
     pub(super) fn finish_write(&mut self, now: Timestamp, index: usize, result: io::Result<usize>) {
         let token = self.get_token(index);
         let Some(link) = &mut self.links[index] else { return };
-        self.context.counters.write_call_count += 1;
         let result = result.and_then(|sent_bytes| {
+            // A stream takes all bytes, and makes its own system calls.
+            let Some(socket) = link.carrier.as_socket() else { return Ok(()) };
+            self.context.counters.write_call_count += 1;
             self.context.counters.sent_bytes += sent_bytes as u64;
             let is_blocked = link.connection.sender.get_queued_bytes() > 0 && sent_bytes < MAX_WRITE_BYTES;
             if is_blocked == std::mem::replace(&mut link.is_blocked, is_blocked) {
@@ -278,7 +296,7 @@ impl Endpoint {
             }
             let interest =
                 if is_blocked { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
-            self.registry.reregister(&mut SourceFd(&link.socket.as_raw_fd()), token, interest)
+            self.registry.reregister(&mut SourceFd(&socket.as_raw_fd()), token, interest)
         });
         match result {
             Ok(()) => self.schedule_write(index),

@@ -10,7 +10,6 @@ use super::{Endpoint, EndpointEvent};
 use crate::Address;
 use crate::connection::Remote;
 use crate::dialer::AddressHint;
-use crate::socket::connect_socket;
 
 /// A shorter session does not reset the backoff, so a link that keeps breaking causes no handshake storm.
 const STABLE_SESSION_AGE: Duration = Duration::from_secs(1);
@@ -35,6 +34,12 @@ impl Endpoint {
 
     pub(super) fn has_session_at(&self, slot: Slot, address: &Address) -> bool {
         self.get_slot_routes(slot).any(|route| route.address.as_ref() == Some(address))
+    }
+
+    /// Like `has_session_at`, but a session that awaits its move to or from a stream does not count.
+    pub(super) fn has_current_session_at(&self, slot: Slot, address: &Address) -> bool {
+        let mut routes = self.get_slot_routes(slot).filter(|route| route.address.as_ref() == Some(address));
+        routes.any(|route| self.find_outdated_target(route.link_index).is_none())
     }
 
     /// Returns the link to `destination`, or arranges a dial.
@@ -99,12 +104,9 @@ impl Endpoint {
                 && let Some(address) = self.dialers[slot_index].start_attempt(now)
             {
                 self.context.counters.dial_count += 1;
-                let socket = match &self.relay_dialer {
-                    Some(dialer) => dialer.connect_socket(&address),
-                    None => connect_socket(&address),
-                };
-                self.dialers[slot_index].pending_connection = socket
-                    .and_then(|socket| self.add_link(now, socket, Some((slot, address))))
+                self.dialers[slot_index].pending_connection = self
+                    .connect_carrier(&address)
+                    .and_then(|carrier| self.add_link(now, carrier, Some((slot, address))))
                     .inspect_err(|error| tracing::debug!(slot = slot.0, %error, "dial failed"))
                     .ok();
             }
@@ -126,10 +128,12 @@ impl Endpoint {
             }
             return;
         }
+        let outdated_index = (self.routes.iter().filter(|route| route.key == key))
+            .map(|route| route.link_index)
+            .find(|other| self.find_outdated_target(*other).is_some());
+        let mut current_routes = self.routes.iter().filter(|route| Some(route.link_index) != outdated_index);
         if is_dialed
-            && self
-                .routes
-                .iter()
+            && current_routes
                 .any(|route| route.key == key && (route.is_dialed || self.has_higher_key_than(key)))
         {
             return self.close_link(now, index);
@@ -140,6 +144,7 @@ impl Endpoint {
         let expected_key = slot.and_then(|slot| self.dialers[slot.index()].expected_key);
         self.close_routes(now, |route| match route {
             _ if route.link_index == index => false,
+            _ if Some(route.link_index) == outdated_index => true,
             _ if route.key == key => !is_dialed && (!route.is_dialed || has_higher_key),
             // One dialed link per slot, and a second only while it leads to the expected member.
             _ => {

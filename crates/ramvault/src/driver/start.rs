@@ -8,7 +8,8 @@ use futures_channel::oneshot;
 use ramvault_channel::{LocalNode, generate_random_bytes};
 use ramvault_protocol::volume::{VolumeConfig, VolumeLayout, VolumeState};
 use ramvault_protocol::{ArrayWriter, Timestamp, WriterSetup};
-use ramvault_transport::{Endpoint, EndpointSetup, RelayDialer};
+use ramvault_relay::RelayDialer;
+use ramvault_transport::{Endpoint, EndpointSetup, Priority};
 
 use super::array::ArrayConnection;
 use super::call::Request;
@@ -45,16 +46,17 @@ impl Driver {
         let home_count = layout.home_count();
         let home_thread_count = options.get_home_thread_count(home_count);
         let socket_count: usize = addresses.iter_arrays().map(Vec::len).sum();
-        let relay_dialer = (options.relay_interval.filter(|_| !addresses.relays.is_empty()))
-            .map(|interval| Arc::new(RelayDialer::new(&addresses.relays, interval)));
-        // A relayed member has a socket pair, and a relay has a socket and an epoll instance.
+        let relays = if options.relay_interval.is_some() { &addresses.relays[..] } else { &[] };
+        // A socket for each relay, an eventfd for each array, and an epoll instance with its clone.
         let relay_descriptor_count =
-            relay_dialer.as_ref().map_or(0, |_| socket_count + 2 * addresses.relays.len());
+            if relays.is_empty() { 0 } else { relays.len() + layout.array_count() + 2 };
         reserve_descriptors(
             socket_count + relay_descriptor_count + DESCRIPTORS_PER_THREAD * (home_thread_count + 1),
         )?;
 
         let convert_error = |error: io::Error| Error::System(format!("cannot start an I/O thread: {error}"));
+        let relay_dialer = (!relays.is_empty()).then(|| RelayDialer::start(relays));
+        let relay_dialer = relay_dialer.transpose().map_err(convert_error)?;
         let mut volume_group = ArrayGroup::new().map_err(convert_error)?;
         let home_groups = (0..home_thread_count).map(|_| ArrayGroup::new());
         let mut home_groups: Vec<_> = home_groups.collect::<io::Result<_>>().map_err(convert_error)?;
@@ -81,7 +83,11 @@ impl Driver {
             };
             let writer = ArrayWriter::new(setup, Timestamp::ZERO);
             let mut endpoint = endpoint.map_err(convert_error)?;
-            relay_dialer.iter().for_each(|dialer| endpoint.set_relay_dialer(Arc::clone(dialer)));
+            if let Some(dialer) = &relay_dialer {
+                let is_behind_cache = is_home && layout.cache_array().is_some();
+                let priority = if is_behind_cache { Priority::Background } else { Priority::Commit };
+                endpoint.set_stream_dialer(dialer.clone(), priority).map_err(convert_error)?;
+            }
             group.arrays.push(ArrayConnection::new(array, addresses.len(), writer, endpoint));
         }
 

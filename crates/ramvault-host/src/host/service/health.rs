@@ -69,6 +69,7 @@ impl OwnHost for Service {
             layout_generation: layout.as_ref().map(|layout| layout.generation),
             newer_layout: layout.filter(|layout| layout.generation > known_generation),
             is_drained: self.is_drained(),
+            relay_port: self.relay.get_port(),
             slots,
             unreachable_addresses,
         }

@@ -99,6 +99,7 @@ impl Service {
         self.acceptor.lock().advance_generation(layout.generation);
         *self.creation.lock() = Creation::default();
         self.supervisor.apply_layout(&layout);
+        self.bind_relay(&layout);
         tracing::info!(generation = layout.generation, "layout applied");
         *self.layout.lock() = Some(layout);
         self.is_bootstrapping.store(false, Relaxed);

@@ -1,11 +1,13 @@
 //! Carries a client's connections to all members of one host over one TCP connection, so that their frames
-//! share packets (journal/relay.md). A relay sees only what the host sees anyway, and is not trusted.
+//! share packets. A relay sees only what the host sees anyway, and is not trusted.
+//! `docs/transport.md` has the behavior and limits, and `journal/relay.md` the measurements.
 
+#![forbid(unsafe_code)]
+
+mod chunk;
 mod client;
 mod server;
-#[cfg(test)]
-mod tests;
-mod tunnel;
+mod socket;
 
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
@@ -14,6 +16,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::client::RelayDialer;
 pub use self::server::serve_relay_connection;
+
+/// The streams of one connection.
+const MAX_STREAMS: usize = 4096;
+const READ_BUFFER_BYTES: usize = 256 << 10;
 
 /// A host's relay, and the members behind it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,71 @@
+//! The relays of a deployment: their ports, and signers whose relays fail.
+
+mod support;
+
+use std::net::Ipv4Addr;
+
+use ramvault::{Addresses, Relay};
+use support::deployment::TestDeployment;
+use support::updates::UpdateLoad;
+use support::{Signal, TestCluster, assert_success, send_signal, wait_until};
+
+const SMALL_VOLUME: [&str; 4] = ["--arrays", "2", "--sectors", "1000"];
+const DOMAINS: [&str; 5] = ["a", "b", "c", "d", "e"];
+
+fn load_addresses(cluster: &TestCluster) -> Addresses {
+    let path = cluster.cluster().directory().get_addresses_path();
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+/// Only this test's signer knows the relay.
+fn has_connection(relay: &Relay) -> bool {
+    let std::net::IpAddr::V4(ip) = relay.address.ip() else { unreachable!() };
+    let peer_and_state = format!("{:08X}:{:04X} 01 ", u32::from_ne_bytes(ip.octets()), relay.address.port());
+    std::fs::read_to_string("/proc/net/tcp").unwrap().contains(&peer_and_state)
+}
+
+#[test]
+fn a_signer_uses_the_relays_and_outlasts_their_hosts() {
+    // The ports are fixed, so each host and each run of this test has its own loopback address.
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let configure_host = |index| {
+        let relay_port = if index == 0 { "relay_port = 7399" } else { "" };
+        (Ipv4Addr::new(127, 1 + index as u8, high, low), format!("ports = [7401, 7420]\n{relay_port}"))
+    };
+    let (cluster, mut hosts) =
+        TestDeployment::start_with(&DOMAINS, configure_host).create_volume(&SMALL_VOLUME);
+    let relays = load_addresses(&cluster).relays;
+    assert!(relays.iter().map(|relay| relay.address.port()).eq([7399, 7420, 7420, 7420, 7420]));
+    let load = UpdateLoad::start(cluster.attach());
+    wait_until("every relay is in use", || relays.iter().all(has_connection));
+    for host in &mut hosts[..2] {
+        host.kill();
+        load.wait_for_progress();
+        host.start();
+        cluster.wait_until_healthy();
+    }
+    wait_until("every relay is in use again", || relays.iter().all(has_connection));
+    for signal in [Signal::STOP, Signal::CONT] {
+        hosts.iter().for_each(|host| send_signal(host.pid(), signal));
+        load.wait_for_progress();
+    }
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn a_relay_keeps_the_port_that_the_kernel_picked_and_status_lists_it() {
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    let expected = load_addresses(&cluster);
+    assert_eq!(expected.relays.len(), hosts.len());
+    hosts[0].kill();
+    cluster.run(&["status"]);
+    assert_eq!(load_addresses(&cluster), expected);
+
+    hosts[0].start();
+    cluster.wait_until_healthy();
+    let without_relays = serde_json::to_vec(&Addresses { relays: Vec::new(), ..expected.clone() }).unwrap();
+    std::fs::write(cluster.cluster().directory().get_addresses_path(), without_relays).unwrap();
+    assert_success(cluster.run(&["status"]));
+    assert_eq!(load_addresses(&cluster), expected);
+    UpdateLoad::start(cluster.attach()).verify_with(|| cluster.attach());
+}

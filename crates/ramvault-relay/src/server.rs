@@ -1,0 +1,236 @@
+//! The host's end of a relay: one thread for each client.
+
+use std::collections::{HashMap, VecDeque};
+use std::io::{self, ErrorKind};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll, Token};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use socket2::Socket;
+
+use crate::chunk::{ChunkEvent, ChunkReader, MAX_CHUNK_BYTES, append_header};
+use crate::socket::BufferedSocket;
+use crate::{MAX_STREAMS, READ_BUFFER_BYTES};
+
+/// The longest that output waits for the other members that the same packet went to. It does not wait once they
+/// have answered, nor for one that left its previous input unanswered.
+const REPLY_TIMEOUT: Duration = Duration::from_micros(250);
+/// What may wait for members whose socket buffers are full. Beyond it, the stream that adds to it closes.
+const MAX_MEMBER_BACKLOG_BYTES: usize = 4 << 20;
+/// A member's output is read only while the client takes it, so only a flood of markers reaches this.
+const MAX_CLIENT_BACKLOG_BYTES: usize = 1 << 20;
+/// Output stays in the members' sockets while this much is unsent, so that a bulk read does not queue ahead of
+/// an acknowledgment.
+const MAX_UNSENT_BYTES: u32 = 64 << 10;
+/// TCP alone would retransmit to a lost machine for minutes.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
+/// A client probes each session every 20 s.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A member closes a stream that does not authenticate, so this ends a connection that is no signer's.
+const EMPTY_TIMEOUT: Duration = Duration::from_secs(5);
+const CLIENT_TOKEN: Token = Token(usize::MAX);
+
+struct Member {
+    socket: BufferedSocket,
+    has_unanswered_input: bool,
+}
+
+struct Session<F> {
+    find_member: F,
+    poll: Poll,
+    client: BufferedSocket,
+    reader: ChunkReader,
+    members: HashMap<u32, Member>,
+    readable_ids: VecDeque<u32>,
+    member_backlog_bytes: usize,
+    output: Vec<u8>,
+    /// The streams whose answers `output` waits for, until `reply_deadline`.
+    awaited_ids: Vec<u32>,
+    reply_deadline: Instant,
+    idle_deadline: Instant,
+    empty_deadline: Instant,
+}
+
+/// Connects a client's streams to members until the client leaves. `find_member` returns the address of the
+/// member at a port, and no other address is dialed.
+pub fn serve_relay_connection(
+    connection: TcpStream,
+    find_member: impl Fn(u16) -> Option<SocketAddr>,
+) -> io::Result<()> {
+    let (socket, poll, now) = (Socket::from(connection), Poll::new()?, Instant::now());
+    socket.set_nonblocking(true)?;
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    let mut session = Session {
+        find_member,
+        client: BufferedSocket::register(socket, poll.registry(), CLIENT_TOKEN)?,
+        poll,
+        reader: ChunkReader::default(),
+        members: HashMap::new(),
+        readable_ids: VecDeque::new(),
+        member_backlog_bytes: 0,
+        output: Vec::new(),
+        awaited_ids: Vec::new(),
+        reply_deadline: now,
+        idle_deadline: now + IDLE_TIMEOUT,
+        empty_deadline: now + EMPTY_TIMEOUT,
+    };
+    let (mut events, mut buffer) = (Events::with_capacity(256), vec![0; READ_BUFFER_BYTES]);
+    loop {
+        match session.run_iteration(&mut events, &mut buffer) {
+            Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset) => {
+                return Ok(());
+            }
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+    }
+}
+
+impl<F: Fn(u16) -> Option<SocketAddr>> Session<F> {
+    fn run_iteration(&mut self, events: &mut Events, buffer: &mut [u8]) -> io::Result<()> {
+        self.wait_for_events(events)?;
+        let now = Instant::now();
+        if !self.members.is_empty() {
+            self.empty_deadline = now + EMPTY_TIMEOUT;
+        }
+        for event in &*events {
+            let Ok(id) = u32::try_from(event.token().0) else {
+                self.client.record_readiness(event);
+                continue;
+            };
+            let Some(member) = self.members.get_mut(&id) else { continue };
+            let was_readable = member.socket.is_readable;
+            member.socket.record_readiness(event);
+            if member.socket.is_readable && !was_readable {
+                self.readable_ids.push_back(id);
+            }
+            self.write_member(id, &[]);
+        }
+        self.read_members(&mut buffer[..MAX_CHUNK_BYTES]);
+        // Before the next packet, whose members the finished answers would otherwise wait for.
+        let result = self.write_client(now);
+        // Also after a failed write, because a client closes right after its last commit.
+        if self.client.is_readable {
+            self.read_client(now, buffer)?;
+        }
+        result?;
+        self.write_client(now)?;
+        if now >= self.idle_deadline.min(self.empty_deadline) {
+            return Err(io::Error::new(ErrorKind::TimedOut, "the connection has no stream or no input"));
+        }
+        Ok(())
+    }
+
+    fn wait_for_events(&mut self, events: &mut Events) -> io::Result<()> {
+        let can_read_members = !self.readable_ids.is_empty() && self.client.get_backlog_bytes() == 0;
+        let timeout = if self.client.is_readable || can_read_members {
+            Duration::ZERO
+        } else if self.output.is_empty() {
+            self.idle_deadline.min(self.empty_deadline).saturating_duration_since(Instant::now())
+        } else {
+            // `Poll` rounds a timeout up to whole milliseconds.
+            let timeout = self.reply_deadline.saturating_duration_since(Instant::now());
+            let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+            rustix::event::poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&timeout))?;
+            Duration::ZERO
+        };
+        self.poll.poll(events, Some(timeout))
+    }
+
+    fn read_client(&mut self, now: Instant, buffer: &mut [u8]) -> io::Result<()> {
+        let mut input = self.client.receive_bytes(buffer)?;
+        self.idle_deadline = now + IDLE_TIMEOUT;
+        while let Some((id, event)) = self.reader.read_event(&mut input) {
+            match event {
+                ChunkEvent::Open { port } => self.open_stream(id, port)?,
+                ChunkEvent::Data(bytes) => {
+                    self.await_reply(now, id);
+                    self.write_member(id, bytes);
+                }
+                ChunkEvent::Close => self.close_stream(id),
+                ChunkEvent::Marker => append_header(&mut self.output, id, 0, 0),
+            }
+        }
+        Ok(())
+    }
+
+    fn open_stream(&mut self, id: u32, port: u16) -> io::Result<()> {
+        if self.members.len() >= MAX_STREAMS || self.members.contains_key(&id) {
+            return Err(io::Error::other(format!("stream {id} is open, or {MAX_STREAMS} streams are")));
+        }
+        let connect = |address| BufferedSocket::connect(address, self.poll.registry(), Token(id as usize));
+        match (self.find_member)(port).map(connect) {
+            Some(Ok(socket)) => _ = self.members.insert(id, Member { socket, has_unanswered_input: false }),
+            _ => append_header(&mut self.output, id, 0, 0),
+        }
+        Ok(())
+    }
+
+    fn close_stream(&mut self, id: u32) {
+        if let Some(member) = self.members.remove(&id) {
+            self.member_backlog_bytes -= member.socket.get_backlog_bytes();
+            self.awaited_ids.retain(|other| *other != id);
+            append_header(&mut self.output, id, 0, 0);
+        }
+    }
+
+    fn await_reply(&mut self, now: Instant, id: u32) {
+        let Some(member) = self.members.get_mut(&id) else { return };
+        if !std::mem::replace(&mut member.has_unanswered_input, true) {
+            if self.awaited_ids.is_empty() {
+                self.reply_deadline = now + REPLY_TIMEOUT;
+            }
+            self.awaited_ids.push(id);
+        }
+    }
+
+    fn write_member(&mut self, id: u32, bytes: &[u8]) {
+        let Some(Member { socket, .. }) = self.members.get_mut(&id) else { return };
+        let previous_bytes = socket.get_backlog_bytes();
+        let result = socket.send_bytes(bytes);
+        self.member_backlog_bytes = self.member_backlog_bytes - previous_bytes + socket.get_backlog_bytes();
+        if result.is_err() || self.member_backlog_bytes > MAX_MEMBER_BACKLOG_BYTES {
+            self.close_stream(id);
+        }
+    }
+
+    /// Reads the members in turn, until `output` has a chunk's worth.
+    fn read_members(&mut self, buffer: &mut [u8]) {
+        while self.client.get_backlog_bytes() == 0
+            && self.output.len() < MAX_CHUNK_BYTES
+            && let Some(id) = self.readable_ids.pop_front()
+        {
+            let Some(member) = self.members.get_mut(&id) else { continue };
+            match member.socket.receive_bytes(buffer) {
+                Ok([]) => {}
+                Ok(bytes) => {
+                    append_header(&mut self.output, id, 0, bytes.len());
+                    self.output.extend_from_slice(bytes);
+                    member.has_unanswered_input = false;
+                    self.awaited_ids.retain(|other| *other != id);
+                    if member.socket.is_readable {
+                        self.readable_ids.push_back(id);
+                    }
+                }
+                Err(_) => self.close_stream(id),
+            }
+        }
+    }
+
+    fn write_client(&mut self, now: Instant) -> io::Result<()> {
+        if now >= self.reply_deadline {
+            self.awaited_ids.clear();
+        }
+        let is_complete = self.awaited_ids.is_empty() || self.output.len() >= MAX_CHUNK_BYTES;
+        let length = if is_complete { self.output.len() } else { 0 };
+        self.client.send_bytes(&self.output[..length])?;
+        self.output.drain(..length);
+        if self.client.get_backlog_bytes() > MAX_CLIENT_BACKLOG_BYTES {
+            return Err(io::Error::other(format!("the client left {MAX_CLIENT_BACKLOG_BYTES} bytes unread")));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! A client's session with one member, which moves between the relay and a direct connection.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use mio::{Events, Poll};
+use ramvault_channel::LocalNode;
+use ramvault_channel::testing::TestKeys;
+use ramvault_protocol::message::Body;
+use ramvault_protocol::{Destination, Message, SectorIndex, Segment, Slot, Transmit};
+use ramvault_transport::{Endpoint, EndpointEvent, EndpointSetup, Listener, Priority};
+
+use crate::support::{TestRelay, wait_until};
+
+struct Pair {
+    /// The client, then the member.
+    endpoints: [Endpoint; 2],
+    member_address: SocketAddr,
+    poll: Poll,
+    origin: Instant,
+    disconnect_count: usize,
+    last_id: u64,
+}
+
+impl Pair {
+    fn start() -> (Self, TestRelay) {
+        let (keys, poll) = (TestKeys::generate(), Poll::new().unwrap());
+        let (genesis, founders) = keys.create_array();
+        let listener = Listener::bind(&"127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = listener.get_address().clone();
+        let create_endpoint = |node, listener, endpoint_index| {
+            let (node, registry) = (Arc::new(node), Arc::new(poll.registry().try_clone().unwrap()));
+            let addresses = vec![Some(address.clone())];
+            Endpoint::new(EndpointSetup {
+                node,
+                genesis: &genesis,
+                addresses,
+                listener,
+                registry,
+                endpoint_index,
+            })
+            .unwrap()
+        };
+        let mut client = create_endpoint(LocalNode::client(&keys.credential_key), None, 0);
+        let member =
+            create_endpoint(founders.into_iter().next().unwrap(), Some((listener, address.clone())), 1);
+        let member_address = address.as_tcp().unwrap();
+        let relay = TestRelay::start(member_address);
+        client.set_stream_dialer(relay.dialer.clone(), Priority::Commit).unwrap();
+        let endpoints = [client, member];
+        (
+            Self { endpoints, member_address, poll, origin: Instant::now(), disconnect_count: 0, last_id: 0 },
+            relay,
+        )
+    }
+
+    fn send_message(&mut self, body: Body) -> bool {
+        let message = Message { segment: Segment(self.last_id), body };
+        self.endpoints[0]
+            .send(self.origin.elapsed(), &Transmit { destination: Destination::Address(Slot(0)), message })
+    }
+
+    /// Returns whether the member got a message with `last_id`.
+    fn run_iteration(&mut self) -> bool {
+        let (mut events, mut is_delivered) = (Events::with_capacity(16), false);
+        self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        for event in &events {
+            self.endpoints[Endpoint::get_endpoint_index(event.token())].handle_event(event);
+        }
+        let now = self.origin.elapsed();
+        for endpoint in &mut self.endpoints {
+            while let Some(event) = endpoint.poll_event(now) {
+                match event {
+                    EndpointEvent::Message { message, .. } => {
+                        is_delivered |= message.segment.0 == self.last_id
+                    }
+                    EndpointEvent::Disconnected(_) => self.disconnect_count += 1,
+                    _ => {}
+                }
+            }
+            endpoint.handle_timeout(now);
+            endpoint.flush(now);
+        }
+        is_delivered
+    }
+
+    /// Retransmits until a message has arrived over a socket of the client's own, or over none.
+    fn deliver_message(&mut self, is_direct: bool) {
+        wait_until(|| {
+            let previous_bytes = self.endpoints[0].get_counters().sent_bytes;
+            self.last_id += 1;
+            self.send_message(Body::Blank);
+            let is_delivered = (0..10).any(|_| {
+                std::thread::sleep(Duration::from_millis(2));
+                self.run_iteration()
+            });
+            is_delivered && is_direct == (self.endpoints[0].get_counters().sent_bytes > previous_bytes)
+        });
+    }
+}
+
+#[test]
+fn a_session_leaves_a_paused_relay_and_returns_to_it() {
+    let (mut pair, relay) = Pair::start();
+    pair.deliver_message(false);
+    let guard = relay.pause_lock.write();
+    let _stream = relay.dial_address(pair.member_address);
+    pair.deliver_message(true);
+    drop(guard);
+    let disconnect_count = pair.disconnect_count;
+    pair.deliver_message(false);
+    assert_eq!(pair.disconnect_count, disconnect_count);
+    assert_eq!(pair.endpoints[0].get_status().connection_count, 1);
+}
+
+#[test]
+fn the_first_dial_passes_a_relay_that_does_not_answer() {
+    let (mut pair, relay) = Pair::start();
+    let _guard = relay.pause_lock.write();
+    pair.deliver_message(true);
+}
+
+#[test]
+fn a_stream_whose_relay_is_paused_drops_messages_beyond_4_mib() {
+    let (mut pair, relay) = Pair::start();
+    pair.deliver_message(false);
+    let _guard = relay.pause_lock.write();
+    let _stream = relay.dial_address(pair.member_address);
+    let body = Body::RepairHint { sectors: vec![SectorIndex(u32::MAX); (128 << 10) / 5] };
+    let accepted_count = (0..100).filter(|_| pair.send_message(body.clone())).count();
+    // The window can take four packets of 256 KiB.
+    assert!((32..=41).contains(&accepted_count), "{accepted_count}");
+}

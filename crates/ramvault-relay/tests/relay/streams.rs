@@ -1,0 +1,186 @@
+//! Streams to a plain socket.
+
+use std::io::{ErrorKind, IoSliceMut, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::task::Waker;
+use std::thread;
+use std::time::Duration;
+
+use ramvault_transport::StreamDialer;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::support::{BlockingStream, TestRelay, bind_listener, read_to_end, wait_until};
+
+fn start_relay() -> (TestRelay, TcpListener) {
+    let (listener, address) = bind_listener();
+    (TestRelay::start(address), listener)
+}
+
+/// Returns the client's end and the member's.
+fn open_stream(relay: &TestRelay, listener: &TcpListener) -> (BlockingStream, TcpStream) {
+    let client = relay.dial_address(listener.local_addr().unwrap());
+    let (mut member, _) = listener.accept().unwrap();
+    member.read_exact(&mut [0]).unwrap();
+    (client, member)
+}
+
+fn encode_chunk(id: u32, port: u16, bytes: &[u8]) -> Vec<u8> {
+    [&id.to_le_bytes()[..], &port.to_le_bytes(), &(bytes.len() as u16).to_le_bytes(), bytes].concat()
+}
+
+#[test]
+fn concurrent_streams_share_one_connection_and_keep_their_bytes() {
+    let (relay, listener) = start_relay();
+    let streams: Vec<_> = (0..20).map(|_| open_stream(&relay, &listener)).collect();
+    thread::scope(|scope| {
+        for (seed, (mut client, member)) in (0..).zip(streams) {
+            scope.spawn(move || std::io::copy(&mut &member, &mut &member));
+            scope.spawn(move || {
+                let mut random = ChaCha8Rng::seed_from_u64(seed);
+                for length in
+                    [1, 65_535, 65_536, random.random_range(1..200_000), random.random_range(1..100)]
+                {
+                    let expected: Vec<u8> = (0..length).map(|_| random.random()).collect();
+                    let mut actual = vec![0; length];
+                    expected
+                        .chunks(random.random_range(1000..300_000))
+                        .for_each(|part| client.send_bytes(part));
+                    client.read_exact(&mut actual).unwrap();
+                    assert!(actual == expected, "seed {seed}, length {length}");
+                }
+            });
+        }
+    });
+    assert_eq!(relay.connections.try_iter().count(), 1);
+}
+
+#[test]
+fn a_close_follows_the_last_bytes_in_both_directions() {
+    let (relay, listener) = start_relay();
+    let (client, mut member) = open_stream(&relay, &listener);
+    member.write_all(b"refusal").unwrap();
+    drop(member);
+    assert_eq!(read_to_end(client), b"refusal");
+
+    let (client, member) = open_stream(&relay, &listener);
+    client.send_bytes(b"final commit");
+    drop((client, relay.dialer));
+    assert_eq!(read_to_end(member), b"final commit");
+}
+
+#[test]
+fn a_port_that_is_not_a_member_is_never_dialed() {
+    let ((relay, listener), (other, other_address)) = (start_relay(), bind_listener());
+    assert_eq!(read_to_end(relay.dial_address(other_address)), b"");
+    other.set_nonblocking(true).unwrap();
+    assert_eq!(other.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+    open_stream(&relay, &listener);
+    assert_eq!(relay.connections.try_iter().count(), 1);
+}
+
+#[test]
+fn a_member_that_stops_reading_loses_only_its_own_stream() {
+    let (relay, listener) = start_relay();
+    let (blocked, _paused_member) = open_stream(&relay, &listener);
+    let (client, member) = open_stream(&relay, &listener);
+    blocked.send_bytes(&vec![0; 48 << 20]);
+    assert_eq!(read_to_end(blocked), b"");
+    client.send_bytes(b"other");
+    drop(client);
+    assert_eq!(read_to_end(member), b"other");
+}
+
+#[test]
+fn a_stream_that_the_client_does_not_read_closes_at_8_mib() {
+    let (relay, listener) = start_relay();
+    let (client, mut member) = open_stream(&relay, &listener);
+    // More than the limit and all socket buffers together.
+    (0..96).for_each(|_| member.write_all(&vec![0; 1 << 20]).unwrap());
+    assert!(((7 << 20)..=8 << 20).contains(&read_to_end(client).len()));
+}
+
+#[test]
+fn a_lost_connection_closes_its_streams_and_is_replaced() {
+    let (relay, listener) = start_relay();
+    let (client, member) = open_stream(&relay, &listener);
+    relay.connections.recv().unwrap().shutdown(Shutdown::Both).unwrap();
+    assert_eq!((read_to_end(client), read_to_end(member)), (Vec::new(), Vec::new()));
+    open_stream(&relay, &listener);
+    assert_eq!(relay.connections.try_iter().count(), 1);
+}
+
+#[test]
+fn a_connection_without_answers_closes_its_streams() {
+    let (relay, listener) = start_relay();
+    let (address, _guard) = (listener.local_addr().unwrap(), relay.pause_lock.write());
+    let client = relay.dial_address(address);
+    wait_until(|| {
+        client.stream.read_vectored(&mut [IoSliceMut::new(&mut [0])]).is_ok_and(|count| count == 0)
+    });
+    assert!(relay.dialer.open_stream(&address.into(), Waker::noop().clone()).is_none());
+}
+
+#[test]
+fn a_client_dials_directly_beyond_4096_streams() {
+    let (relay, listener) = start_relay();
+    let address = listener.local_addr().unwrap().into();
+    let streams = (0..5000).map_while(|_| relay.dialer.open_stream(&address, Waker::noop().clone()));
+    assert_eq!(streams.collect::<Vec<_>>().len(), 4096);
+}
+
+#[test]
+fn a_client_without_markers_is_served_as_in_release_0_1_0() {
+    let (relay, listener) = start_relay();
+    let mut connection = TcpStream::connect(relay.address).unwrap();
+    connection.write_all(&encode_chunk(1, listener.local_addr().unwrap().port(), b"hello")).unwrap();
+    let (mut member, _) = listener.accept().unwrap();
+    member.read_exact(&mut [0; 5]).unwrap();
+    member.write_all(b"x").unwrap();
+    drop(member);
+    let mut actual = [0; 17];
+    connection.read_exact(&mut actual).unwrap();
+    assert_eq!(actual[..], [encode_chunk(1, 0, b"x"), encode_chunk(1, 0, b"")].concat());
+}
+
+#[test]
+fn a_client_that_reads_no_answer_loses_its_connection() {
+    let (relay, listener) = start_relay();
+    let mut connection = TcpStream::connect(relay.address).unwrap();
+    connection.write_all(&encode_chunk(1, listener.local_addr().unwrap().port(), b"hello")).unwrap();
+    let markers = encode_chunk(2, 1, b"").repeat(1 << 17);
+    assert!((0..256).any(|_| connection.write_all(&markers).is_err()));
+}
+
+#[test]
+fn random_input_ends_only_its_own_connection() {
+    let (relay, listener) = start_relay();
+    let (client, member) = open_stream(&relay, &listener);
+    for seed in 0..50 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        // Small values repeat stream ids and make many short chunks. They name no port but 0 to 771.
+        let input: Vec<u8> =
+            (0..20_000).map(|_| random.random_range(0..4) * random.random_range(0..2)).collect();
+        let mut connection = TcpStream::connect(relay.address).unwrap();
+        let _ = connection.write_all(&input).and_then(|()| connection.shutdown(Shutdown::Write));
+        read_to_end(connection);
+    }
+    client.send_bytes(b"intact");
+    drop(client);
+    assert_eq!(read_to_end(member), b"intact");
+}
+
+#[test]
+fn a_connection_without_a_stream_is_closed_although_it_sends_and_an_idle_stream_stays() {
+    let (relay, listener) = start_relay();
+    let (mut client, mut member) = open_stream(&relay, &listener);
+    let mut connection = TcpStream::connect(relay.address).unwrap();
+    // Zeros are chunks that close stream 0.
+    let is_closed = (0..1200).any(|_| {
+        thread::sleep(Duration::from_millis(100));
+        connection.write_all(&[0]).is_err()
+    });
+    assert!(is_closed);
+    member.write_all(&[9]).unwrap();
+    client.read_exact(&mut [0]).unwrap();
+}
