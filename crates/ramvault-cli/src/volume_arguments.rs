@@ -82,10 +82,7 @@ pub struct VolumeArguments {
 impl VolumeArguments {
     fn get_options(&self) -> anyhow::Result<VolumeOptions> {
         let standard = Geometry::STANDARD;
-        let cache_geometry = match usize::from(self.cache_parity) {
-            count if count == Geometry::CACHE.loss_tolerance() => Geometry::CACHE,
-            count => Geometry::new(standard.data_count(), count, standard.shard_bytes())?,
-        };
+        let cache_geometry = Geometry::for_cache(self.cache_parity.into())?;
         Ok(VolumeOptions {
             array_count: self.arrays,
             sector_count: self.sectors,

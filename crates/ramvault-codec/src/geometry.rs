@@ -80,6 +80,15 @@ impl Geometry {
         Ok(geometry)
     }
 
+    /// Returns the smallest geometry without spares that has the body and the read quorum of
+    /// [`Self::STANDARD`], and survives `loss_tolerance` losses. For 3, that is [`Self::CACHE`].
+    pub fn for_cache(loss_tolerance: usize) -> Result<Self, GeometryError> {
+        let data_count = Self::STANDARD.read_quorum().saturating_sub(loss_tolerance).max(1);
+        let stripe_bytes = Self::STANDARD.body_bytes() + 2 * OVERHEAD_BYTES + data_count;
+        let shard_bytes = stripe_bytes.div_ceil(data_count).next_multiple_of(SHARD_ALIGNMENT);
+        Self::new(data_count, loss_tolerance.saturating_mul(2), shard_bytes)
+    }
+
     /// The number of distinct shards that decode a stripe.
     pub const fn data_count(&self) -> usize {
         self.data_count

@@ -14,7 +14,7 @@ fn encode_label_shards(geometry: Geometry, seed: u8) -> Vec<Vec<u8>> {
 
 #[test]
 fn any_data_count_shards_give_the_header_and_the_body_is_intact() {
-    let shapes = [(7, 6, 608), (7, 6, 32), (3, 2, 64), (2, 2, 96), (1, 2, 160)];
+    let shapes = [(7, 6, 608), (6, 8, 736), (5, 10, 864), (7, 6, 32), (3, 2, 64), (2, 2, 96), (1, 2, 160)];
     for (data_count, parity_count, shard_bytes) in shapes {
         let geometry = Geometry::new(data_count, parity_count, shard_bytes).unwrap();
         let (cipher, shards) = (create_cipher(geometry), encode_label_shards(geometry, 1));
@@ -31,6 +31,17 @@ fn any_data_count_shards_give_the_header_and_the_body_is_intact() {
         assert_eq!((header, &decrypted[..]), ([3; 16], &body[..]));
     }
     assert_eq!(Geometry::STANDARD.get_label_geometry(), None);
+}
+
+#[test]
+fn every_cache_geometry_has_labels_and_the_standard_body() {
+    assert_eq!(Geometry::for_cache(3), Ok(Geometry::CACHE));
+    for loss_tolerance in 3..=5 {
+        let geometry = Geometry::for_cache(loss_tolerance).unwrap();
+        assert!(geometry.get_label_geometry().is_some());
+        assert_eq!((geometry.body_bytes(), geometry.read_quorum()), (4096, 10));
+        assert_eq!((geometry.loss_tolerance(), geometry.slot_count()), (loss_tolerance, 10 + loss_tolerance));
+    }
 }
 
 #[test]

@@ -53,8 +53,11 @@ fn wait_erased_leaves_no_shard_in_any_member() {
             assert_eq!(find_holders(&fixture, CACHE, &shards_by_array[0].1), fixture.list_slots(CACHE));
             fixture.proxy().remove_rules(&home_rules);
         }
+        // It writes the line back, and then waits for slot 12.
+        let write_back = volume.wait_erased(SECTOR, volume.read(SECTOR).wait().unwrap().version());
         fixture.wait_for_members(HOME, &[0], |member| member.commit.0 > 0);
         fixture.proxy().remove_rules(&[rule]);
+        write_back.wait().unwrap();
         fixture.wait_until_stable(HOME);
         // A refill and a read move the shards through every other buffer.
         fixture.kill_members(HOME, &[3]).unwrap();
@@ -113,7 +116,7 @@ fn run_load(volume: &Volume, round_count: &AtomicU64, is_finished: &AtomicBool) 
 
 fn check_erasure_round(fixture: &Fixture, volume: &Volume, array: usize, round: u8) {
     let secret = create_secret(u64::from(round) * 2 + array as u64);
-    // A write-back can release the line before it is found, and a repeated write gets another.
+    // An eviction can reuse the line before it is found, and a repeated write gets another.
     let store_secret = || {
         let version = retry_refusals(|| volume.write(SECTOR, &secret).wait());
         if array == HOME {

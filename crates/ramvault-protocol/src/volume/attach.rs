@@ -100,6 +100,8 @@ impl<C> VolumeState<C> {
             return self.fail_volume(error);
         }
         self.attach.unread_line_count -= 1;
+        // The predecessor is fenced by now, and a new attach would start again with the first line.
+        self.attach.deadline = self.attach.deadline.max(self.now.saturating_add(self.config.attach_timeout));
         self.read_next_label(cache);
         self.finish_attach_if_complete();
     }

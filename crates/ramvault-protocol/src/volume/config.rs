@@ -24,7 +24,7 @@ pub enum WriteRouting {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct VolumeConfig {
-    /// How long attach may take before it fails.
+    /// How long attach may take before it fails. Each line that it reads restarts this timeout.
     pub attach_timeout: Duration,
     /// How long an operation may stay open. It fails at most 1/16 of this later.
     pub operation_timeout: Duration,

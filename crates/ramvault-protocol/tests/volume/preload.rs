@@ -1,11 +1,13 @@
 //! Attaching with labels alone, and the background load.
 
+use std::time::Duration;
+
 use ramvault_protocol::volume::{ArrayName, Corruption, Outcome, VolumeConfig, VolumeError, VolumeStatus};
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ReadError, StoredValue};
 
 use crate::checker::parse_plaintext;
 use crate::model::UNAVAILABILITY;
-use crate::world::{CACHE, World};
+use crate::world::{CACHE, SECOND, World};
 
 /// Returns a successor that has just begun to serve.
 fn start_successor(world: &mut World) -> usize {
@@ -64,6 +66,23 @@ fn a_cache_array_without_labels_is_read_whole_at_attach() {
     let successor = start_successor(&mut world);
     assert_eq!(world.signers[successor].state.get_unloaded_count(), 0);
     assert_eq!(list_requested_sectors(&world, successor), []);
+}
+
+#[test]
+fn attach_times_out_only_while_no_line_arrives() {
+    for (delay, is_serving) in [(7 * SECOND, true), (9 * SECOND, false)] {
+        let config = VolumeConfig { max_open_line_reads: 1, ..VolumeConfig::default() };
+        let mut world = World::new(256, 2, Some(16), config);
+        let signer = world.start_signer();
+        for round in 0..20 {
+            (0..=CACHE).for_each(|array| _ = world.run_round_trip(signer, array));
+            world.advance_time(signer, if round < 4 { Duration::ZERO } else { delay });
+        }
+        match world.signers[signer].state.get_status() {
+            VolumeStatus::Serving { .. } => assert!(is_serving),
+            status => assert!(!is_serving && matches!(status, VolumeStatus::Failed(_)), "{status:?}"),
+        }
+    }
 }
 
 #[test]

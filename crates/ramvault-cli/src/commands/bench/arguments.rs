@@ -90,6 +90,10 @@ pub struct Arguments {
     #[arg(long, value_name = "N", help_heading = "Signer")]
     read_cache_sectors: Option<usize>,
 
+    /// Load the whole volume into the signer in the background, and keep it there
+    #[arg(long, help_heading = "Signer")]
+    keep_volume_in_memory: bool,
+
     #[command(flatten, next_help_heading = "Fault injection")]
     pub(super) fault: FaultArguments,
 }
@@ -142,6 +146,7 @@ impl Arguments {
         let mut options = Options::default();
         options.polling = self.polling.unwrap_or(options.polling);
         options.read_cache_sectors = self.read_cache_sectors.unwrap_or(options.read_cache_sectors);
+        options.keep_volume_in_memory = self.keep_volume_in_memory;
         options.write_routing = match self.write_routing {
             Routing::Automatic => WriteRouting::Automatic,
             Routing::AlwaysCache => WriteRouting::AlwaysCache,
@@ -167,6 +172,7 @@ impl Arguments {
             ("--polling", self.polling.is_some()),
             ("--write-routing", !matches!(self.write_routing, Routing::Automatic)),
             ("--read-cache-sectors", self.read_cache_sectors.is_some()),
+            ("--keep-volume-in-memory", self.keep_volume_in_memory),
             ("up --cache-cpus", layout.iter_members().any(|(_, member)| member.cpu_affinity.is_some())),
             ("up --polling-us", layout.arrays.iter().any(|array| array.polling_us > 0)),
         ];
