@@ -22,7 +22,7 @@ a write with spares is 11 KB on the wire, so 200,000/s need 17.6 Gbit/s, and the
 
 Most rows count processes or connections, not data. Larger arrays are therefore better than more arrays: 64 arrays of 32 GB enclaves already hold 18 TB. What argues against that is refill time, which is linear in the enclave's size.
 
-The first structural change would be one connection per host that carries all its members' frames, still encrypted end to end. Packets would then batch across arrays. It was rejected on one machine, where a relay adds a wakeup to every message, but on a network it removes the packet limit above.
+The first structural change, since made (`relay.md`), is one connection per host that carries all its members' frames, still encrypted end to end. Packets would then batch across arrays. It was rejected on one machine, where a relay adds a wakeup to every message, but on a network it removes the packet limit above.
 
 ## The signer
 
