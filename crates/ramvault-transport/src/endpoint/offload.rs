@@ -2,6 +2,7 @@
 
 use std::io;
 
+use ramvault_protocol::message::Body;
 use ramvault_protocol::{Message, Timestamp, Transmit};
 
 use super::Endpoint;
@@ -22,6 +23,20 @@ pub struct SendJob {
 }
 
 impl SendJob {
+    /// Returns the link's index, for the next [`Endpoint::take_send_job`].
+    pub fn get_link_index(&self) -> usize {
+        self.link_index
+    }
+
+    /// Returns how many sectors the messages write, which is a measure of the job's cost.
+    pub fn count_sectors(&self) -> usize {
+        let count_message = |message: &Message| match &message.body {
+            Body::Write(write) => write.entries.iter().map(|entry| entry.shards.len()).sum(),
+            _ => 0,
+        };
+        self.messages.iter().map(count_message).sum()
+    }
+
     /// Encrypts the messages and writes them.
     pub fn run(&mut self) {
         for message in self.messages.drain(..) {
@@ -32,7 +47,7 @@ impl SendJob {
 }
 
 impl Endpoint {
-    /// Like [`send`](Self::send), but leaves the work to a job from [`take_send_jobs`](Self::take_send_jobs).
+    /// Like [`send`](Self::send), but leaves the work to a job from [`take_send_job`](Self::take_send_job).
     pub fn defer_send(&mut self, now: Timestamp, transmit: Transmit) {
         match self.find_link(transmit.destination) {
             Some(index) => _ = self.defer_message(now, index, transmit.message),
@@ -51,10 +66,13 @@ impl Endpoint {
         has_room
     }
 
-    /// Returns a job for each link that has deferred messages and no unfinished job.
-    pub fn take_send_jobs(&mut self) -> impl Iterator<Item = SendJob> {
-        self.links.iter_mut().enumerate().filter_map(|(link_index, link)| {
-            let link = link.as_mut().filter(|link| !link.is_lent && !link.deferred_messages.is_empty())?;
+    /// Returns a job for the first link from `start_index` on, cyclically, that has deferred messages and no
+    /// unfinished job.
+    pub fn take_send_job(&mut self, start_index: usize) -> Option<SendJob> {
+        let link_count = self.links.len();
+        (start_index..start_index + link_count).map(|index| index % link_count).find_map(|link_index| {
+            let link = self.links[link_index].as_mut();
+            let link = link.filter(|link| !link.is_lent && !link.deferred_messages.is_empty())?;
             link.is_lent = true;
             Some(SendJob {
                 link_index,

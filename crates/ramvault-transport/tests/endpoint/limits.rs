@@ -18,7 +18,7 @@ fn drops_deferred_messages_beyond_the_limit() {
         endpoint.defer_send(now, Transmit { destination, message });
     }
     assert_eq!(endpoint.get_counters().dropped_count, 10);
-    for mut job in Vec::from_iter(endpoint.take_send_jobs()) {
+    for mut job in Vec::from_iter(std::iter::from_fn(|| endpoint.take_send_job(0))) {
         job.run();
         endpoint.finish_send_job(now, job);
     }

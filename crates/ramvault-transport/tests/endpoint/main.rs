@@ -317,8 +317,9 @@ fn send_jobs_keep_the_order_and_survive_a_closed_link() {
         let transmit = Transmit { destination: Destination::Address(Slot(slot)), message };
         network.get_node(client).endpoint.defer_send(now, transmit);
     };
-    let take_jobs =
-        |network: &mut Network| network.get_node(client).endpoint.take_send_jobs().collect::<Vec<_>>();
+    let take_jobs = |network: &mut Network| {
+        std::iter::from_fn(|| network.get_node(client).endpoint.take_send_job(0)).collect::<Vec<_>>()
+    };
     let finish_jobs = |network: &mut Network, jobs: Vec<SendJob>| {
         for mut job in jobs {
             job.run();

@@ -40,7 +40,7 @@ pub(super) struct ArrayConnection {
     pub index: usize,
     /// When this array next needs an iteration. Zero after any input.
     pub deadline: Timestamp,
-    pub job_sender: Option<JobSender>,
+    next_link_index: usize,
     slot_count: u8,
     writer: ArrayWriter,
     endpoint: Endpoint,
@@ -53,7 +53,7 @@ impl ArrayConnection {
         Self {
             index,
             deadline: Timestamp::ZERO,
-            job_sender: None,
+            next_link_index: 0,
             slot_count: slot_count as u8,
             writer,
             endpoint,
@@ -111,24 +111,50 @@ impl ArrayConnection {
 
     /// Runs the timers, group-commits the queued commands, writes to the sockets, and sets the next deadline.
     pub fn send(&mut self, now: Timestamp, reports: &mut Reports) {
-        // A send fails only after every sender thread has panicked, which stops the volume.
-        self.writer.flush_with_encoder(now, |job| match &self.job_sender {
-            Some(job_sender) if job.get_sector_count() >= MIN_JOB_SECTORS => {
-                let _ = job_sender.send(Job::Encode(job));
+        self.writer.flush(now);
+        while let Some(transmit) = self.writer.poll_transmit() {
+            self.endpoint.send(now, &transmit);
+        }
+        self.finish_send(now, reports);
+    }
+
+    /// Like `send`, for a thread that callers wait for. It leaves large jobs to `senders`, and writes to at most
+    /// one socket itself, because each write can take tens of microseconds to wake its member.
+    pub fn send_in_steps(&mut self, now: Timestamp, senders: Option<&JobSender>, reports: &mut Reports) {
+        // A send to the queue fails only after every sender thread has panicked, which stops the volume.
+        self.writer.flush_with_encoder(now, |job| match senders {
+            Some(senders) if job.get_sector_count() >= MIN_JOB_SECTORS => {
+                let _ = senders.send(Job::Encode(job));
                 None
             }
             _ => Some(job.run()),
         });
         while let Some(transmit) = self.writer.poll_transmit() {
-            if self.job_sender.is_some() && count_sectors(&transmit.message.body) >= MIN_JOB_SECTORS {
-                self.endpoint.defer_send(now, transmit);
+            self.endpoint.defer_send(now, transmit);
+        }
+        let has_written = self.run_next_job(now, senders);
+        self.finish_send(now, reports);
+        if has_written {
+            self.deadline = Timestamp::ZERO;
+        }
+    }
+
+    /// Visits the links in turn. Returns false if no job was left for this thread.
+    fn run_next_job(&mut self, now: Timestamp, senders: Option<&JobSender>) -> bool {
+        while let Some(mut job) = self.endpoint.take_send_job(self.next_link_index) {
+            self.next_link_index = job.get_link_index() + 1;
+            if let Some(senders) = senders.filter(|_| job.count_sectors() >= MIN_JOB_SECTORS) {
+                let _ = senders.send(Job::Send(job));
             } else {
-                self.endpoint.send(now, &transmit);
+                job.run();
+                self.endpoint.finish_send_job(now, job);
+                return true;
             }
         }
-        if let Some(job_sender) = &self.job_sender {
-            self.endpoint.take_send_jobs().for_each(|job| drop(job_sender.send(Job::Send(job))));
-        }
+        false
+    }
+
+    fn finish_send(&mut self, now: Timestamp, reports: &mut Reports) {
         self.endpoint.flush(now);
         self.collect_events(reports);
         let deadlines = [self.writer.poll_timeout(), self.endpoint.poll_timeout()];
@@ -157,13 +183,7 @@ impl ArrayConnection {
         if self.has_written {
             self.writer.handle_command(now, ArrayCommand::Confirm { token: u64::MAX });
             self.send(now, &mut Reports::default());
+            while self.run_next_job(now, None) {}
         }
-    }
-}
-
-fn count_sectors(body: &Body) -> usize {
-    match body {
-        Body::Write(write) => write.entries.iter().map(|entry| entry.shards.len()).sum(),
-        _ => 0,
     }
 }

@@ -6,6 +6,7 @@ use ramvault_protocol::volume::{Operation, OperationId, SectorValue, UpdateDecis
 use smallvec::SmallVec;
 
 use super::UpdateLock;
+use super::reply::{self, Wakeup};
 use crate::Error;
 use crate::operation::OutcomeSender;
 
@@ -13,7 +14,7 @@ use crate::operation::OutcomeSender;
 pub(crate) type UpdateFunction =
     Box<dyn FnOnce(Vec<SectorValue>) -> Result<Vec<UpdateDecision>, Error> + Send>;
 pub(super) type UpdateInput = (SectorValue, UpdateLock);
-pub(super) type UpdateInputSender = oneshot::Sender<Result<UpdateInput, Error>>;
+pub(super) type UpdateInputSender = reply::Sender<Result<UpdateInput, Error>>;
 
 pub(super) enum Input {
     Call { call: Call, submit_time: Timestamp, deadline: Option<Timestamp> },
@@ -67,11 +68,11 @@ pub(super) enum Answer {
 }
 
 impl Answer {
-    /// Wakes the caller's task. If the caller has dropped its future, the answer is dropped.
-    pub fn send(self) {
+    /// If the caller has dropped its future, the answer is dropped.
+    pub fn send(self) -> Option<Wakeup> {
         match self {
-            Self::Outcome(sender, result) => drop(sender.send(result)),
-            Self::UpdateInput(sender, result) => drop(sender.send(result)),
+            Self::Outcome(sender, result) => sender.send(result),
+            Self::UpdateInput(sender, result) => sender.send(result),
         }
     }
 }

@@ -9,6 +9,7 @@ use ramvault_protocol::volume::{Completion, OperationId, Outcome, SectorValue, V
 use super::UpdateLock;
 use super::call::{Answer, Request, UpdateInputSender};
 use super::owner::Owner;
+use super::reply::Wakeup;
 use crate::{ArrayName, Error};
 
 impl Owner {
@@ -75,7 +76,7 @@ impl Owner {
     }
 
     /// A caller that has its answer finds the old values wiped, its slot free and its operation counted.
-    pub fn deliver_answers(&mut self) {
+    pub fn deliver_answers(&mut self, wakeups: &mut Vec<Wakeup>) {
         self.volume.take_released_bodies(&mut self.released_bodies);
         self.released_bodies.clear();
         let open_count = self.volume.get_open_operation_count();
@@ -84,7 +85,7 @@ impl Owner {
             self.admitted_count = open_count;
         }
         self.publish_metrics(open_count);
-        self.answers.drain(..).for_each(Answer::send);
+        wakeups.extend(self.answers.drain(..).filter_map(Answer::send));
         if *self.volume.get_status() != VolumeStatus::Attaching
             && let Some(sender) = self.attach_sender.take()
         {

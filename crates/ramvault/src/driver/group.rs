@@ -73,7 +73,7 @@ impl ArrayGroup {
         self.arrays.iter_mut().for_each(|array| array.send_final_commit(now));
     }
 
-    fn iter_due_arrays(&mut self, now: Timestamp) -> impl Iterator<Item = &mut ArrayConnection> {
+    pub fn iter_due_arrays(&mut self, now: Timestamp) -> impl Iterator<Item = &mut ArrayConnection> {
         self.arrays.iter_mut().filter(move |array| array.deadline <= now)
     }
 }

@@ -18,6 +18,7 @@ mod home;
 mod mailbox;
 mod network;
 mod owner;
+pub(crate) mod reply;
 mod senders;
 mod start;
 #[cfg(test)]
@@ -39,6 +40,7 @@ use shuttle::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 pub(crate) use self::call::UpdateFunction;
 use self::call::{Call, Input, UpdateInput};
 pub(crate) use self::descriptors::reserve_descriptors;
+use self::reply::create_reply;
 pub(crate) use self::start::StateConstructor;
 use crate::metrics::Metrics;
 use crate::operation::OutcomeReceiver;
@@ -84,16 +86,16 @@ impl Driver {
 
     /// Submits `operation`, or completes it with the error that its validation returned.
     pub fn submit(&self, operation: Result<Operation, Error>, deadline: Option<Instant>) -> OutcomeReceiver {
-        let (sender, receiver) = oneshot::channel();
+        let (sender, receiver) = create_reply();
         self.send_call(Call::Operation(operation, sender), deadline);
         receiver
     }
 
     /// Dropping the future or its result unlocks the sector.
     pub async fn begin_update(&self, sector: u64, deadline: Option<Instant>) -> Result<UpdateInput, Error> {
-        let (sender, receiver) = oneshot::channel();
+        let (sender, receiver) = create_reply();
         self.send_call(Call::BeginUpdate(sector, sender), deadline);
-        receiver.await.unwrap_or_else(|_| Err(Error::from_thread_failure()))
+        receiver.await.unwrap_or_else(|| Err(Error::from_thread_failure()))
     }
 
     pub fn update_many(
@@ -102,7 +104,7 @@ impl Driver {
         function: UpdateFunction,
         deadline: Option<Instant>,
     ) -> OutcomeReceiver {
-        let (sender, receiver) = oneshot::channel();
+        let (sender, receiver) = create_reply();
         self.send_call(Call::UpdateMany(sectors.into(), function, sender), deadline);
         receiver
     }
@@ -180,7 +182,7 @@ pub(crate) struct UpdateLock {
 impl UpdateLock {
     /// It is never refused as overloaded, because the update is an open operation.
     pub fn finish_update(mut self, decision: UpdateDecision) -> OutcomeReceiver {
-        let (sender, receiver) = oneshot::channel();
+        let (sender, receiver) = create_reply();
         let (id, submit_time) =
             (self.id.take().expect("only this call takes the id"), self.driver.get_time());
         self.driver.send_input(Input::FinishUpdate { id, decision, sender, submit_time });

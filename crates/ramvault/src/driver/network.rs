@@ -13,8 +13,13 @@ use super::group::ArrayGroup;
 use super::home::{HomeInput, HomeThread};
 use super::mailbox::{self, create_mailbox};
 use super::owner::Arrays;
-use super::senders::{FinishedJob, create_job_queue, run_jobs};
+use super::reply::Wakeup;
+use super::senders::{FinishedJob, Job, JobSender, create_job_queue, run_jobs};
 use crate::set_thread_cpus;
+
+/// A wakeup can cost a system call, so this many take longer than waking a sender thread.
+const MIN_JOB_WAKEUPS: usize = 8;
+const MAX_JOB_WAKEUPS: usize = 64;
 
 /// Each answers a command, a job or a change of a link, so the volume's limits bound them.
 pub(super) enum ThreadOutput {
@@ -41,6 +46,8 @@ pub(super) struct Network {
     /// Home `index` belongs to thread `index % homes.len()`.
     homes: Vec<HomeHandle>,
     home_count: usize,
+    /// `None` without sender threads. Dropping it ends them.
+    senders: Option<JobSender>,
     threads: Vec<JoinHandle<()>>,
     thread_cpus: Vec<usize>,
     output_sender: Arc<mailbox::Sender<ThreadOutput>>,
@@ -56,6 +63,7 @@ impl Network {
             group,
             homes: Vec::new(),
             home_count,
+            senders: None,
             threads: Vec::new(),
             thread_cpus,
             output_sender: Arc::new(output_sender),
@@ -75,11 +83,9 @@ impl Network {
         })
     }
 
-    /// They serve the cache array, and end with it.
     pub fn start_sender_threads(&mut self, thread_count: usize) -> io::Result<()> {
-        let Some(cache) = self.group.arrays.first_mut().filter(|_| thread_count > 0) else { return Ok(()) };
         let (job_sender, jobs) = create_job_queue();
-        cache.job_sender = Some(job_sender);
+        self.senders = (thread_count > 0).then_some(job_sender);
         (0..thread_count).try_for_each(|index| {
             let (jobs, outputs) = (jobs.clone(), Arc::clone(&self.output_sender));
             self.start_thread(format!("ramvault-send{index}"), move || run_jobs(&jobs, &outputs))
@@ -130,11 +136,20 @@ impl Arrays for Network {
             // The send fails only after a panic, which `receive` reports.
             let _ = home.inputs.send(HomeInput::Commands(mem::take(&mut home.queued_commands)));
         }
-        self.group.send(now, reports);
+        for cache in self.group.iter_due_arrays(now) {
+            cache.send_in_steps(now, self.senders.as_ref(), reports);
+        }
+    }
+
+    fn wake_tasks(&mut self, wakeups: &mut Vec<Wakeup>) {
+        while let Some(senders) = self.senders.as_ref().filter(|_| wakeups.len() >= MIN_JOB_WAKEUPS) {
+            let _ = senders.send(Job::Wake(wakeups.drain(..wakeups.len().min(MAX_JOB_WAKEUPS)).collect()));
+        }
+        wakeups.clear();
     }
 
     fn stop(self, now: Timestamp) {
-        drop(self.homes);
+        drop((self.homes, self.senders));
         self.group.stop(now);
         self.threads.into_iter().for_each(|thread| drop(thread.join()));
     }

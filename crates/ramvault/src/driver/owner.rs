@@ -12,6 +12,7 @@ use ramvault_protocol::{ArrayCommand, Timestamp};
 
 use super::array::{ArrayLinks, Reports};
 use super::call::{Answer, Call, Input, Request};
+use super::reply::Wakeup;
 use super::{Driver, mailbox};
 use crate::Error;
 use crate::metrics::Metrics;
@@ -32,6 +33,8 @@ pub(super) trait Arrays {
     fn receive(&mut self, now: Timestamp, reports: &mut Reports);
     fn queue_command(&mut self, now: Timestamp, array: usize, command: ArrayCommand);
     fn send(&mut self, now: Timestamp, reports: &mut Reports);
+    /// Empties `wakeups`.
+    fn wake_tasks(&mut self, wakeups: &mut Vec<Wakeup>);
     /// Disconnects, and waits for the threads.
     fn stop(self, now: Timestamp);
 }
@@ -98,7 +101,7 @@ impl Owner {
     }
 
     fn serve(&mut self, mailbox: &mailbox::Receiver<Input>, arrays: &mut impl Arrays) {
-        let (mut inputs, mut reports) = (Vec::new(), Reports::default());
+        let (mut inputs, mut wakeups, mut reports) = (Vec::new(), Vec::new(), Reports::default());
         let (mut deadline, mut polling_deadline) = (Timestamp::ZERO, Timestamp::ZERO);
         loop {
             mailbox.receive_messages(MAX_INPUTS_PER_ITERATION, &mut inputs);
@@ -118,7 +121,8 @@ impl Owner {
                 while let Some((array, command)) = self.volume.poll_command() {
                     arrays.queue_command(now, array, command);
                 }
-                self.deliver_answers();
+                self.deliver_answers(&mut wakeups);
+                arrays.wake_tasks(&mut wakeups);
                 if self.advance_close(now) {
                     return;
                 }
