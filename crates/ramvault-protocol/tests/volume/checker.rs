@@ -25,6 +25,8 @@ pub struct OperationRecord {
     pub start_step: u64,
     /// The deciding array's owner when it began.
     pub start_epoch: Epoch,
+    /// The inputs of an update of many that it does not write.
+    pub kept_values: Vec<(u64, SectorValue)>,
     pub result: Option<OperationResult>,
 }
 
@@ -124,6 +126,9 @@ impl Checker {
             ) => {
                 self.find_current_value(record, sector, actual);
             }
+            (Request::Write(writes), Ok(Outcome::Unchanged)) if writes.is_empty() => {
+                self.check_kept_values(record, self.step);
+            }
             (_, Ok(outcome)) => panic!("the operation cannot have the outcome {outcome:?}"),
             (_, Err(_)) => return,
         }
@@ -184,6 +189,15 @@ impl Checker {
             if let Some(expected) = write.expected_version {
                 assert_eq!(timeline[index - 1].1.version, expected, "the write replaced another version");
             }
+        }
+        self.check_kept_values(record, *commit_step.expect("a write has a sector"));
+    }
+
+    fn check_kept_values(&self, record: &OperationRecord, commit_step: u64) {
+        for (sector, value) in &record.kept_values {
+            assert_eq!(self.find_current_value(record, *sector, value.version), value);
+            let (step, _) = self.timelines[*sector as usize][self.find_index(*sector, value.version)];
+            assert!(step <= commit_step, "the update committed before its input from sector {sector}");
         }
     }
 }

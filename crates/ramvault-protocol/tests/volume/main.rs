@@ -10,4 +10,5 @@ mod preload;
 mod random_schedules;
 mod routing;
 mod scenarios;
+mod update_many;
 mod world;

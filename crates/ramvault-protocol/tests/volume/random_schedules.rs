@@ -150,7 +150,10 @@ impl Schedule {
         let mut sectors: Vec<u64> = (0..self.world.layout.capacity()).collect();
         sectors.shuffle(&mut self.random);
         let sector = sectors[0];
-        let operation = match self.random.random_range(0..12) {
+        let has_deadline = self.has_faults && self.random.random_bool(0.1);
+        self.world.next_deadline =
+            has_deadline.then(|| self.world.now + Duration::from_millis(self.random.random_range(1..200)));
+        let operation = match self.random.random_range(0..14) {
             0..3 => Operation::Read { sector },
             3..6 => Operation::Write(self.create_write(sector)),
             6..8 => {
@@ -158,6 +161,11 @@ impl Schedule {
                 Operation::WriteBatch(sectors.iter().map(|&sector| self.create_write(sector)).collect())
             }
             8 => Operation::WaitErased { sector, version: self.choose_version(sector) },
+            12.. => {
+                sectors.truncate(self.random.random_range(1..4));
+                self.world.begin_update_many(signer, &sectors);
+                return;
+            }
             _ => {
                 self.world.begin_update(signer, sector);
                 return;
@@ -172,6 +180,16 @@ impl Schedule {
         let decision = match self.random.random_range(0..12) {
             0 if self.has_faults => return self.world.cancel_update(record),
             _ if update.input.is_none() => return,
+            _ if !update.many_sectors.is_empty() => {
+                let decisions =
+                    (0..update.many_sectors.len()).map(|_| match self.random.random_range(0..8) {
+                        0 => UpdateDecision::Discard,
+                        1..4 => UpdateDecision::Keep,
+                        _ => UpdateDecision::Write(self.world.create_body()),
+                    });
+                let decisions = decisions.collect();
+                return self.world.finish_update_many(record, decisions);
+            }
             1 => UpdateDecision::Discard,
             2..5 => UpdateDecision::Keep,
             _ => UpdateDecision::Write(self.world.create_body()),
@@ -223,6 +241,7 @@ impl Schedule {
         for array in &mut self.world.arrays {
             array.clear_faults();
         }
+        self.world.next_deadline = None;
         let successor = self.world.attach_signer();
         for sector in 0..self.world.layout.capacity() {
             let read = self.world.read(successor, sector);

@@ -32,6 +32,9 @@ pub struct OpenUpdate {
     pub sector: u64,
     pub id: OperationId,
     pub input: Option<SectorValue>,
+    /// Empty unless it is an update of many. `input` is then the first of `many_inputs`.
+    pub many_sectors: Vec<u64>,
+    pub many_inputs: Vec<SectorValue>,
 }
 
 pub struct World {
@@ -43,6 +46,8 @@ pub struct World {
     pub records: Vec<OperationRecord>,
     pub updates: Vec<OpenUpdate>,
     pub checker: Checker,
+    /// Taken by the next `submit` or `begin_update_many`.
+    pub next_deadline: Option<Duration>,
     body_count: u64,
 }
 
@@ -64,6 +69,7 @@ impl World {
             signers: Vec::new(),
             records: Vec::new(),
             updates: Vec::new(),
+            next_deadline: None,
             body_count: 0,
         }
     }
@@ -100,7 +106,12 @@ impl World {
             Operation::WriteBatch(writes) => Request::Write(writes),
             Operation::WaitErased { sector, version } => Request::WaitErased(sector, version),
         });
-        self.signers[signer].state.submit(self.now, operation, record);
+        self.signers[signer].state.submit_with_deadline(
+            self.now,
+            operation,
+            self.next_deadline.take(),
+            record,
+        );
         self.drain_outputs(signer);
         record
     }
@@ -122,9 +133,15 @@ impl World {
     pub fn begin_update(&mut self, signer: usize, sector: u64) -> usize {
         let record = self.add_record(Request::Read(sector));
         match self.signers[signer].state.begin_update(self.now, sector, |_| record) {
-            Ok(start) => {
-                self.updates.push(OpenUpdate { signer, record, sector, id: start.id, input: start.value })
-            }
+            Ok(start) => self.updates.push(OpenUpdate {
+                signer,
+                record,
+                sector,
+                id: start.id,
+                input: start.value,
+                many_sectors: Vec::new(),
+                many_inputs: Vec::new(),
+            }),
             Err(error) => self.records[record].result = Some(Err(error)),
         }
         self.drain_outputs(signer);
@@ -147,6 +164,48 @@ impl World {
             UpdateDecision::Write(body) => create_request(Some(body.clone())),
         };
         self.signers[signer].state.finish_update(self.now, id, decision, record);
+        self.drain_outputs(signer);
+    }
+
+    pub fn begin_update_many(&mut self, signer: usize, sectors: &[u64]) -> usize {
+        let sector = sectors.first().copied().unwrap_or_default();
+        let record = self.add_record(Request::Read(sector));
+        let (state, deadline) = (&mut self.signers[signer].state, self.next_deadline.take());
+        match state.begin_update_many(self.now, sectors, |_| record) {
+            Ok(id) => {
+                state.set_deadline(id, deadline);
+                let (many_sectors, many_inputs) = (sectors.to_vec(), Vec::new());
+                self.updates.push(OpenUpdate {
+                    signer,
+                    record,
+                    sector,
+                    id,
+                    input: None,
+                    many_sectors,
+                    many_inputs,
+                });
+            }
+            Err(error) => self.records[record].result = Some(Err(error)),
+        }
+        self.drain_outputs(signer);
+        record
+    }
+
+    /// The checker then treats the update as a conditional batch, and as a read of each kept sector.
+    pub fn finish_update_many(&mut self, record: usize, decisions: Vec<UpdateDecision>) {
+        let OpenUpdate { signer, id, many_sectors, many_inputs, .. } = self.take_update(record);
+        assert!(!many_inputs.is_empty(), "the update has no input yet");
+        let mut writes = Vec::new();
+        for ((sector, input), decision) in many_sectors.into_iter().zip(many_inputs).zip(decisions.clone()) {
+            let create_write = |body| SectorWrite { sector, body, expected_version: Some(input.version) };
+            match decision {
+                UpdateDecision::Keep => self.records[record].kept_values.push((sector, input)),
+                UpdateDecision::Discard => writes.push(create_write(None)),
+                UpdateDecision::Write(body) => writes.push(create_write(Some(body))),
+            }
+        }
+        self.records[record].request = Request::Write(writes);
+        self.signers[signer].state.finish_update_many(self.now, id, decisions, record);
         self.drain_outputs(signer);
     }
 
@@ -259,6 +318,7 @@ impl World {
             request,
             start_step: self.checker.step,
             start_epoch,
+            kept_values: Vec::new(),
             result: None,
         });
         self.records.len() - 1
@@ -275,6 +335,11 @@ impl World {
         while let Some(Completion { context: record, result }) = signer.state.poll_completion() {
             if let Ok(Outcome::UpdateReady(value)) = result {
                 self.updates.iter_mut().find(|update| update.record == record).unwrap().input = Some(value);
+                continue;
+            }
+            if let Ok(Outcome::UpdateManyReady(values)) = result {
+                let update = self.updates.iter_mut().find(|update| update.record == record).unwrap();
+                (update.input, update.many_inputs) = (Some(values[0].clone()), values);
                 continue;
             }
             self.updates.retain(|update| update.record != record);

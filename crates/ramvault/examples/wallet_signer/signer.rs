@@ -1,7 +1,7 @@
 //! The signer's operations. Wallet `n` is sector `n`, and each operation is safe to repeat.
 
 use anyhow::{Context, bail, ensure};
-use ramvault::{BatchWrite, SectorState, Version, Volume};
+use ramvault::{BatchWrite, Sector, SectorState, SectorUpdate, Volume};
 
 use crate::wallet::{Payee, Payment, SignedPayment, Summary, Wallet};
 
@@ -15,49 +15,29 @@ impl Signer {
         let created = Wallet::generate(balance)?.encode()?;
         // A discarded sector differs from an unwritten one, so a deleted wallet's counter never restarts.
         let write_if_unwritten =
-            move |sector: &ramvault::Sector| (sector.state() == SectorState::Unwritten).then_some(created);
+            move |sector: &Sector| (sector.state() == SectorState::Unwritten).then_some(created);
         self.volume.update(index, write_if_unwritten).await?;
         self.show_wallet(index).await
     }
 
     pub async fn show_wallet(&self, index: u64) -> anyhow::Result<Summary> {
-        self.load_wallet(index).await?.0.summarize()
+        decode_wallet(index, &self.volume.read(index).await?)?.summarize()
     }
 
     /// Debits a wallet and signs the payment with its next counter. A repeat gets the same signature.
     pub async fn sign_payment(&self, payment: &Payment) -> anyhow::Result<SignedPayment> {
-        let (mut payer, payer_version) = self.load_wallet(payment.wallet).await?;
-        // A read returns only committed data, so a receipt settles an earlier unknown outcome. If there is
-        // none, that attempt may still commit, but it and this one cannot both replace `payer_version`.
-        if let Some(counter) = payer.find_counter(payment)? {
-            return payer.sign(payment, counter);
-        }
-        let counter = payer.debit(payment)?;
-        let payer_data = payer.encode()?;
-        match payment.to {
-            Payee::Address(_) => self.volume.write_if(payment.wallet, payer_version, &payer_data).await?,
+        let indexes = match payment.to {
+            Payee::Address(_) => vec![payment.wallet],
             Payee::Wallet(payee_index) => {
                 ensure!(payee_index != payment.wallet, "wallet {payee_index} cannot pay itself");
-                let (mut payee, payee_version) = self.load_wallet(payee_index).await?;
-                payee.credit(payment.amount)?;
-                let payee_data = payee.encode()?;
-                // The debit and the credit commit together or not at all, whichever arrays hold them.
-                let writes = [
-                    BatchWrite {
-                        sector: payment.wallet,
-                        expected: Some(payer_version),
-                        data: Some(&payer_data),
-                    },
-                    BatchWrite {
-                        sector: payee_index,
-                        expected: Some(payee_version),
-                        data: Some(&payee_data),
-                    },
-                ];
-                self.volume.write_batch(&writes).await?
+                vec![payment.wallet, payee_index]
             }
         };
-        // The write has committed, so no signer can use this counter again. Only now is it safe to sign.
+        let request = payment.clone();
+        let update = self.volume.update_many(&indexes, move |sectors| apply_payment(&request, sectors));
+        // The result arrives with the commit, after which no signer can use this counter again. Signing here
+        // also keeps that slow step off the volume's thread.
+        let (payer, counter) = update.await??.value;
         payer.sign(payment, counter)
     }
 
@@ -79,10 +59,26 @@ impl Signer {
         drop(sector);
         Ok(self.volume.wait_erased(index, version).await?)
     }
+}
 
-    async fn load_wallet(&self, index: u64) -> anyhow::Result<(Wallet, Version)> {
-        let sector = self.volume.read(index).await?;
-        let data = sector.data().with_context(|| format!("wallet {index} does not exist or was deleted"))?;
-        Ok((Wallet::decode(data)?, sector.version()))
+/// Returns the payer and the payment's counter. The debit and the credit commit together or not at all.
+fn apply_payment(payment: &Payment, sectors: &mut [SectorUpdate]) -> anyhow::Result<(Box<Wallet>, u64)> {
+    // Boxed, so that the key is not copied with the result.
+    let mut payer = Box::new(decode_wallet(payment.wallet, sectors[0].current())?);
+    // A receipt settles an earlier unknown outcome: this update succeeds only if that write has committed.
+    if let Some(counter) = payer.find_counter(payment)? {
+        return Ok((payer, counter));
     }
+    let counter = payer.debit(payment)?;
+    sectors[0].write(&payer.encode()?);
+    if let Payee::Wallet(payee_index) = payment.to {
+        let mut payee = decode_wallet(payee_index, sectors[1].current())?;
+        payee.credit(payment.amount)?;
+        sectors[1].write(&payee.encode()?);
+    }
+    Ok((payer, counter))
+}
+
+fn decode_wallet(index: u64, sector: &Sector) -> anyhow::Result<Wallet> {
+    Wallet::decode(sector.data().with_context(|| format!("wallet {index} does not exist or was deleted"))?)
 }

@@ -104,9 +104,10 @@ impl Owner {
         let (mut inputs, mut wakeups, mut reports) = (Vec::new(), Vec::new(), Reports::default());
         let (mut deadline, mut polling_deadline) = (Timestamp::ZERO, Timestamp::ZERO);
         loop {
+            arrays.receive(self.driver.get_time(), &mut reports);
             mailbox.receive_messages(MAX_INPUTS_PER_ITERATION, &mut inputs);
+            // After the calls were stamped, so that one whose deadline had passed by then is refused.
             let now = self.driver.get_time();
-            arrays.receive(now, &mut reports);
             if !inputs.is_empty() {
                 polling_deadline = now + self.polling_duration;
             }

@@ -3,7 +3,7 @@
 use std::pin::Pin;
 #[cfg(not(test))]
 use std::sync::Mutex;
-use std::sync::{Arc, PoisonError};
+use std::sync::{Arc, PoisonError, TryLockError};
 use std::task::{Context, Poll, Waker};
 
 use atomic_waker::AtomicWaker;
@@ -54,11 +54,13 @@ impl<T> Future for Receiver<T> {
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<T>> {
         self.0.waker.register(context.waker());
-        // Only the sender can hold the lock, and it takes the waker afterwards.
-        self.0
-            .value
-            .try_lock()
-            .map_or(Poll::Pending, |mut value| std::mem::replace(&mut value, Poll::Pending))
+        let mut value = match self.0.value.try_lock() {
+            Ok(value) => value,
+            Err(TryLockError::Poisoned(error)) => error.into_inner(),
+            // Only the sender can hold the lock, and it takes the waker afterwards.
+            Err(TryLockError::WouldBlock) => return Poll::Pending,
+        };
+        std::mem::replace(&mut value, Poll::Pending)
     }
 }
 

@@ -1,1 +1,242 @@
+//! The real `Driver`, `Owner`, mailbox and replies under `shuttle`'s schedulers, with model arrays on a second
+//! thread. No timer ever fires, so a lost wakeup or an unanswered call is reported as a deadlock.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use ramvault_codec::SecretBytes;
+use ramvault_protocol::volume::{
+    Operation, Outcome, SectorWrite, UpdateDecision, VolumeConfig, VolumeLayout, VolumeState,
+};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayProbe, StoredValue, Timestamp};
+use shuttle::future::block_on;
+use shuttle::sync::{Condvar, Mutex};
+use shuttle::thread::{self, JoinHandle};
+
+use super::Driver;
+use super::array::Reports;
+use super::mailbox::{self, WakeFunction, create_mailbox};
+use super::owner::{Arrays, Owner};
+use super::reply::Wakeup;
+use crate::operation::OutcomeReceiver;
+use crate::{Error, Overload};
+
+const SCHEDULE_COUNT: usize = 2_000;
+const BODY_BYTES: usize = 8;
+const NO_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Like an eventfd, it remembers a wake that precedes the sleep.
+#[derive(Default)]
+struct Event(Mutex<bool>, Condvar);
+
+impl Event {
+    fn create_wake_function(self: &Arc<Self>) -> WakeFunction {
+        let event = Arc::clone(self);
+        Arc::new(move || {
+            *event.0.lock().unwrap() = true;
+            event.1.notify_one();
+        })
+    }
+
+    fn sleep_unless_pending<T>(&self, mailbox: &mailbox::Receiver<T>) {
+        if mailbox.prepare_sleep() {
+            *self.1.wait_while(self.0.lock().unwrap(), |is_set| !*is_set).unwrap() = false;
+            mailbox.finish_sleep();
+        } else {
+            thread::yield_now();
+        }
+    }
+}
+
+/// One home array. `None` stops its thread, or reports that the thread has failed.
+struct ModelArrays {
+    event: Arc<Event>,
+    commands: mailbox::Sender<Option<ArrayCommand>>,
+    events: mailbox::Receiver<Option<ArrayEvent>>,
+    thread: JoinHandle<()>,
+}
+
+impl ModelArrays {
+    fn start(event: Arc<Event>, should_fail_on_write: bool) -> Self {
+        let (event_sender, events) = create_mailbox(event.create_wake_function());
+        let home_event = Arc::new(Event::default());
+        let (commands, command_receiver) = create_mailbox(home_event.create_wake_function());
+        let answer_command = move |command| match command {
+            ArrayCommand::Probe => {
+                Some(ArrayEvent::Probed(ArrayProbe { is_reachable: true, ..Default::default() }))
+            }
+            ArrayCommand::Attach { .. } | ArrayCommand::AttachFirst { .. } => {
+                Some(ArrayEvent::Attached { epoch: 1 })
+            }
+            ArrayCommand::Read { token, .. } => {
+                Some(ArrayEvent::Read { token, result: Ok(StoredValue::Unwritten) })
+            }
+            ArrayCommand::Write { token, .. } => {
+                (!should_fail_on_write).then_some(ArrayEvent::Committed { token })
+            }
+            ArrayCommand::Confirm { token } => Some(ArrayEvent::Confirmed { token }),
+            other => panic!("the model has no answer to {other:?}"),
+        };
+        let thread = thread::spawn(move || {
+            loop {
+                let mut received = Vec::new();
+                command_receiver.receive_messages(usize::MAX, &mut received);
+                for command in received {
+                    let Some(command) = command else { return };
+                    let _ = event_sender.send(answer_command(command));
+                }
+                home_event.sleep_unless_pending(&command_receiver);
+            }
+        });
+        Self { event, commands, events, thread }
+    }
+}
+
+impl Arrays for ModelArrays {
+    fn wait_for_input(&mut self, deadline: Timestamp) {
+        if deadline.is_zero() { thread::yield_now() } else { self.event.sleep_unless_pending(&self.events) }
+    }
+
+    fn receive(&mut self, _: Timestamp, reports: &mut Reports) {
+        let mut events = Vec::new();
+        self.events.receive_messages(usize::MAX, &mut events);
+        for event in events {
+            reports.events.push((0, event.unwrap_or_else(|| std::panic::resume_unwind(Box::new(())))));
+        }
+    }
+
+    fn queue_command(&mut self, _: Timestamp, _: usize, command: ArrayCommand) {
+        assert!(self.commands.send(Some(command)).is_ok());
+    }
+
+    fn send(&mut self, _: Timestamp, _: &mut Reports) {}
+
+    fn wake_tasks(&mut self, wakeups: &mut Vec<Wakeup>) {
+        wakeups.clear();
+    }
+
+    fn stop(self, _: Timestamp) {
+        assert!(self.commands.send(None).is_ok());
+        self.thread.join().unwrap();
+    }
+}
+
+/// Runs `test` on an attached driver in many schedules, and requires that a close then ends every thread.
+fn check_schedules(max_open_operations: usize, should_fail_on_write: bool, test: fn(&Arc<Driver>)) {
+    let run_schedule = move || {
+        let event = Arc::new(Event::default());
+        let (sender, inputs) = create_mailbox(event.create_wake_function());
+        let driver = Arc::new(Driver::new(4, max_open_operations, sender));
+        let layout = VolumeLayout::new(4, 1, None, BODY_BYTES, [0; 16]).unwrap();
+        let config =
+            VolumeConfig { attach_timeout: NO_TIMEOUT, operation_timeout: NO_TIMEOUT, ..Default::default() };
+        let volume = VolumeState::new(layout, config, Timestamp::ZERO);
+        let (owner, attach) = Owner::new(Arc::clone(&driver), volume, Duration::ZERO);
+        let arrays = ModelArrays::start(event, should_fail_on_write);
+        let thread = thread::spawn(move || owner.run(inputs, arrays));
+        block_on(attach).unwrap().unwrap();
+        test(&driver);
+        assert_eq!(block_on(driver.start_close()).is_err(), should_fail_on_write);
+        thread.join().unwrap();
+        assert!(matches!(block_on(submit_write(&driver, 0)), Some(Err(Error::Closed | Error::System(_)))));
+    };
+    let create_config = || {
+        let mut config = shuttle::Config::new();
+        config.stack_size = 1 << 20;
+        config
+    };
+    let random = shuttle::scheduler::RandomScheduler::new_from_seed(1, SCHEDULE_COUNT);
+    shuttle::Runner::new(random, create_config()).run(run_schedule);
+    let prioritized = shuttle::scheduler::PctScheduler::new_from_seed(1, 3, SCHEDULE_COUNT);
+    shuttle::Runner::new(prioritized, create_config()).run(run_schedule);
+}
+
+fn create_body() -> Arc<SecretBytes> {
+    Arc::new(SecretBytes::zeroed(BODY_BYTES))
+}
+
+fn submit_write(driver: &Driver, sector: u64) -> OutcomeReceiver {
+    driver.submit(
+        Ok(Operation::Write(SectorWrite { sector, body: Some(create_body()), expected_version: None })),
+        None,
+    )
+}
+
+fn run_update(driver: &Driver) -> Option<Result<Outcome, Error>> {
+    match block_on(driver.begin_update(0, None)) {
+        Ok((_, lock)) => block_on(lock.finish_update(UpdateDecision::Write(create_body()))),
+        Err(error) => Some(Err(error)),
+    }
+}
+
+/// Writes, updates and updates many, each on a thread of its own.
+fn spawn_callers(driver: &Arc<Driver>) -> [JoinHandle<Option<Result<Outcome, Error>>>; 3] {
+    let calls: [fn(&Driver) -> _; 3] = [
+        |driver| block_on(submit_write(driver, 0)),
+        run_update,
+        |driver| {
+            block_on(driver.update_many(&[0, 1], Box::new(|_| Ok(vec![UpdateDecision::Discard; 2])), None))
+        },
+    ];
+    calls.map(|call| {
+        let driver = Arc::clone(driver);
+        thread::spawn(move || call(&driver))
+    })
+}
+
+#[test]
+fn every_call_wakes_the_volume_thread_and_is_answered() {
+    check_schedules(3, false, |driver| {
+        for caller in spawn_callers(driver) {
+            assert!(matches!(caller.join().unwrap(), Some(Ok(Outcome::Written(_)))));
+        }
+        assert_eq!(driver.get_metrics().0.commit_count, 3);
+    });
+}
+
+#[test]
+fn a_call_that_races_with_close_commits_or_has_no_effect() {
+    check_schedules(3, false, |driver| {
+        let callers = spawn_callers(driver);
+        drop(driver.start_close());
+        let results =
+            callers.map(|caller| caller.join().unwrap().expect("a close leaves no outcome unknown"));
+        assert!(results.iter().all(|result| matches!(result, Ok(_) | Err(Error::Closed))), "{results:?}");
+        assert_eq!(driver.get_metrics().0.commit_count, results.iter().flatten().count() as u64);
+    });
+}
+
+#[test]
+fn a_dropped_update_unlocks_its_sector() {
+    check_schedules(3, false, |driver| {
+        let mut update = Box::pin(driver.begin_update(0, None));
+        let first_poll = update.as_mut().poll(&mut std::task::Context::from_waker(std::task::Waker::noop()));
+        thread::yield_now();
+        drop((first_poll, update));
+        assert!(matches!(run_update(driver), Some(Ok(_))));
+    });
+}
+
+#[test]
+fn a_thread_failure_answers_every_call() {
+    check_schedules(3, true, |driver| {
+        for caller in spawn_callers(driver) {
+            assert!(matches!(caller.join().unwrap(), None | Some(Err(Error::System(_)))));
+        }
+    });
+}
+
+#[test]
+fn excess_calls_are_refused_and_every_answer_frees_a_slot() {
+    check_schedules(1, false, |driver| {
+        let results = spawn_callers(driver).map(|caller| caller.join().unwrap().unwrap());
+        let refusal = Err(Error::Overloaded { cause: Overload::OpenOperations { limit: 1 } });
+        let refusal_count = results.iter().filter(|result| **result == refusal).count();
+        assert!(refusal_count < 3 && results.iter().flatten().count() == 3 - refusal_count, "{results:?}");
+        assert_eq!(driver.get_metrics().0.overloaded_count, refusal_count as u64);
+
+        let (_, lock) = block_on(driver.begin_update(0, None)).unwrap();
+        assert_eq!(block_on(submit_write(driver, 1)), Some(refusal));
+        assert!(matches!(block_on(lock.finish_update(UpdateDecision::Keep)), Some(Ok(_))));
+    });
+}

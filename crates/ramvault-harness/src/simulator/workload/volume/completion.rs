@@ -30,6 +30,10 @@ impl VolumeWorkload {
             let position = position.expect("an update's input arrives once");
             match result {
                 Ok(Outcome::UpdateReady(value)) => signer.updates[position].value = Some(value),
+                Ok(Outcome::UpdateManyReady(values)) => {
+                    let update = &mut signer.updates[position];
+                    (update.value, update.many_values) = (Some(values[0].clone()), values);
+                }
                 _ => drop(signer.updates.remove(position)),
             }
             return self.finish_updates(cluster, index, 0.7);
@@ -42,7 +46,12 @@ impl VolumeWorkload {
             start.owner_epoch
         );
         self.final_step = self.final_step.map(|step| step + u64::from(result.is_ok()));
+        for (sector, value) in start.kept_values.into_iter().filter(|_| result.is_ok()) {
+            self.history.observe_read(sector, value.version, Some(value.content), &start.floors);
+            self.coverage.add("kept_inputs", 1);
+        }
         match (request, result) {
+            (Request::KeepAll, Ok(Outcome::Unchanged)) => {}
             (Request::Read { sector }, Ok(Outcome::Read(value))) => {
                 self.known[sector as usize] = (value.version, get_balance(&value));
                 self.history.observe_read(sector, value.version, Some(value.content), &start.floors);

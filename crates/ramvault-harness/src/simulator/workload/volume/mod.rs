@@ -3,6 +3,7 @@
 mod completion;
 mod history;
 mod signer;
+mod update_many;
 
 use std::time::Duration;
 
@@ -93,6 +94,7 @@ impl VolumeWorkload {
         Start {
             floors: self.history.get_floors(),
             owner_epoch: cluster.get_record(self.layout.get_deciding_array(home)).get_epoch(),
+            kept_values: Vec::new(),
         }
     }
 
@@ -166,6 +168,7 @@ impl VolumeWorkload {
                 }
                 self.submit_writes(cluster, index, writes);
             }
+            Action::Update if self.random.draw_bool(0.5) => self.begin_update_many(cluster, index),
             Action::Update => self.begin_update(cluster, index, sector),
             Action::WaitErased => self.submit_wait_erased(cluster, index, sector),
             Action::AdvanceClock => {
@@ -191,7 +194,15 @@ impl VolumeWorkload {
         let signer = &mut self.signers[index];
         let create_context = |_| (Request::BeginUpdate { update_index }, start.clone());
         if let Ok(begun) = signer.volume.begin_update(signer.get_time(cluster), sector, create_context) {
-            signer.updates.push(OpenUpdate { update_index, id: begun.id, sector, start, value: begun.value });
+            signer.updates.push(OpenUpdate {
+                update_index,
+                id: begun.id,
+                sector,
+                start,
+                value: begun.value,
+                many_sectors: Vec::new(),
+                many_values: Vec::new(),
+            });
         }
     }
 
@@ -199,7 +210,12 @@ impl VolumeWorkload {
     fn finish_updates(&mut self, cluster: &mut Cluster, index: usize, probability: f64) {
         let is_ready = |update: &mut OpenUpdate| update.value.is_some() && self.random.draw_bool(probability);
         let ready_updates: Vec<_> = self.signers[index].updates.extract_if(.., is_ready).collect();
-        for OpenUpdate { id, sector, start, value, .. } in ready_updates {
+        for update in ready_updates {
+            if !update.many_sectors.is_empty() {
+                self.finish_update_many(cluster, index, update);
+                continue;
+            }
+            let OpenUpdate { id, sector, start, value, .. } = update;
             let value = value.expect("the update is ready");
             let now = self.signers[index].get_time(cluster);
             let (request, decision) = match self.random.draw_index(10) {
@@ -348,7 +364,15 @@ impl Workload for VolumeWorkload {
     fn finish(&mut self, cluster: &Cluster, coverage: &mut Coverage) {
         self.history.check_conditional_writes();
         self.check_erasure(cluster);
-        for name in ["volume_reads", "volume_writes", "transfers", "unknown_outcomes", "erasures", "labels"] {
+        for name in [
+            "volume_reads",
+            "volume_writes",
+            "transfers",
+            "unknown_outcomes",
+            "erasures",
+            "labels",
+            "kept_inputs",
+        ] {
             self.coverage.add(name, 0);
         }
         for signer in std::mem::take(&mut self.signers) {

@@ -12,10 +12,21 @@ use crate::simulator::{Cluster, NodeId};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Request {
-    Read { sector: u64 },
-    Write { write_index: usize },
-    BeginUpdate { update_index: usize },
-    WaitErased { sector: u64, version: VolumeVersion },
+    Read {
+        sector: u64,
+    },
+    Write {
+        write_index: usize,
+    },
+    BeginUpdate {
+        update_index: usize,
+    },
+    /// An update of many that writes nothing.
+    KeepAll,
+    WaitErased {
+        sector: u64,
+        version: VolumeVersion,
+    },
 }
 
 /// What was true when an operation began.
@@ -24,6 +35,8 @@ pub(super) struct Start {
     pub floors: Floors,
     /// The epoch that owned the deciding array.
     pub owner_epoch: Epoch,
+    /// The inputs of an update of many that it does not write. Its success proves them.
+    pub kept_values: Vec<(u64, SectorValue)>,
 }
 
 /// An update whose function has not decided yet.
@@ -34,6 +47,9 @@ pub(super) struct OpenUpdate {
     pub start: Start,
     /// The function's input, once it has arrived.
     pub value: Option<SectorValue>,
+    /// Empty unless it is an update of many. `value` is then the first of `many_values`.
+    pub many_sectors: Vec<u64>,
+    pub many_values: Vec<SectorValue>,
 }
 
 pub(super) struct Signer {

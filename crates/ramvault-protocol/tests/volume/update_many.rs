@@ -1,0 +1,133 @@
+//! Updates of several sectors, and deadlines of single calls.
+
+use std::time::Duration;
+
+use ramvault_protocol::volume::{
+    InvalidArgument, Outcome, UnavailableCause, UnknownCause, UpdateDecision, VolumeError, WriteRouting,
+};
+
+use crate::world::{CACHE, SECOND, create_world};
+
+#[test]
+fn transfers_into_one_sector_commit_in_one_round_trip() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    (0..9).for_each(|sector| _ = world.read(signer, sector));
+    world.run_all_arrays(signer);
+
+    let transfers: Vec<_> = (1..9).map(|payer| world.begin_update_many(signer, &[payer, 0])).collect();
+    for &transfer in &transfers {
+        let decisions = [(); 2].map(|()| UpdateDecision::Write(world.create_body()));
+        world.finish_update_many(transfer, decisions.into());
+    }
+    assert!(transfers.iter().all(|&transfer| world.get_result(transfer).is_none()));
+    world.run_round_trip(signer, CACHE);
+    assert!(transfers.iter().map(|&transfer| world.get_written_version(transfer)).is_sorted());
+}
+
+#[test]
+fn a_load_holds_no_lock() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    world.write(signer, 0);
+    let cold_transfer = world.begin_update_many(signer, &[1, 0]);
+    let write = world.write(signer, 0);
+    world.run_round_trip(signer, CACHE);
+    let version = world.get_written_version(write);
+    assert_eq!(world.get_update_input(cold_transfer), None);
+
+    world.run_all_arrays(signer);
+    assert_eq!(world.updates[0].many_inputs[1].version, version);
+}
+
+#[test]
+fn a_write_waits_for_the_commit_of_a_kept_sector() {
+    let mut world = create_world(WriteRouting::AlwaysDirect);
+    let signer = world.attach_signer();
+    let [kept, written] = [0, 1].map(|home| world.find_sectors(home)[0]);
+    world.write(signer, kept);
+    let update = world.begin_update_many(signer, &[kept, written]);
+    world.run_arrays(signer, &[1]);
+    let body = world.create_body();
+    world.finish_update_many(update, vec![UpdateDecision::Keep, UpdateDecision::Write(body)]);
+    let later_update = world.begin_update(signer, kept);
+
+    world.run_arrays(signer, &[1, CACHE]);
+    assert_eq!(world.checker.get_current_value(written).version.counter, 0);
+    assert_eq!(world.get_update_input(later_update), None, "the kept sector must stay locked");
+    world.run_all_arrays(signer);
+    assert_eq!(world.checker.get_current_value(written).version, world.get_written_version(update));
+    assert!(world.get_update_input(later_update).is_some());
+}
+
+#[test]
+fn an_update_that_keeps_every_sector_needs_their_commits_and_a_confirmation() {
+    let mut world = create_world(WriteRouting::AlwaysDirect);
+    let signer = world.attach_signer();
+    let sectors = [0, 1].map(|home| world.find_sectors(home)[0]);
+    sectors.iter().for_each(|&sector| _ = world.write(signer, sector));
+    let update = world.begin_update_many(signer, &sectors);
+    world.finish_update_many(update, vec![UpdateDecision::Keep; 2]);
+    world.run_arrays(signer, &[0, CACHE]);
+    assert_eq!(world.get_result(update), None);
+    world.run_arrays(signer, &[1]);
+    assert_eq!(world.get_result(update), Some(&Ok(Outcome::Unchanged)));
+
+    world.attach_signer();
+    let stale_update = world.begin_update_many(signer, &sectors);
+    world.finish_update_many(stale_update, vec![UpdateDecision::Keep; 2]);
+    world.run_all_arrays(signer);
+    assert!(matches!(world.get_result(stale_update), Some(Err(VolumeError::Fenced { .. }))));
+}
+
+#[test]
+fn invalid_sector_lists_are_refused() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    let cases = [
+        (vec![], InvalidArgument::BatchLength { actual: 0, limit: 16 }),
+        ((0..17).collect(), InvalidArgument::BatchLength { actual: 17, limit: 16 }),
+        (vec![3, 4, 3], InvalidArgument::DuplicateSector { sector: 3 }),
+        (vec![3, 64], InvalidArgument::SectorOutOfRange { sector: 64, capacity: 64 }),
+    ];
+    for (sectors, expected) in cases {
+        let update = world.begin_update_many(signer, &sectors);
+        assert_eq!(world.get_result(update), Some(&Err(expected.into())));
+    }
+}
+
+#[test]
+fn an_operation_fails_exactly_at_its_deadline() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    let timeout = Duration::from_millis(3);
+    world.next_deadline = Some(timeout);
+    let write = world.write(signer, 0);
+    world.next_deadline = Some(timeout);
+    let update = world.begin_update_many(signer, &[1, 2]);
+    world.advance_time(signer, timeout - Duration::from_nanos(1));
+    assert_eq!([write, update].map(|record| world.get_result(record)), [None, None]);
+
+    world.advance_time(signer, Duration::from_nanos(1));
+    assert!(matches!(
+        world.get_result(write),
+        Some(Err(VolumeError::OutcomeUnknown(UnknownCause::Timeout(_))))
+    ));
+    assert!(matches!(
+        world.get_result(update),
+        Some(Err(VolumeError::Unavailable(UnavailableCause::Timeout { timeout: actual, .. }))) if *actual == timeout
+    ));
+}
+
+#[test]
+fn a_distant_deadline_delays_no_other_timeout() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    world.next_deadline = Some(60 * SECOND);
+    let distant_read = world.read(signer, 0);
+    world.advance_time(signer, 10 * SECOND);
+    let read = world.read(signer, 1);
+    world.advance_time(signer, 6 * SECOND);
+    assert!(matches!(world.get_result(read), Some(Err(VolumeError::Unavailable(_)))));
+    assert_eq!(world.get_result(distant_read), None);
+}
