@@ -54,6 +54,20 @@ def generate_strides(generator: random.Random, options: TraceOptions) -> Iterato
 
 def generate_bursts(generator: random.Random, options: TraceOptions) -> Iterator[Row]:
     """Updates at 5 times the rate for the last 200 ms of every second."""
+    for time_s, _ in generate_burst_arrivals(generator, options):
+        yield time_s, "update", select_skewed_sector(generator, options.sector_count)
+
+
+def generate_cold_bursts(generator: random.Random, options: TraceOptions) -> Iterator[Row]:
+    """The same, but each burst selects from all sectors uniformly."""
+    for time_s, is_burst in generate_burst_arrivals(generator, options):
+        if is_burst:
+            yield time_s, "update", generator.randrange(options.sector_count)
+        else:
+            yield time_s, "update", select_skewed_sector(generator, options.sector_count)
+
+
+def generate_burst_arrivals(generator: random.Random, options: TraceOptions) -> Iterator[tuple[float, bool]]:
     start_s = 0
     while start_s < options.duration_s:
         burst_start_s = start_s + 1 - BURST_DURATION_S
@@ -65,7 +79,7 @@ def generate_bursts(generator: random.Random, options: TraceOptions) -> Iterator
             for time_s in generate_arrivals(
                 generator, rate, phase_start_s, min(phase_end_s, options.duration_s)
             ):
-                yield time_s, "update", select_skewed_sector(generator, options.sector_count)
+                yield time_s, rate > options.rate
         start_s += 1
 
 
@@ -96,6 +110,7 @@ PATTERNS: dict[str, Callable[[random.Random, TraceOptions], Iterator[Row]]] = {
     "moving-hot-set": generate_moving_hot_set,
     "strides": generate_strides,
     "bursts": generate_bursts,
+    "cold-bursts": generate_cold_bursts,
     "scans": generate_scans,
     "deletion-sweep": generate_deletion_sweep,
 }

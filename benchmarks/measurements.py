@@ -1,26 +1,25 @@
-"""Runs single measurements. Each cluster starts on first use, and each report is measured once."""
+"""Runs single measurements. Each cluster starts on first use, and each report is measured once per round."""
 
 import json
 import os
-import shutil
 import subprocess
 import sys
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
 from generate_trace import TraceOptions, write_trace
-from valkey_cluster import Report, ValkeyCluster, start_valkey
+from valkey_cluster import Report, Servers, ValkeyCluster, start_valkey
 
 PEAK_RATE = 20_000
 HEALTH_TIMEOUT_S = 120
 # Lets write-back and spare removal finish, so that they do not count against the next measurement.
 SETTLE_TIME_S = 1.5
-# A new signer has read 99% of the hot sectors after this long at PEAK_RATE.
-WARM_UP_ARGUMENT = "--warm-up=8"
+FAULT_TIME_S = 2
 STEAL_COLUMN = 8
 
 
@@ -43,6 +42,7 @@ class Settings:
     sector_count: int
     valkey_key_count: int | None
     duration_s: int
+    short_duration_s: int
     up_arguments: list[str]
     bench_arguments: list[str]
 
@@ -53,39 +53,38 @@ class Measurements:
         self.reports: dict[str, Report] = {}
         self._directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="ramvault-")))
         self._cluster_directory = self._directory / "cluster"
-        self._cluster_stack = stack.enter_context(ExitStack())
-        self._cluster_arguments: tuple[str, ...] | None = None
+        self._stack = stack
         self._valkey_stack = stack.enter_context(ExitStack())
-        self._valkey: tuple[str, ValkeyCluster] | None = None
+        self._has_cluster = False
+        self._release = 1
+        self._valkey_clusters: dict[str, ValkeyCluster] = {}
 
-    def run_bench(self, name: str, *arguments: str, up_arguments: tuple[str, ...] = ()) -> Report:
+    def run_bench(self, name: str, *arguments: str) -> Report:
+        """Runs for the short duration, unless `arguments` has `--seconds`."""
         if name not in self.reports:
-            self._prepare_cluster(up_arguments)
-            print(f"Measuring {name}", file=sys.stderr)
-            command = self._build_bench_command(*arguments)
-            self.reports[name] = measure_with_steal(lambda: json.loads(subprocess.check_output(command)))
+            self._prepare_cluster()
+            self._record_report(name, lambda: self._read_bench_report(*arguments))
         return self.reports[name]
 
     def run_at_rate(self, operation: str, rate: int) -> Report:
         """Runs the default workload. A `rate` of 0 is a closed loop."""
-        warm_up = WARM_UP_ARGUMENT if operation == "update" else "--warm-up=1"
-        arguments = [f"--op={operation}", f"--rate={rate}", warm_up]
+        arguments = [f"--op={operation}", f"--rate={rate}", self._format_duration(operation, rate)]
         report = self.run_bench(f"ramvault {operation} at {rate}", *arguments)
         report.update(series=f"ramvault {operation}", rate=rate)
         return report
 
     def run_trace(self, pattern: str) -> Report:
         path = self._directory / f"{pattern}.csv"
-        with path.open("w") as output:
-            write_trace(
-                output, pattern, TraceOptions(self.settings.sector_count, PEAK_RATE, self.settings.duration_s)
-            )
+        if not path.exists():
+            options = TraceOptions(self.settings.sector_count, PEAK_RATE, self.settings.short_duration_s)
+            with path.open("w") as output:
+                write_trace(output, pattern, options)
         return self.run_bench(f"trace {pattern}", f"--trace={path}")
 
     def run_failover(self) -> Report:
         """Kills a signer at peak load, and starts its successor at once."""
-        self._prepare_cluster(())
-        command = self._build_bench_command("--op=update", f"--rate={PEAK_RATE}", "--seconds=600")
+        self._prepare_cluster()
+        command = self._build_bench_command("--seconds=600")
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as signer:
             try:
                 raise subprocess.CalledProcessError(signer.wait(timeout=5), command)
@@ -93,68 +92,107 @@ class Measurements:
                 pass
             finally:
                 signer.kill()
-        successor_command = self._build_bench_command("--force", "--op=update", f"--rate={PEAK_RATE}")
-        self.reports["failover"] = json.loads(subprocess.check_output(successor_command))
-        return self.reports["failover"]
+        return self._record_report("failover", lambda: self._read_bench_report("--force", "--seconds=2"))
+
+    def run_rolling_restart(self, duration_s: int) -> Report:
+        """Upgrades every enclave during a run. `upgrade_s` is None if the run ended first."""
+        self._prepare_cluster()
+        self._release += 1
+        build = self._directory / "ramvault-enclave"
+        executable = (self.settings.binary_directory / "ramvault-enclave").read_bytes()
+        build.write_bytes(executable + bytes(self._release))  # A release needs its own hash.
+        build.chmod(0o755)
+        self._run_command("sign", str(build), f"--release={self._release}")
+        with ThreadPoolExecutor() as executor:
+            load = executor.submit(self._read_bench_report, f"--seconds={duration_s}", "--verify")
+            time.sleep(FAULT_TIME_S)
+            start_s = time.monotonic()
+            self._run_command("upgrade", str(build))
+            elapsed_s = time.monotonic() - start_s
+            upgrade_s = elapsed_s if FAULT_TIME_S + elapsed_s < duration_s else None
+            return self._record_report("rolling restart", lambda: load.result() | {"upgrade_s": upgrade_s})
 
     def run_read_floor(self) -> Report:
         command = [
             str(self.settings.binary_directory / "read-floor"),
             f"--arrays={self.settings.array_count}",
         ]
-        self.reports["read floor"] = json.loads(subprocess.check_output(command))
-        return self.reports["read floor"]
+        return self._record_report("read floor", lambda: json.loads(subprocess.check_output(command)))
 
-    def run_valkey(self, variant: str, rate: int) -> Report | None:
+    def run_valkey(self, variant: str, operation: str, rate: int) -> Report | None:
         """`variant` is "TLS" or "plain", optionally with " TCP_NODELAY". None if Valkey is omitted."""
-        if self.settings.valkey_key_count is None:
+        if (cluster := self._get_valkey(variant)) is None:
             return None
-        name = f"Valkey {variant} at {rate}"
+        name = f"Valkey {variant} {operation} at {rate}"
         if name not in self.reports:
-            print(f"Measuring {name}", file=sys.stderr)
-            cluster = self._get_valkey(variant, self.settings.valkey_key_count)
-            arguments = [f"--rate={rate}", f"--seconds={self.settings.duration_s}"]
-            report = measure_with_steal(
-                lambda: cluster.run_load(*arguments, f"--connections={4 if rate else 8}")
-            )
-            self.reports[name] = report | {"series": f"Valkey write, {variant}", "rate": rate}
+            arguments = [f"--op={operation}", f"--rate={rate}", self._format_duration(operation, rate)]
+            arguments += [] if rate else ["--connections=8"]
+            report = self._record_report(name, lambda: self._run_valkey_load(cluster, *arguments))
+            report.update(series=f"Valkey {operation}, {variant}", rate=rate)
         return self.reports[name]
 
-    def _get_valkey(self, variant: str, key_count: int) -> ValkeyCluster:
-        if self._valkey is None or self._valkey[0] != variant:
-            self._valkey = None
-            self._valkey_stack.close()
-            use_tls, force_nodelay = "TLS" in variant, "TCP_NODELAY" in variant
-            cluster = start_valkey(
-                self.settings.binary_directory, key_count, use_tls=use_tls, use_nodelay=force_nodelay
+    def run_valkey_fault(self, variant: str, name: str, inject: Callable[[Servers], None]) -> Report | None:
+        if (cluster := self._get_valkey(variant)) is None:
+            return None
+        with ThreadPoolExecutor() as executor:
+            load = executor.submit(
+                self._run_valkey_load, cluster, f"--seconds={self.settings.short_duration_s}"
             )
-            self._valkey = variant, self._valkey_stack.enter_context(cluster)
-        return self._valkey[1]
+            time.sleep(FAULT_TIME_S)
+            inject(cluster.servers)
+            return self._record_report(f"Valkey {name}", load.result)
 
-    def _prepare_cluster(self, up_arguments: tuple[str, ...]) -> None:
-        """Leaves a full, healthy and idle cluster. Replaces one that has other `up_arguments`."""
-        if self._cluster_arguments != up_arguments:
-            self._cluster_arguments = None
-            self._cluster_stack.close()
-            self._cluster_stack.callback(shutil.rmtree, self._cluster_directory, ignore_errors=True)
-            self._cluster_stack.callback(
-                subprocess.run, self._build_command("down", "--yes"), stdout=sys.stderr
+    def _format_duration(self, operation: str, rate: int) -> str:
+        is_main_job = (operation, rate) == ("update", PEAK_RATE)
+        return f"--seconds={self.settings.duration_s if is_main_job else self.settings.short_duration_s}"
+
+    def _record_report(self, name: str, measure: Callable[[], Report]) -> Report:
+        print(f"Measuring {name}", file=sys.stderr)
+        self.reports[name] = measure_with_steal(measure)
+        return self.reports[name]
+
+    def _read_bench_report(self, *arguments: str) -> Report:
+        report: Report = json.loads(subprocess.check_output(self._build_bench_command(*arguments)))
+        return report
+
+    def _run_valkey_load(self, cluster: ValkeyCluster, *arguments: str) -> Report:
+        return cluster.run_load(f"--sectors={self.settings.sector_count}", *arguments)
+
+    def _get_valkey(self, variant: str) -> ValkeyCluster | None:
+        if (key_count := self.settings.valkey_key_count) is None:
+            return None
+        if variant not in self._valkey_clusters:
+            self._valkey_clusters.clear()
+            self._valkey_stack.close()
+            use_tls, use_nodelay = "TLS" in variant, "TCP_NODELAY" in variant
+            cluster = start_valkey(
+                self.settings.binary_directory, key_count, use_tls=use_tls, use_nodelay=use_nodelay
             )
+            self._valkey_clusters[variant] = self._valkey_stack.enter_context(cluster)
+        self._valkey_clusters[variant].wait_until_healthy()
+        return self._valkey_clusters[variant]
+
+    def _prepare_cluster(self) -> None:
+        """Leaves a full, healthy and idle cluster."""
+        if not self._has_cluster:
+            self._stack.callback(subprocess.run, self._build_command("down", "--yes"), stdout=sys.stderr)
             size = [f"--arrays={self.settings.array_count}", f"--sectors={self.settings.sector_count}"]
-            command = self._build_command("up", *size, *self.settings.up_arguments, *up_arguments)
-            subprocess.run(command, check=True, stdout=sys.stderr)
-            self._cluster_arguments = up_arguments
+            self._run_command("up", *size, *self.settings.up_arguments)
+            self._has_cluster = True
         self._wait_until_healthy()
         # An empty run fills the volume if it is new or has discarded sectors.
         subprocess.run(self._build_command("bench", "--seconds=0"), check=True, stdout=subprocess.DEVNULL)
         time.sleep(SETTLE_TIME_S)
+
+    def _run_command(self, subcommand: str, *arguments: str) -> None:
+        subprocess.run(self._build_command(subcommand, *arguments), check=True, stdout=sys.stderr)
 
     def _build_command(self, subcommand: str, *arguments: str) -> list[str]:
         binary = self.settings.binary_directory / "ramvault"
         return [str(binary), subcommand, f"--dir={self._cluster_directory}", *arguments]
 
     def _build_bench_command(self, *arguments: str) -> list[str]:
-        defaults = ["--json", f"--seconds={self.settings.duration_s}", *self.settings.bench_arguments]
+        defaults = ["--json", f"--seconds={self.settings.short_duration_s}", *self.settings.bench_arguments]
         return self._build_command("bench", *defaults, *arguments)
 
     def _wait_until_healthy(self) -> None:

@@ -19,7 +19,7 @@ from typing import Any
 from generate_trace import parse_positive_integer
 from measurements import Measurements, Settings
 from plot_latency import render_latency_plot
-from targets import ROWS, Check
+from targets import DEFAULT_ROWS, ROWS, Check
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 
@@ -29,11 +29,13 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, epilog=epilog, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("rows", nargs="*", metavar="ROW", help="default: all")
+    parser.add_argument("rows", nargs="*", metavar="ROW", help=f"default: {' '.join(DEFAULT_ROWS)}")
     parser.add_argument("--arrays", type=parse_positive_integer, default=64)
     parser.add_argument("--sectors", type=parse_positive_integer, default=3_000_000)
     parser.add_argument("--valkey-keys", type=parse_positive_integer, default=300_000)
-    parser.add_argument("--seconds", type=parse_positive_integer, default=10, help="per measurement")
+    parser.add_argument("--seconds", type=parse_positive_integer, default=60, help="for 20,000 updates/s")
+    parser.add_argument("--short-seconds", type=parse_positive_integer, default=10, help="for other loads")
+    parser.add_argument("--rounds", type=parse_positive_integer, default=3, help="runs of all rows, in turn")
     parser.add_argument("--no-valkey", action="store_true", help="omit Valkey and the targets relative to it")
     parser.add_argument("--binary-directory", type=Path, help="default: build target/release and use it")
     parser.add_argument(
@@ -56,9 +58,10 @@ def build_binaries() -> Path:
 def describe_environment() -> dict[str, Any]:
     cpu_lines = Path("/proc/cpuinfo").read_text().splitlines()
     cpu_models = (line.partition(":")[2].strip() for line in cpu_lines if line.startswith("model name"))
-    commit = subprocess.check_output(["git", "describe", "--always", "--dirty"], cwd=REPOSITORY, text=True)
+    command = ["git", "describe", "--always", "--dirty"]
+    commit = subprocess.run(command, cwd=REPOSITORY, capture_output=True, text=True, check=False).stdout
     return {
-        "commit": commit.strip(),
+        "commit": commit.strip() or None,  # A source archive has none.
         "cpu_model": next(cpu_models, platform.machine()),
         "core_count": len(os.sched_getaffinity(0)),
         "kernel": platform.release(),
@@ -75,7 +78,18 @@ def format_check(row: str, check: Check) -> str:
     target = " ".join(f"{operator} {format_number(limit)}" for operator, limit in limits if limit is not None)
     verdict = "" if not target else "met" if check.is_met() else "MISSED"
     value = "none" if check.value is None else format_number(check.value)
-    return f"{row:14}{check.name:56}{value:>11}  {target:12}{verdict}"
+    return f"{row:14}{check.name:44}{value:>11}  {target:12}{verdict}"
+
+
+def run_row(measurements: Measurements, row: str, round_results: dict[str, Any]) -> None:
+    checks = round_results["rows"][row] = []
+    try:
+        for check in ROWS[row](measurements):
+            checks.append(asdict(check) | {"is_met": check.is_met()})
+            print(format_check(row, check), flush=True)
+    except (subprocess.SubprocessError, OSError) as error:
+        round_results["failed_rows"][row] = str(error)
+        print(f"{row:14}FAILED: {error}", flush=True)
 
 
 def main() -> None:
@@ -87,30 +101,28 @@ def main() -> None:
         sector_count=arguments.sectors,
         valkey_key_count=None if arguments.no_valkey else arguments.valkey_keys,
         duration_s=arguments.seconds,
+        short_duration_s=min(arguments.seconds, arguments.short_seconds),
         up_arguments=arguments.up_arguments.split(),
         bench_arguments=arguments.bench_arguments.split(),
     )
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     results: dict[str, Any] = {"environment": describe_environment(), "settings": asdict(settings)}
-    results |= {"rows": {}, "failed_rows": {}}
+    rounds = results["rounds"] = []
     with ExitStack() as stack:
         measurements = Measurements(settings, stack)
-        results["reports"] = measurements.reports
-        for row in arguments.rows or ROWS:
-            checks = results["rows"][row] = []
-            try:
-                for check in ROWS[row](measurements):
-                    checks.append(asdict(check) | {"is_met": check.is_met()})
-                    print(format_check(row, check), flush=True)
-            except (subprocess.SubprocessError, OSError) as error:
-                results["failed_rows"][row] = str(error)
-                print(f"{row:14}FAILED: {error}", flush=True)
-            (arguments.output_directory / "results.json").write_text(
-                json.dumps(results, indent=1, default=str)
-            )
+        for index in range(arguments.rounds):
+            print(f"Round {index + 1} of {arguments.rounds}", flush=True)
+            measurements.reports = {}
+            rounds.append({"rows": {}, "failed_rows": {}, "reports": measurements.reports})
+            for row in arguments.rows or DEFAULT_ROWS:
+                run_row(measurements, row, rounds[-1])
+                results |= rounds[-1]
+                (arguments.output_directory / "results.json").write_text(
+                    json.dumps(results, indent=1, default=str)
+                )
     render_latency_plot(results["reports"], arguments.output_directory / "latency.svg")
     print(f"Results are in {arguments.output_directory}", file=sys.stderr)
-    sys.exit(1 if results["failed_rows"] else 0)
+    sys.exit(1 if any(round_results["failed_rows"] for round_results in rounds) else 0)
 
 
 if __name__ == "__main__":

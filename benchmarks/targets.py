@@ -4,13 +4,18 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from generate_trace import PATTERNS
-from measurements import PEAK_RATE, WARM_UP_ARGUMENT, Measurements
-from valkey_cluster import Report
+from measurements import FAULT_TIME_S, PEAK_RATE, Measurements
+from valkey_cluster import Report, Servers
 
 CURVE_RATES = (5_000, PEAK_RATE, 50_000, 100_000, 200_000, 400_000, 600_000)
-MIN_FAULT_DURATIONS_S = {"kill": 26, "pause": 9}
 OVERLOAD_RATE = 2_000_000
-VALKEY_TLS_VARIANTS = ("TLS", "TLS TCP_NODELAY")
+MAX_RECOVERY_S = 6
+MAX_FAULT_CALL_US = 50_000
+# Long enough to measure a recovery that takes 1.5 times MAX_RECOVERY_S.
+MIN_FAULT_DURATION_S = 12
+ROLLING_RESTART_DURATION_S = 40
+# The tuning that gives Valkey its lowest latency with encryption.
+VALKEY_VARIANT = "TLS TCP_NODELAY"
 
 
 @dataclass(frozen=True)
@@ -31,70 +36,138 @@ class Check:
 
 
 def check_failures(name: str, report: Report) -> Check:
-    return Check(
-        f"{name}: errors and wrong answers", report["error_count"] + report["mismatch_count"], maximum=0
-    )
+    return Check(f"{name}: failures", report["error_count"] + report["mismatch_count"], maximum=0)
 
 
 def check_valkey_latency(
-    measurements: Measurements, name: str, p99_us: int, factor: float
+    measurements: Measurements, operation: str, report: Report, factor: float
 ) -> Iterator[Check]:
-    reports = [measurements.run_valkey(variant, PEAK_RATE) for variant in VALKEY_TLS_VARIANTS]
-    if valkey_p99_us := min((report["p99_us"] for report in reports if report), default=None):
-        yield Check("Valkey's best write p99 with TLS, us", valkey_p99_us)
-        yield Check(f"{name} p99 / Valkey's", p99_us / valkey_p99_us, maximum=factor)
+    if valkey := measurements.run_valkey(VALKEY_VARIANT, operation, PEAK_RATE):
+        yield Check("Valkey's p99, us", valkey["p99_us"])
+        yield Check("p99 / Valkey's", report["p99_us"] / valkey["p99_us"], maximum=factor)
+
+
+def check_steady_ratio(measurements: Measurements, name: str, p99_us: int) -> Iterator[Check]:
+    yield Check(f"{name} p99, us", p99_us)
+    steady_p99_us = measurements.run_at_rate("update", PEAK_RATE)["p99_us"]
+    yield Check(f"{name} p99 / steady", p99_us / steady_p99_us, maximum=3)
+
+
+def check_valkey_fault(
+    measurements: Measurements, name: str, inject: Callable[[Servers], None]
+) -> Iterator[Check]:
+    if valkey := measurements.run_valkey_fault(VALKEY_VARIANT, name, inject):
+        yield Check("Valkey's worst second, us", valkey["worst_second_p99_us"])
+        yield Check("Valkey's errors", valkey["error_count"])
+
+
+def measure_update(measurements: Measurements) -> Iterator[Check]:
+    """20,000 updates/s from the attach on."""
+    report = measurements.run_at_rate("update", PEAK_RATE)
+    yield Check("p50, us", report["p50_us"])
+    yield Check("p99, us", report["p99_us"], maximum=1200)
+    yield Check("worst second, us", report["worst_second_p99_us"], maximum=3000)
+    yield Check("cores", report["cpu_cores"], maximum=5)
+    yield Check("bytes sent per update", report["sent_bytes_per_operation"], maximum=9000)
+    yield Check("packets sent per s", report["sent_packets_per_s"])
+    yield check_failures("update", report)
+    yield from check_valkey_latency(measurements, "update", report, 1)
+    if valkey := measurements.run_valkey(VALKEY_VARIANT, "update", PEAK_RATE):
+        yield Check("Valkey's p50, us", valkey["p50_us"])
+        yield Check("Valkey's worst second, us", valkey["worst_second_p99_us"])
+        yield Check("Valkey's cores", valkey["cpu_cores"])
+
+
+def measure_in_memory(measurements: Measurements) -> Iterator[Check]:
+    """The same, while the signer loads and keeps the whole volume."""
+    arguments = ["--keep-volume-in-memory", f"--seconds={measurements.settings.duration_s}"]
+    report = measurements.run_bench("volume in memory", *arguments)
+    yield Check("p99, us", report["p99_us"])
+    yield Check(
+        "last whole second's p99, us", report["seconds"][measurements.settings.duration_s - 1]["p99_us"]
+    )
+    yield check_failures("update", report)
+    yield from check_valkey_latency(measurements, "update", report, 0.5)
+
+
+def measure_uneven(measurements: Measurements) -> Iterator[Check]:
+    """A moving hot set, bursts to 100,000/s on cold sectors, and scans beside updates."""
+    for pattern in ("moving-hot-set", "cold-bursts", "scans"):
+        report = measurements.run_trace(pattern)
+        yield from check_steady_ratio(measurements, pattern, report["p99_us"])
+        yield check_failures(pattern, report)
+
+
+def measure_transfer(measurements: Measurements) -> Iterator[Check]:
+    """20,000 transfers/s into one wallet."""
+    report = measurements.run_bench("transfer", "--op=transfer")
+    yield Check("transfers/s", report["operations_per_s"], minimum=0.99 * PEAK_RATE)
+    yield Check("p99, us", report["p99_us"], maximum=2000)
+    yield Check("sum of balances", abs(report["balance_sum"]), maximum=0)
+    yield check_failures("transfer", report)
+
+
+def run_fault(measurements: Measurements, fault: str, pause_s: int = 0) -> Report:
+    # The load must last until full redundancy; bench reports null otherwise.
+    duration_s = max(MIN_FAULT_DURATION_S, measurements.settings.short_duration_s)
+    arguments = [f"--fault={fault}", f"--fault-at={FAULT_TIME_S}", f"--pause-seconds={pause_s}"]
+    return measurements.run_bench(fault, *arguments, f"--seconds={duration_s}", "--verify")
+
+
+def measure_kill(measurements: Measurements) -> Iterator[Check]:
+    """20,000 updates/s while 3 enclaves of every array are killed."""
+    report = run_fault(measurements, "kill")
+    yield Check("p99, us", report["p99_us"], maximum=3000)
+    yield Check("worst second, us", report["worst_second_p99_us"], maximum=5000)
+    yield Check("longest gap, us", report["max_gap_us"], maximum=20_000)
+    yield Check("full redundancy, s", report["recovery_s"], maximum=MAX_RECOVERY_S)
+    yield check_failures("update", report)
+    yield from check_valkey_fault(measurements, "kill", Servers.kill_replicas)
+
+
+def check_pause(report: Report) -> Iterator[Check]:
+    yield Check("p99, us", report["p99_us"], maximum=3000)
+    yield Check("longest gap, us", report["max_gap_us"], maximum=20_000)
+    yield Check("worst second, us", report["worst_second_p99_us"])
+    yield Check("slowest call, us", report["max_us"], maximum=MAX_FAULT_CALL_US)
+    yield Check("full redundancy, s", report["recovery_s"], maximum=MAX_RECOVERY_S)
+    yield check_failures("update", report)
+
+
+def measure_pause(measurements: Measurements) -> Iterator[Check]:
+    """The same while they are paused for 3 s, which the time to full redundancy includes."""
+    yield from check_pause(run_fault(measurements, "pause", pause_s=3))
+    yield from check_valkey_fault(measurements, "pause", lambda servers: servers.pause_replicas(3))
+
+
+def measure_pause_kill(measurements: Measurements) -> Iterator[Check]:
+    """The same while they resume after 1 s, and 3 others are killed."""
+    return check_pause(run_fault(measurements, "pause-then-kill", pause_s=1))
+
+
+def measure_rolling(measurements: Measurements) -> Iterator[Check]:
+    """The same while `ramvault upgrade` replaces every enclave."""
+    report = measurements.run_rolling_restart(ROLLING_RESTART_DURATION_S)
+    yield Check("worst second, us", report["worst_second_p99_us"])
+    yield Check("slowest call, us", report["max_us"], maximum=MAX_FAULT_CALL_US)
+    yield Check("upgrade, s", report["upgrade_s"], maximum=ROLLING_RESTART_DURATION_S - FAULT_TIME_S)
+    yield check_failures("update", report)
 
 
 def measure_write(measurements: Measurements) -> Iterator[Check]:
     """Write latency at 20,000/s."""
     report = measurements.run_at_rate("write", PEAK_RATE)
-    yield Check("write p99, us", report["p99_us"], maximum=500)
-    yield Check("write p99.9, us", report["p999_us"], maximum=2000)
+    yield Check("p99, us", report["p99_us"], maximum=500)
+    yield Check("p99.9, us", report["p999_us"], maximum=2000)
     yield check_failures("write", report)
-    yield from check_valkey_latency(measurements, "write", report["p99_us"], 0.5)
-
-
-def measure_update(measurements: Measurements) -> Iterator[Check]:
-    """Update latency at 20,000/s."""
-    report = measurements.run_at_rate("update", PEAK_RATE)
-    yield Check("update p99, us", report["p99_us"], maximum=1200)
-    yield check_failures("update", report)
-    cold_start = measurements.run_bench("update without warm-up", "--op=update", f"--rate={PEAK_RATE}")
-    yield Check("update p99 with an empty read cache, us", cold_start["p99_us"])
-    yield from check_valkey_latency(measurements, "update", report["p99_us"], 1)
+    yield from check_valkey_latency(measurements, "write", report, 0.5)
 
 
 def measure_cpu(measurements: Measurements) -> Iterator[Check]:
-    """Cores at 20,000 updates/s, with and without polling."""
-    yield Check("cores", measurements.run_at_rate("update", PEAK_RATE)["cpu_cores"], maximum=6)
-    arguments = ["--op=update", f"--rate={PEAK_RATE}", "--polling=false", WARM_UP_ARGUMENT]
-    report = measurements.run_bench("polling off", *arguments, up_arguments=("--polling-us=0",))
-    yield Check("cores with polling off", report["cpu_cores"], maximum=3)
-    yield Check("update p99 with polling off, us", report["p99_us"])
-
-
-def measure_fault(measurements: Measurements, fault: str) -> Iterator[Check]:
-    # The load must last until full redundancy; bench reports null otherwise.
-    duration_s = max(MIN_FAULT_DURATIONS_S[fault], measurements.settings.duration_s)
-    arguments = ["--op=update", f"--rate={PEAK_RATE}", f"--seconds={duration_s}", f"--fault={fault}"]
-    report = measurements.run_bench(fault, *arguments, WARM_UP_ARGUMENT, "--fault-at=1", "--verify")
-    recovery_s = report["recovery_s"]
-    affected_seconds = report["seconds"][1 : None if recovery_s is None else int(recovery_s) + 2]
-    yield Check("update p99, us", report["p99_us"], maximum=3000)
-    yield Check("update p99 of the worst second of the fault, us", max(s["p99_us"] for s in affected_seconds))
-    yield Check("longest gap between commits, us", report["max_gap_us"], maximum=20_000)
-    yield Check("time to full redundancy, s", recovery_s, maximum=duration_s - 1)
-    yield check_failures("update", report)
-
-
-def measure_kill(measurements: Measurements) -> Iterator[Check]:
-    """20,000 updates/s while 3 enclaves of every array are killed."""
-    return measure_fault(measurements, "kill")
-
-
-def measure_pause(measurements: Measurements) -> Iterator[Check]:
-    """20,000 updates/s while 3 enclaves of every array are paused."""
-    return measure_fault(measurements, "pause")
+    """Cores at 20,000 updates/s when the signer does not poll."""
+    report = measurements.run_bench("polling off", "--polling=false")
+    yield Check("cores", report["cpu_cores"], maximum=3)
+    yield Check("p99, us", report["p99_us"])
 
 
 def measure_tenfold(measurements: Measurements) -> Iterator[Check]:
@@ -111,11 +184,9 @@ def measure_peak(measurements: Measurements) -> Iterator[Check]:
     yield Check("writes/s", rate, minimum=600_000)
     yield Check("CPU per write, us", 1e6 * report["cpu_cores"] / rate if rate else None, maximum=25)
     yield check_failures("write", report)
-    if tls_report := measurements.run_valkey("TLS", 0):
-        yield Check("Valkey's writes/s with TLS", tls_report["operations_per_s"])
-    if plain_report := measurements.run_valkey("plain", 0):
+    if plain_report := measurements.run_valkey("plain", "write", 0):
         yield Check("Valkey's writes/s without TLS", plain_report["operations_per_s"])
-        yield Check("writes/s / Valkey's without TLS", rate / plain_report["operations_per_s"], minimum=2)
+        yield Check("writes/s / Valkey's", rate / plain_report["operations_per_s"], minimum=2)
 
 
 def measure_hot_sector(measurements: Measurements) -> Iterator[Check]:
@@ -149,6 +220,7 @@ def measure_failover(measurements: Measurements) -> Iterator[Check]:
     """Attach to first commit, after a signer is killed at 20,000 updates/s."""
     report = measurements.run_failover()
     yield Check("attach to first commit, ms", report["attach_to_first_commit_ms"], maximum=500)
+    yield from check_steady_ratio(measurements, "first second", report["seconds"][0]["p99_us"])
     yield check_failures("successor", report)
 
 
@@ -183,9 +255,8 @@ def measure_curve(measurements: Measurements) -> Iterator[Check]:
     series: dict[str, Callable[[int], Report | None]] = {
         "write": lambda rate: measurements.run_at_rate("write", rate),
         "update": lambda rate: measurements.run_at_rate("update", rate),
-        "Valkey TLS": lambda rate: measurements.run_valkey("TLS", rate),
-        "Valkey TLS TCP_NODELAY": lambda rate: measurements.run_valkey("TLS TCP_NODELAY", rate),
-        "Valkey plain TCP_NODELAY": lambda rate: measurements.run_valkey("plain TCP_NODELAY", rate),
+        "Valkey write": lambda rate: measurements.run_valkey(VALKEY_VARIANT, "write", rate),
+        "Valkey update": lambda rate: measurements.run_valkey(VALKEY_VARIANT, "update", rate),
     }
     for name, measure in series.items():
         for rate in CURVE_RATES:
@@ -196,19 +267,29 @@ def measure_curve(measurements: Measurements) -> Iterator[Check]:
                 break
 
 
-ROWS: dict[str, Callable[[Measurements], Iterator[Check]]] = {
-    "write": measure_write,
+Row = Callable[[Measurements], Iterator[Check]]
+
+DEFAULT_ROWS: dict[str, Row] = {
     "update": measure_update,
+    "in-memory": measure_in_memory,
+    "uneven": measure_uneven,
+    "transfer": measure_transfer,
+    "failover": measure_failover,
     "kill": measure_kill,
     "pause": measure_pause,
-    "tenfold": measure_tenfold,
+    "pause-kill": measure_pause_kill,
+    "rolling": measure_rolling,
     "peak": measure_peak,
+}
+
+ROWS: dict[str, Row] = DEFAULT_ROWS | {
+    "write": measure_write,
+    "tenfold": measure_tenfold,
     "hot-sector": measure_hot_sector,
     "cold-reads": measure_cold_reads,
     "lone-read": measure_lone_read,
-    "failover": measure_failover,
     "overload": measure_overload,
     "traces": measure_traces,
+    "cpu": measure_cpu,
     "curve": measure_curve,
-    "cpu": measure_cpu,  # Last, because it replaces the cluster.
 }

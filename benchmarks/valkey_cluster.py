@@ -12,7 +12,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -48,16 +48,37 @@ class Servers:
         preload = {"LD_PRELOAD": str(_build_nodelay_library(directory))} if use_nodelay else {}
         self._environment = os.environ | preload
         self._processes: list[subprocess.Popen[bytes]] = []
+        self._commands: list[list[str]] = []
+        self._replica_indices: list[int] = []
         stack.callback(self._kill_processes)
         for shard in shards:
             for address in (address for address in shard if address.host == host):
+                if address != shard[0]:
+                    self._replica_indices.append(len(self._processes))
                 command = _build_server_command(directory, address, shard[0], certificate)
+                self._commands.append(command)
                 self._processes.append(self._start_process(command))
 
     def restart_exited_processes(self) -> None:
         for index, process in enumerate(self._processes):
             if process.poll() is not None:
-                self._processes[index] = self._start_process(process.args)
+                self._processes[index] = self._start_process(self._commands[index])
+
+    def kill_replicas(self) -> None:
+        """They restart at once and empty, as killed enclaves do."""
+        self._signal_replicas(signal.SIGKILL)
+        for index in self._replica_indices:
+            self._processes[index].wait()
+        self.restart_exited_processes()
+
+    def pause_replicas(self, duration_s: float) -> None:
+        self._signal_replicas(signal.SIGSTOP)
+        time.sleep(duration_s)
+        self._signal_replicas(signal.SIGCONT)
+
+    def _signal_replicas(self, number: signal.Signals) -> None:
+        for index in self._replica_indices:
+            self._processes[index].send_signal(number)
 
     def get_cpu_s(self) -> float:
         ticks = 0
@@ -66,7 +87,7 @@ class Servers:
             ticks += int(fields[11]) + int(fields[12])  # utime and stime
         return ticks / os.sysconf("SC_CLK_TCK")
 
-    def _start_process(self, command: Any) -> subprocess.Popen[bytes]:
+    def _start_process(self, command: list[str]) -> subprocess.Popen[bytes]:
         return subprocess.Popen(command, env=self._environment, stdout=subprocess.DEVNULL)
 
     def _kill_processes(self) -> None:
@@ -79,6 +100,7 @@ class Servers:
 class ValkeyCluster:
     load_command: list[str]
     servers: Servers
+    wait_until_healthy: Callable[[], object]
 
     def run_load(self, *arguments: str) -> Report:
         """Returns the report of `valkey-load`, with the cores of the client and all servers."""
@@ -104,7 +126,7 @@ def start_valkey(
         command = [str(binary_directory / "valkey-load"), f"--primaries={primaries}", f"--keys={key_count}"]
         command += [f"--certificate={certificate}"] if certificate else []
         subprocess.run([*command, "--fill", "--seconds=0"], check=True, stdout=subprocess.DEVNULL)
-        yield ValkeyCluster(command, servers)
+        yield ValkeyCluster(command, servers, lambda: wait_for_replicas(shards, certificate))
 
 
 def place_shards(hosts: list[str], shard_count: int, first_port: int) -> list[Shard]:
@@ -145,7 +167,18 @@ def _build_server_command(
 
 def create_certificate(path: Path) -> Path:
     """Writes a self-signed certificate for the name that `valkey-load` expects, with its key."""
-    command = "openssl req -x509 -newkey rsa:2048 -nodes -days 30 -subj /CN=valkey".split()
+    command = [
+        "openssl",
+        "req",
+        "-x509",
+        "-newkey",
+        "rsa:2048",
+        "-nodes",
+        "-days",
+        "30",
+        "-subj",
+        "/CN=valkey",
+    ]
     command += ["-addext", "subjectAltName=DNS:valkey", "-addext", "basicConstraints=CA:FALSE"]
     subprocess.run([*command, "-out", path, "-keyout", path], check=True, capture_output=True)
     return path.resolve()
@@ -172,9 +205,9 @@ def wait_for_replicas(shards: list[Shard], certificate: Path | None) -> str:
         command = ["valkey-cli", "-h", host, "-p", str(port)]
         command += ["--tls", "--cacert", str(certificate)] if certificate else []
         command += ["info", "replication"]
-        while (
-            result := subprocess.run(command, capture_output=True, text=True, check=False)
-        ).stdout.count("state=online") != REPLICA_COUNT:
+        while (result := subprocess.run(command, capture_output=True, text=True, check=False)).stdout.count(
+            "state=online"
+        ) != REPLICA_COUNT:
             if time.monotonic() > deadline:
                 raise TimeoutError(
                     f"{host}:{port} lacks {REPLICA_COUNT} replicas after {START_TIMEOUT_S} s: {result}"
@@ -187,7 +220,7 @@ def parse_arguments() -> argparse.Namespace:
     cluster = argparse.ArgumentParser(add_help=False)
     cluster.add_argument("--hosts", type=lambda text: text.split(","), required=True, help="comma-separated")
     cluster.add_argument("--shards", type=parse_positive_integer, default=3)
-    cluster.add_argument("--first-port", type=parse_positive_integer, default=7400)
+    cluster.add_argument("--first-port", type=parse_positive_integer, default=6400)
     cluster.add_argument("--certificate", type=lambda text: Path(text).resolve(), required=True)
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)

@@ -3,8 +3,12 @@
 mod support;
 
 use std::process::{Command, Stdio};
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
-use ramvault_harness::load::{Stamp, VolumeTarget, build_content};
+use ramvault_harness::load::{
+    Distribution, LoadOptions, OperationKind, Stamp, VolumeTarget, Workload, build_content, run_load,
+};
 use serde_json::Value;
 use support::{Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 
@@ -28,7 +32,7 @@ fn has_handler(pid: u32, signal: Signal) -> bool {
 #[test]
 fn every_operation_runs_in_open_and_closed_loop() {
     let cluster = TestCluster::start(2, SECTOR_COUNT);
-    for (index, operation) in ["read", "write", "update"].into_iter().enumerate() {
+    for (index, operation) in ["read", "write", "update", "update-many", "transfer"].into_iter().enumerate() {
         let report =
             run_bench(&cluster, &["--op", operation, "--rate", "500", "--seconds", "1", "--seed", "1"]);
         assert!((400..600).contains(&report["operation_count"].as_u64().unwrap()), "{report}");
@@ -44,15 +48,20 @@ fn every_operation_runs_in_open_and_closed_loop() {
         let report =
             run_bench(&cluster, &["--op", operation, "--rate=0", "--depth=64", "--seconds=0.5", "--verify"]);
         assert_eq!(report["verified_sector_count"], SECTOR_COUNT);
+        assert_eq!(report["balance_sum"].as_i64(), (operation == "transfer").then_some(0));
     }
 }
 
 #[test]
 fn tuning_options_are_named_in_the_report() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
-    let tuning = ["--warm-up=0.1", "--polling=false", "--write-routing=always-direct"];
+    let tuning =
+        ["--warm-up=0.1", "--polling=false", "--write-routing=always-direct", "--keep-volume-in-memory"];
     let report = run_bench(&cluster, &[&["--rate=100", "--seconds=0.1"][..], &tuning].concat());
-    assert_eq!(report["tuning"], serde_json::json!(["--warm-up", "--polling", "--write-routing"]));
+    assert_eq!(
+        report["tuning"],
+        serde_json::json!(["--warm-up", "--polling", "--write-routing", "--keep-volume-in-memory"])
+    );
 }
 
 #[test]
@@ -128,7 +137,7 @@ fn a_hangup_ends_the_run_unless_it_is_ignored() {
 #[test]
 fn faults_reach_every_array_and_lose_nothing() {
     let cluster = TestCluster::start(2, SECTOR_COUNT);
-    for fault in ["--fault=pause", "--fault=kill"] {
+    for fault in ["--fault=pause", "--fault=kill", "--fault=pause-then-kill"] {
         run_bench(
             &cluster,
             &["--rate=500", "--seconds=4", fault, "--fault-at=0.5", "--pause-seconds=1", "--verify"],
@@ -136,8 +145,30 @@ fn faults_reach_every_array_and_lose_nothing() {
         cluster.wait_until_healthy();
     }
     for array in cluster.get_status().arrays {
-        assert!(array.members.iter().filter(|member| member.restart_count > 0).count() >= 3, "{array:?}");
+        assert!(array.members.iter().filter(|member| member.restart_count > 0).count() >= 6, "{array:?}");
     }
+}
+
+#[test]
+fn the_balance_sum_shows_half_of_a_transfer() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let volume = cluster.attach();
+    let target = VolumeTarget::new(volume.clone());
+    target.prepare().unwrap();
+    let initial_payer = volume.read(1).wait().unwrap();
+    let workload = Workload::Synthetic {
+        kind: OperationKind::Transfer,
+        distribution: Distribution::Uniform,
+        sector_count: 2,
+        rate: 500,
+        duration: Duration::from_millis(100),
+        seed: 1,
+    };
+    let report = run_load(&target, &workload, &LoadOptions::default(), &AtomicBool::new(false));
+    assert_eq!((report.error_count, target.sum_balances().unwrap()), (0, 0));
+    volume.write(1, initial_payer.data().unwrap()).wait().unwrap();
+    // Sector 1 pays 2 per transfer.
+    assert_eq!(target.sum_balances().unwrap(), 2 * report.operation_count as i64);
 }
 
 #[test]
@@ -147,7 +178,7 @@ fn the_verifier_reports_rolled_back_and_misdirected_sectors() {
     let target = VolumeTarget::new(volume.clone());
     target.prepare().unwrap();
     assert_eq!(target.verify_all(|_| ()).unwrap(), 0);
-    volume.write(3, &build_content(3, Stamp { run_id: 0, sequence: 1 })).wait().unwrap();
+    volume.write(3, &build_content(3, Stamp { run_id: 0, sequence: 1, balance: 0 })).wait().unwrap();
     volume.write(4, volume.read(5).wait().unwrap().data().unwrap()).wait().unwrap();
     volume.discard(6).wait().unwrap();
     assert_eq!(target.verify_all(|_| ()).unwrap(), 3);

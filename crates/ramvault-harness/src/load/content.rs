@@ -24,6 +24,8 @@ pub struct Stamp {
     pub run_id: u32,
     /// Counts that generator's writes of the sector, from 1.
     pub sequence: u32,
+    /// What transfers have added to the sector in this run.
+    pub balance: i64,
 }
 
 impl Stamp {
@@ -34,7 +36,8 @@ impl Stamp {
     /// Differs between any two stamps of one sector, so that a torn sector is detected.
     fn compute_mask(self, sector: u64) -> u64 {
         const ODD_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-        (self.to_word() ^ sector.wrapping_mul(ODD_MULTIPLIER)).wrapping_mul(ODD_MULTIPLIER)
+        let mask = (self.to_word() ^ sector.wrapping_mul(ODD_MULTIPLIER)).wrapping_mul(ODD_MULTIPLIER);
+        mask ^ (self.balance as u64).wrapping_mul(ODD_MULTIPLIER).rotate_left(32)
     }
 }
 
@@ -42,7 +45,8 @@ impl Stamp {
 pub fn build_content(sector: u64, stamp: Stamp) -> [u8; SECTOR_BYTES] {
     let mut content = [0; SECTOR_BYTES];
     let (header, body) = content.as_chunks_mut::<8>().0.split_at_mut(HEADER_WORDS);
-    header.copy_from_slice(&[MAGIC, sector.to_le_bytes(), stamp.to_word().to_le_bytes()]);
+    let sector_word = sector ^ stamp.balance as u64;
+    header.copy_from_slice(&[MAGIC, sector_word.to_le_bytes(), stamp.to_word().to_le_bytes()]);
     let mask = stamp.compute_mask(sector);
     for (word, pattern) in body.iter_mut().zip(&*PATTERN) {
         *word = (pattern ^ mask).to_le_bytes();
@@ -52,8 +56,9 @@ pub fn build_content(sector: u64, stamp: Stamp) -> [u8; SECTOR_BYTES] {
 
 /// Returns the stamp if `content` is exactly what [`build_content`] returns for `sector`.
 pub fn parse_content(sector: u64, content: &[u8]) -> Option<Stamp> {
-    let stamp_word = u64::from_le_bytes(*content.get(16..)?.first_chunk()?);
-    let stamp = Stamp { run_id: (stamp_word >> 32) as u32, sequence: stamp_word as u32 };
+    let read_word = |index: usize| Some(u64::from_le_bytes(*content.get(index * 8..)?.first_chunk()?));
+    let (balance, stamp_word) = ((read_word(1)? ^ sector) as i64, read_word(2)?);
+    let stamp = Stamp { run_id: (stamp_word >> 32) as u32, sequence: stamp_word as u32, balance };
     (content == build_content(sector, stamp)).then_some(stamp)
 }
 
@@ -61,7 +66,7 @@ pub fn parse_content(sector: u64, content: &[u8]) -> Option<Stamp> {
 mod tests {
     use super::*;
 
-    const STAMP: Stamp = Stamp { run_id: 9, sequence: 4 };
+    const STAMP: Stamp = Stamp { run_id: 9, sequence: 4, balance: -7 };
 
     #[test]
     fn a_change_to_any_byte_is_detected() {

@@ -9,6 +9,7 @@ mod report;
 mod sweep;
 mod trace;
 mod traffic;
+mod update_many;
 mod verifier;
 mod volume;
 mod workload;

@@ -1,7 +1,7 @@
 //! Untimed passes over a whole volume: survey, fill and verify.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use ramvault::{Error, block_on};
 use super::VolumeTarget;
 use super::content::parse_content;
 use super::driver::get_max_thread_count;
-use super::volume::Failure;
+use super::volume::{Failure, observe_sector};
 
 /// Three quarters of the default `max_open_operations`.
 const MAX_OPEN_OPERATIONS: u64 = 12_288;
@@ -86,6 +86,26 @@ impl VolumeTarget {
             }
         };
         run_sweep(survey.get_empty_count(), fill_sector, on_progress)
+    }
+
+    /// Reads every sector that this target has written, and returns the sum of their balances. Transfers
+    /// leave it at 0.
+    pub fn sum_balances(&self) -> Result<i64, SweepError> {
+        let (sectors, sum) = (self.0.verifier.list_written_sectors(), &AtomicI64::new(0));
+        let add_balance = |index: u64| {
+            let sector = sectors[index as usize];
+            let operation = self.volume().read(sector);
+            async move {
+                let answer = operation.await.map_err(|error| SweepError::Volume { sector, error })?;
+                sum.fetch_add(
+                    self.0.verifier.get_balance(observe_sector(sector, &answer).value),
+                    Ordering::Relaxed,
+                );
+                Ok(())
+            }
+        };
+        run_sweep(sectors.len() as u64, add_balance, |_| ())?;
+        Ok(sum.load(Ordering::Relaxed))
     }
 
     /// Reads every sector, and returns the number of wrong answers. Freshness is known only for the

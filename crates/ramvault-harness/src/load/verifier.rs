@@ -77,12 +77,25 @@ impl Verifier {
         Snapshot { sector, newest: record.newest, settled_sequence: record.settled_sequence }
     }
 
+    /// Every wallet starts a run with a balance of 0.
+    pub fn get_balance(&self, value: Value) -> i64 {
+        match value {
+            Value::Written(stamp) if stamp.run_id == self.run_id => stamp.balance,
+            _ => 0,
+        }
+    }
+
+    pub fn list_written_sectors(&self) -> Vec<u64> {
+        let records = (0..).zip(&self.records);
+        records.filter_map(|(sector, record)| (record.lock().last_sequence > 0).then_some(sector)).collect()
+    }
+
     /// Registers a write. Call this before submitting it.
     pub fn begin_write(&self, sector: u64) -> Stamp {
         let mut record = self.records[sector as usize].lock();
         record.last_sequence += 1;
         record.open_write_count += 1;
-        Stamp { run_id: self.run_id, sequence: record.last_sequence }
+        Stamp { run_id: self.run_id, sequence: record.last_sequence, balance: 0 }
     }
 
     /// Registers a discard, which ends like a write.
@@ -171,7 +184,7 @@ impl SectorRecord {
 mod tests {
     use super::*;
 
-    const EARLIER_RUN: Stamp = Stamp { run_id: 2, sequence: 1 };
+    const EARLIER_RUN: Stamp = Stamp { run_id: 2, sequence: 1, balance: 0 };
 
     fn create_version(counter: u64) -> Version {
         Version { epoch: 1, counter }

@@ -13,11 +13,11 @@ use super::{Completion, OperationKind, Outcome, Request, Target};
 ///
 /// A request for a sector beyond the volume's capacity panics.
 #[derive(Clone)]
-pub struct VolumeTarget(Arc<Shared>);
+pub struct VolumeTarget(pub(super) Arc<Shared>);
 
-struct Shared {
-    volume: Volume,
-    verifier: Arc<Verifier>,
+pub(super) struct Shared {
+    pub volume: Volume,
+    pub verifier: Arc<Verifier>,
     first_error: OnceLock<Error>,
     first_mismatch: OnceLock<String>,
     permanent_error: OnceLock<Error>,
@@ -150,7 +150,7 @@ impl VolumeTarget {
 }
 
 impl Shared {
-    fn finish_write(
+    pub fn finish_write(
         &self,
         snapshot: Snapshot,
         value: Value,
@@ -176,6 +176,8 @@ impl Target for VolumeTarget {
                 OperationKind::Write => target.write_sector(sector, false).await,
                 OperationKind::Discard => target.write_sector(sector, true).await,
                 OperationKind::Update => target.update_sector(sector).await,
+                OperationKind::UpdateMany => target.add_to_balances([(sector, 0)]).await,
+                OperationKind::Transfer => target.transfer_from(sector).await,
             };
             completion.finish(target.record_result(sector, result));
         });

@@ -18,6 +18,10 @@ pub enum OperationKind {
     /// A read, then a write that is conditional on the version read.
     Update,
     Discard,
+    /// An update through `update_many`.
+    UpdateMany,
+    /// Moves an amount from the sector to one hot wallet, atomically.
+    Transfer,
 }
 
 impl FromStr for OperationKind {
@@ -102,12 +106,10 @@ impl Workload {
         }
     }
 
-    pub fn has_discards(&self) -> bool {
+    pub fn has_kind(&self, expected: OperationKind) -> bool {
         match self {
-            Self::Synthetic { kind, .. } => *kind == OperationKind::Discard,
-            Self::Trace { trace, .. } => {
-                trace.rows().iter().any(|(_, request)| request.kind == OperationKind::Discard)
-            }
+            Self::Synthetic { kind, .. } => *kind == expected,
+            Self::Trace { trace, .. } => trace.rows().iter().any(|(_, request)| request.kind == expected),
         }
     }
 

@@ -24,9 +24,9 @@ pub struct Arguments {
     #[command(flatten)]
     pub(super) attach: AttachArguments,
 
-    /// The operation to measure
+    /// The operation to measure; a transfer moves an amount from the selected sector to sector 0
     #[arg(long, default_value = "update", ignore_case = true,
-          value_parser = PossibleValuesParser::new(["update", "write", "read"]).try_map(|name| name.parse::<OperationKind>()))]
+          value_parser = PossibleValuesParser::new(["update", "write", "read", "update-many", "transfer"]).try_map(parse_operation))]
     op: OperationKind,
 
     /// Operations per second, with Poisson arrivals; 0 is a closed loop [default: 20000]
@@ -113,6 +113,10 @@ impl Arguments {
                 sector_count <= capacity,
                 "--sectors {sector_count} exceeds the capacity of {capacity} sectors"
             );
+            ensure!(
+                self.op != OperationKind::Transfer || capacity >= 2,
+                "--op transfer needs 2 sectors, but the capacity is {capacity}"
+            );
             return Ok(Workload::Synthetic {
                 kind: self.op,
                 distribution: self.distribution,
@@ -177,6 +181,15 @@ impl Arguments {
             ("up --polling-us", layout.arrays.iter().any(|array| array.polling_us > 0)),
         ];
         settings.into_iter().filter_map(|(name, is_set)| is_set.then_some(name)).collect()
+    }
+}
+
+/// A trace cannot name `update-many` or `transfer`: its other rows would overwrite the balances.
+fn parse_operation(name: String) -> Result<OperationKind, String> {
+    match name.to_ascii_lowercase().as_str() {
+        "update-many" => Ok(OperationKind::UpdateMany),
+        "transfer" => Ok(OperationKind::Transfer),
+        _ => name.parse(),
     }
 }
 

@@ -42,6 +42,8 @@ enum FaultKind {
     Kill,
     /// SIGSTOP, then SIGCONT
     Pause,
+    /// A pause, at whose end as many other enclaves are killed
+    PauseThenKill,
 }
 
 pub struct Fault {
@@ -68,13 +70,13 @@ impl FaultArguments {
             );
         }
         let fault = Fault { kind, count: self.fault_count.into(), start_offset, pause_duration };
-        fault.select_processes(&cluster.get_status())?;
+        fault.select_victims(&cluster.get_status())?;
         Ok(Some(fault))
     }
 }
 
 impl Fault {
-    /// Returns the time from the fault to full redundancy, or `None` if `is_finished` is set first.
+    /// Returns the time from the kill, or else the pause, to full redundancy, or `None` if `is_finished` is set first.
     pub fn inject_fault(
         &self,
         cluster: &Cluster,
@@ -84,18 +86,18 @@ impl Fault {
         if !sleep_until(start + self.start_offset, is_finished) {
             return Ok(None);
         }
-        let processes = self.select_processes(&cluster.get_status())?;
-        let fault_time = Instant::now();
-        if self.kind == FaultKind::Kill {
-            send_signal(&processes, Signal::KILL);
-        } else {
-            send_signal(&processes, Signal::STOP);
+        let (paused, killed) = self.select_victims(&cluster.get_status())?;
+        let mut fault_time = Instant::now();
+        if self.kind != FaultKind::Kill {
+            send_signal(&paused, Signal::STOP);
             sleep_until(fault_time + self.pause_duration, is_finished);
-            send_signal(&processes, Signal::CONT);
+            send_signal(&paused, Signal::CONT);
         }
-        let is_killed = |member: &SlotStatus| {
-            self.kind == FaultKind::Kill && processes.iter().any(|process| member.pid == Some(process.pid))
-        };
+        if self.kind != FaultKind::Pause {
+            fault_time = Instant::now();
+            send_signal(&killed, Signal::KILL);
+        }
+        let is_killed = |member: &SlotStatus| killed.iter().any(|process| member.pid == Some(process.pid));
         let mut previous_status = cluster.get_status();
         while sleep_until(Instant::now() + STATUS_INTERVAL, is_finished) {
             let status = cluster.get_status();
@@ -111,8 +113,18 @@ impl Fault {
         Ok(None)
     }
 
+    /// Returns the processes to pause, and those to kill.
+    fn select_victims(&self, status: &ClusterStatus) -> anyhow::Result<(Vec<Process>, Vec<Process>)> {
+        let first = self.select_processes(status, 0)?;
+        Ok(match self.kind {
+            FaultKind::Kill => (Vec::new(), first),
+            FaultKind::Pause => (first, Vec::new()),
+            FaultKind::PauseThenKill => (first, self.select_processes(status, self.count)?),
+        })
+    }
+
     /// Selects `count` consecutive slots of each array, from a different slot in each.
-    fn select_processes(&self, status: &ClusterStatus) -> anyhow::Result<Vec<Process>> {
+    fn select_processes(&self, status: &ClusterStatus, slot_offset: usize) -> anyhow::Result<Vec<Process>> {
         let mut processes = Vec::new();
         for (index, array) in status.arrays.iter().enumerate() {
             let (count, tolerance) = (self.count, array.loss_tolerance);
@@ -121,7 +133,7 @@ impl Fault {
                 "--fault-count {count} could lose data: array {index} tolerates {} more losses",
                 tolerance.max(0)
             );
-            for member in array.members.iter().cycle().skip(index).take(count) {
+            for member in array.members.iter().cycle().skip(index + slot_offset).take(count) {
                 let process = open_process(status, member);
                 processes.push(
                     process.with_context(|| format!("cannot signal array {index}, slot {}", member.slot))?,

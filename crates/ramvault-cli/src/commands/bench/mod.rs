@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use ramvault::{Volume, block_on};
-use ramvault_harness::load::{VolumeTarget, Workload, get_process_cpu_time, run_load};
+use ramvault_harness::load::{OperationKind, VolumeTarget, Workload, get_process_cpu_time, run_load};
 use ramvault_host::Cluster;
 
 pub use self::arguments::Arguments;
@@ -46,6 +46,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (mut report, fault_result) = measure_load(&arguments, &cluster, &target, &workload, fault)?;
     report.attach_to_first_commit_ms = attach_to_first_commit.map(|time| 1e3 * time.as_secs_f64());
     let verification_result = if arguments.verify { verify_volume(&target, &mut report) } else { Ok(()) };
+    let balance_result = if workload.has_kind(OperationKind::Transfer) {
+        check_balances(&target, &mut report)
+    } else {
+        Ok(())
+    };
 
     if arguments.json {
         println!("{}", serde_json::to_string(&report)?);
@@ -63,7 +68,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     // Otherwise the next run would begin with this one's write-back.
     block_on(target.volume().close())?;
-    fault_result.and(verification_result)
+    fault_result.and(verification_result).and(balance_result)
 }
 
 /// Returns the report, and whether the run went as requested.
@@ -109,6 +114,7 @@ fn measure_load(
             attach_to_first_commit_ms: None,
             recovery_s: recovery_time.as_ref().ok().copied().flatten().map(|time| time.as_secs_f64()),
             verified_sector_count: 0,
+            balance_sum: None,
             tuning: arguments.list_tuning(&cluster.get_layout()),
         };
         // From here on, one signal exits.
@@ -125,6 +131,12 @@ fn show_progress(duration: Option<Duration>, start: Instant, is_finished: &Atomi
         bar.set_position(start.elapsed().min(duration).as_secs());
         thread::sleep(PROGRESS_INTERVAL);
     }
+}
+
+fn check_balances(target: &VolumeTarget, report: &mut BenchReport) -> anyhow::Result<()> {
+    let sum = *report.balance_sum.insert(target.sum_balances().context("cannot read the balances")?);
+    ensure!(sum == 0, "the balances sum to {sum}, expected 0");
+    Ok(())
 }
 
 fn verify_volume(target: &VolumeTarget, report: &mut BenchReport) -> anyhow::Result<()> {

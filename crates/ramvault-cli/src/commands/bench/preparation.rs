@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use ramvault::{Credential, Volume, block_on};
-use ramvault_harness::load::{Survey, VolumeTarget, Workload};
+use ramvault_harness::load::{OperationKind, Survey, VolumeTarget, Workload};
 
 use crate::progress::create_progress_bar;
 
@@ -42,7 +42,7 @@ pub fn prepare_volume(
         target = target.replace_volume(attach_volume()?);
         ensure!(target.volume().epoch() == epoch + 1, "another signer attached after the fill");
     }
-    if !workload.has_discards() {
+    if !workload.has_kind(OperationKind::Discard) {
         fs::write(&marker_path, format_marker(target.volume().epoch()))
             .with_context(|| format!("cannot write {}", marker_path.display()))?;
     }

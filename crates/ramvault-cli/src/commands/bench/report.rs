@@ -18,6 +18,8 @@ pub struct BenchReport {
     /// From `--fault` to full redundancy. Absent if the run ended first.
     pub recovery_s: Option<f64>,
     pub verified_sector_count: u64,
+    /// The sum of all balances after `--op transfer`, which must be 0.
+    pub balance_sum: Option<i64>,
     /// The options of `bench` and `up` that a program with default settings does not have.
     pub tuning: Vec<&'static str>,
     #[serde(flatten)]
@@ -63,6 +65,9 @@ impl fmt::Display for BenchReport {
         }
         if let Some(seconds) = self.recovery_s {
             writeln!(formatter, "recovery       full redundancy {seconds:.1} s after the fault")?;
+        }
+        if let Some(sum) = self.balance_sum {
+            writeln!(formatter, "balance sum    {sum}")?;
         }
         if self.verified_sector_count > 0 {
             writeln!(formatter, "verified       {} sectors", HumanCount(self.verified_sector_count))?;
