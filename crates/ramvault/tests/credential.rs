@@ -3,6 +3,8 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use std::time::Duration;
+
 use ramvault::{
     Addresses, ArrayName, ArraySpec, CreateError, Credential, CredentialError, Error, Geometry, Options,
     Refusal, Volume, VolumeSpec, block_on, create_volume,
@@ -129,4 +131,20 @@ fn attach_refuses_invalid_options_and_mismatched_addresses() {
     assert_eq!(get_message(Options::default()), "addresses list 0 home arrays, and the credential has 2");
     let options = Options { home_thread_count: Some(0), ..Options::default() };
     assert_eq!(get_message(options), "home_thread_count is 0, expected at least 1");
+    type Case = (fn(&mut Options), &'static str);
+    let cases: [Case; 7] = [
+        (|options| options.attach_timeout = Duration::MAX, "attach_timeout is"),
+        (|options| options.operation_timeout = Duration::MAX, "operation_timeout is"),
+        (|options| options.operation_timeout = Duration::ZERO, "operation_timeout is"),
+        (|options| options.max_open_operations = 0, "max_open_operations is 0, expected at least 1"),
+        (|options| options.max_open_operations = usize::MAX, "max_open_operations is"),
+        (|options| options.sender_thread_count = 65, "sender_thread_count is 65, expected at most 64"),
+        (|options| options.tuning.home_spare_delay = Some(Duration::MAX), "tuning.home_spare_delay is"),
+    ];
+    for (change_options, expected) in cases {
+        let mut options = Options::default();
+        change_options(&mut options);
+        let message = get_message(options);
+        assert!(message.starts_with(expected), "{message}");
+    }
 }

@@ -3,10 +3,12 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::Pin;
-use std::task::{Context, Waker};
+use std::sync::{Arc, mpsc};
+use std::task::{Context, Wake, Waker};
+use std::time::{Duration, Instant};
 
 use ramvault::testing::TestVolume;
-use ramvault::{Error, InvalidArgument, Options, Sector, SectorState, Volume, block_on};
+use ramvault::{Error, InvalidArgument, Options, Sector, SectorState, Tuning, Volume, block_on};
 
 fn increment_counter(sector: &Sector) -> Option<[u8; 1]> {
     Some([sector.data().map_or(0, |data| data[0]) + 1])
@@ -114,6 +116,56 @@ fn sender_threads_deliver_every_write() {
     for (sector, read) in reads.into_iter().enumerate() {
         assert_eq!(read.wait().unwrap().data().unwrap()[0], sector as u8);
     }
+}
+
+#[test]
+fn extreme_valid_options_stop_no_thread() {
+    let cluster = TestVolume::start(8);
+    let day = Duration::from_secs(24 * 60 * 60);
+    for (count, relay_interval) in [(0, Duration::ZERO), (usize::MAX, Duration::MAX)] {
+        let options = Options {
+            attach_timeout: day,
+            operation_timeout: day,
+            max_open_operations: count.clamp(1, 1 << 20),
+            read_cache_sectors: count,
+            home_thread_count: Some(count.max(1)),
+            sender_thread_count: count.min(64),
+            relay_interval: Some(relay_interval),
+            tuning: Tuning {
+                volume_thread_cpus: vec![usize::MAX],
+                io_thread_cpus: vec![usize::MAX],
+                late_member_margin: Some(count),
+                home_spare_delay: Some(day),
+            },
+            ..Options::default()
+        };
+        let volume =
+            block_on(Volume::attach_with_options(&cluster.credential, &cluster.addresses, options)).unwrap();
+        let volume = volume.with_deadline(Instant::now() + 365_000 * day);
+        block_on(volume.update(0, increment_counter)).unwrap();
+        volume.discard(1).wait().unwrap();
+        block_on(volume.close()).unwrap();
+    }
+}
+
+#[test]
+fn a_panic_on_the_volume_thread_fails_later_calls() {
+    struct PanickingWaker;
+    impl Wake for PanickingWaker {
+        fn wake(self: Arc<Self>) {
+            panic!("the caller's waker fails");
+        }
+    }
+    let cluster = TestVolume::start(8);
+    let volume = cluster.attach();
+    // The function holds the volume's thread until the waker is registered.
+    let (sender, receiver) = mpsc::channel();
+    let mut update = Box::pin(volume.update_many(&[0], move |_| receiver.recv()));
+    let waker = Waker::from(Arc::new(PanickingWaker));
+    assert!(update.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
+    sender.send(()).unwrap();
+    assert!(matches!(block_on(volume.close()), Err(Error::System(_))));
+    assert!(matches!(volume.read(0).wait(), Err(Error::System(_))));
 }
 
 #[test]

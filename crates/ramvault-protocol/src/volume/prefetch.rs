@@ -1,7 +1,7 @@
 //! Overlaps the cache misses of a batch of inputs (`journal/throughput.md`).
 //!
-//! Many threads take turns on the volume, so an operation misses the cache about ten times while every
-//! other thread waits. Nothing in this file changes any state.
+//! An operation misses the cache about ten times, on the one thread that limits
+//! throughput. Nothing in this file changes any state.
 
 use std::sync::Arc;
 

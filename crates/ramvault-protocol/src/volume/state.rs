@@ -207,13 +207,13 @@ impl<C> VolumeState<C> {
     }
 
     /// Moves bodies that the volume no longer needs to `output`, so that the caller can drop, and
-    /// so wipe, them outside its lock. Without this call the volume wipes them itself, but keeps
+    /// so wipe, them in one pass. Without this call the volume wipes them itself, but keeps
     /// up to 8,192 until the next `WaitErased`.
     pub fn take_released_bodies(&mut self, output: &mut Vec<Body>) {
         self.sectors.take_released_bodies(output);
     }
 
-    /// Threads read the clock before they take the lock, so `now` can be slightly behind.
+    /// The host controls the clock, so `now` can be behind.
     pub(super) fn advance_clock(&mut self, now: Timestamp) {
         self.now = self.now.max(now);
     }
