@@ -194,7 +194,9 @@ fn move_refuses_a_target_that_is_cut_off_in_either_direction() {
         fleet.machines[0]
             .add_input_rule("tcp dport 27401-27500 tcp flags & (syn | ack) == syn drop")
             .unwrap();
-        assert_success(move_slots());
+        // The three members are cut off but alive, so giving them up leaves no margin.
+        assert_refusal(move_slots(), "pass --margin 0");
+        assert_success(run_command(&fleet, "move", &["--from", "h0", "--to", "h5", "--margin", "0"]));
     });
 }
 

@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use ramvault::{Error, InvalidArgument, Lifecycle, Options, Sector, SectorState, Volume, block_on};
+use ramvault_host::LifecycleState;
 use support::{
     HOSTILE_RATES, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command,
     get_ramvault_path, send_signal, wait_until,
@@ -262,4 +263,30 @@ fn the_documented_trial_runs_as_pasted() {
     }
     let output = String::from_utf8(assert_success(output.unwrap())).unwrap();
     assert!(output.contains("1 written, 1 discarded") && output.contains("counter=7"), "{output}");
+}
+
+#[test]
+fn down_erases_neither_volume_of_an_unfinished_migration() {
+    let (source, target) = (TestCluster::start(1, CAPACITY), TestCluster::start(1, CAPACITY));
+    let expected = fill_volume(&source.attach(), 1).unwrap();
+    let mut migration = run_migration_until(&source, &target, "copying");
+    migration.kill().unwrap();
+    migration.wait().unwrap();
+    if target
+        .get_status()
+        .arrays
+        .iter()
+        .flat_map(|array| &array.lifecycle)
+        .any(|lifecycle| lifecycle.state == LifecycleState::Importing)
+    {
+        assert_refusal(target.run(&["down", "--yes"]), "the migration may be unfinished");
+    }
+
+    assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
+    // Like a command that is killed right after the retirement.
+    std::fs::remove_file(source.directory().join("migrated.json")).unwrap();
+    assert_refusal(source.run(&["down", "--yes"]), "the migration may be unfinished");
+    assert_success(create_migration(&source, &target).output().unwrap());
+    assert_success(source.run(&["down", "--yes"]));
+    assert_copy(&target.attach(), &expected);
 }

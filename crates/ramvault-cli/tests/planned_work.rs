@@ -222,3 +222,30 @@ fn a_build_without_a_common_protocol_version_stops_no_member() {
     );
     assert_eq!(list_pids(&cluster.wait_until_healthy()), pids);
 }
+
+#[test]
+fn paused_voters_move_only_with_a_margin_that_covers_them_all() {
+    let (cluster, _hosts) = start_deployment(7);
+    let status = cluster.get_status();
+    let pids = Vec::from_iter(
+        status.iter_members().filter(|member| member.host == "h2").flat_map(|member| member.pid),
+    );
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    assert_refusal(cluster.run(&["move", "--from", "h2"]), "may hold its shards");
+    assert_eq!(cluster.cluster().get_layout().generation, 1);
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    assert_eq!(list_pids(&cluster.wait_until_healthy()), list_pids(&status));
+}
+
+#[test]
+fn a_host_is_not_drained_while_a_process_that_it_does_not_know_has_a_slot_port() {
+    let (cluster, mut hosts) = start_deployment(5);
+    let address = cluster.get_status().iter_members().find(|member| member.host == "h0").unwrap().address;
+    hosts[0].kill();
+    let listener = TcpListener::bind(address).unwrap();
+    hosts[0].start();
+    let drain_host = || cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]);
+    assert_refusal(drain_host(), &format!("another process listens at {address}"));
+    drop(listener);
+    assert_success(drain_host());
+}

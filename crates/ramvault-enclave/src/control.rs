@@ -76,6 +76,9 @@ pub struct Assignment {
     /// lists one, this enclave does not tell signers that it is blank, which they would take for a loss.
     #[serde(default)]
     pub incumbent_join_segment: Option<u64>,
+    /// This enclave replaces such a member only while the array can lose this many more.
+    #[serde(default)]
+    pub incumbent_margin: u8,
 }
 
 impl Assignment {
@@ -90,6 +93,7 @@ impl Assignment {
             polling_time: Duration::ZERO,
             table_budget_bytes: None,
             incumbent_join_segment: None,
+            incumbent_margin: 0,
         }
     }
 }

@@ -61,12 +61,11 @@ impl PreparedMember {
             seed: generate_random_bytes(),
             config: assignment.member_config.clone(),
         };
-        Ok(Self {
-            member: Member::new(setup, now).map_err(|error| create_error(error.to_string()))?,
-            identity,
-            table_range,
-            plan,
-        })
+        let mut member = Member::new(setup, now).map_err(|error| create_error(error.to_string()))?;
+        if let Some(join_segment) = assignment.incumbent_join_segment {
+            member.set_incumbent(Segment(join_segment), assignment.incumbent_margin);
+        }
+        Ok(Self { member, identity, table_range, plan })
     }
 }
 

@@ -26,6 +26,10 @@ impl ClusterDirectory {
         self.0.join("hosts.toml")
     }
 
+    pub(crate) fn get_migration_path(&self) -> PathBuf {
+        self.path().join("migrated.json")
+    }
+
     pub fn get_credential_path(&self) -> PathBuf {
         self.0.join("credential")
     }
@@ -82,7 +86,12 @@ impl ClusterDirectory {
                 format!("cannot rename {} to {}", credential_path.display(), old_path.display())
             })?;
         }
-        let paths = [self.get_addresses_path(), self.get_builds_path(), self.get_layout_path()];
+        let paths = [
+            self.get_addresses_path(),
+            self.get_builds_path(),
+            self.get_layout_path(),
+            self.get_migration_path(),
+        ];
         paths.iter().try_for_each(|path| remove_path(path))
     }
 }

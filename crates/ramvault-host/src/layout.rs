@@ -77,6 +77,9 @@ pub struct MemberLayout {
     /// The join segment of the member that the last `move` left behind. It may still run on its old host.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub abandoned_join_segment: Option<u64>,
+    /// The margin that the array must have to replace that member if it does not answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub join_margin: Option<u8>,
 }
 
 impl ArrayLayout {

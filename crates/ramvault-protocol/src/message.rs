@@ -70,10 +70,12 @@ pub enum Body {
     WrongLifecycle,
     /// The owner asks for a record with this lifecycle.
     ChangeLifecycle(Lifecycle),
-    /// A blank enclave asks to end the occupancy of `slot` that began in segment `replaces`.
+    /// A blank enclave asks to end the occupancy of `slot` that began in segment `replaces`. A member
+    /// is removed for it only while the array can lose `margin` more.
     Join {
         slot: Slot,
         replaces: Segment,
+        margin: u8,
     },
 
     Write(Write),

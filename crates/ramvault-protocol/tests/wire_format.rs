@@ -66,7 +66,7 @@ fn create_version_1_messages() -> Vec<Message> {
             spares_version_1_owner: false,
             lifecycle: Lifecycle::Active,
         }),
-        Body::Join { slot: Slot(12), replaces: Segment(3) },
+        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 0 },
         Body::Write(Write { stamp: 51, commit: second, stable: first, sent_through: Version(43), entries }),
         Body::Ack(Ack {
             stamp: 51,

@@ -141,7 +141,7 @@ impl Volume {
         self.get_driver().capacity()
     }
 
-    /// Returns this writer's epoch, which is greater than that of every earlier writer.
+    /// Returns this writer's epoch, which is greater than that of every earlier writer of the arrays that it has attached.
     pub fn epoch(&self) -> u32 {
         self.epoch
     }

@@ -63,6 +63,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     };
     let report = result.map_err(|error| explain_error(&error, &arguments.target_directory))?;
+    source
+        .record_finished_migration()
+        .context("the migration has succeeded, but `down` will need --force")?;
     write_output(format_report(&report, &arguments).as_bytes()).map(drop)
 }
 

@@ -151,3 +151,35 @@ fn no_partition_lets_leaves_pass_the_margin() {
     }
     assert!(leave_count >= 100, "only {leave_count} members left");
 }
+
+/// A `move` starts the successor at once. The array refuses the leave, because two other members are dead.
+#[test]
+fn a_successor_does_not_replace_a_voter_whose_leave_is_refused() {
+    let mut script = Script::start();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let incumbent = founders[0];
+    script.kill(founders[11]);
+    script.kill(founders[12]);
+    let successor = script.start_successor(0, 0, 2);
+    assert_eq!(request_leaves(&mut script, &[incumbent], 2, SlotSet::default()), 0);
+
+    let delay = script.hold_messages(move |envelope| envelope.from == incumbent);
+    script.run_for(Duration::from_millis(1200));
+    script.release(delay);
+    script.run_for(SETTLING_TIME);
+    assert!(
+        script.is_alive(incumbent),
+        "a delay of 1.2 s removed a voter at margin 0, although the margin is 2"
+    );
+    assert_eq!(script.read(writer, SECTOR), Written(V1));
+
+    // A dead incumbent cannot ask to leave. Its successor joins once the array has the margin.
+    script.kill(incumbent);
+    script.set_route(0, 0, successor);
+    script.cycle_member(11);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_status(successor).role, Role::Blank);
+    script.cycle_member(12);
+    script.wait_until_role(successor, Role::Voter);
+    script.resume_service(Written(V1));
+}

@@ -204,6 +204,7 @@ impl HostSet {
                 cpu_affinity: cpu_plan.as_ref().map(|plan| plan.get_affinity(founder.slot, genesis.geometry)),
                 leave_margin: None,
                 abandoned_join_segment: None,
+                join_margin: None,
             });
             let (member_config, polling_us) = match role {
                 ArrayRole::Home => (options.member_config.clone(), 0),

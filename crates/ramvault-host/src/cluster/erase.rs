@@ -10,7 +10,11 @@ use ramvault_protocol::ArrayId;
 
 use super::{Cluster, HostSet, POLL_INTERVAL, load_layout};
 use crate::control::{Access, HostClient, HostReport, REQUEST_TIMEOUT, Request, query_hosts};
-use crate::{ArrayRole, ClusterDirectory, ClusterStatus, Deployment, LOCAL_HOST_NAME, Layout};
+use crate::files::{find_json, save_json};
+use crate::{
+    ArrayRole, ArrayStatus, ClusterDirectory, ClusterStatus, Deployment, LOCAL_HOST_NAME, Layout,
+    LifecycleState, SlotStatus,
+};
 
 const HOST_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long members get to notice that a signer's connections have closed.
@@ -33,6 +37,26 @@ impl Cluster {
         };
         directory.remove_volume_files(layout.as_ref().map(|layout| layout.volume_id))?;
         Ok(layout.is_some())
+    }
+
+    /// Notes that this volume's successor serves, after which the volume may be erased.
+    pub fn record_finished_migration(&self) -> Result<()> {
+        save_json(&self.hosts.directory.get_migration_path(), &self.get_layout().volume_id, 0o600)
+    }
+
+    /// The target of an unfinished migration becomes active only by asking its source, so both are needed.
+    fn refuse_during_migration(&self) -> Result<()> {
+        let finished_id = find_json::<ArrayId>(&self.hosts.directory.get_migration_path())?;
+        let is_finished = finished_id == Some(self.get_layout().volume_id);
+        for lifecycle in self.get_status().arrays.into_iter().filter_map(|array| array.lifecycle) {
+            ensure!(
+                lifecycle.state != LifecycleState::Importing && (is_finished || !lifecycle.has_successor),
+                "the volume is {}, and the migration may be unfinished; nothing was erased. Run `migrate` until it \
+                 succeeds, or pass --force to erase the volume anyway",
+                lifecycle.description
+            );
+        }
+        Ok(())
     }
 }
 
@@ -88,6 +112,7 @@ fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Optio
         cluster.get_status();
     } else {
         refuse_under_signer(get_obstacle)?;
+        cluster.refuse_during_migration()?;
     }
     let layout = cluster.get_layout();
     let is_unlisted = |name: &&str| cluster.deployment().get_host(name).is_err();
@@ -124,11 +149,13 @@ fn find_signer_obstacle(status: &ClusterStatus, layout: &Layout) -> Option<&'sta
         return Some(SIGNER_CONNECTED);
     }
     // After an incomplete `down`, too few enclaves may be left for any signer to work.
-    let index = layout.arrays.iter().position(|array| array.role == ArrayRole::Cache).unwrap_or(0);
-    let members = status.arrays[index].members.iter();
-    let running_count =
-        members.filter(|member| member.pid.is_some() || !super::is_reachable(status, &member.host)).count();
-    let can_serve = running_count >= layout.arrays[index].genesis.geometry.read_quorum();
+    let has_cache = layout.arrays.iter().any(|array| array.role == ArrayRole::Cache);
+    let can_serve = layout.arrays.iter().zip(&status.arrays).any(|(array, ArrayStatus { members, .. })| {
+        let may_run =
+            |member: &&SlotStatus| member.pid.is_some() || !super::is_reachable(status, &member.host);
+        (!has_cache || array.role == ArrayRole::Cache)
+            && members.iter().filter(may_run).count() >= array.genesis.geometry.read_quorum()
+    });
     (can_serve && !status.can_rule_out_signer()).then_some(SIGNER_UNKNOWN)
 }
 

@@ -69,7 +69,8 @@ impl Cluster {
             }
             for &id in &slots {
                 let margin = self.get_attainable_margin(&next_layout, id, options.margin)?;
-                next_layout.get_member_mut(id).leave_margin = Some(margin);
+                let member = next_layout.get_member_mut(id);
+                (member.leave_margin, member.join_margin) = (Some(margin), None);
             }
             if !slots.is_empty() {
                 self.commit_layout(&layout, next_layout, &status)?;
@@ -89,7 +90,7 @@ impl Cluster {
         Ok(slots.len())
     }
 
-    /// Follows the order of `replace_members`, in which members that are down move first and cost nothing.
+    /// Follows the order of `replace_members`, in which members that are down move first.
     fn check_move_margins(
         &self,
         layout: &Layout,
@@ -103,10 +104,14 @@ impl Cluster {
         members.sort_by_key(|member| !is_down(status, member));
         for member in members {
             let id = member.get_id();
-            if !is_down(status, member) {
-                self.plan_margin(&layout, id.array, &[id.slot], margin)
-                    .with_context(|| format!("cannot move {id}"))?;
-            }
+            match is_down(status, member) {
+                true => self.plan_join_margin(&layout, status, member, margin).with_context(|| {
+                    format!("cannot move {id}, which does not answer but may hold its shards")
+                }),
+                false => self
+                    .plan_margin(&layout, id.array, &[id.slot], margin)
+                    .with_context(|| format!("cannot move {id}")),
+            }?;
             layout.get_member_mut(id).host = targets[&id].clone();
         }
         Ok(())

@@ -33,8 +33,15 @@ fn is_settled(layout: &Layout, member: &SlotStatus) -> bool {
         && member.release == release
 }
 
-/// Returns whether replacing the member costs its array nothing. A host of release 0.1.0 would end a member that
-/// is only slow to answer.
+/// Returns whether the slot has no voter, by its host's or its enclave's own word. Replacing it costs nothing.
+pub(super) fn is_empty(status: &ClusterStatus, member: &SlotStatus) -> bool {
+    let has_no_process = member.pid.is_none() && is_reachable(status, &member.host);
+    let is_joiner = member.has_answered() && member.report.state == MemberState::Refilling;
+    has_no_process || member.crash_loop_cause.is_some() || (is_joiner && !member.report.may_have_incumbent)
+}
+
+/// Returns whether waiting for the member to vote is pointless. It may be a voter that is paused or cut off.
+/// A host of release 0.1.0 would end a member that is only slow to answer.
 pub(super) fn is_down(status: &ClusterStatus, member: &SlotStatus) -> bool {
     let asks_permission = is_reachable(status, &member.host) && !is_legacy_host(status, &member.host);
     member.crash_loop_cause.is_some() || (!member.is_voter() && asks_permission && !member.is_legacy)
@@ -49,11 +56,19 @@ fn iter_replaceable<'a>(layout: &Layout, array: &'a ArrayStatus) -> impl Iterato
     array.members.iter().filter(move |member| unsettled.iter().all(|&slot| slot == member.slot))
 }
 
-fn select_slots(layout: &Layout, status: &ClusterStatus, pending: &BTreeSet<SlotId>) -> Vec<SlotId> {
+fn select_slots(
+    layout: &Layout,
+    status: &ClusterStatus,
+    pending: &BTreeSet<SlotId>,
+    has_margin: impl Fn(&SlotStatus) -> bool,
+) -> Vec<SlotId> {
     // A host of release 0.1.0 that missed a layout would later restart its slot on top of the next one.
     let are_hosts_reachable = status.iter_members().all(|member| is_reachable(status, &member.host));
     let is_pending = |member: &&SlotStatus| pending.contains(&member.get_id());
-    let down = status.iter_members().filter(is_pending).filter(|member| is_down(status, member));
+    let down = status
+        .iter_members()
+        .filter(is_pending)
+        .filter(|member| is_down(status, member) && has_margin(member));
     let arrays = status.arrays.iter().filter(|_| are_hosts_reachable);
     let next = arrays.filter_map(|array| iter_replaceable(layout, array).find(is_pending));
     BTreeSet::from_iter(down.chain(next).map(SlotStatus::get_id)).into_iter().collect()
@@ -77,12 +92,18 @@ impl Cluster {
             let (status, base) = (self.get_status(), self.get_layout());
             ensure!(base.generation == generation, CONFLICT_MESSAGE);
             progress("replacing members", (slots.len() - pending.len()) as u64, slots.len() as u64);
-            let selected = select_slots(&base, &status, &pending);
+            let selected = select_slots(&base, &status, &pending, |member| {
+                self.plan_join_margin(&base, &status, member, margin).is_ok()
+            });
             if !selected.is_empty() {
                 let mut layout = Layout::clone(&base);
                 for id in selected {
                     layout.get_member_mut(id).leave_margin =
                         Some(self.get_attainable_margin(&layout, id, margin)?);
+                    let member = &status.arrays[id.array].members[usize::from(id.slot)];
+                    let join_margin = self.plan_join_margin(&base, &status, member, margin);
+                    let member = layout.get_member_mut(id);
+                    member.join_margin = join_margin.ok().or(member.leave_margin);
                     change(&mut layout, id)?;
                     pending.remove(&id);
                 }
@@ -117,6 +138,26 @@ impl Cluster {
             self.replace_legacy_members(&base, &status)?;
             std::thread::sleep(POLL_INTERVAL);
         }
+    }
+
+    /// Returns the margin that the array must have before a successor replaces `member` for its silence.
+    /// The silent members of one host go together, so the margin must be attainable without all of them.
+    pub(super) fn plan_join_margin(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        member: &SlotStatus,
+        margin: Option<u8>,
+    ) -> Result<u8> {
+        if is_empty(status, member) {
+            return Ok(0);
+        }
+        let is_silent = |other: &&SlotStatus| {
+            other.host == member.host && is_down(status, other) && !is_empty(status, other)
+        };
+        let others = status.arrays[member.array].members.iter().filter(is_silent).map(|other| other.slot);
+        let slots = Vec::from_iter(BTreeSet::from_iter(others.chain([member.slot])));
+        self.plan_margin(layout, member.array, &slots, margin)
     }
 
     /// An enclave of release 0.1.0 cannot ask to leave, so a newer host ends it on this check alone.

@@ -16,6 +16,9 @@ pub struct LifecycleStatus {
     pub state: LifecycleState,
     /// Also names the source of an import, or the successor.
     pub description: String,
+    /// Whether a migration retired the volume.
+    #[serde(default)]
+    pub has_successor: bool,
 }
 
 impl From<Lifecycle> for LifecycleStatus {
@@ -25,6 +28,7 @@ impl From<Lifecycle> for LifecycleStatus {
             Lifecycle::Importing { .. } => LifecycleState::Importing,
             Lifecycle::Retired { .. } => LifecycleState::Retired,
         };
-        Self { state, description: lifecycle.to_string() }
+        let has_successor = matches!(lifecycle, Lifecycle::Retired { successor: Some(_) });
+        Self { state, description: lifecycle.to_string(), has_successor }
     }
 }

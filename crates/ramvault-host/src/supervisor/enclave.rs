@@ -331,6 +331,7 @@ impl Enclave {
         let assignment = Assignment {
             member_config,
             incumbent_join_segment: array.members[usize::from(slot)].abandoned_join_segment,
+            incumbent_margin: array.members[usize::from(slot)].join_margin.unwrap_or(0),
             polling_time: Duration::from_micros(array.polling_us),
             ..Assignment::new(array.genesis.clone(), Slot(slot), evidence.clone(), addresses)
         };

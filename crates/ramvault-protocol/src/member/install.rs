@@ -7,7 +7,7 @@ use super::sequence::Sequence;
 use super::{Member, Role};
 use crate::backoff::{compute_backoff, is_due};
 use crate::message::Body;
-use crate::{Destination, Record, Slot, Timestamp};
+use crate::{Destination, Record, Segment, Slot, Timestamp};
 
 /// Repeats a blank enclave's `Join`, or a listed member's record to the addresses of vacant slots.
 #[derive(Default)]
@@ -17,6 +17,12 @@ pub(super) struct Announcer {
 }
 
 impl Member {
+    /// Tells a blank enclave that a member of its slot, which joined in `join_segment` or earlier, may be alive.
+    /// Silence then removes that member only with `margin`, as its own leave would need.
+    pub fn set_incumbent(&mut self, join_segment: Segment, margin: u8) {
+        self.incumbent = Some((join_segment, margin));
+    }
+
     pub(super) fn learn_record(&mut self, record: Arc<Record>) {
         if !record.can_follow(&self.record) {
             return;
@@ -103,7 +109,9 @@ impl Member {
         for slot in self.iter_slots().filter(|&slot| slot != own_slot) {
             if self.role == Role::Blank {
                 let replaces = self.record.slots[own_slot.index()].join_segment;
-                self.send(Destination::Address(slot), Body::Join { slot: own_slot, replaces });
+                let incumbent = self.incumbent.filter(|&(join_segment, _)| replaces <= join_segment);
+                let margin = incumbent.map_or(0, |(_, margin)| margin);
+                self.send(Destination::Address(slot), Body::Join { slot: own_slot, replaces, margin });
             } else if !occupied.contains(slot) {
                 // Nothing else is sent to a vacant slot. Its old member must exit before a new one can join.
                 self.send(Destination::Address(slot), Body::Record(self.record.clone()));

@@ -109,6 +109,8 @@ pub struct Member {
     proposer: proposer::Proposer,
     reasons: proposal_reasons::Reasons,
     announcer: install::Announcer,
+    /// See `set_incumbent`.
+    incumbent: Option<(crate::Segment, u8)>,
     catch_up: catch_up::CatchUp,
     /// How much later this member starts to catch up after an outage.
     long_gap_delay: Duration,
@@ -173,6 +175,7 @@ impl Member {
             proposer: proposer::Proposer::default(),
             reasons: proposal_reasons::Reasons::default(),
             announcer: install::Announcer::default(),
+            incumbent: None,
             catch_up: catch_up::CatchUp::default(),
             long_gap_delay: Duration::ZERO,
             gathers: Vec::new(),
@@ -286,7 +289,9 @@ impl Member {
                 Peer::Client(key) => self.handle_client_message(key, body),
                 Peer::Member(identity) => match (self.record.find_slot(identity.key), body) {
                     (Some(slot), body) => self.handle_peer_message(slot, body),
-                    (None, Body::Join { slot, replaces }) => self.handle_join(identity, slot, replaces),
+                    (None, Body::Join { slot, replaces, margin }) => {
+                        self.handle_join(identity, slot, replaces, margin)
+                    }
                     (None, _) => self.counters.refused_messages += 1,
                 },
             },

@@ -16,6 +16,8 @@ const JOIN_LIFETIME: Duration = Duration::from_secs(3);
 struct JoinRequest {
     joiner: Identity,
     replaces: Segment,
+    /// How many undamaged voters must remain. It is 0 without a margin, and for a vacant slot.
+    required_count: usize,
     last_received: Timestamp,
 }
 
@@ -74,18 +76,23 @@ impl ProbeResult {
 }
 
 impl Member {
-    pub(super) fn handle_join(&mut self, joiner: Identity, slot: Slot, replaces: Segment) {
+    pub(super) fn handle_join(&mut self, joiner: Identity, slot: Slot, replaces: Segment, margin: u8) {
         // `replaces` ties the request to one occupancy, so a delayed one cannot replace a later member.
-        if self.record.slots.get(slot.index()).is_none_or(|occupancy| occupancy.join_segment != replaces) {
-            self.counters.refused_messages += 1;
-        } else if self
-            .reasons
-            .joins
-            .insert(slot, JoinRequest { joiner, replaces, last_received: self.now })
-            .is_none()
-        {
+        let occupancy =
+            self.record.slots.get(slot.index()).filter(|occupancy| occupancy.join_segment == replaces);
+        let Some(occupancy) = occupancy else { return self.counters.refused_messages += 1 };
+        let has_margin = margin > 0 && occupancy.member.is_some();
+        let required_count = if has_margin { self.geometry.read_quorum() + usize::from(margin) } else { 0 };
+        let request = JoinRequest { joiner, replaces, required_count, last_received: self.now };
+        if self.reasons.joins.insert(slot, request).is_none() {
             self.add_request();
         }
+    }
+
+    /// Returns true if a leave or a join needs more than `undamaged_voters`.
+    pub(super) fn lacks_margin(&self, undamaged_voters: SlotSet) -> bool {
+        self.find_leave_refusal(undamaged_voters).is_some()
+            || self.reasons.joins.values().any(|join| undamaged_voters.len() < join.required_count)
     }
 
     /// Asks for a record with `min_release`. The caller has checked the release key's signature.
@@ -139,9 +146,11 @@ impl Member {
         let now = self.now;
         self.expire_owner_request();
         self.expire_leave_request();
-        self.reasons
-            .joins
-            .retain(|&slot, join| !probe.answered.contains(slot) && now < join.last_received + JOIN_LIFETIME);
+        self.reasons.joins.retain(|&slot, join| {
+            !probe.answered.contains(slot)
+                && probe.undamaged_voters.len() >= join.required_count
+                && now < join.last_received + JOIN_LIFETIME
+        });
         let record = &self.record;
         self.reasons
             .min_release
@@ -181,7 +190,9 @@ impl Member {
             let Some(proof) = RemovalProof::find(self.geometry, probe.voters, probe.answered, slot) else {
                 continue;
             };
-            let joiner = self.reasons.joins.get(&slot).map(|join| join.joiner);
+            let join =
+                self.reasons.joins.get(&slot).filter(|join| undamaged_promises.len() >= join.required_count);
+            let joiner = join.map(|join| join.joiner);
             let joiner = joiner.filter(|joiner| record.find_slot(joiner.key).is_none());
             if joiner.is_some() && (is_vacant || probe.has_waited) {
                 proof.remove_member(&mut record, joiner);

@@ -267,10 +267,10 @@ impl Member {
         let may_get_answers =
             !proposal.has_waited_for_rest && answer_count < self.record.get_occupied_slots().len();
         match &proposal.phase {
-            // A leave needs more answers than a quorum.
+            // A margin needs more answers than a quorum.
             Phase::Probe { result: ProbeResult { undamaged_voters: voters, .. }, .. }
             | Phase::Prepare { undamaged_promises: voters, .. }
-                if may_get_answers && self.find_leave_refusal(*voters).is_some() =>
+                if may_get_answers && self.lacks_margin(*voters) =>
             {
                 false
             }

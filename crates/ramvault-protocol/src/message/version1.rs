@@ -131,7 +131,7 @@ struct Record {
 macro_rules! convert_body {
     ($body:expr, $from:ident => $to:ident, $($arms:tt)*) => {
         convert_body!(@ $body, $from, $to, [
-            GetRecord, Blank, Sealed, Join { slot, replaces }, Fetch(fetch),
+            GetRecord, Blank, Sealed, Fetch(fetch),
             FetchReply { request_id, progress, shards }, Status { progress, is_request }, Probe { probe_id },
             Prepare { ballot }, Level { ballot, start, is_forced }, Leveled { ballot }, Accepted { ballot },
             Rejected { promised }, CatchUp { request_id, after, until },
@@ -176,6 +176,7 @@ impl Message {
             CurrentBody::Ack(super::Ack { stamp, progress, gap, is_spare_memory_full, counts_shards: _ }) => {
                 Body::Ack { stamp, progress, gap, is_spare_memory_full }
             }
+            CurrentBody::Join { slot, replaces, margin: _ } => Body::Join { slot, replaces },
             CurrentBody::Record(record) => Body::Record(Record::downgrade(&record)?),
             CurrentBody::Accept { ballot, record } => Body::Accept { ballot, record: Record::downgrade(&record)? },
             CurrentBody::Promise { ballot, last, protected, accepted, is_damaged: _ } => {
@@ -208,6 +209,7 @@ impl Message {
             Body::Ack { stamp, progress, gap, is_spare_memory_full } => {
                 CurrentBody::Ack(super::Ack { stamp, progress, gap, is_spare_memory_full, counts_shards: false })
             }
+            Body::Join { slot, replaces } => CurrentBody::Join { slot, replaces, margin: 0 },
             Body::Record(record) => CurrentBody::Record(record.upgrade()),
             Body::Accept { ballot, record } => CurrentBody::Accept { ballot, record: record.upgrade() },
             Body::Promise { ballot, last, protected, accepted } => {

@@ -116,6 +116,14 @@ impl Cluster {
         }
     }
 
+    /// Starts the blank enclave of a `move`, which replaces the slot's member only with `margin`.
+    pub fn start_successor(&mut self, array: usize, slot: usize, margin: u8) -> NodeId {
+        let record = self.get_record(array).clone();
+        let node = self.start_clone(array, slot, record.min_release);
+        self.get_member_mut(node).0.set_incumbent(record.slots[slot].join_segment, margin);
+        node
+    }
+
     /// Counts the slot as down until its occupancy ends.
     pub(in crate::simulator) fn declare_slot_down(&mut self, array: usize, slot: usize) {
         self.arrays[array].oracle.contest_slot(Slot(slot as u8));

@@ -177,7 +177,7 @@ impl ArrayOracle {
                 self.observe_commit(message.segment, write.commit);
                 self.observe_stable(write.stable);
             }
-            Body::Join { slot, replaces }
+            Body::Join { slot, replaces, .. }
                 if self.get_record().slots[slot.index()].join_segment == *replaces =>
             {
                 self.contest_slot(*slot);

@@ -1,6 +1,7 @@
 //! Drains the host before a reboot, and restarts its daemon.
 
 use std::collections::BTreeMap;
+use std::net::{SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -85,9 +86,28 @@ impl Service {
         };
         let enclave_count = self.supervisor.count_running_enclaves()?;
         ensure!(enclave_count == 0, "{enclave_count} enclaves still run");
+        self.check_slot_ports()?;
         save_json(&self.get_drain_path(), &DrainFile { boot_id: read_boot_id()?, margins }, 0o600)?;
         *self.drain.lock() = Drain::Held;
         tracing::info!("host drained");
+        Ok(())
+    }
+
+    /// A daemon that was started from another directory does not find its predecessor's enclaves.
+    fn check_slot_ports(&self) -> Result<()> {
+        let (Some(layout), ip) = (self.get_layout(), self.config.resolve_address(None)?.ip()) else {
+            return Ok(());
+        };
+        for id in layout.get_host_slots(&self.config.name) {
+            let member_address = layout.get_member(id).address;
+            let has_nat = self.config.resolve_advertised_ip()?.is_some();
+            let address = if has_nat { SocketAddr::new(ip, member_address.port()) } else { member_address };
+            ensure!(
+                TcpListener::bind(address).is_ok(),
+                "another process listens at {address}, and may be the member of {id}; start the daemon from the \
+                 directory of the one that started it, or `move` the host's slots"
+            );
+        }
         Ok(())
     }
 
