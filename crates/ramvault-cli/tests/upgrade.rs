@@ -79,6 +79,16 @@ fn an_upgrade_waits_for_all_voters_and_refuses_a_wrong_build() {
 }
 
 #[test]
+fn a_build_of_protocol_version_1_is_refused_for_a_cache_array_without_spares() {
+    let cluster = TestCluster::start(1, 64);
+    let path = cluster.directory().join("version-1");
+    support::compile_fake_enclave(&path, 1, 1);
+    let output = cluster.run(&["upgrade", &sign_binary(&cluster, &path, "2")]);
+    assert_refusal(output, "cannot serve this volume's cache array");
+    assert!(cluster.get_status().iter_members().all(|member| member.restart_count == 0));
+}
+
+#[test]
 fn a_build_that_does_not_start_costs_one_slot_per_array_and_is_reverted() {
     let cluster = TestCluster::start(1, 64);
     assert_success(cluster.write_sector(1, b"value"));

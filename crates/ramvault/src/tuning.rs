@@ -19,6 +19,6 @@ pub struct Tuning {
     pub late_member_margin: Option<usize>,
     /// Replaces the time that a home's member may be late before the others get spares. A shorter one ends
     /// that stall sooner. It is off because it also sends spares after each scheduling delay. Set it if callers
-    /// wait for direct writes (`journal/omitting-spares.md`).
+    /// wait for direct writes (`journal/commit-bytes.md`).
     pub home_spare_delay: Option<Duration>,
 }

@@ -3,6 +3,7 @@
 mod trial;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use ramvault_channel::{Measurement, ReleaseCertificate, VersionRange};
@@ -13,8 +14,14 @@ use super::{Cluster, is_reachable};
 use crate::ClusterStatus;
 use crate::system::query_program;
 
-/// The versions of a build that lacks `--protocol-versions`.
+const VERSIONS_OPTION: &str = "--protocol-versions";
+/// The versions of a build that lacks that option.
 const FIRST_RELEASE_VERSIONS: VersionRange = VersionRange { min: 1, max: 1 };
+
+/// Returns false also for a build that this machine cannot run.
+pub(super) fn is_first_release(path: &Path) -> bool {
+    matches!(query_program(path, &[VERSIONS_OPTION]), Ok(None))
+}
 
 impl Cluster {
     /// The cluster directory has the build of `certificate`.
@@ -25,6 +32,12 @@ impl Cluster {
     ) -> Result<()> {
         let (layout, versions) =
             (self.get_layout(), self.read_protocol_versions(certificate.release, certificate.measurement)?);
+        ensure!(
+            versions != FIRST_RELEASE_VERSIONS
+                || layout.arrays.iter().all(|array| array.genesis.geometry.has_spares()),
+            "release {} supports only protocol version 1, which cannot serve this volume's cache array",
+            certificate.release
+        );
         // A build that no voter runs may be the mistake that this upgrade reverts.
         let members =
             layout.iter_members().zip(status.iter_members()).filter(|(_, member)| member.is_voter());
@@ -46,7 +59,7 @@ impl Cluster {
 
     fn read_protocol_versions(&self, release: Release, measurement: Measurement) -> Result<VersionRange> {
         let path = self.directory().get_executable_path(measurement);
-        let output = query_program(&path, &["--protocol-versions"])
+        let output = query_program(&path, &[VERSIONS_OPTION])
             .with_context(|| format!("cannot run {} to read its protocol versions", path.display()))?;
         let Some(output) = output else {
             run_trial_enclave(&path, measurement).with_context(|| {

@@ -105,12 +105,19 @@ impl Cluster {
             );
         }
         build.check_signer(&directory.load_public_key(KeyKind::Release)?)?;
-        let (options, placement) = hosts.plan_placement(options)?;
+        let (mut options, placement) = hosts.plan_placement(options)?;
         let (layout, creation_id) = hosts.run_with_claim(|creation_id| {
             let mut slot_counts = BTreeMap::new();
             placement.iter().flatten().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
             hosts.check_reachability(&slot_counts, &Default::default())?;
             directory.store_executable(build.executable())?;
+            // Release 0.1.0 knows no geometry without spares. The standard one has the same slots and less memory.
+            let path = directory.get_executable_path(build.certificate().measurement);
+            if options.cache_geometry == Some(Geometry::CACHE)
+                && super::compatibility::is_first_release(&path)
+            {
+                options.cache_geometry = Some(Geometry::STANDARD);
+            }
             progress("uploading the build", 0, 1);
             hosts.distribute_build(build.certificate().measurement, |_| true)?;
             let founders = hosts.start_founders(build, &placement, creation_id, progress)?;
