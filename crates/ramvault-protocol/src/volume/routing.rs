@@ -69,6 +69,10 @@ impl<C> VolumeState<C> {
         let [target] = &self.scheduler[id].targets[..] else {
             return false;
         };
+        // A successor can change a kept sector before it fences this home. Only the cache array orders the two.
+        if !self.scheduler[id].kept_entries.is_empty() {
+            return false;
+        }
         // Until its release commits, a successor would load the line, which would hide the write.
         let entry = &self.sectors[target.entry];
         if entry.line.is_some() || !self.arrays[cache].commits.has_reached(entry.release_token) {

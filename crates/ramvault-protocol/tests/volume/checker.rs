@@ -127,7 +127,7 @@ impl Checker {
                 self.find_current_value(record, sector, actual);
             }
             (Request::Write(writes), Ok(Outcome::Unchanged)) if writes.is_empty() => {
-                self.check_kept_values(record, self.step);
+                self.check_kept_values(record, None, self.step);
             }
             (_, Ok(outcome)) => panic!("the operation cannot have the outcome {outcome:?}"),
             (_, Err(_)) => return,
@@ -190,14 +190,26 @@ impl Checker {
                 assert_eq!(timeline[index - 1].1.version, expected, "the write replaced another version");
             }
         }
-        self.check_kept_values(record, *commit_step.expect("a write has a sector"));
+        self.check_kept_values(record, Some(version), *commit_step.expect("a write has a sector"));
     }
 
-    fn check_kept_values(&self, record: &OperationRecord, commit_step: u64) {
+    fn check_kept_values(&self, record: &OperationRecord, version: Option<VolumeVersion>, commit_step: u64) {
         for (sector, value) in &record.kept_values {
             assert_eq!(self.find_current_value(record, *sector, value.version), value);
-            let (step, _) = self.timelines[*sector as usize][self.find_index(*sector, value.version)];
-            assert!(step <= commit_step, "the update committed before its input from sector {sector}");
+            let later_values = &self.timelines[*sector as usize][self.find_index(*sector, value.version)..];
+            assert!(
+                later_values[0].0 <= commit_step,
+                "the update committed before its input from sector {sector}"
+            );
+            // Only the same signer's later writes may overtake the update.
+            for (_, later) in later_values[1..].iter().filter(|(step, _)| *step < commit_step) {
+                let is_ordered =
+                    |version: VolumeVersion| later.version.epoch == version.epoch && later.version > version;
+                assert!(
+                    version.is_none_or(is_ordered),
+                    "the update committed on an old input from sector {sector}"
+                );
+            }
         }
     }
 }

@@ -131,3 +131,26 @@ fn a_distant_deadline_delays_no_other_timeout() {
     assert!(matches!(world.get_result(read), Some(Err(VolumeError::Unavailable(_)))));
     assert_eq!(world.get_result(distant_read), None);
 }
+
+/// The successor has changed the kept sector, and has not attached the home of the discarded one yet.
+#[test]
+fn a_fenced_signer_commits_no_decision_that_rests_on_an_old_kept_sector() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let stale = world.attach_signer();
+    let [kept, discarded] = [0, 1].map(|home| world.find_sectors(home)[0]);
+    world.read(stale, kept);
+    world.read(stale, discarded);
+    world.run_all_arrays(stale);
+
+    let successor = world.start_signer();
+    world.run_arrays(successor, &[0, CACHE]);
+    let write = world.write(successor, kept);
+    world.run_arrays(successor, &[0, CACHE]);
+    let version = world.get_written_version(write);
+
+    let update = world.begin_update_many(stale, &[kept, discarded]);
+    assert!(world.updates[0].many_inputs[0].version < version);
+    world.finish_update_many(update, vec![UpdateDecision::Keep, UpdateDecision::Discard]);
+    world.run_arrays(stale, &[1]);
+    assert_eq!(world.checker.get_current_value(discarded).version.counter, 0, "the discard took effect");
+}

@@ -38,6 +38,8 @@ pub(super) type Floors = Vec<VolumeVersion>;
 struct WriteRecord {
     writes: Vec<SectorWrite>,
     floors: Floors,
+    /// Inputs that the write does not replace. They must have been current if it commits, even unacknowledged.
+    kept_values: Vec<(u64, SectorValue)>,
     /// Set once the write is known to have committed.
     version: Option<VolumeVersion>,
     is_refused: bool,
@@ -67,7 +69,17 @@ impl VolumeHistory {
     }
 
     pub fn begin_write(&mut self, writes: Vec<SectorWrite>, floors: Floors) {
-        self.writes.push(WriteRecord { writes, floors, version: None, is_refused: false });
+        self.writes.push(WriteRecord {
+            writes,
+            floors,
+            kept_values: Vec::new(),
+            version: None,
+            is_refused: false,
+        });
+    }
+
+    pub fn set_kept_values(&mut self, write_index: usize, kept_values: Vec<(u64, SectorValue)>) {
+        self.writes[write_index].kept_values = kept_values;
     }
 
     pub fn get_writes(&self, write_index: usize) -> &[SectorWrite] {
@@ -90,7 +102,7 @@ impl VolumeHistory {
         if let Some(known) = record.version.replace(version) {
             return assert_eq!(known, version, "linearizability: write {write_index} has two versions");
         }
-        let floors = record.floors.clone();
+        let (floors, kept_values) = (record.floors.clone(), record.kept_values.clone());
         for SectorWrite { sector, body, expected_version } in record.writes.clone() {
             let floor = floors[sector as usize];
             assert!(
@@ -103,6 +115,9 @@ impl VolumeHistory {
                 Some(body.map_or(SectorContent::Discarded, SectorContent::Written)),
             );
             expected_version.into_iter().for_each(|expected| self.add_version(sector, expected, None));
+        }
+        for (sector, value) in kept_values {
+            self.observe_read(sector, value.version, Some(value.content), &floors);
         }
     }
 

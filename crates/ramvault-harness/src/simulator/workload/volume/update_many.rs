@@ -60,6 +60,7 @@ impl VolumeWorkload {
         } else {
             let write_index = self.history.get_next_write_index();
             self.history.begin_write(writes, start.floors.clone());
+            self.history.set_kept_values(write_index, start.kept_values.clone());
             Request::Write { write_index }
         };
         let signer = &mut self.signers[index];
