@@ -10,7 +10,7 @@ use crate::Limits;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum WriteRouting {
-    /// To the cache array, except for discards and while that array has a backlog.
+    /// To the cache array, except for discards and while many writes are open.
     #[default]
     Automatic,
     /// Gains the most group commit. Off because one array then limits throughput. Turn it on to
@@ -45,7 +45,7 @@ pub struct VolumeConfig {
     /// The sectors of an eviction batch while the homes keep up, at most 64.
     pub write_back_batch_sectors: usize,
     pub write_routing: WriteRouting,
-    /// `Automatic` writes directly while this many writes and releases are uncommitted in the cache array.
+    /// `Automatic` writes directly while callers wait for this many written sectors.
     pub direct_write_backlog: usize,
     #[serde(skip)]
     pub limits: Limits,
@@ -65,8 +65,8 @@ impl Default for VolumeConfig {
             keep_volume_in_memory: false,
             write_back_batch_sectors: 16,
             write_routing: WriteRouting::Automatic,
-            // A lower value is metastable: direct writes cost 13 wakeups each and so prolong a stall.
-            direct_write_backlog: 4_096,
+            // Enough to fill an entry for each of many homes, so that direct writes share their wakeups.
+            direct_write_backlog: 2_048,
             limits: Limits::default(),
         }
     }

@@ -49,7 +49,7 @@ impl<C> VolumeState<C> {
         while self.preload.open_count == 0
             && !(self.preload.lines.is_empty() && self.preload.cursors.is_empty())
             && matches!(self.status, VolumeStatus::Serving { .. })
-            && !self.has_cache_backlog()
+            && !self.has_write_backlog()
             && (self.preload_lines() || self.preload_home())
         {}
     }

@@ -42,20 +42,17 @@ impl<C> VolumeState<C> {
         Ok(Some(cache))
     }
 
-    /// Open direct writes do not count. They wait for their batches, so a load that the cache array can
-    /// carry would never return to it.
-    pub(super) fn has_cache_backlog(&self) -> bool {
-        let get_backlog = |cache: usize| self.arrays[cache].get_open_write_count();
-        self.layout.cache_array().is_some_and(|cache| {
-            Cap::DirectWriteBacklog.mark_if(get_backlog(cache) >= self.config.direct_write_backlog)
-        })
+    /// Direct writes count too. A load that the cache array cannot carry then leaves it altogether, instead
+    /// of keeping it saturated with sectors that are written twice.
+    pub(super) fn has_write_backlog(&self) -> bool {
+        Cap::DirectWriteBacklog.mark_if(self.awaited_write_count >= self.config.direct_write_backlog)
     }
 
     /// The routing rule. If the sector still has a line, the write goes there and then gives the line up.
     pub(super) fn should_bypass_cache(&self, id: OperationId) -> bool {
         self.scheduler[id].targets.len() == 1
             && match self.config.write_routing {
-                WriteRouting::Automatic => self.has_cache_backlog(),
+                WriteRouting::Automatic => self.has_write_backlog(),
                 WriteRouting::AlwaysCache => false,
                 WriteRouting::AlwaysDirect => true,
             }

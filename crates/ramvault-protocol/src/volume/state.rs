@@ -77,6 +77,8 @@ pub struct VolumeState<C> {
     /// The arrays from which an operation needs a confirmation that has not been sent.
     pub(super) requested_confirmations: Vec<usize>,
     pub(super) open_load_count: usize,
+    /// The sectors of the open operations that have sent their write.
+    pub(super) awaited_write_count: usize,
     /// When to look for expired operations next.
     pub(super) expiry_deadline: Option<Timestamp>,
     pub(super) zero_body: Body,
@@ -107,6 +109,7 @@ impl<C> VolumeState<C> {
             scheduler: Scheduler::new(),
             requested_confirmations: Vec::new(),
             open_load_count: 0,
+            awaited_write_count: 0,
             expiry_deadline: None,
             zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes())),
             commands: (0..layout.array_count()).rev().map(|array| (array, ArrayCommand::Probe)).collect(),
@@ -269,6 +272,7 @@ impl<C> VolumeState<C> {
     pub(super) fn remove_operation(&mut self, id: OperationId) -> OpenOperation<C> {
         self.release_locks(id);
         let operation = self.scheduler.remove(id);
+        self.awaited_write_count -= if operation.is_sent { operation.targets.len() } else { 0 };
         for target in &operation.targets {
             self.sectors.unpin(target.entry);
         }

@@ -2,7 +2,7 @@
 
 use ramvault_protocol::volume::VolumeConfig;
 
-use crate::world::{CACHE, World};
+use crate::world::{CACHE, SECOND, World};
 
 fn create_world() -> World {
     World::new(64, 2, Some(1_024), VolumeConfig { direct_write_backlog: 10, ..VolumeConfig::default() })
@@ -23,7 +23,23 @@ fn a_backlog_switches_to_direct_writes_until_it_ends() {
     assert_eq!(get_write_counts(&world, signer), (10, 20));
     world.run_arrays(signer, &[CACHE]);
     world.write(signer, 60);
-    assert_eq!(get_write_counts(&world, signer), (11, 20));
+    assert_eq!(get_write_counts(&world, signer), (10, 21));
+    world.run_all_arrays(signer);
+    world.write(signer, 61);
+    assert_eq!(get_write_counts(&world, signer), (11, 21));
+}
+
+#[test]
+fn the_timed_out_writes_of_a_silent_home_are_no_backlog() {
+    let mut world = create_world();
+    let signer = world.attach_signer();
+    for sector in world.find_sectors(1) {
+        world.write(signer, sector);
+    }
+    world.run_arrays(signer, &[CACHE]);
+    world.advance_time(signer, 6 * SECOND);
+    world.write(signer, world.find_sectors(0)[0]);
+    assert_eq!(get_write_counts(&world, signer), (11, 22));
 }
 
 #[test]
