@@ -183,7 +183,13 @@ fn move_refuses_a_target_that_is_cut_off_in_either_direction() {
         let list_pids =
             |status: ClusterStatus| Vec::from_iter(status.iter_members().map(|member| member.pid));
         let pids = list_pids(wait_for_status(&cluster, ClusterStatus::is_healthy));
-        let move_slots = || run_command(&fleet, "move", &["--from", "h0", "--to", "h5", "--margin", "2"]);
+        let move_slots = || {
+            run_command(
+                &fleet,
+                "move",
+                &["--from", "h0", "--to", "h5", "--margin", "2", "--timeout-seconds", "30"],
+            )
+        };
         for (rule, cause) in [(INBOUND_RULE, "cannot reach host h5"), (OUTBOUND_RULE, "host h5 cannot reach")]
         {
             fleet.machines[5].add_input_rule(rule).unwrap();
@@ -195,8 +201,13 @@ fn move_refuses_a_target_that_is_cut_off_in_either_direction() {
             .add_input_rule("tcp dport 27401-27500 tcp flags & (syn | ack) == syn drop")
             .unwrap();
         // The three members are cut off but alive, so giving them up leaves no margin.
+        wait_for_status(&cluster, |status| status.arrays[0].loss_tolerance == 0);
         assert_refusal(move_slots(), "pass --margin 0");
-        assert_success(run_command(&fleet, "move", &["--from", "h0", "--to", "h5", "--margin", "0"]));
+        assert_success(run_command(
+            &fleet,
+            "move",
+            &["--from", "h0", "--to", "h5", "--margin", "0", "--timeout-seconds", "60"],
+        ));
     });
 }
 
