@@ -12,7 +12,6 @@ const MIN_CPU_COUNT: usize = 16;
 /// The CPUs of one enclave. Its host sets them, so that the measured binary has no such code.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CpuAffinity {
-    #[serde(alias = "bulk_cpus")]
     pub cpus: Vec<usize>,
 }
 

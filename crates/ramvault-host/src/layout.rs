@@ -69,7 +69,8 @@ pub struct MemberLayout {
     pub address: SocketAddr,
     pub certificate: ReleaseCertificate,
     /// Set only in a local cluster on a large machine.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// Release 0.1.0 refuses a layout whose `cpu_affinity` has this shape, so the key differs.
+    #[serde(default, rename = "cpu_set", skip_serializing_if = "Option::is_none")]
     pub cpu_affinity: Option<crate::CpuAffinity>,
     /// Set when `host` or `certificate` changes: see [`Layout::get_leave_margin`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
