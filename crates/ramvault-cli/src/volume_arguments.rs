@@ -1,5 +1,6 @@
 //! The shape and tuning of a new volume, which `up` and `create` share.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -12,6 +13,9 @@ use ramvault_protocol::volume::MAX_HOME_COUNT;
 use ramvault_protocol::{MemberConfig, RefillMode};
 
 use crate::progress::create_step_reporter;
+
+/// In sectors per second, so that `--refill-seconds` does not delay a small array.
+const MIN_REFILL_RATE: u32 = 16_000;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum RefillModeArgument {
@@ -59,9 +63,9 @@ pub struct VolumeArguments {
     #[arg(long, value_name = "MODE", default_value = "declustered", ignore_case = true)]
     refill_mode: RefillModeArgument,
 
-    /// Seconds over which a refill is spread; 0 refills as fast as possible
-    #[arg(long, value_name = "N", default_value_t = MemberConfig::default().refill_duration.as_secs(),
-          value_parser = value_parser!(u64).range(..=31_536_000))]
+    /// Spread each refill over this many seconds, at no less than 16,000 sectors/s; 0 refills as fast as the
+    /// host's repair budget allows
+    #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u64).range(..=31_536_000))]
     refill_seconds: u64,
 
     /// Spare shards per member at which writes pause [default: room for a spare of every sector, if it fits]
@@ -80,6 +84,11 @@ pub struct VolumeArguments {
 }
 
 impl VolumeArguments {
+    fn get_refill_rate(&self) -> Option<NonZeroU32> {
+        let rate = self.sectors.checked_div(self.refill_seconds.saturating_mul(self.arrays as u64))?;
+        NonZeroU32::new(u32::try_from(rate).unwrap_or(u32::MAX).max(MIN_REFILL_RATE))
+    }
+
     fn get_options(&self) -> anyhow::Result<VolumeOptions> {
         let standard = Geometry::STANDARD;
         let cache_geometry = Geometry::for_cache(self.cache_parity.into())?;
@@ -96,7 +105,7 @@ impl VolumeArguments {
                     RefillModeArgument::Declustered => RefillMode::Declustered,
                     RefillModeArgument::Joiner => RefillMode::Joiner,
                 },
-                refill_duration: Duration::from_secs(self.refill_seconds),
+                max_refill_rate: self.get_refill_rate(),
                 spare_limit: self.spare_limit,
                 scrub_period: Duration::from_secs(self.scrub_seconds),
                 ..MemberConfig::default()

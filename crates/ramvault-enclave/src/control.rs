@@ -50,6 +50,8 @@ pub enum Request {
     Leave { margin: u8, companions: SlotSet },
     /// Asks these members for their role. The status shows their answers.
     SurveyPeers(SlotSet),
+    /// Limits a joiner's open ranges for 3 s; at 0 it requests none. Answered with [`Response::Status`].
+    LimitRefill { range_count: u32 },
 }
 
 /// Everything that an enclave needs to serve one slot.
@@ -79,6 +81,9 @@ pub struct Assignment {
     /// This enclave replaces such a member only while the array can lose this many more.
     #[serde(default)]
     pub incumbent_margin: u8,
+    /// Has the effect of [`Request::LimitRefill`] before the enclave can join.
+    #[serde(default)]
+    pub refill_limit: Option<u32>,
 }
 
 impl Assignment {
@@ -94,6 +99,7 @@ impl Assignment {
             table_budget_bytes: None,
             incumbent_join_segment: None,
             incumbent_margin: 0,
+            refill_limit: None,
         }
     }
 }

@@ -107,6 +107,10 @@ impl Enclave {
                 service.survey_peers(now, slots);
                 Ok(Response::Done)
             }
+            (Request::LimitRefill { range_count }, Some(service)) => {
+                service.limit_refill(now, range_count);
+                Ok(Response::Status(Box::new(service.get_status(now, self.wakeup_count))))
+            }
             (Request::Leave { margin, companions }, Some(service)) => {
                 service.request_leave(now, margin, companions);
                 Ok(Response::Done)

@@ -65,6 +65,9 @@ impl PreparedMember {
         if let Some(join_segment) = assignment.incumbent_join_segment {
             member.set_incumbent(Segment(join_segment), assignment.incumbent_margin);
         }
+        if let Some(range_count) = assignment.refill_limit {
+            member.limit_refill(now, range_count);
+        }
         Ok(Self { member, identity, table_range, plan })
     }
 }
@@ -259,6 +262,11 @@ impl Service {
 
     pub(crate) fn request_leave(&mut self, now: Timestamp, margin: u8, companions: SlotSet) {
         self.member.request_leave(now, margin, companions);
+    }
+
+    pub(crate) fn limit_refill(&mut self, now: Timestamp, range_count: u32) {
+        self.member.limit_refill(now, range_count);
+        self.flush_output(now);
     }
 
     fn is_owner_connected(&self) -> bool {

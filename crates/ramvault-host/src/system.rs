@@ -80,12 +80,6 @@ pub(crate) fn check_descriptor_limit(enclave_count: usize) -> Result<()> {
     Ok(())
 }
 
-pub(crate) fn count_cores() -> usize {
-    // The first caller is the supervisor's constructor. Later threads may be restricted to fewer CPUs.
-    static CORE_COUNT: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
-    *CORE_COUNT.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
-}
-
 /// Sets the calling thread's nice value to the main thread's plus `offset`. Threads and processes that it
 /// starts inherit the value. A negative `offset` has no effect without `CAP_SYS_NICE` or `RLIMIT_NICE`.
 pub(crate) fn set_nice_offset(offset: i32) {

@@ -28,6 +28,7 @@ pub struct Limits {
     /// A writer packs queued writes into one entry up to this many sectors.
     pub entry_writes: usize,
     /// Bounds a writer's read replies in flight to about 1 MB for each member. Further reads wait in the queue.
+    /// A member keeps as many requests while it catches up.
     pub read_batches: usize,
     /// The bodies whose release a volume defers to its caller. It releases further ones itself.
     pub released_bodies: usize,
@@ -79,6 +80,7 @@ define_caps! {
     RepairSectors => "repair_sectors",
     RefillGathers => "refill_gathers",
     RefillWindow => "refill_window",
+    DeferredReads => "deferred_reads",
     CatchUpBytes => "catch_up_bytes",
     WriteBytes => "write_bytes",
     EntryWrites => "entry_writes",

@@ -1,6 +1,7 @@
 //! Frame faults, hot stripes and restarts during a refill, all under load.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -103,8 +104,8 @@ fn hot_stripes_take_10000_writes_per_second() {
 fn check_restarts_during_refill(rate: u64, sector_count: u64, percentages: &[u32]) {
     let mut options = create_options(true, sector_count);
     options.member_config = MemberConfig {
-        refill_duration: Duration::from_millis(800),
-        min_refill_rate: 1,
+        // A refill takes 0.8 s.
+        max_refill_rate: NonZeroU32::new((sector_count * 5 / 4) as u32),
         ..MemberConfig::default()
     };
     let fixture = Fixture::start(&options);

@@ -1,5 +1,6 @@
 //! When an array counts as lost, and when it must not.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use ramvault::Error;
@@ -14,11 +15,7 @@ const TIMEOUT: Duration = Duration::from_secs(4);
 
 #[test]
 fn an_array_whose_joiners_cannot_finish_their_refill_is_lost() {
-    let config = MemberConfig {
-        refill_duration: Duration::from_secs(3600),
-        min_refill_rate: 1,
-        ..MemberConfig::default()
-    };
+    let config = MemberConfig { max_refill_rate: NonZeroU32::new(30), ..MemberConfig::default() };
     let fixture = Fixture::start(&create_home_options(100_000, config));
     let addresses = fixture.cluster().get_addresses();
     let volume = fixture.try_attach(&addresses, TIMEOUT).unwrap();

@@ -3,6 +3,7 @@
 //! Each seed enables only some faults (swarm testing), because a mix of all of them mostly keeps the
 //! array unavailable and hides the schedules that need one fault many times.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use ramvault_codec::Geometry;
@@ -234,8 +235,7 @@ fn draw_member_config(random: &mut Random, limits: Limits) -> MemberConfig {
         scrub_period: from_millis(if has_scrub { 300 } else { 4000 }),
         refill_mode: random.choose(&[RefillMode::Declustered, RefillMode::Declustered, RefillMode::Joiner]),
         refill_window: random.choose(&[1, 2, 32]),
-        refill_duration: from_millis(random.choose(&[0, 10, 200])),
-        min_refill_rate: 1,
+        max_refill_rate: NonZeroU32::new(random.choose(&[0, 800, 40])),
         limits,
         ..defaults
     }

@@ -15,6 +15,7 @@ mod membership;
 mod migration;
 mod old_cells;
 mod refill;
+mod repair_budget;
 mod replay;
 mod script;
 mod scripted_signer;

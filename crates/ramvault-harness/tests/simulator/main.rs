@@ -1,6 +1,7 @@
 //! The seeded sweep's share in `cargo test`, and the schedules that a sweep found or rarely finds.
 //! `RAMVAULT_TRACE=1` prints every step of a scripted test.
 
+mod fault_latency;
 mod host_inputs;
 mod latency;
 mod limits;

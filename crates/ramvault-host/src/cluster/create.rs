@@ -1,6 +1,7 @@
 //! Creates a volume: places its members, starts them blank, and gives each its genesis.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::placement::{PlacementError, Planner};
 use crate::{ArrayLayout, ArrayRole, Build, ClusterDirectory, KeyKind, Layout, MemberLayout, SlotId};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
-const CACHE_REFILL_DURATION: Duration = Duration::from_millis(500);
+const CACHE_REFILLS_PER_S: u32 = 2;
 /// Longer than the time between rounds at 20,000 writes/s.
 const SHARED_CPU_POLLING_US: u64 = 400;
 /// Hosts that cannot hold a spare for every sector get the largest of these fractions that fits.
@@ -61,9 +62,12 @@ impl Default for VolumeOptions {
 }
 
 impl VolumeOptions {
-    /// The cache array guards the whole volume and is small, so its refill is barely paced.
+    /// The cache array guards the whole volume and is small, so a fixed rate barely slows its refill.
     fn get_cache_member_config(&self) -> MemberConfig {
-        MemberConfig { refill_duration: CACHE_REFILL_DURATION, ..self.member_config.clone() }
+        let line_count = ramvault::get_cache_line_count(self.sector_count, self.cache_line_count);
+        let min_rate = NonZeroU32::new(line_count.saturating_mul(CACHE_REFILLS_PER_S));
+        let max_refill_rate = self.member_config.max_refill_rate.and_then(|rate| Some(rate).max(min_rate));
+        MemberConfig { max_refill_rate, ..self.member_config.clone() }
     }
 
     /// Returns the geometry and sector count of each array.

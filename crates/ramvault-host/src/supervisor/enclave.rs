@@ -22,15 +22,15 @@ use ramvault_protocol::{ArrayId, NodeKey, Role, Slot, SlotSet};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use super::discovery::{EnclaveLabel, FoundEnclave};
-use super::launcher::Launcher;
 use super::line_reader::LineReader;
 use super::process::Process;
-use super::refill_pacing::RefillPacing;
-use crate::system::count_cores;
-use crate::{ArrayLayout, ArrayRole};
+use super::repair_budget::RefillProgress;
+use crate::ArrayLayout;
 
 /// Covers the time from a request to leave to the exit.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
+/// A changed limit must be able to follow an unanswered renewal.
+const MAX_PENDING_LIMITS: usize = 4;
 
 /// A running or exited enclave. It is never restarted: a slot gets a new one.
 pub struct Enclave {
@@ -43,7 +43,6 @@ pub struct Enclave {
     pub(super) log: OwnedFd,
     listen_address: SocketAddr,
     started_at: Instant,
-    refill_pacing: Arc<Mutex<RefillPacing>>,
     state: Mutex<State>,
     state_changed: Condvar,
 }
@@ -55,6 +54,7 @@ enum RequestKind {
     /// Up to the assignment. An enclave that refuses one holds no shards, and is killed.
     Boot,
     Status,
+    Limit,
     Other,
 }
 
@@ -70,6 +70,7 @@ struct State {
     /// In the order of their responses. The socket's buffer bounds their number.
     pending_requests: VecDeque<RequestKind>,
     is_legacy: bool,
+    is_founder: bool,
     leave_request: Option<Request>,
     /// Why the enclave could not start serving.
     refusal: Option<String>,
@@ -82,7 +83,6 @@ struct State {
 
 impl Enclave {
     pub(super) fn new(
-        launcher: &Launcher,
         label: EnclaveLabel,
         listen_address: SocketAddr,
         socket_name: Option<String>,
@@ -97,7 +97,6 @@ impl Enclave {
             log,
             listen_address,
             started_at: Instant::now(),
-            refill_pacing: launcher.refill_pacing.clone(),
             state: Mutex::default(),
             state_changed: Condvar::new(),
         }
@@ -118,11 +117,11 @@ impl Enclave {
     }
 
     /// Takes over an enclave of an earlier host process. It has an array, because one without exits with its host.
-    pub(super) fn adopt(launcher: &Launcher, found: FoundEnclave, ip: IpAddr) -> io::Result<Self> {
+    pub(super) fn adopt(found: FoundEnclave, ip: IpAddr) -> io::Result<Self> {
         let FoundEnclave { socket_name, label, process, socket } = found;
         let (log, enclave_log) = io::pipe()?;
         let address = SocketAddr::new(ip, label.port);
-        let enclave = Self::new(launcher, label, address, Some(socket_name), process, (socket, log.into()));
+        let enclave = Self::new(label, address, Some(socket_name), process, (socket, log.into()));
         let mut state = enclave.state.lock();
         state.is_assignment_sent = true;
         let request = Request::Supervise { socket_name: None };
@@ -214,6 +213,25 @@ impl Enclave {
                 let is_sent = self.send_request(&mut state, RequestKind::Other, &request, &[]);
                 state.sent_addresses[index] = is_sent.then_some(member.address);
             }
+        }
+    }
+
+    /// Returns `None` unless the enclave may need a refill, and takes a limit for it.
+    pub(super) fn get_refill_progress(&self) -> Option<RefillProgress> {
+        let state = self.state.lock();
+        let progress = match &state.status {
+            Some((_, status)) => RefillProgress::from_status(status),
+            None => Some(RefillProgress::default()),
+        };
+        progress.filter(|_| !state.is_legacy && !state.is_founder)
+    }
+
+    /// Also requests the status. A paused enclave collects at most `MAX_PENDING_LIMITS` of these.
+    pub(super) fn limit_refill(&self, range_count: u32) {
+        let mut state = self.state.lock();
+        let pending_count = state.pending_requests.iter().filter(|&&kind| kind == RequestKind::Limit).count();
+        if state.is_assignment_sent && pending_count < MAX_PENDING_LIMITS {
+            self.send_request(&mut state, RequestKind::Limit, &Request::LimitRefill { range_count }, &[]);
         }
     }
 
@@ -310,26 +328,18 @@ impl Enclave {
     }
 
     fn send_assignment(&self, state: &mut State) {
-        let (Some((_, evidence)), Some(array)) = (&state.attestation, &state.array) else { return };
+        let (Some((key, evidence)), Some(array)) = (&state.attestation, &state.array) else { return };
         let slot = self.label.id.slot;
+        state.is_founder = array.genesis.create_first_record().find_slot(*key).is_some();
         let addresses =
             (0..array.members.len()).map(|index| Some(self.get_dial_address(array, index).into())).collect();
-        let mut member_config = array.member_config.clone();
-        // The cache array guards the whole volume, so it keeps its pace.
-        if array.role == ArrayRole::Home {
-            let sector_count = array.genesis.sector_count;
-            self.refill_pacing.lock().limit_refill_rate(
-                Instant::now(),
-                count_cores(),
-                sector_count,
-                &mut member_config,
-            );
-        }
         if let Some(affinity) = &array.members[usize::from(slot)].cpu_affinity {
             affinity.pin_process(self.pid());
         }
         let assignment = Assignment {
-            member_config,
+            member_config: array.member_config.clone(),
+            // An enclave that is not in a slot, such as a clone, gets no other limit, and this one expires.
+            refill_limit: array.member_config.max_refill_rate.is_none().then_some(0),
             incumbent_join_segment: array.members[usize::from(slot)].abandoned_join_segment,
             incumbent_margin: array.members[usize::from(slot)].join_margin.unwrap_or(0),
             polling_time: Duration::from_micros(array.polling_us),

@@ -19,13 +19,11 @@ use super::discovery::{EnclaveLabel, SocketNames};
 use super::enclave::Enclave;
 use super::process::Process;
 use super::protection::{check_memory_lock, lower_oom_score, write_oom_score};
-use super::refill_pacing::RefillPacing;
 use crate::system::get_cpu_seconds;
 use crate::{ClusterDirectory, KeyKind, SlotId};
 
 pub(super) struct Launcher {
     pub platform_key: PlatformKey,
-    pub refill_pacing: std::sync::Arc<Mutex<RefillPacing>>,
     pub build_store: Mutex<BuildStore>,
     /// Absent if enclaves exit with this process.
     pub socket_names: Option<SocketNames>,
@@ -57,7 +55,6 @@ impl Launcher {
         let is_independent = lifetime == EnclaveLifetime::Independent;
         Ok(Self {
             platform_key: PlatformKey::from_bytes(*directory.load_secret_key(KeyKind::Platform)?),
-            refill_pacing: Default::default(),
             build_store: Mutex::new(BuildStore::new(directory.clone())),
             socket_names: is_independent.then(|| SocketNames::new(directory, host_name)).transpose()?,
             oom_score: is_independent.then(lower_oom_score).transpose()?,
@@ -105,7 +102,7 @@ impl Launcher {
         let log = child.stderr.take().expect("standard error is piped").into();
         let label = EnclaveLabel::new(id, certificate, listen_address);
         let socket_name = self.socket_names.as_ref().map(|names| names.create_enclave_name(&label));
-        let enclave = Enclave::new(self, label, listen_address, socket_name, process, (socket, log));
+        let enclave = Enclave::new(label, listen_address, socket_name, process, (socket, log));
         enclave.boot(certificate);
         Ok(enclave)
     }

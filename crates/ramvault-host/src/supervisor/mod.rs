@@ -13,8 +13,7 @@ mod line_reader;
 mod monitor;
 mod process;
 mod protection;
-mod refill_pacing;
-mod restart_limiter;
+mod repair_budget;
 mod slot;
 mod status;
 mod table;
@@ -33,7 +32,7 @@ pub use enclave::Enclave;
 use launcher::Launcher;
 pub use leave::{LeaveCause, PendingLeave};
 use monitor::Monitor;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, RwLock};
 use process::kill_processes;
 use ramvault_channel::{Measurement, MinReleaseOrder, ReleaseCertificate};
 use slot::{Intent, SlotState};
@@ -41,7 +40,7 @@ use table::SlotTable;
 use tasks::Shared;
 
 use crate::control::Founder;
-use crate::system::{check_descriptor_limit, count_cores, set_nice_offset};
+use crate::system::{check_descriptor_limit, set_nice_offset};
 use crate::threads::{STATUS_NICE_OFFSET, spawn_restarting_thread};
 use crate::{ClusterDirectory, HostConfig, Layout, PortReservation, SlotId};
 
@@ -82,18 +81,18 @@ impl Supervisor {
         lifetime: EnclaveLifetime,
         requires_memory_lock: bool,
     ) -> Result<Self> {
-        count_cores();
         let shared = Arc::new(Shared {
             ip,
             launcher: Launcher::new(directory, &config.name, lifetime, requires_memory_lock)?,
             monitor: Monitor::new()?,
             table: Mutex::default(),
             table_changed: Condvar::new(),
-            start_lock: Mutex::default(),
+            start_lock: RwLock::default(),
+            slot_locks: Mutex::default(),
             has_new_targets: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
         });
-        let (monitor, starter) = (shared.clone(), shared.clone());
+        let (monitor, starter, budget) = (shared.clone(), shared.clone(), shared.clone());
         let advertised_ip = config.resolve_advertised_ip()?;
         let supervisor =
             Self { config: config.clone(), directory: directory.clone(), advertised_ip, translator, shared };
@@ -103,6 +102,7 @@ impl Supervisor {
         })?;
         supervisor.shared.adopt_enclaves().unwrap_or_else(|error| tasks::log_adoption_error(&error));
         spawn_restarting_thread("starter", move || starter.run_starter())?;
+        spawn_restarting_thread("budget", move || budget.run_repair_budget())?;
         Ok(supervisor)
     }
 
@@ -141,6 +141,7 @@ impl Supervisor {
             self.get_reserved_slot(&mut self.shared.table.lock(), id)?.set_target(certificate, None);
         }
         self.change_table(|_| ());
+        self.shared.start_slots_in_parallel(slots);
         let deadline = Instant::now() + BOOT_TIMEOUT;
         slots.iter().map(|&id| self.wait_for_founder(id, deadline)).collect()
     }
@@ -256,7 +257,7 @@ impl Supervisor {
     /// Erases every enclave of this host, and returns how many it saw exit. It fails if any may still run.
     pub(crate) fn stop_all(&self) -> Result<usize> {
         let adoption = self.shared.adopt_enclaves();
-        let guard = self.shared.start_lock.lock();
+        let guard = self.shared.start_lock.write();
         let enclaves = self.shared.monitor.list_enclaves();
         self.shared.table.lock().clear_slots();
         drop(guard);

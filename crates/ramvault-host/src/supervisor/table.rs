@@ -11,7 +11,7 @@ use ramvault_protocol::{Slot, SlotSet};
 
 use super::enclave::Enclave;
 use super::leave::{LeaveCause, PendingLeave};
-use super::restart_limiter::RestartLimiter;
+use super::repair_budget::Joiner;
 use super::slot::{Intent, SlotState};
 use crate::{MemberReport, SlotId, SlotStatus};
 
@@ -33,7 +33,6 @@ pub(super) struct SlotTable {
     pub drain_margins: Option<BTreeMap<usize, u8>>,
     /// Whether each build that a slot needs could start when it was last checked, or else why not.
     pub build_checks: HashMap<Measurement, Result<(), BuildError>>,
-    restart_limiter: RestartLimiter,
 }
 
 impl SlotTable {
@@ -135,26 +134,30 @@ impl SlotTable {
         })
     }
 
-    /// Returns whether the host had asked for the exit, or `None` if `enclave` had no slot.
-    pub fn handle_exit(&mut self, enclave: &Arc<Enclave>, status: Option<ExitStatus>) -> Option<bool> {
+    /// Returns the joiners that share the repair budget. An array with a fixed rate does not take part.
+    pub fn iter_joiners(&self) -> impl Iterator<Item = Joiner> {
+        self.slots.values().filter_map(|slot| {
+            let (enclave, (_, array)) = (slot.enclaves.first()?, slot.get_target()?.array.as_ref()?);
+            let progress = enclave.get_refill_progress()?;
+            let has_fixed_rate = array.member_config.max_refill_rate.is_some();
+            (!has_fixed_rate).then(|| Joiner { enclave: enclave.clone(), array: array.clone(), progress })
+        })
+    }
+
+    pub fn handle_exit(&mut self, enclave: &Arc<Enclave>, status: Option<ExitStatus>) {
         let id = enclave.label.id;
-        let is_planned = self.get_pending_leave(self.slots.get(&id)?, enclave).is_some();
-        let slot = self.slots.get_mut(&id)?;
-        slot.enclaves.remove(slot.enclaves.iter().position(|other| Arc::ptr_eq(other, enclave))?);
+        let is_planned =
+            self.slots.get(&id).is_some_and(|slot| self.get_pending_leave(slot, enclave).is_some());
+        let Some(slot) = self.slots.get_mut(&id) else { return };
+        let Some(index) = slot.enclaves.iter().position(|other| Arc::ptr_eq(other, enclave)) else { return };
+        slot.enclaves.remove(index);
         slot.reserve_port();
         if !is_planned {
             slot.handle_failure(enclave, status);
-            // The cache array guards the whole volume, so it does not queue behind the homes.
-            if slot.get_target().is_some_and(|target| target.is_home()) {
-                let now = Instant::now();
-                slot.start_time =
-                    slot.start_time.max(now + self.restart_limiter.schedule_restart(now, id.array));
-            }
         }
         if matches!(slot.intent, Intent::Vacate) && slot.enclaves.is_empty() {
             self.slots.remove(&id);
         }
-        Some(is_planned)
     }
 
     /// `answer` is what the slot's current enclave said. Returns `None` for a slot that is only reserved.

@@ -1,20 +1,21 @@
-//! The supervisor's two threads. One watches enclaves, and one starts and adopts them. Neither needs a
-//! new thread, so a task limit delays only the start of a process.
+//! The supervisor's threads. One watches enclaves, one starts and adopts them, and one divides the repair budget.
+//! None needs another thread, so a task limit delays only the start of a process.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ramvault_channel::ReleaseCertificate;
 
 use super::discovery::FoundEnclave;
 use super::enclave::Enclave;
 use super::launcher::Launcher;
 use super::monitor::Monitor;
+use super::repair_budget::{MIN_STATUS_INTERVAL, RepairBudget};
 use super::slot::{SlotState, Target};
 use super::table::SlotTable;
 use crate::SlotId;
@@ -23,8 +24,10 @@ use crate::SlotId;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// Between searches for an enclave that could not be adopted when the host started.
 const ADOPTION_INTERVAL: Duration = Duration::from_secs(10);
+/// A start takes about 5 ms, most of it waiting for the child.
+const PARALLEL_START_COUNT: usize = 4;
 
-/// The lock order is `start_lock`, `table`, the monitor's, an enclave's.
+/// The lock order is `start_lock`, a slot's, `table`, the monitor's, an enclave's.
 pub(super) struct Shared {
     pub ip: IpAddr,
     pub launcher: Launcher,
@@ -32,8 +35,10 @@ pub(super) struct Shared {
     pub table: Mutex<SlotTable>,
     pub table_changed: Condvar,
     /// Held from before a process starts or is found until `monitor` has it. `table` stays free meanwhile,
-    /// because a start takes long on a saturated machine.
-    pub start_lock: Mutex<()>,
+    /// because a start takes long on a saturated machine. Starts share this lock.
+    pub start_lock: RwLock<()>,
+    /// Each is held while its slot's process starts.
+    pub slot_locks: Mutex<BTreeMap<SlotId, Arc<Mutex<()>>>>,
     /// Ends the wait for `UPDATE_INTERVAL`. It is set under the lock of `table`.
     pub has_new_targets: AtomicBool,
     pub is_stopping: AtomicBool,
@@ -50,14 +55,21 @@ impl Shared {
         let status = enclave.process.reap();
         let mut table = self.table.lock();
         enclave.record_exit(status);
-        // Pacing protects a signer's latency, so an upgrade without a signer needs none.
-        if table
-            .handle_exit(enclave, status)
-            .is_some_and(|is_planned| !is_planned || enclave.may_have_signer())
-        {
-            self.launcher.refill_pacing.lock().record_exit(Instant::now());
-        }
+        table.handle_exit(enclave, status);
         self.table_changed.notify_all();
+    }
+
+    pub fn run_repair_budget(&self) {
+        let (mut budget, mut table) = (RepairBudget::default(), self.table.lock());
+        while !self.is_stopping.load(Ordering::Relaxed) {
+            let now = Instant::now();
+            let deadline = budget.update_limits(&table, now).unwrap_or(now + UPDATE_INTERVAL);
+            self.table_changed.wait_until(&mut table, deadline);
+            // A mass restart changes the table hundreds of times.
+            MutexGuard::unlocked(&mut table, || {
+                std::thread::sleep((now + MIN_STATUS_INTERVAL).saturating_duration_since(Instant::now()))
+            });
+        }
     }
 
     pub fn run_starter(&self) {
@@ -83,14 +95,25 @@ impl Shared {
     fn wait_for_empty_slot(&self, deadline: Instant) -> Option<SlotId> {
         let (mut table, now) = (self.table.lock(), Instant::now());
         let due_slots = table.iter_empty_slots().filter(|slot| slot.start_time <= now);
-        let slot =
-            due_slots.min_by_key(|slot| (slot.get_target().is_some_and(Target::is_home), slot.start_time));
+        // The members of one array start together, so that they share a seal.
+        let slot = due_slots.min_by_key(|slot| (slot.get_target().is_some_and(Target::is_home), slot.id));
         let id = slot.map(|slot| slot.id);
         if id.is_none() && !self.has_new_targets.load(Ordering::Relaxed) {
             let deadline = table.iter_empty_slots().map(|slot| slot.start_time).fold(deadline, Instant::min);
             self.table_changed.wait_until(&mut table, deadline);
         }
         id
+    }
+
+    /// Helps the starter thread, which still starts whatever these threads cannot. Joiners start one at a time
+    /// instead, because their handshakes compete with commits (`journal/repair-budget.md`).
+    pub fn start_slots_in_parallel(&self, slots: &[SlotId]) {
+        std::thread::scope(|scope| {
+            for chunk in slots.chunks(slots.len().div_ceil(PARALLEL_START_COUNT).max(1)) {
+                let start_chunk = || chunk.iter().for_each(|&id| self.start_slot(id));
+                std::thread::Builder::new().spawn_scoped(scope, start_chunk).ok();
+            }
+        });
     }
 
     pub fn check_builds(&self) {
@@ -107,7 +130,9 @@ impl Shared {
 
     /// Starts a blank enclave if the slot still needs one.
     pub fn start_slot(&self, id: SlotId) {
-        let _guard = self.start_lock.lock();
+        let _guard = self.start_lock.read();
+        let slot_lock = self.slot_locks.lock().entry(id).or_default().clone();
+        let _slot_guard = slot_lock.lock();
         let table = self.table.lock();
         let slot = table.iter_empty_slots().find(|slot| slot.id == id);
         let Some((target, address)) =
@@ -141,7 +166,7 @@ impl Shared {
         address: SocketAddr,
         certificate: &ReleaseCertificate,
     ) -> Result<Arc<Enclave>> {
-        let _guard = self.start_lock.lock();
+        let _guard = self.start_lock.read();
         self.watch_new_enclave(self.launcher.start_enclave(id, address, certificate)?)
     }
 
@@ -161,7 +186,7 @@ impl Shared {
     /// Adopts every running enclave of this host that it can, and returns the last error.
     pub fn adopt_enclaves(&self) -> Result<()> {
         let Some(socket_names) = &self.launcher.socket_names else { return Ok(()) };
-        let _guard = self.start_lock.lock();
+        let _guard = self.start_lock.write();
         let enclaves = self.monitor.list_enclaves();
         let known_names: BTreeSet<_> =
             enclaves.iter().filter_map(|enclave| enclave.socket_name.clone()).collect();
@@ -172,7 +197,7 @@ impl Shared {
     fn adopt_enclave(&self, found: FoundEnclave) -> Result<()> {
         let (id, release) = (found.label.id, found.label.release);
         let context = || format!("cannot adopt the enclave of {id}");
-        let enclave = Arc::new(Enclave::adopt(&self.launcher, found, self.ip).with_context(context)?);
+        let enclave = Arc::new(Enclave::adopt(found, self.ip).with_context(context)?);
         let mut table = self.table.lock();
         self.monitor.add_enclave(&enclave, &self.launcher).with_context(context)?;
         tracing::info!(array = id.array, slot = id.slot, pid = enclave.pid(), release, "enclave adopted");

@@ -6,10 +6,11 @@ use std::time::Duration;
 use super::Member;
 use super::evidence::{DamageProof, OmissionProof};
 use super::hints::Targets;
-use crate::backoff::{compute_backoff, is_due};
+use crate::backoff::{compute_backoff, find_earliest, is_due};
 use crate::gather::{Resolution, decode_version, encode_resolution};
 use crate::log_position::LogPosition;
 use crate::message::{Body, Progress};
+use crate::writer::DEFAULT_TAIL_LIMIT;
 use crate::{Cap, Content, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 /// The attempts that every peer gets to supply a shard before a write is stored without one.
@@ -18,11 +19,6 @@ const UNDECODABLE_ATTEMPTS: u32 = 3;
 /// In units of `retry_timeout`, how long entries may be in a writer's queue. It exceeds TCP's shortest
 /// retransmission timeout.
 const WRITER_DELAY_FACTOR: u32 = 15;
-
-/// A gap of this many entries follows an outage. Its catch-up starts within `START_JITTER_FACTOR` times
-/// `retry_timeout`, so that the members of a host that resumes do not all ask at once.
-const LONG_GAP_ENTRIES: u64 = 8;
-const START_JITTER_FACTOR: u32 = 50;
 
 /// A longer delay is an outage, not a measure of the path.
 const MAX_LATENCY: Duration = Duration::from_millis(250);
@@ -57,6 +53,12 @@ struct Need {
     is_for_spares: bool,
 }
 
+impl Need {
+    fn exceeds_writer_tail(self) -> bool {
+        !self.is_for_spares && self.until.0.saturating_sub(self.after.0) > DEFAULT_TAIL_LIMIT as u64
+    }
+}
+
 #[derive(Default)]
 pub(super) struct CatchUp {
     deadline: Option<Timestamp>,
@@ -66,6 +68,8 @@ pub(super) struct CatchUp {
     attempt_count: u32,
     /// The attempts at the same range in earlier segments, so that frequent seals do not postpone its end for ever.
     earlier_attempt_count: u32,
+    /// The peers that supplied the previous part of this gap.
+    suppliers: SlotSet,
     /// How long the first reply to the last request took.
     latency: Duration,
     /// Refill could not tell the version of some sector, so this member's log is incomplete through here.
@@ -80,6 +84,7 @@ impl CatchUp {
         *self = Self {
             after,
             incomplete_through,
+            suppliers: self.suppliers,
             earlier_attempt_count: self.count_attempts(),
             ..Self::default()
         };
@@ -100,10 +105,6 @@ impl CatchUp {
 }
 
 impl Member {
-    pub(super) fn draw_long_gap_delay(&mut self) {
-        self.long_gap_delay = self.draw_jitter(self.config.retry_timeout * START_JITTER_FACTOR);
-    }
-
     fn find_need(&self) -> Option<Need> {
         let frontier = self.sequence.frontier();
         let level_start = self.acceptor.level_request.map(|request| request.start).unwrap_or_default();
@@ -121,9 +122,8 @@ impl Member {
 
     /// The writer gets the first chance to close a gap, because catch-up moves six times the bytes.
     fn find_start_time(&self, need: Need) -> Timestamp {
-        let is_long = need.until.0.saturating_sub(need.after.0) >= LONG_GAP_ENTRIES;
-        let start_time =
-            self.now + self.config.retry_timeout + if is_long { self.long_gap_delay } else { Duration::ZERO };
+        let is_urgent = need.exceeds_writer_tail() || !self.catch_up.suppliers.is_empty();
+        let start_time = self.now + if is_urgent { Duration::ZERO } else { self.config.retry_timeout };
         // Only peers have reported the missing entries, which may still be queued on a slow link.
         if self.writer.may_deliver_after(self.sequence.frontier()) && self.sequence.find_gap_end().is_none() {
             start_time.max(self.writer.last_message_time + self.config.retry_timeout * WRITER_DELAY_FACTOR)
@@ -141,7 +141,16 @@ impl Member {
             (catch_up.deadline, catch_up.request, catch_up.attempt_count) = (None, None, 0);
             catch_up.earlier_attempt_count = 0;
         }
-        catch_up.deadline = catch_up.deadline.or(start_time);
+        if need.is_none_or(|need| need.is_for_spares) {
+            catch_up.suppliers = SlotSet::default();
+        }
+        // The gap may turn out longer, or the writer may give it up, after the timer was set.
+        catch_up.deadline = match catch_up.request {
+            None => {
+                find_earliest([catch_up.deadline, start_time.filter(|&time| time <= self.now)]).or(start_time)
+            }
+            Some(_) => catch_up.deadline.or(start_time),
+        };
     }
 
     /// Asks at once, for a seal or for the next part of a long gap.
@@ -184,10 +193,19 @@ impl Member {
             if need.is_for_spares || self.is_sealed() {
                 return all.into();
             }
+            // After an outage the hints may name dead peers, and each of those would cost a timeout.
+            let suppliers = self.catch_up.suppliers;
+            if suppliers.is_empty() && (need.exceeds_writer_tail() || !self.deferred_reads.is_empty()) {
+                return all.into();
+            }
             // One peer more than decoding needs hides a slow one. If they lack spares, the rest are asked next.
             let count = self.geometry.decode_quorum() + 1;
             let voters = self.guess_responsive_voters().intersection(all);
-            let holders = self.peers.hints.guess_holders(need.after);
+            let holders = if suppliers.is_empty() {
+                self.peers.hints.guess_holders(need.after)
+            } else {
+                suppliers.into()
+            };
             return voters.take_preferring(count, holders).require_count(count, all);
         };
         let (unasked, unanswered) =
@@ -274,6 +292,8 @@ impl Member {
         if is_for_spares {
             self.sequence.mark_protected(through);
         }
+        let suppliers = request.replies.iter().filter(|reply| reply.through >= through);
+        self.catch_up.suppliers = suppliers.map(|reply| reply.from).collect();
         self.writer.is_ack_pending = true;
         self.expedite_catch_up();
         true

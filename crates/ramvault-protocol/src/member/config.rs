@@ -1,5 +1,6 @@
 //! A member's tuning. The host supplies it, so no safety rule depends on any of these values.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -50,11 +51,11 @@ pub struct MemberConfig {
     pub refill_mode: RefillMode,
     /// The most ranges of 128 sectors that a joiner requests at a time. It requests fewer while replies queue.
     pub refill_window: u32,
-    /// A refill is paced to take this long, so that many small ones at once leave the CPUs to commits.
-    /// A large enclave cannot keep this pace and refills as fast as it can.
-    pub refill_duration: Duration,
-    /// Pacing never slows a refill below this many sectors per second.
-    pub min_refill_rate: u32,
+    /// A fixed limit in sectors per second, instead of the host's repair budget. It keeps a refill's traffic
+    /// below a known figure, and is off because it prolongs the time at reduced redundancy. Set it for a link
+    /// that other services need (journal/repair-budget.md).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_refill_rate: Option<NonZeroU32>,
     /// Not serialized, so the host cannot set them.
     #[serde(skip)]
     pub limits: Limits,
@@ -75,8 +76,7 @@ impl Default for MemberConfig {
             min_scrub_interval: Duration::from_millis(100),
             refill_mode: RefillMode::default(),
             refill_window: 192,
-            refill_duration: Duration::from_secs(3),
-            min_refill_rate: 16_000,
+            max_refill_rate: None,
             limits: Limits::default(),
         }
     }
@@ -95,7 +95,6 @@ impl MemberConfig {
             ("vacancy_timeout", self.vacancy_timeout, Duration::ZERO),
             ("scrub_period", self.scrub_period, Duration::ZERO),
             ("min_scrub_interval", self.min_scrub_interval, MIN_TIMER),
-            ("refill_duration", self.refill_duration, Duration::ZERO),
         ];
         match durations.into_iter().find(|(_, actual, min)| !(*min..=MAX_DURATION).contains(actual)) {
             Some((name, actual, min)) => {

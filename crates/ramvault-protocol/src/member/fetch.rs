@@ -10,7 +10,7 @@ use super::hints::Targets;
 use crate::backoff::compute_backoff;
 use crate::gather::{Gather, Resolution};
 use crate::message::{Body, Fetch};
-use crate::{Destination, NodeKey, SectorIndex, ShardBatch, Slot, Timestamp, Version};
+use crate::{Cap, Destination, SectorIndex, ShardBatch, Slot, Timestamp, Version};
 
 /// A gather with a quorum stops waiting for the other voters after this many timeouts.
 const FINAL_ATTEMPT: u32 = 3;
@@ -58,17 +58,41 @@ impl GatherTask {
 
 impl Member {
     /// The reply has the first `reply_geometry.shard_bytes()` of each shard.
-    pub(super) fn handle_read(&mut self, owner: NodeKey, fetch: &Fetch, reply_geometry: Geometry) {
+    pub(super) fn handle_read(&mut self, fetch: Fetch, reply_geometry: Geometry) {
         self.writer.last_message_time = self.now;
+        if self.answer_read(&fetch, reply_geometry) {
+            return;
+        }
+        self.writer.is_ack_pending = true;
+        // The owner's retry would come up to twice as late as the end of the catch-up.
+        let is_lagging = self.is_voter() && self.sequence.last() < fetch.position;
+        if is_lagging && self.deferred_reads.iter().all(|(read, _)| read.request_id != fetch.request_id) {
+            if Cap::DeferredReads.mark_if(self.deferred_reads.len() >= self.config.limits.read_batches) {
+                self.deferred_reads.pop_front();
+            }
+            self.deferred_reads.push_back((fetch, reply_geometry));
+        }
+    }
+
+    pub(super) fn answer_deferred_reads(&mut self) {
+        while let Some((fetch, reply_geometry)) =
+            self.deferred_reads.pop_front_if(|(fetch, _)| fetch.position <= self.sequence.last())
+        {
+            self.answer_read(&fetch, reply_geometry);
+        }
+    }
+
+    /// Returns whether it sent an answer.
+    fn answer_read(&mut self, fetch: &Fetch, reply_geometry: Geometry) -> bool {
         // Unsealed answers from a read quorum prove that no later segment has begun.
-        match if self.is_voter() && !self.is_sealed() {
+        let reply = if self.is_voter() && !self.is_sealed() {
             self.create_fetch_reply(fetch, reply_geometry)
         } else {
             None
-        } {
-            Some(reply) => self.send(Destination::Node(owner), reply),
-            None => self.writer.is_ack_pending = true,
-        }
+        };
+        let Some((owner, reply)) = self.record.owner.zip(reply) else { return false };
+        self.send(Destination::Node(owner.key), reply);
+        true
     }
 
     pub(super) fn handle_peer_fetch(&mut self, from: Slot, fetch: &Fetch) {
@@ -82,8 +106,7 @@ impl Member {
         }
     }
 
-    /// Returns `None` until this member has applied the request's position. The requester retries, so
-    /// no read waits here.
+    /// Returns `None` until this member has applied the request's position.
     fn create_fetch_reply(&mut self, fetch: &Fetch, reply_geometry: Geometry) -> Option<Body> {
         if fetch.sectors.len() > self.refill_ranges.get_fetch_limit()
             || !fetch.sectors.iter().all(|&sector| self.ranges.contains(sector))

@@ -51,6 +51,7 @@ impl Targets {
 struct PeerHint {
     /// A guess until the peer reports. A delayed report may predate its promotion.
     is_voter: bool,
+    has_reported: bool,
     /// As reported in this segment.
     last: Version,
     /// The time of the oldest request that no message has followed.
@@ -73,7 +74,9 @@ impl Hints {
                 PeerHint { last: Version(0), ..*hint }
             } else {
                 let is_voter = new_slot.member.is_some() && new_slot.join_segment < new.segment;
-                PeerHint { is_voter, ..PeerHint::default() }
+                // A joiner that waits for its host's budget gets the ranges that other joiners request.
+                let first_needed_range = (new_slot.member.is_some() && !is_voter).then_some(0);
+                PeerHint { is_voter, first_needed_range, ..PeerHint::default() }
             };
         }
     }
@@ -88,7 +91,7 @@ impl Hints {
 
     pub fn record_progress(&mut self, slot: Slot, progress: &Progress) {
         let hint = &mut self.0[slot.index()];
-        hint.is_voter = progress.is_voter;
+        (hint.is_voter, hint.has_reported) = (progress.is_voter, true);
         hint.last = hint.last.max(progress.last);
         if progress.is_voter {
             hint.first_needed_range = None;
@@ -148,6 +151,21 @@ impl Member {
     pub(super) fn guess_lacks_quorum(&self) -> bool {
         let silent_slots = self.find_silent_slots(self.config.vacancy_timeout);
         self.record.get_occupied_slots().difference(silent_slots).len() < self.geometry.read_quorum()
+    }
+
+    /// Returns the peers whose last report said that they vote. Members only report it to their host.
+    pub(super) fn list_reported_voters(&self) -> SlotSet {
+        self.peers
+            .hints
+            .select_slots(|hint| hint.is_voter && hint.has_reported)
+            .intersection(self.get_other_slots())
+    }
+
+    /// A joiner cannot tell from its first record which of the earlier joiners have become voters.
+    pub(super) fn ask_unreported_peers(&mut self) {
+        let slots = self.peers.hints.select_slots(|hint| !hint.has_reported);
+        let request = Body::Status { progress: self.get_progress(), is_request: true };
+        self.send_request(slots.intersection(self.get_other_slots()), &request);
     }
 
     /// Returns the voters that are likely to answer.

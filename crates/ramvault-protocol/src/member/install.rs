@@ -68,6 +68,8 @@ impl Member {
         self.proposer = Default::default();
         self.reasons.install(&self.record, self.now);
         self.catch_up.restart();
+        self.deferred_reads.clear();
+        self.sent_ranges.clear();
         self.gathers.clear();
         self.restart_refill_requests();
         self.repair.restart(self.now);

@@ -51,7 +51,7 @@ pub use self::memory_plan::MemoryPlan;
 pub use self::status::{Counters, MemberStatus, Role};
 pub use self::table::TableMemory;
 use crate::backoff::find_earliest;
-use crate::message::Body;
+use crate::message::{Body, Fetch};
 use crate::{Destination, Genesis, GenesisError, Identity, Message, Peer, Record, Slot, Timestamp, Transmit};
 
 pub struct MemberSetup {
@@ -112,12 +112,15 @@ pub struct Member {
     /// See `set_incumbent`.
     incumbent: Option<(crate::Segment, u8)>,
     catch_up: catch_up::CatchUp,
-    /// How much later this member starts to catch up after an outage.
-    long_gap_delay: Duration,
+    /// The owner's reads that wait for catch-up, oldest first, each with its reply's geometry.
+    deferred_reads: VecDeque<(Fetch, Geometry)>,
     gathers: Vec<fetch::GatherTask>,
     /// The moving average of the time from the start of a gather to a reply.
     fetch_latency: std::time::Duration,
     refill: Option<refill::Refill>,
+    host_refill_limit: Option<refill::HostLimit>,
+    /// The last ranges that this member has decoded in this segment.
+    sent_ranges: VecDeque<refill_decoder::SentRange>,
     repair: repair::Repair,
     scrub: scrub::Scrub,
 
@@ -177,10 +180,12 @@ impl Member {
             announcer: install::Announcer::default(),
             incumbent: None,
             catch_up: catch_up::CatchUp::default(),
-            long_gap_delay: Duration::ZERO,
+            deferred_reads: VecDeque::new(),
             gathers: Vec::new(),
             fetch_latency: Default::default(),
             refill: None,
+            sent_ranges: VecDeque::new(),
+            host_refill_limit: None,
             repair: repair::Repair::default(),
             scrub: scrub::Scrub::default(),
             request_count: 0,
@@ -190,7 +195,6 @@ impl Member {
         };
         member.schedule_announcement();
         member.start_scrub();
-        member.draw_long_gap_delay();
         Ok(member)
     }
 
@@ -259,6 +263,7 @@ impl Member {
             self.update_stable();
             self.finish_refill();
             self.answer_level_request();
+            self.answer_deferred_reads();
             self.schedule_catch_up();
             self.schedule_status_exchange();
             let Some(message) = self.loopback.pop_front() else { return };
@@ -306,9 +311,9 @@ impl Member {
             _ if !self.record.is_owner(key) => self.counters.refused_messages += 1,
             Body::ChangeLifecycle(lifecycle) => self.handle_lifecycle_request(lifecycle),
             Body::Write(write) => self.handle_write(write),
-            Body::Fetch(fetch) => self.handle_read(key, &fetch, self.geometry),
+            Body::Fetch(fetch) => self.handle_read(fetch, self.geometry),
             Body::FetchLabels(fetch) => match self.geometry.get_label_geometry() {
-                Some(label_geometry) => self.handle_read(key, &fetch, label_geometry),
+                Some(label_geometry) => self.handle_read(fetch, label_geometry),
                 None => self.counters.refused_messages += 1,
             },
             Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
@@ -320,6 +325,9 @@ impl Member {
         self.peers.record_answer(from);
         if let Some(progress) = body.get_progress() {
             self.adopt_progress(from, progress);
+            if !progress.is_voter && from != self.slot && matches!(body, Body::Status { .. }) {
+                self.replace_decoder(from);
+            }
         }
         match body {
             Body::Status { is_request: true, .. } => self.send_status(from),

@@ -9,18 +9,32 @@ use super::storage::Origin;
 use super::{Member, RefillMode, Role};
 use crate::backoff::find_earliest;
 use crate::message::Body;
-use crate::{Cap, Content, ShardBatch, SlotSet, Timestamp, Version};
+use crate::{Cap, Content, ShardBatch, Slot, SlotSet, Timestamp, Version};
+
+/// After this many attempts at a range, a joiner no longer trusts its guess of who votes.
+const MAX_VOTER_ATTEMPTS: u32 = 2;
+
+/// The host repeats its limit every second. Without a host, a joiner refills at its own pace.
+const HOST_LIMIT_LIFETIME: Duration = Duration::from_secs(3);
+
+/// The share of the host's repair budget that this joiner has.
+#[derive(Clone, Copy)]
+pub(super) struct HostLimit {
+    range_count: usize,
+    expiry_time: Timestamp,
+}
 
 #[derive(Clone, Copy)]
 struct OpenRange {
     deadline: Timestamp,
     request_time: Timestamp,
     attempt_count: u32,
+    decoder: SlotSet,
 }
 
 impl OpenRange {
     fn new(now: Timestamp) -> Self {
-        Self { deadline: now, request_time: now, attempt_count: 0 }
+        Self { deadline: now, request_time: now, attempt_count: 0, decoder: SlotSet::default() }
     }
 }
 
@@ -42,19 +56,34 @@ impl Refill {
         self.done_count
     }
 
-    /// Returns when pacing and the window allow the next range, if one remains.
-    fn find_next_range_time(&self) -> Option<Timestamp> {
+    /// Returns when the window, `host_limit` and `max_refill_rate` allow the next range, if one remains.
+    fn find_next_range_time(&self, host_limit: Option<HostLimit>) -> Option<Timestamp> {
         let has_next = (self.next_range as usize) < self.is_done.len();
         let is_deferred = Cap::RefillWindow.mark_if(has_next && self.open_ranges.len() >= self.window.size());
-        (has_next && !is_deferred).then(|| self.started + self.range_interval * self.next_range)
+        let reached_limit = host_limit.filter(|limit| self.open_ranges.len() >= limit.range_count);
+        let earliest_time = reached_limit.map_or(self.started, |limit| limit.expiry_time);
+        (has_next && !is_deferred)
+            .then(|| earliest_time.max(self.started + self.range_interval * self.next_range))
     }
 }
 
 impl Member {
+    /// For the next 3 s, lets a refill open a range only while fewer than `range_count` of 128 sectors are open.
+    /// At 0 the joiner still stores the ranges that other joiners request.
+    pub fn limit_refill(&mut self, now: Timestamp, range_count: u32) {
+        self.now = now;
+        let range_count = self.refill_ranges.scale_limit(range_count) as usize;
+        self.host_refill_limit = Some(HostLimit { range_count, expiry_time: now + HOST_LIMIT_LIFETIME });
+        if self.role == Role::Refilling {
+            self.ask_unreported_peers();
+        }
+    }
+
     pub(super) fn start_refill(&mut self) {
         let range_count = self.refill_ranges.count();
-        let slowest =
-            Duration::from_secs(self.ranges.sector_count().into()) / self.config.min_refill_rate.max(1);
+        let min_duration = self.config.max_refill_rate.map_or(Duration::ZERO, |rate| {
+            Duration::from_secs(self.ranges.sector_count().into()) / rate.get()
+        });
         let max_window = self.refill_ranges.scale_limit(self.config.refill_window);
         self.peers.hints.record_refill_start(self.slot);
         self.refill = Some(Refill {
@@ -65,7 +94,7 @@ impl Member {
             window: RefillWindow::new(max_window, self.config.retry_timeout * 5 / 2, self.now),
             skipped: Version(0),
             started: self.now,
-            range_interval: self.config.refill_duration.min(slowest) / range_count,
+            range_interval: min_duration / range_count,
         });
     }
 
@@ -84,13 +113,13 @@ impl Member {
             .take(refill.window.size())
             .map(|open_range| open_range.deadline)
             .min();
-        find_earliest([retry_time, refill.find_next_range_time()])
+        find_earliest([retry_time, refill.find_next_range_time(self.host_refill_limit)])
     }
 
     pub(super) fn drive_refill(&mut self) {
         let Some(mut refill) = self.refill.take() else { return };
         refill.window.check_congestion(self.now, refill.open_ranges.len());
-        while refill.find_next_range_time().is_some_and(|time| time <= self.now) {
+        while refill.find_next_range_time(self.host_refill_limit).is_some_and(|time| time <= self.now) {
             // Another joiner's request may have delivered this range already.
             if !refill.is_done[refill.next_range as usize] {
                 refill.open_ranges.insert(refill.next_range, OpenRange::new(self.now));
@@ -102,7 +131,7 @@ impl Member {
         for (&range, open_range) in refill.open_ranges.iter_mut().take(refill.window.size()) {
             if open_range.deadline <= self.now {
                 let decoder = self.choose_decoder(range, open_range.attempt_count);
-                self.ask_targets(decoder, &Body::Refill { range, first_needed_range });
+                open_range.decoder = self.ask_targets(decoder, &Body::Refill { range, first_needed_range });
                 // Longer than the decoder's own first timeout, after which it replaces a dead source.
                 open_range.deadline =
                     self.now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(2));
@@ -113,6 +142,17 @@ impl Member {
         self.refill = Some(refill);
     }
 
+    /// Requests again at once what `slot` was asked to decode, because it has reported that it does not vote.
+    pub(super) fn replace_decoder(&mut self, slot: Slot) {
+        let open_ranges = self.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut());
+        for open_range in open_ranges.filter(|open_range| open_range.decoder.contains(slot)) {
+            // Later attempts ask any member, and would repeat without a pause if no voter answers.
+            if open_range.attempt_count <= MAX_VOTER_ATTEMPTS {
+                open_range.deadline = self.now;
+            }
+        }
+    }
+
     /// Joiners that know the same voters choose the same decoder, which then decodes once for all.
     fn choose_decoder(&self, range: u32, attempt_count: u32) -> Targets {
         if self.config.refill_mode == RefillMode::Joiner {
@@ -120,7 +160,7 @@ impl Member {
         }
         let others = self.get_other_slots();
         let responsive = self.guess_responsive_voters().intersection(others).require_count(1, others);
-        let candidates = if attempt_count > 1 { others.into() } else { responsive };
+        let candidates = if attempt_count >= MAX_VOTER_ATTEMPTS { others.into() } else { responsive };
         candidates.take_one(range as usize + attempt_count as usize)
     }
 

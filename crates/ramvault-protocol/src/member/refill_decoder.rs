@@ -7,7 +7,13 @@ use super::fetch::{GatherTask, Purpose};
 use super::hints::Targets;
 use crate::gather::{Resolution, encode_resolution};
 use crate::message::Body;
-use crate::{Cap, ShardBatch, Slot, Version};
+use crate::{Cap, ShardBatch, Slot, SlotSet, Timestamp, Version};
+
+pub(super) struct SentRange {
+    range: u32,
+    joiners: SlotSet,
+    time: Timestamp,
+}
 
 impl Member {
     pub(super) fn handle_refill_request(&mut self, joiner: Slot, range: u32, first_needed_range: u32) {
@@ -18,12 +24,23 @@ impl Member {
         self.peers.hints.record_refill_request(joiner, first_needed_range.min(range));
         let purpose = Purpose::Refill { range };
         let max_count = self.refill_ranges.scale_limit(self.config.limits.refill_gathers) as usize;
+        if self.has_just_sent_range(joiner, range) {
+            return;
+        }
         if self.has_gather(purpose) || Cap::RefillGathers.mark_if(self.gathers.len() >= max_count) {
             return;
         }
         // Every joiner's `join_start` is at or below `start`, so each source has applied all that they need.
         let (sectors, sources) = (self.refill_ranges.list_sectors(range), self.choose_refill_sources());
         self.start_gather(purpose, self.record.start, sectors, sources);
+    }
+
+    /// Joiners on different hosts request the same range at slightly different times, so a request often crosses
+    /// its reply. A joiner repeats a request only after a longer timeout.
+    fn has_just_sent_range(&self, joiner: Slot, range: u32) -> bool {
+        let timeout = self.get_fetch_timeout(0);
+        let mut recent = self.sent_ranges.iter().filter(|sent| self.now < sent.time + timeout);
+        recent.any(|sent| sent.range == range && sent.joiners.contains(joiner))
     }
 
     /// Takes the decoder's own slot, which saves a transfer, and the voters that owe it the fewest answers,
@@ -73,6 +90,11 @@ impl Member {
             }
         }
         self.counters.shared_refill_ranges += u64::from(replies.len() > 1);
+        if self.sent_ranges.len() >= self.config.limits.refill_gathers as usize {
+            self.sent_ranges.pop_front();
+        }
+        let joiners = replies.iter().map(|&(joiner, _)| joiner).collect();
+        self.sent_ranges.push_back(SentRange { range, joiners, time: self.now });
         for (joiner, shards) in replies {
             self.send_to_slot(joiner, Body::RefillReply { range, progress, shards });
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{LeaveRefusal, Member};
-use crate::{Record, Version};
+use crate::{Record, SlotSet, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
@@ -39,6 +39,9 @@ pub struct MemberStatus {
     /// Set while the member asks to leave and the array lacks the margin.
     #[serde(default)]
     pub leave_refusal: Option<LeaveRefusal>,
+    /// The peers that last reported to this member as voters. It orders a host's refills, and proves nothing.
+    #[serde(default)]
+    pub reported_voters: SlotSet,
     pub counters: Counters,
 }
 
@@ -124,6 +127,7 @@ impl Member {
             },
             range_count,
             leave_refusal: self.get_leave_refusal(),
+            reported_voters: self.list_reported_voters(),
             counters: self.counters,
         }
     }

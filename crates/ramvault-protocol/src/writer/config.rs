@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::Limits;
 
+/// A member does not wait for the writer to fill a gap of more entries.
+pub(crate) const DEFAULT_TAIL_LIMIT: usize = 512;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriterConfig {
     /// The most uncommitted sector writes, between 1 and `MAX_WINDOW`.
@@ -40,7 +43,7 @@ impl Default for WriterConfig {
     fn default() -> Self {
         Self {
             window: crate::MAX_WINDOW,
-            tail_limit: 512,
+            tail_limit: DEFAULT_TAIL_LIMIT,
             late_member_margin: 2,
             min_spare_delay: Duration::from_millis(10),
             max_open_entries: usize::MAX,

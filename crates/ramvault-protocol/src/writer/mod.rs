@@ -20,6 +20,7 @@ use ramvault_codec::{DataKey, ErasureCode, Geometry, KeyPurpose, SectorCipher, d
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+pub(crate) use self::config::DEFAULT_TAIL_LIMIT;
 pub use self::config::WriterConfig;
 pub use self::encoder::{EncodeJob, EncodedEntry};
 use crate::backoff::find_earliest;

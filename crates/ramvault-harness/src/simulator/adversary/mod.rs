@@ -131,6 +131,9 @@ impl Adversary {
             Fault::Restart => {
                 cluster.kill(member);
                 self.start_member(cluster, array, slot);
+                if let Some(range_count) = self.random.choose(&[None, None, None, None, Some(0), Some(1)]) {
+                    cluster.limit_refill(cluster.get_members(array)[slot], range_count);
+                }
             }
             Fault::Kill => {
                 cluster.kill(member);

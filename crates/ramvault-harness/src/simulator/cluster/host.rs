@@ -124,6 +124,16 @@ impl Cluster {
         node
     }
 
+    /// Gives a joiner its share of the host's repair budget. The limit expires unless it is repeated.
+    pub fn limit_refill(&mut self, id: NodeId, range_count: u32) {
+        self.trace(format_args!("{} refill limit {range_count}", self.nodes[id.0]));
+        let node = &mut self.nodes[id.0];
+        if let (Process::Member { member, .. }, true) = (&mut node.process, node.is_alive) {
+            member.limit_refill(node.clock.get_time(self.now), range_count);
+            self.drain_outputs(id);
+        }
+    }
+
     /// Counts the slot as down until its occupancy ends.
     pub(in crate::simulator) fn declare_slot_down(&mut self, array: usize, slot: usize) {
         self.arrays[array].oracle.contest_slot(Slot(slot as u8));

@@ -1,0 +1,173 @@
+//! The longest call while members fail under load. In simulated time, only the protocol's own waits count.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ramvault_codec::Geometry;
+use ramvault_harness::simulator::{Cluster, ClusterConfig, NodeId, RuleId};
+use ramvault_protocol::{ArrayEvent, Role, Slot, SlotSet, Timestamp};
+
+const MAX_LATENCY: Duration = Duration::from_millis(50);
+const SECTOR_COUNT: u32 = 64;
+/// A gap of half a second fits the writer's tail at the first interval, and not at the second.
+const CALL_INTERVALS: [Duration; 2] = [Duration::from_millis(10), Duration::from_micros(800)];
+
+struct LoadedArray {
+    cluster: Cluster,
+    writer: NodeId,
+    call_interval: Duration,
+    call_count: u32,
+    open_writes: VecDeque<(u64, Timestamp)>,
+    open_reads: Vec<(u64, Timestamp)>,
+    max_latency: Duration,
+}
+
+impl LoadedArray {
+    fn start(geometry: Geometry, call_interval: Duration, seed: u64) -> Self {
+        let geometry =
+            Geometry::new(geometry.data_count(), geometry.slot_count() - geometry.data_count(), 32).unwrap();
+        let mut config =
+            ClusterConfig { geometry, sector_counts: vec![SECTOR_COUNT], seed, ..ClusterConfig::new(10, 3) };
+        // As with full-size shards, a long gap takes many replies.
+        config.member.limits.message_bytes = 1000;
+        let mut cluster = Cluster::new(config);
+        let writer = cluster.attach(0);
+        let (open_writes, open_reads) = Default::default();
+        Self {
+            cluster,
+            writer,
+            call_interval,
+            call_count: 0,
+            open_writes,
+            open_reads,
+            max_latency: Duration::ZERO,
+        }
+    }
+
+    /// Submits one write and one read, and runs for `call_interval`.
+    fn run_interval(&mut self) {
+        let (start, sector) = (self.cluster.get_time(), self.call_count % SECTOR_COUNT);
+        self.call_count += 1;
+        self.open_writes
+            .push_back((self.cluster.begin_write(self.writer, sector, self.call_count.into()), start));
+        self.open_reads.push((self.cluster.begin_read(self.writer, SECTOR_COUNT - 1 - sector), start));
+        while self.cluster.run_step(start + self.call_interval) {
+            self.measure_open_calls();
+            while let Some((_, event)) = self.cluster.poll_event() {
+                match event {
+                    ArrayEvent::Committed { token } => self.open_writes.retain(|&(open, _)| open > token),
+                    ArrayEvent::Read { token, result } => {
+                        assert!(result.is_ok(), "{result:?}");
+                        self.open_reads.retain(|&(open, _)| open != token);
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn measure_open_calls(&mut self) {
+        for (_, start) in self.open_writes.front().into_iter().chain(self.open_reads.first()) {
+            self.max_latency = self.max_latency.max(self.cluster.get_time() - *start);
+        }
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end = self.cluster.get_time() + duration;
+        while self.cluster.get_time() < end {
+            self.run_interval();
+        }
+    }
+
+    fn run_until(&mut self, condition: impl Fn(&Cluster) -> bool) {
+        let deadline = self.cluster.get_time() + Duration::from_secs(6);
+        while !condition(&self.cluster) {
+            assert!(self.cluster.get_time() < deadline, "no full redundancy after 6 s");
+            self.run_interval();
+        }
+    }
+
+    fn run_until_all_vote(&mut self) {
+        self.run_until(|cluster| {
+            cluster.get_members(0).iter().all(|&node| cluster.get_status(node).role == Role::Voter)
+        });
+    }
+
+    fn pause(&mut self, slots: [usize; 3]) -> (Vec<NodeId>, RuleId) {
+        let nodes = Vec::from(slots.map(|slot| self.cluster.get_members(0)[slot]));
+        nodes.iter().for_each(|&node| self.cluster.set_clock_frozen(node, true));
+        let receivers = nodes.clone();
+        (nodes, self.cluster.hold_messages(move |envelope| receivers.contains(&envelope.to)))
+    }
+
+    fn resume(&mut self, (nodes, rule): (Vec<NodeId>, RuleId)) {
+        nodes.iter().for_each(|&node| self.cluster.set_clock_frozen(node, false));
+        self.cluster.release(rule);
+    }
+
+    fn restart(&mut self, slot: usize) {
+        self.cluster.restart_member(0, slot);
+        self.cluster.report_connection(self.writer, Slot(slot as u8), false);
+        self.cluster.report_connection(self.writer, Slot(slot as u8), true);
+    }
+}
+
+fn check_max_latency(inject_faults: impl Fn(&mut LoadedArray, usize)) {
+    let mut latencies = Vec::new();
+    for geometry in [Geometry::STANDARD, Geometry::CACHE] {
+        for call_interval in CALL_INTERVALS {
+            for first_slot in [0, 10] {
+                let mut array = LoadedArray::start(geometry, call_interval, first_slot as u64);
+                array.run_for(Duration::from_millis(100));
+                inject_faults(&mut array, first_slot);
+                array.run_for(MAX_LATENCY * 2);
+                latencies.push(array.max_latency);
+            }
+        }
+    }
+    println!("{latencies:.1?}");
+    assert!(latencies.iter().all(|&latency| latency <= MAX_LATENCY), "{latencies:?}");
+}
+
+fn list_slots(first_slot: usize) -> [usize; 3] {
+    [0, 1, 2].map(|offset| (first_slot + offset) % 13)
+}
+
+#[test]
+fn no_call_waits_while_three_members_are_paused() {
+    check_max_latency(|array, first_slot| {
+        let paused = array.pause(list_slots(first_slot));
+        array.run_for(Duration::from_secs(1));
+        array.resume(paused);
+    });
+}
+
+#[test]
+fn no_call_waits_long_when_three_members_resume_while_three_others_are_killed() {
+    check_max_latency(|array, first_slot| {
+        // The second pause begins as soon as the first joiners vote.
+        for first_slot in [first_slot, first_slot + 6] {
+            let paused = array.pause(list_slots(first_slot));
+            array.run_for(Duration::from_secs(1));
+            array.resume(paused);
+            list_slots(first_slot + 3).into_iter().for_each(|slot| array.restart(slot));
+            array.run_until_all_vote();
+        }
+    });
+}
+
+#[test]
+fn no_call_waits_long_during_a_rolling_restart() {
+    check_max_latency(|array, first_slot| {
+        for slot in (first_slot..first_slot + 13).map(|slot| slot % 13) {
+            let member = array.cluster.get_members(0)[slot];
+            // Half of the members are killed, and half ask to leave.
+            if slot % 2 == 0 {
+                array.cluster.request_leave(member, 2, SlotSet::default());
+                array.run_until(|cluster| !cluster.is_alive(member));
+            }
+            array.restart(slot);
+            array.run_until_all_vote();
+        }
+    });
+}

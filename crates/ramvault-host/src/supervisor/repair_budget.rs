@@ -1,0 +1,190 @@
+//! Decides which of a host's joiners refill, and which wait (`journal/repair-budget.md`).
+//!
+//! The budget counts open ranges, not bytes per second. So a refill takes whatever CPU time and bandwidth are
+//! free, and the work that can be queued ahead of a commit is bounded however many members have failed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ramvault_enclave::control::EnclaveStatus;
+use ramvault_protocol::Role;
+
+use super::enclave::Enclave;
+use super::table::SlotTable;
+use crate::{ArrayLayout, ArrayRole, SlotId};
+
+/// The ranges of 128 sectors that a host's joiners may have open together. Each moves about 0.6 MB.
+const OPEN_RANGE_COUNT: u32 = 24;
+/// The second array covers the first one's start and end. More would only finish the first ones later.
+const MAX_ARRAY_COUNT: usize = 2;
+/// How soon the host notices the end of a refill.
+pub(super) const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
+/// Each status renews the joiner's limit, which expires after 3 s.
+const MAX_STATUS_INTERVAL: Duration = Duration::from_secs(1);
+/// A joiner that receives no range for this long keeps its limit, but no longer makes another one wait.
+const STALL_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// A member that is not known to vote.
+pub(super) struct Joiner {
+    pub enclave: Arc<Enclave>,
+    pub array: Arc<ArrayLayout>,
+    pub progress: RefillProgress,
+}
+
+/// What the budget needs of an enclave's last status.
+#[derive(Clone, Copy, Default)]
+pub(super) struct RefillProgress {
+    range_count: u32,
+    /// Known once the joiner is in the record.
+    voter_count: Option<usize>,
+}
+
+impl RefillProgress {
+    /// Returns `None` for a voter.
+    pub fn from_status(status: &EnclaveStatus) -> Option<Self> {
+        let connected = status.peers.as_ref().map(|peers| peers.connected).unwrap_or_default();
+        (status.member.role != Role::Voter).then(|| Self {
+            range_count: status.member.refilled_range_count,
+            voter_count: (status.member.role == Role::Refilling)
+                .then(|| status.member.reported_voters.intersection(connected).len()),
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    id: SlotId,
+    /// How many more members the array can lose.
+    margin: isize,
+    is_home: bool,
+    is_stalled: bool,
+}
+
+/// Returns the joiners that may refill: those of the first `array_count` arrays that make progress, and the
+/// stalled ones before them. One joiner per array is enough, because its decoders serve the others too.
+fn select_joiners(mut candidates: Vec<Candidate>, array_count: usize) -> BTreeSet<SlotId> {
+    candidates.sort_by_key(|candidate| (candidate.margin, candidate.is_home, candidate.id));
+    let (mut selected, mut served_arrays) = (BTreeSet::new(), BTreeSet::new());
+    for candidate in candidates {
+        if served_arrays.len() < array_count && !served_arrays.contains(&candidate.id.array) {
+            selected.insert(candidate.id);
+            served_arrays.extend((!candidate.is_stalled).then_some(candidate.id.array));
+        }
+    }
+    selected
+}
+
+struct Grant {
+    pid: u32,
+    range_limit: u32,
+    range_count: u32,
+    /// When the joiner appeared, got a limit above 0, or last received a range under such a limit.
+    progress_time: Instant,
+    status_time: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct RepairBudget {
+    grants: BTreeMap<SlotId, Grant>,
+}
+
+impl RepairBudget {
+    /// Sends the joiners their limits, and returns when to call again, or `None` if there is no joiner.
+    pub fn update_limits(&mut self, table: &SlotTable, now: Instant) -> Option<Instant> {
+        let joiners: BTreeMap<_, _> =
+            table.iter_joiners().map(|joiner| (joiner.enclave.label.id, joiner)).collect();
+        self.grants
+            .retain(|id, grant| joiners.get(id).is_some_and(|joiner| joiner.enclave.pid() == grant.pid));
+        let candidates = joiners.iter().map(|(&id, Joiner { enclave, array, progress })| {
+            let grant = self.grants.entry(id).or_insert(Grant {
+                pid: enclave.pid(),
+                range_limit: 0,
+                range_count: 0,
+                progress_time: now,
+                status_time: now,
+            });
+            let is_active = grant.range_limit > 0;
+            if std::mem::replace(&mut grant.range_count, progress.range_count) < progress.range_count
+                && is_active
+            {
+                grant.progress_time = now;
+            }
+            let geometry = array.genesis.geometry;
+            let down_count =
+                progress.voter_count.map_or(1, |count| geometry.slot_count().saturating_sub(count));
+            Candidate {
+                id,
+                margin: geometry.loss_tolerance() as isize - down_count as isize,
+                is_home: array.role == ArrayRole::Home,
+                is_stalled: is_active && grant.progress_time + STALL_TIMEOUT <= now,
+            }
+        });
+        let mut candidates: Vec<_> = candidates.collect();
+        // The joiners of an array report at different times, and the cache array does not wait for its report.
+        let mut margins = BTreeMap::new();
+        for candidate in &candidates {
+            let margin = margins.entry(candidate.id.array).or_insert(candidate.margin);
+            *margin = candidate.margin.min(*margin);
+        }
+        candidates.iter_mut().for_each(|candidate| candidate.margin = margins[&candidate.id.array]);
+
+        let array_count = margins.len().clamp(1, MAX_ARRAY_COUNT);
+        let (selected, open_range_count) =
+            (select_joiners(candidates, array_count), OPEN_RANGE_COUNT / array_count as u32);
+        for (id, grant) in &mut self.grants {
+            let range_limit = if selected.contains(id) { open_range_count } else { 0 };
+            if grant.range_limit == 0 && range_limit > 0 {
+                grant.progress_time = now;
+            }
+            if std::mem::replace(&mut grant.range_limit, range_limit) != range_limit
+                || grant.status_time <= now
+            {
+                joiners[id].enclave.limit_refill(range_limit);
+                // A waiting or stalled joiner changes ever more rarely.
+                let idle_time = now - grant.progress_time;
+                let interval = if range_limit > 0 { idle_time / 4 } else { idle_time.max(STALL_TIMEOUT) };
+                grant.status_time = now + interval.clamp(MIN_STATUS_INTERVAL, MAX_STATUS_INTERVAL);
+            }
+        }
+        self.grants.values().map(|grant| grant.status_time).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CACHE: usize = 64;
+
+    /// Takes `(array, slot, margin, is_stalled)` for each joiner.
+    fn select(joiners: &[(usize, u8, isize, bool)]) -> Vec<(usize, u8)> {
+        let candidates = joiners.iter().map(|&(array, slot, margin, is_stalled)| Candidate {
+            id: SlotId { array, slot },
+            margin,
+            is_home: array != CACHE,
+            is_stalled,
+        });
+        select_joiners(candidates.collect(), 2).into_iter().map(|id| (id.array, id.slot)).collect()
+    }
+
+    #[test]
+    fn the_least_redundancy_goes_first_and_the_cache_array_wins_a_tie() {
+        let joiners = [(0, 0, 2, false), (1, 0, 1, false), (9, 0, 0, false), (CACHE, 0, 1, false)];
+        assert_eq!(select(&joiners), [(9, 0), (CACHE, 0)]);
+        assert_eq!(select(&[(0, 0, 0, false), (1, 0, 0, false), (CACHE, 0, 2, false)]), [(0, 0), (1, 0)]);
+    }
+
+    #[test]
+    fn one_joiner_requests_the_ranges_of_its_array() {
+        let joiners = [(0, 4, 0, false), (0, 5, 0, false), (1, 4, 0, false), (2, 4, 0, false)];
+        assert_eq!(select(&joiners), [(0, 4), (1, 4)]);
+    }
+
+    #[test]
+    fn a_stalled_joiner_makes_no_other_wait() {
+        let joiners =
+            [(0, 4, -1, true), (1, 4, 0, true), (1, 5, 0, false), (2, 4, 0, false), (3, 4, 0, false)];
+        assert_eq!(select(&joiners), [(0, 4), (1, 4), (1, 5), (2, 4)]);
+    }
+}
