@@ -1,6 +1,7 @@
 //! Kills or pauses enclaves of a local cluster during a run, and times the recovery.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -56,6 +57,8 @@ pub struct Fault {
 /// Holds a pidfd, so that a signal cannot reach another process that reuses the pid.
 struct Process {
     pid: u32,
+    /// Distinguishes this process from a successor in another slot that reuses the pid.
+    address: SocketAddr,
     descriptor: OwnedFd,
 }
 
@@ -97,7 +100,9 @@ impl Fault {
             fault_time = Instant::now();
             send_signal(&killed, Signal::KILL);
         }
-        let is_killed = |member: &SlotStatus| killed.iter().any(|process| member.pid == Some(process.pid));
+        let is_killed = |member: &SlotStatus| {
+            killed.iter().any(|process| (member.pid, member.address) == (Some(process.pid), process.address))
+        };
         let mut previous_status = cluster.get_status();
         while sleep_until(Instant::now() + STATUS_INTERVAL, is_finished) {
             let status = cluster.get_status();
@@ -158,11 +163,11 @@ fn open_process(status: &ClusterStatus, member: &SlotStatus) -> anyhow::Result<P
     let is_child =
         fs::read_to_string(format!("/proc/{pid}/status"))?.lines().any(|line| line == expected_line);
     ensure!(is_child, "process {pid} is not a child of host {}", member.host);
-    Ok(Process { pid, descriptor })
+    Ok(Process { pid, address: member.address, descriptor })
 }
 
 fn send_signal(processes: &[Process], signal: Signal) {
-    for Process { pid, descriptor } in processes {
+    for Process { pid, descriptor, .. } in processes {
         match pidfd_send_signal(descriptor, signal) {
             // A paused enclave that was replaced exits by itself.
             Ok(()) | Err(rustix::io::Errno::SRCH) => {}
