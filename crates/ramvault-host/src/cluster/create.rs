@@ -115,12 +115,15 @@ impl Cluster {
             placement.iter().flatten().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
             hosts.check_reachability(&slot_counts, &Default::default())?;
             directory.store_executable(build.executable())?;
-            // Release 0.1.0 knows no geometry without spares. The standard one has the same slots and less memory.
+            // Release 0.1.0 knows no geometry without spares. The one with spares has the same slots and less memory.
             let path = directory.get_executable_path(build.certificate().measurement);
-            if options.cache_geometry == Some(Geometry::CACHE)
+            if let Some(geometry) = options.cache_geometry.filter(|geometry| !geometry.has_spares())
                 && super::compatibility::is_first_release(&path)
             {
-                options.cache_geometry = Some(Geometry::STANDARD);
+                let (data_count, shard_bytes) =
+                    (Geometry::STANDARD.data_count(), Geometry::STANDARD.shard_bytes());
+                options.cache_geometry =
+                    Some(Geometry::new(data_count, geometry.loss_tolerance(), shard_bytes)?);
             }
             progress("uploading the build", 0, 1);
             hosts.distribute_build(build.certificate().measurement, |_| true)?;
