@@ -59,6 +59,9 @@ tests:
       - {series: 'ramvault_member_up{slot="1"}', values: '1x20'}
       - {series: 'ramvault_member_voter{slot="1"}', values: '0x20'}
       - {series: 'ramvault_member_refill_ratio{slot="1"}', values: '0+0.05x10 0.5x10'}
+      - {series: 'ramvault_member_up{slot="2"}', values: '1x20'}
+      - {series: 'ramvault_member_voter{slot="2"}', values: '0x20'}
+      - {series: 'ramvault_member_refill_ratio{slot="2"}', values: '0x20'}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 9m
@@ -66,7 +69,7 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 18m
         exp_samples:
-          - {labels: '{alertname="RamvaultRefillStalled"}', value: 1}
+          - {labels: '{alertname="RamvaultRefillStalled"}', value: 2}
   - name: counters start to grow
     interval: 1m
     input_series:

@@ -47,7 +47,8 @@ groups:
         annotations:
           summary: "{{ $value }} members on {{ $labels.instance }} run, but their peers cannot reach them."
       - alert: RamvaultRefillStalled
-        expr: ramvault_member_up == 1 and ramvault_member_refill_ratio < 1 and max_over_time(ramvault_member_voter[5m]) == 0 and changes(ramvault_member_refill_ratio[5m]) == 0
+        # A joiner waits for the repair budget while another one of its host advances.
+        expr: (ramvault_member_up == 1 and ramvault_member_refill_ratio < 1 and max_over_time(ramvault_member_voter[5m]) == 0) unless on (instance) changes(ramvault_member_refill_ratio[5m]) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
