@@ -8,7 +8,6 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use ramvault::{Error, InvalidArgument, Lifecycle, Options, Sector, SectorState, Volume, block_on};
-use ramvault_host::LifecycleState;
 use support::{
     HOSTILE_RATES, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command,
     get_ramvault_path, send_signal, wait_until,
@@ -198,6 +197,7 @@ fn a_stopped_migration_cannot_activate_its_target_after_another_one_has_finished
         create_migration(&source, &stale_target).arg("--force").output().unwrap(),
         "the source is retired",
     );
+    assert_refusal(stale_target.run(&["down", "--yes"]), "the migration may be unfinished");
     assert_copy(&target.attach(), &expected);
 }
 
@@ -266,22 +266,9 @@ fn the_documented_trial_runs_as_pasted() {
 }
 
 #[test]
-fn down_erases_neither_volume_of_an_unfinished_migration() {
+fn down_does_not_erase_the_source_of_an_unfinished_migration() {
     let (source, target) = (TestCluster::start(1, CAPACITY), TestCluster::start(1, CAPACITY));
     let expected = fill_volume(&source.attach(), 1).unwrap();
-    let mut migration = run_migration_until(&source, &target, "copying");
-    migration.kill().unwrap();
-    migration.wait().unwrap();
-    if target
-        .get_status()
-        .arrays
-        .iter()
-        .flat_map(|array| &array.lifecycle)
-        .any(|lifecycle| lifecycle.state == LifecycleState::Importing)
-    {
-        assert_refusal(target.run(&["down", "--yes"]), "the migration may be unfinished");
-    }
-
     assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
     // Like a command that is killed right after the retirement.
     std::fs::remove_file(source.directory().join("migrated.json")).unwrap();

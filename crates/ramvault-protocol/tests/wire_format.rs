@@ -1,17 +1,21 @@
 //! Pins the bytes of each protocol version. Releases that run side by side depend on them, so a failure
 //! here is fixed in the code, never in the fixture (`docs/compatibility.md`).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ramvault_codec::SecretBytes;
-use ramvault_protocol::message::{Ack, Attach, Ballot, Body, Entry, Fetch, Progress, Write};
+use ramvault_protocol::message::{Ack, Attach, Ballot, Body, Entry, Fetch, Presence, Progress, Write};
 use ramvault_protocol::{
-    Content, Identity, Lifecycle, Message, MessageError, NodeKey, Occupancy, Owner, Record, SectorIndex,
-    SectorShards, Segment, ShardBatch, Slot, Version,
+    ArrayId, Content, Identity, Lifecycle, Message, MessageError, NodeKey, Occupancy, Owner, Record,
+    SectorIndex, SectorShards, Segment, ShardBatch, Slot, SlotSet, Version, VolumeId,
 };
 
 /// One line per message, in variant order: the variant's name and the hexadecimal encoding.
 const FIXTURE_1: &str = include_str!("fixtures/messages-1.txt");
+/// The same messages in version 2, and then those that version 1 cannot express.
+const FIXTURE_2: &str = include_str!("fixtures/messages-2.txt");
 
 fn create_shard_batch() -> ShardBatch {
     let contents = [
@@ -109,6 +113,53 @@ fn create_version_1_messages() -> Vec<Message> {
     bodies.into_iter().map(|body| Message { segment: Segment(7), body }).collect()
 }
 
+/// Returns the new variants, and the old ones with each new field set.
+fn create_version_2_messages() -> Vec<Message> {
+    let mut messages = create_version_1_messages();
+    let progress = Progress { last: Version(25), ..Progress::default() };
+    let (challenge, volume_id) = (Duration::new(81, 82), VolumeId(ArrayId([0x33; 32])));
+    let retirement = Lifecycle::Retired { successor: Some(volume_id) };
+    let owner = Some(Owner { key: NodeKey([0x22; 32]), epoch: 9, is_version_2: true });
+    let ballot = Ballot { round: 31, proposer: Slot(12) };
+    let bodies = [
+        Body::Record(Arc::new(Record { owner, lifecycle: retirement, ..Record::clone(&create_record()) })),
+        Body::Inquire { should_check_peers: true },
+        Body::Presence(Presence {
+            progress,
+            challenge,
+            is_owner_connected: true,
+            lacks_quorum: false,
+            is_missing_ranges: true,
+        }),
+        Body::Attach(Attach {
+            epoch: 2,
+            challenge: Some(challenge),
+            spares_version_1_owner: true,
+            lifecycle: Lifecycle::Importing { source: volume_id },
+        }),
+        Body::WrongLifecycle,
+        Body::ChangeLifecycle(Lifecycle::Retired { successor: None }),
+        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2 },
+        Body::Ack(Ack { stamp: 51, progress, gap: None, is_spare_memory_full: false, counts_shards: true }),
+        Body::FetchDeclined { request_id: 1000, progress },
+        Body::ProbeReply {
+            probe_id: 61,
+            progress,
+            is_writer_silent: false,
+            silent_slots: SlotSet::default(),
+            is_damaged: true,
+        },
+        Body::Promise { ballot, last: Version(42), protected: Version(41), accepted: None, is_damaged: true },
+        Body::FetchLabels(Fetch {
+            request_id: 1000,
+            position: Version(41),
+            sectors: [SectorIndex(1)].into(),
+        }),
+    ];
+    messages.extend(bodies.map(|body| Message { segment: Segment(7), body }));
+    messages
+}
+
 fn format_line(version: u16, message: &Message) -> String {
     let mut bytes = SecretBytes::default();
     let shard_bytes = message.encode_head(version, &mut bytes).unwrap();
@@ -120,18 +171,27 @@ fn format_line(version: u16, message: &Message) -> String {
 
 #[test]
 fn every_message_keeps_its_encoding() {
-    let actual: String = create_version_1_messages().iter().map(|message| format_line(1, message)).collect();
-    assert!(actual == FIXTURE_1, "the encodings differ from the fixture; actual:\n{actual}");
+    for (version, messages, fixture) in
+        [(1, create_version_1_messages(), FIXTURE_1), (2, create_version_2_messages(), FIXTURE_2)]
+    {
+        let actual: String = messages.iter().map(|message| format_line(version, message)).collect();
+        assert!(
+            actual == fixture,
+            "the encodings of version {version} differ from the fixture; actual:\n{actual}"
+        );
+    }
 }
 
 #[test]
 fn the_fixture_lists_every_variant() {
-    // Segment 7, the first variant index beyond the fixture, and zeros for any fields.
-    let next_variant = u8::try_from(FIXTURE_1.lines().count()).unwrap();
-    for field_bytes in 0..256 {
-        let bytes = [&[7, next_variant], &vec![0; field_bytes][..]].concat();
-        let result = Message::decode_version(1, &bytes);
-        assert!(matches!(result, Err(MessageError::Malformed { .. })), "the fixture lacks {result:?}");
+    for (version, fixture) in [(1, FIXTURE_1), (2, FIXTURE_2)] {
+        // Segment 7, the first variant index beyond the fixture, and zeros for any fields.
+        let names = BTreeSet::from_iter(fixture.lines().filter_map(|line| line.split(' ').next()));
+        for field_bytes in 0..256 {
+            let bytes = [&[7, names.len() as u8], &vec![0; field_bytes][..]].concat();
+            let result = Message::decode_version(version, &bytes);
+            assert!(matches!(result, Err(MessageError::Malformed { .. })), "the fixture lacks {result:?}");
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use ramvault_protocol::ArrayId;
+use serde::{Deserialize, Serialize};
 
 use super::{Cluster, HostSet, POLL_INTERVAL, load_layout};
 use crate::control::{Access, HostClient, HostReport, REQUEST_TIMEOUT, Request, query_hosts};
@@ -21,6 +22,12 @@ const HOST_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const SIGNER_CONNECTED: &str = "a signer is connected to the volume";
 const SIGNER_UNKNOWN: &str = "too few members answer to tell whether a signer is connected";
+
+/// Names a volume whose successor has become active.
+#[derive(Serialize, Deserialize)]
+struct MigrationFile {
+    volume_id: ArrayId,
+}
 
 impl Cluster {
     /// Erases the volume, even a partly created one, and then removes its credential. Unless `is_forced`,
@@ -41,13 +48,14 @@ impl Cluster {
 
     /// Notes that this volume's successor serves, after which the volume may be erased.
     pub fn record_finished_migration(&self) -> Result<()> {
-        save_json(&self.hosts.directory.get_migration_path(), &self.get_layout().volume_id, 0o600)
+        let file = MigrationFile { volume_id: self.get_layout().volume_id };
+        save_json(&self.hosts.directory.get_migration_path(), &file, 0o600)
     }
 
     /// The target of an unfinished migration becomes active only by asking its source, so both are needed.
     fn refuse_during_migration(&self) -> Result<()> {
-        let finished_id = find_json::<ArrayId>(&self.hosts.directory.get_migration_path())?;
-        let is_finished = finished_id == Some(self.get_layout().volume_id);
+        let file = find_json::<MigrationFile>(&self.hosts.directory.get_migration_path())?;
+        let is_finished = file.is_some_and(|file| file.volume_id == self.get_layout().volume_id);
         for lifecycle in self.get_status().arrays.into_iter().filter_map(|array| array.lifecycle) {
             ensure!(
                 lifecycle.state != LifecycleState::Importing && (is_finished || !lifecycle.has_successor),

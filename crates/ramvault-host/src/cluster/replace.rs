@@ -37,7 +37,15 @@ fn is_settled(layout: &Layout, member: &SlotStatus) -> bool {
 pub(super) fn is_empty(status: &ClusterStatus, member: &SlotStatus) -> bool {
     let has_no_process = member.pid.is_none() && is_reachable(status, &member.host);
     let is_joiner = member.has_answered() && member.report.state == MemberState::Refilling;
-    has_no_process || member.crash_loop_cause.is_some() || (is_joiner && !member.report.may_have_incumbent)
+    // A daemon that was started from another directory does not know its predecessor's enclaves, but their peers do.
+    let has_session = status.arrays[member.array].members.iter().any(|peer| {
+        peer.has_answered()
+            && peer.is_voter()
+            && !peer.is_legacy
+            && !peer.report.disconnected_slots.contains(&member.slot)
+    });
+    ((has_no_process || member.crash_loop_cause.is_some()) && !has_session)
+        || (is_joiner && !member.report.may_have_incumbent)
 }
 
 /// Returns whether waiting for the member to vote is pointless. It may be a voter that is paused or cut off.

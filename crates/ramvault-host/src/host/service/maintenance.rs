@@ -105,7 +105,7 @@ impl Service {
             ensure!(
                 TcpListener::bind(address).is_ok(),
                 "another process listens at {address}, and may be the member of {id}; start the daemon from the \
-                 directory of the one that started it, or `move` the host's slots"
+                 directory of the one that started it"
             );
         }
         Ok(())
