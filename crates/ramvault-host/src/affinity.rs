@@ -98,8 +98,8 @@ impl CpuPlan {
         let slot = usize::from(id.slot);
         let cpus = match self.cache_cpus.split_last() {
             _ if id.array < self.home_count => self.home_cpus.clone(),
-            Some((_, eager_cpus @ [_, ..])) if slot < geometry.write_quorum() => {
-                vec![eager_cpus[slot % eager_cpus.len()]]
+            Some((_, quorum_cpus @ [_, ..])) if slot < geometry.write_quorum() => {
+                vec![quorum_cpus[slot % quorum_cpus.len()]]
             }
             _ => Vec::from_iter(self.cache_cpus.last().copied()),
         };
