@@ -34,3 +34,7 @@ On loopback the limit makes no measurable difference. On a slow network it makes
 
 It commits at 10 of 15 and survives 5 losses. Its p99 was about 1.5 times as high. The default stays 10+3, which also matches the homes' tolerance.
 Choose 10+5 where losing the whole volume to a fourth failure matters more than half a millisecond.
+
+## Later
+
+The cache array of a new volume commits at 10 of 13, with a code that needs no spares. `commit_quorum`, `eager_count` and `lazy_delay` are gone; c2e51284 has them. See [commit-bytes.md](commit-bytes.md).

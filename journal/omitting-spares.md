@@ -1,5 +1,8 @@
 # Always sending spares, or primaries first
 
+This is the first measurement, and its decision was reversed. Homes omit their spares by default. Release 0.1.0 let the writer supply them (1d8acc23) and
+omitted them on homes and on a congested cache array (a7b8da44). [commit-bytes.md](commit-bytes.md) has the rule that replaced that.
+
 A spare doubles a write's bytes, tags and parity rows. With `WriterConfig.omit_spares` an entry carries primaries only and commits
 when all 13 members have it. After 50 ms without that, each member decodes its spare from its peers.
 
@@ -17,7 +20,7 @@ this switch changed. In the rows marked *, the VM's host was oversubscribed (the
 | 20,000 updates/s, the same pause: longest gap between commits * | homes | 42 ms | 46 ms |
 | the same * | cache | 42 ms | 79 ms |
 
-**Decision: always send spares, on every array.**
+**Decision at the time: always send spares, on every array.**
 
 - Write-back looked the most promising, and gains nothing measurable. At 20,000/s it is 220 entries per second, whose cost is wakeups, not bytes.
 - On the cache array a commit waits for 13 members instead of 8, which triples the median, and a pause stalls commits for the timeout.
@@ -25,4 +28,4 @@ this switch changed. In the rows marked *, the VM's host was oversubscribed (the
   mechanism of the collapse, which was not profiled: all 13 members then fetch from all 13, and that makes further members late.
 
 A threshold on the entry's size would keep exactly the case that collapses, so it was not built. The repair could be much cheaper: the writer
-still has the plaintext and could send the spares itself. That needs a new message, and would be the way to get the gain safely.
+still has the plaintext and could send the spares itself. That is what made omitting them usable.

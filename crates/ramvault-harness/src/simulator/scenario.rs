@@ -87,12 +87,19 @@ impl Scenario {
             FaultLimit::Parity,
             FaultLimit::Unlimited,
         ]));
-        // Small geometries reach each quorum's boundary far more often per step. The last three have no spares.
-        let geometries = match level {
-            Level::Array => {
-                [((4, 1), 6), ((4, 2), 8), ((10, 3), 5), ((10, 5), 1), ((3, 2), 3), ((3, 4), 3), ((7, 6), 3)]
-            }
-            Level::Volume => [
+        // Small geometries reach each quorum's boundary far more often per step. Those with parity above half have no spares.
+        let geometries: &[_] = match level {
+            Level::Array => &[
+                ((4, 1), 6),
+                ((4, 2), 8),
+                ((10, 3), 5),
+                ((10, 5), 1),
+                ((3, 2), 3),
+                ((3, 4), 2),
+                ((3, 6), 1),
+                ((7, 6), 3),
+            ],
+            Level::Volume => &[
                 ((4, 1), 20),
                 ((4, 2), 16),
                 ((10, 3), 3),
@@ -103,7 +110,7 @@ impl Scenario {
             ],
         };
         let (data_count, parity_count) =
-            random.choose_weighted(&geometries).expect("the weights are positive");
+            random.choose_weighted(geometries).expect("the weights are positive");
         let mut limits = draw_limits(random);
         let volume = (level == Level::Volume).then(|| draw_volume_shape(random, limits));
         let sector_counts = match &volume {
