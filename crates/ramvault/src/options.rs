@@ -14,7 +14,7 @@ const CORES_PER_HOME_THREAD: usize = 3;
 const CORES_PER_SENDER_THREAD: usize = 5;
 const MAX_DEFAULT_SENDER_THREAD_COUNT: usize = 6;
 /// Entries grow with the round trip, so a slow network gets fewer and larger messages.
-const CACHE_OPEN_ENTRY_COUNT: usize = 3;
+const CACHE_OPEN_ENTRY_COUNT: usize = 4;
 /// Under a heavy load the next batch arrives within this time, and carries the commit at no extra wakeup.
 const HOME_NOTICE_DELAY: Duration = Duration::from_millis(20);
 /// No caller waits for a write-back, and a home member often waits milliseconds for a CPU.
@@ -48,7 +48,7 @@ pub struct Options {
     /// waits for a read. That lowers latency and costs about one core. The default is on with 8 cores or more.
     pub polling: bool,
     /// Threads that encode and send the cache array's large entries, which only high write rates produce.
-    /// They sleep otherwise. The default is one per 5 cores, at most 6.
+    /// They sleep otherwise, and none is started behind relays. The default is one per 5 cores, at most 6.
     pub sender_thread_count: usize,
     /// Whether a write goes to the cache array or to its home.
     pub write_routing: WriteRouting,

@@ -12,6 +12,9 @@ use crate::array_interface::ArrayWrites;
 use crate::message::Entry;
 use crate::{Cap, Plaintext, SectorIndex, Slot, Version};
 
+/// An entry may always start once it has this fraction of the uncommitted writes (`journal/relay.md`).
+const MIN_SIZE_RATIO: usize = 2;
+
 pub(super) type SectorWrite = (SectorIndex, Option<Plaintext>);
 
 #[derive(Clone, Copy)]
@@ -110,8 +113,8 @@ impl Log {
         Version(self.assigned.0 + self.encoding.len() as u64)
     }
 
-    fn has_full_entry_queued(&self, entry_writes: usize) -> bool {
-        self.queue.iter().take(entry_writes).map(QueuedWrite::get_weight).sum::<usize>() >= entry_writes
+    fn has_queued_weight(&self, weight: usize) -> bool {
+        self.queue.iter().take(weight).map(QueuedWrite::get_weight).sum::<usize>() >= weight
     }
 
     /// Erases the committed entries through `held_by_all`, and older ones until `tail_limit` writes remain.
@@ -137,9 +140,13 @@ impl ArrayWriter {
             let fits_window = free_weight >= first.get_weight() || self.log.uncommitted_weight == 0;
             let open_count = (self.log.get_last_created().0 - self.log.commit.0) as usize;
             let entry_writes = self.config.limits.entry_writes;
-            let is_full = Cap::EntryWrites.mark_if(self.log.has_full_entry_queued(entry_writes));
+            let is_full = Cap::EntryWrites.mark_if(self.log.has_queued_weight(entry_writes));
+            // A small entry would commit right behind a large one, and the open entries would travel as one.
+            let size_ratio = (self.config.max_open_entries / 2).max(MIN_SIZE_RATIO);
+            let is_small = !self.log.has_queued_weight(self.log.uncommitted_weight.div_ceil(size_ratio));
             if Cap::WriterWindow.mark_if(!fits_window)
-                || Cap::OpenEntries.mark_if(open_count >= self.config.max_open_entries && !is_full)
+                || Cap::OpenEntries
+                    .mark_if((open_count >= self.config.max_open_entries || is_small) && !is_full)
             {
                 break;
             }

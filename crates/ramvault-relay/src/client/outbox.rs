@@ -30,7 +30,7 @@ struct Limits {
 /// By `Priority`. Only a commit can take the last packet of the window.
 const LIMITS: [Limits; 3] = [
     Limits { window: 4, bulk_window: 4, packet_bytes: 256 << 10 },
-    Limits { window: 2, bulk_window: 3, packet_bytes: 32 << 10 },
+    Limits { window: 1, bulk_window: 3, packet_bytes: 32 << 10 },
     Limits { window: 1, bulk_window: 3, packet_bytes: 32 << 10 },
 ];
 

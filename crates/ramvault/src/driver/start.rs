@@ -96,7 +96,9 @@ impl Driver {
         let polling_duration = if options.polling { POLLING_DURATION } else { Duration::ZERO };
         let io_cpus = options.tuning.io_thread_cpus.clone();
         let mut network = Network::new(volume_group, home_count, driver.clock_origin, io_cpus);
-        network.start_sender_threads(options.sender_thread_count).map_err(convert_error)?;
+        // A send to a relay wakes no member, so a handoff to a sender thread costs more than it saves.
+        let sender_thread_count = if relays.is_empty() { options.sender_thread_count } else { 0 };
+        network.start_sender_threads(sender_thread_count).map_err(convert_error)?;
         for group in home_groups {
             network.start_home_thread(group, polling_duration).map_err(convert_error)?;
         }
