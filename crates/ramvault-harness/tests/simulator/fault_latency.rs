@@ -9,8 +9,10 @@ use ramvault_protocol::{ArrayEvent, Role, Slot, SlotSet, Timestamp};
 
 const MAX_LATENCY: Duration = Duration::from_millis(50);
 const SECTOR_COUNT: u32 = 64;
-/// A gap of half a second fits the writer's tail at the first interval, and not at the second.
-const CALL_INTERVALS: [Duration; 2] = [Duration::from_millis(10), Duration::from_micros(800)];
+/// The time between calls, and the writer's `tail_limit`. A gap of half a second fits the tail, exceeds it
+/// with few entries, as with large batches, or has more entries than any default tail.
+const LOADS: [(Duration, usize); 3] =
+    [(Duration::from_millis(10), 512), (Duration::from_millis(5), 16), (Duration::from_micros(800), 512)];
 
 struct LoadedArray {
     cluster: Cluster,
@@ -23,13 +25,14 @@ struct LoadedArray {
 }
 
 impl LoadedArray {
-    fn start(geometry: Geometry, call_interval: Duration, seed: u64) -> Self {
+    fn start(geometry: Geometry, (call_interval, tail_limit): (Duration, usize), seed: u64) -> Self {
         let geometry =
             Geometry::new(geometry.data_count(), geometry.slot_count() - geometry.data_count(), 32).unwrap();
         let mut config =
             ClusterConfig { geometry, sector_counts: vec![SECTOR_COUNT], seed, ..ClusterConfig::new(10, 3) };
         // As with full-size shards, a long gap takes many replies.
         config.member.limits.message_bytes = 1000;
+        config.writer.tail_limit = tail_limit;
         let mut cluster = Cluster::new(config);
         let writer = cluster.attach(0);
         let (open_writes, open_reads) = Default::default();
@@ -105,9 +108,13 @@ impl LoadedArray {
         self.cluster.release(rule);
     }
 
-    fn restart(&mut self, slot: usize) {
-        self.cluster.restart_member(0, slot);
+    fn kill(&mut self, slot: usize) {
+        self.cluster.kill(self.cluster.get_members(0)[slot]);
         self.cluster.report_connection(self.writer, Slot(slot as u8), false);
+    }
+
+    fn start_joiner(&mut self, slot: usize) {
+        self.cluster.start_member(0, slot);
         self.cluster.report_connection(self.writer, Slot(slot as u8), true);
     }
 }
@@ -115,9 +122,9 @@ impl LoadedArray {
 fn check_max_latency(inject_faults: impl Fn(&mut LoadedArray, usize)) {
     let mut latencies = Vec::new();
     for geometry in [Geometry::STANDARD, Geometry::CACHE] {
-        for call_interval in CALL_INTERVALS {
+        for load in LOADS {
             for first_slot in [0, 10] {
-                let mut array = LoadedArray::start(geometry, call_interval, first_slot as u64);
+                let mut array = LoadedArray::start(geometry, load, first_slot as u64);
                 array.run_for(Duration::from_millis(100));
                 inject_faults(&mut array, first_slot);
                 array.run_for(MAX_LATENCY * 2);
@@ -145,12 +152,15 @@ fn no_call_waits_while_three_members_are_paused() {
 #[test]
 fn no_call_waits_long_when_three_members_resume_while_three_others_are_killed() {
     check_max_latency(|array, first_slot| {
-        // The second pause begins as soon as the first joiners vote.
-        for first_slot in [first_slot, first_slot + 6] {
+        // The second pause begins as soon as the first joiners vote. A join's seal also ends a catch-up's wait.
+        for (first_slot, restart_delay) in [(first_slot, MAX_LATENCY * 12), (first_slot + 6, Duration::ZERO)]
+        {
             let paused = array.pause(list_slots(first_slot));
-            array.run_for(Duration::from_secs(1));
+            array.run_for(Duration::from_secs(1) + restart_delay);
             array.resume(paused);
-            list_slots(first_slot + 3).into_iter().for_each(|slot| array.restart(slot));
+            list_slots(first_slot + 3).into_iter().for_each(|slot| array.kill(slot));
+            array.run_for(restart_delay);
+            list_slots(first_slot + 3).into_iter().for_each(|slot| array.start_joiner(slot));
             array.run_until_all_vote();
         }
     });
@@ -166,7 +176,8 @@ fn no_call_waits_long_during_a_rolling_restart() {
                 array.cluster.request_leave(member, 2, SlotSet::default());
                 array.run_until(|cluster| !cluster.is_alive(member));
             }
-            array.restart(slot);
+            array.kill(slot);
+            array.start_joiner(slot);
             array.run_until_all_vote();
         }
     });

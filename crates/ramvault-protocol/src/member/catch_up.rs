@@ -146,9 +146,7 @@ impl Member {
         }
         // The gap may turn out longer, or the writer may give it up, after the timer was set.
         catch_up.deadline = match catch_up.request {
-            None => {
-                find_earliest([catch_up.deadline, start_time.filter(|&time| time <= self.now)]).or(start_time)
-            }
+            None => find_earliest([catch_up.deadline, start_time]),
             Some(_) => catch_up.deadline.or(start_time),
         };
     }
