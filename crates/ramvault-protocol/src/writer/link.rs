@@ -8,6 +8,8 @@ use crate::{Slot, SlotSet, Timestamp, Version};
 
 /// Keeps every timeout that derives from the round trip in range, whatever the clock does.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
+/// A member that trails the fastest one by more has had an outage, which says nothing about the path.
+const MAX_SAMPLE_LAG: Duration = Duration::from_millis(250);
 
 /// What one member has been sent and has acknowledged, all in the current segment.
 #[derive(Clone, Default)]
@@ -85,11 +87,17 @@ impl Link {
 #[derive(Default)]
 pub(super) struct RoundTrip {
     pub average: Duration,
+    newest_stamp: u64,
 }
 
 impl RoundTrip {
     pub fn add_sample(&mut self, now: Timestamp, stamp: u64) {
-        // The cap keeps a member that resumes after a pause from inflating every timeout.
+        // A member that resumes answers its whole backlog, and even capped samples would compound.
+        self.newest_stamp = self.newest_stamp.max(stamp);
+        if Duration::from_nanos(self.newest_stamp - stamp) > MAX_SAMPLE_LAG {
+            return;
+        }
+        // The cap keeps one late answer from inflating every timeout.
         let cap = self.average * 4 + Duration::from_millis(1);
         let sample = now.saturating_sub(Duration::from_nanos(stamp)).min(MAX_ROUND_TRIP);
         self.average = (self.average * 15 + sample.min(cap)) / 16;
@@ -130,5 +138,19 @@ impl ArrayWriter {
         } else {
             self.record.get_occupied_slots()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_backlog_of_a_resumed_member_does_not_raise_the_round_trip() {
+        let (now, mut round_trip) = (Duration::from_secs(1), RoundTrip::default());
+        round_trip.add_sample(now, 999_000_000);
+        let expected = round_trip.average;
+        (0..500).for_each(|send_time_ms| round_trip.add_sample(now, send_time_ms * 1_000_000));
+        assert_eq!(round_trip.average, expected);
     }
 }
