@@ -59,7 +59,7 @@ impl Default for VolumeConfig {
             max_open_operations: 16_384,
             max_open_writes: 16_384,
             max_open_confirmations: 16,
-            max_open_line_reads: 2_048,
+            max_open_line_reads: 8_192,
             // Three quarters are protected from scans, which covers a hot set of 30,000 sectors.
             read_cache_sectors: 49_152,
             keep_volume_in_memory: false,

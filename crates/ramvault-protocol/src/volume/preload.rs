@@ -63,7 +63,9 @@ impl<C> VolumeState<C> {
     /// Returns whether it made progress.
     fn preload_lines(&mut self) -> bool {
         let is_possible = self.layout.cache_array().is_some_and(|cache| self.can_preload_from(cache));
-        if self.preload.lines.is_empty() || !is_possible {
+        // The replies would delay acknowledgments, and under load a line is soon read for its use or its eviction.
+        let should_yield = self.awaited_write_count > 0 && !self.config.keep_volume_in_memory;
+        if self.preload.lines.is_empty() || !is_possible || should_yield {
             return false;
         }
         while !Cap::PreloadSectors.mark_if(self.preload.open_count >= self.config.limits.preload_sectors)

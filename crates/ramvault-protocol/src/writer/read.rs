@@ -16,6 +16,9 @@ use crate::{
     Version,
 };
 
+/// The replies to this many batches of labels are a sixth of the bytes of one batch of whole sectors.
+const LABEL_BATCH_FACTOR: usize = 4;
+
 struct Read {
     token: u64,
     sector: SectorIndex,
@@ -56,8 +59,9 @@ impl Reads {
 
     /// A partial batch waits behind `max_open_entries` others, so batches grow with the round trip.
     fn can_start_batch(&self, config: &WriterConfig) -> bool {
-        !self.queue.is_empty()
-            && !Cap::ReadBatches.mark_if(self.batches.len() >= config.limits.read_batches)
+        let Some(read) = self.queue.front() else { return false };
+        let limit = config.limits.read_batches * if read.is_label { LABEL_BATCH_FACTOR } else { 1 };
+        !Cap::ReadBatches.mark_if(self.batches.len() >= limit)
             && (self.queue.len() >= config.limits.fetch_sectors
                 || self.count_open_batches() < config.max_open_entries)
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use ramvault_protocol::volume::{ArrayName, Corruption, Outcome, VolumeConfig, VolumeError, VolumeStatus};
+use ramvault_protocol::volume::{
+    ArrayName, Corruption, Operation, Outcome, SectorWrite, VolumeConfig, VolumeError, VolumeStatus,
+};
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ReadError, StoredValue};
 
 use crate::checker::parse_plaintext;
@@ -55,6 +57,21 @@ fn a_successor_loads_bodies_on_demand_and_then_newest_first() {
         assert!(world.get_update_input(update).is_some());
     }
     assert_eq!(world.get_counters(successor).home_read_count, 0);
+}
+
+#[test]
+fn no_body_is_loaded_in_the_background_while_a_caller_waits_for_a_commit() {
+    let mut world = World::new(256, 2, Some(256), VolumeConfig::default());
+    let signer = world.attach_signer();
+    world.commit_writes(signer, 0..100);
+    let successor = start_successor(&mut world);
+    world.run_arrays(successor, &[0, 1]);
+    let discard = SectorWrite { sector: 200, body: None, expected_version: None };
+    world.submit(successor, Operation::Write(discard));
+    world.run_arrays(successor, &[CACHE]);
+    assert_eq!(world.signers[successor].state.get_unloaded_count(), 68);
+    world.run_all_arrays(successor);
+    assert_eq!(world.signers[successor].state.get_unloaded_count(), 0);
 }
 
 #[test]
