@@ -8,4 +8,5 @@ mod control_socket;
 mod fixture;
 mod leaving;
 mod listeners;
+mod repair_budget;
 mod restarts;
