@@ -11,6 +11,7 @@ import platform
 import signal
 import subprocess
 import sys
+from collections.abc import Iterator
 from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
@@ -73,23 +74,27 @@ def format_number(value: float) -> str:
     return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
 
 
-def format_check(row: str, check: Check) -> str:
-    limits = (("<=", check.maximum), (">=", check.minimum))
+def format_checks(row: str, checks: list[Check]) -> str:
+    """`checks` has one figure of each round. The target is met only if every round meets it."""
+    limits = (("<=", checks[0].maximum), (">=", checks[0].minimum))
     target = " ".join(f"{operator} {format_number(limit)}" for operator, limit in limits if limit is not None)
-    verdict = "" if not target else "met" if check.is_met() else "MISSED"
-    value = "none" if check.value is None else format_number(check.value)
-    return f"{row:14}{check.name:44}{value:>11}  {target:12}{verdict}"
+    verdict = "" if not target else "met" if all(check.is_met() for check in checks) else "MISSED"
+    values = " ".join(
+        f"{'none' if check.value is None else format_number(check.value):>10}" for check in checks
+    )
+    return f"{row:12}{checks[0].name:40}{values}  {target:12}{verdict}".rstrip()
 
 
-def run_row(measurements: Measurements, row: str, round_results: dict[str, Any]) -> None:
+def run_row(measurements: Measurements, row: str, round_results: dict[str, Any]) -> Iterator[Check]:
     checks = round_results["rows"][row] = []
     try:
         for check in ROWS[row](measurements):
             checks.append(asdict(check) | {"is_met": check.is_met()})
-            print(format_check(row, check), flush=True)
+            print(format_checks(row, [check]), file=sys.stderr)
+            yield check
     except (subprocess.SubprocessError, OSError) as error:
         round_results["failed_rows"][row] = str(error)
-        print(f"{row:14}FAILED: {error}", flush=True)
+        print(f"{row:12}FAILED: {error}", flush=True)
 
 
 def main() -> None:
@@ -108,18 +113,22 @@ def main() -> None:
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     results: dict[str, Any] = {"environment": describe_environment(), "settings": asdict(settings)}
     rounds = results["rounds"] = []
+    table: dict[tuple[str, str], list[Check]] = {}
     with ExitStack() as stack:
         measurements = Measurements(settings, stack)
         for index in range(arguments.rounds):
-            print(f"Round {index + 1} of {arguments.rounds}", flush=True)
+            print(f"Round {index + 1} of {arguments.rounds}", file=sys.stderr)
             measurements.reports = {}
             rounds.append({"rows": {}, "failed_rows": {}, "reports": measurements.reports})
             for row in arguments.rows or DEFAULT_ROWS:
-                run_row(measurements, row, rounds[-1])
+                for check in run_row(measurements, row, rounds[-1]):
+                    table.setdefault((row, check.name), []).append(check)
                 results |= rounds[-1]
                 (arguments.output_directory / "results.json").write_text(
                     json.dumps(results, indent=1, default=str)
                 )
+    for (row, _), checks in table.items():
+        print(format_checks(row, checks))
     render_latency_plot(results["reports"], arguments.output_directory / "latency.svg")
     print(f"Results are in {arguments.output_directory}", file=sys.stderr)
     sys.exit(1 if any(round_results["failed_rows"] for round_results in rounds) else 0)

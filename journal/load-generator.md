@@ -3,11 +3,32 @@
 The generator shares 32 cores with what it measures, and the targets are 0.5 ms and 600,000 writes/s. All figures
 here are from a 32-vCPU Zen 5 VM on which other builds and tests were running, so tails are inflated.
 
-## No thread between the client and the clock
+## Measuring what a user gets
 
-An executor with a thread pool adds a wakeup to each completion, and two to an update of a cold sector. The
-generator polls each operation's future inside `Waker::wake`, on the client's I/O thread. A signer on Tokio pays
-those wakeups, so the figures are the library's latency, not that of an application on a given executor.
+The first generator polled each future inside `Waker::wake`, on the library's I/O thread, to keep an executor's wakeups out
+of the figures. Later `bench` also pinned the signer's threads, prefaulted a `mimalloc` heap and warmed the read cache, and `up` pinned
+the members and let the cache array's poll. Each step looked fair by itself. Together they measured a program that nobody runs: a plain Tokio
+client saw three times the published p99, and it was the first sign.
+
+Now each operation is a task on a default Tokio runtime, and all of that tuning is gone or off. Both generators on the library of 73f81be3,
+alternately, on an otherwise idle 32-vCPU VM, at 20,000 updates/s on 3 million sectors and 64 arrays:
+
+| Generator | p50, us | p99, us | Worst second's p99, us | Cores |
+|---|--:|--:|--:|--:|
+| Old (73f81be3): 8 s after 8 s of warm-up | 373, 394, 452 | 2,151, 2,349, 2,071 | 4,287, 3,215, 2,687 | 6.3, 6.3, 6.4 |
+| New (b8009caf): 10 s from the attach | 1,224, 1,213, 1,263 | 8,087, 8,975, 11,183 | 14,271, 15,167, 18,175 | 9.7, 9.5, 9.8 |
+
+The factors were not measured one by one. The cold start weighs more in 10 s than in the 60 s of the targets: the first seconds read
+all 30,000 hot sectors. A fill would have left sectors in the signer's memory, so `bench` attaches again after it.
+
+`bench` shares its binary with `nbd`, and a binary has one global allocator, so `nbd` lost `mimalloc` too. An allocator that switches at
+run time would have to tell at each `free` which heap a pointer is from, and was not built.
+
+## Counting bytes and packets
+
+The library's counter missed its relay sockets, and Valkey's client has none. The kernel's `TCP_INFO` has the bytes and segments of every
+socket, so one meter serves both and no change to the library can hide traffic from it. It samples once a second, because a closed socket's
+counters are gone. For 73f81be3 it gives 14.9 KB per update, as the interface counters had, and 100,000 packets/s on loopback.
 
 ## Sleeping against spinning
 
@@ -53,3 +74,16 @@ We guessed that the slowest shard held up the shared window. Balancing the shard
 231 ms to 40 ms, but did not close the gap in throughput.
 The current version also reuses its request buffers; that is not yet measured. Until it is, take `valkey-load`'s
 peak without TLS to be 10 to 20% below what Valkey can do.
+
+## The same job for Valkey
+
+Those runs were blind writes, which ramvault's updates were then compared with. `valkey-load` now does a verified `GET`, a conditional `SET`
+and `WAIT 3`, from Tokio tasks as `bench` does. The threaded client could not serve on a real network: a send to a stalled machine blocked
+the generator, and any error ended the run.
+
+| Choice | Reason |
+|---|---|
+| A script that compares 24 bytes, not `SET ... IFEQ` | `IFEQ` sends the old value, which doubles the bytes. With the script an update sends 4,374 bytes and a write 4,176 |
+| Separate connections for `GET` | `WAIT` blocks its connection |
+| The hot set is 1% of 3,000,000, folded onto 300,000 keys | With 1% of 300,000, each hot key gets 6 updates/s, which queue behind each other on a slow network |
+| No client library | The `redis` crate adds 48 packages to the workspace for four reply types |
