@@ -47,6 +47,9 @@ pub struct VolumeConfig {
     pub write_routing: WriteRouting,
     /// `Automatic` writes directly while callers wait for this many written sectors.
     pub direct_write_backlog: usize,
+    /// Whether all arrays are behind the same relays. A backlog is then the link's, and a sector that has a line
+    /// keeps it, because giving it up would send the sector twice (journal/relay.md).
+    pub arrays_share_connections: bool,
     #[serde(skip)]
     pub limits: Limits,
 }
@@ -67,6 +70,7 @@ impl Default for VolumeConfig {
             write_routing: WriteRouting::Automatic,
             // Enough to fill an entry for each of many homes, so that direct writes share their wakeups.
             direct_write_backlog: 2_048,
+            arrays_share_connections: false,
             limits: Limits::default(),
         }
     }

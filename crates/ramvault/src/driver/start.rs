@@ -103,7 +103,9 @@ impl Driver {
             network.start_home_thread(group, polling_duration).map_err(convert_error)?;
         }
 
-        let volume = create_state(layout, options.create_volume_config(), Timestamp::ZERO);
+        let config =
+            VolumeConfig { arrays_share_connections: !relays.is_empty(), ..options.create_volume_config() };
+        let volume = create_state(layout, config, Timestamp::ZERO);
         let (owner, attach_receiver) = Owner::new(Arc::clone(&driver), volume, polling_duration);
         let cpus = options.tuning.volume_thread_cpus.clone();
         let run_thread = move || {
