@@ -10,6 +10,7 @@
 //! and sockets, so a commit needs no other thread.
 
 mod array;
+mod batches;
 mod call;
 mod delivery;
 mod descriptors;

@@ -9,6 +9,7 @@ use std::{io, mem};
 use ramvault_protocol::{ArrayCommand, Timestamp};
 
 use super::array::Reports;
+use super::batches::HomeBatches;
 use super::group::ArrayGroup;
 use super::home::{HomeInput, HomeThread};
 use super::mailbox::{self, create_mailbox};
@@ -46,6 +47,8 @@ pub(super) struct Network {
     /// Home `index` belongs to thread `index % homes.len()`.
     homes: Vec<HomeHandle>,
     home_count: usize,
+    batches: HomeBatches,
+    batch_deadline: Timestamp,
     /// `None` without sender threads. Dropping it ends them.
     senders: Option<JobSender>,
     threads: Vec<JoinHandle<()>>,
@@ -63,6 +66,8 @@ impl Network {
             group,
             homes: Vec::new(),
             home_count,
+            batches: HomeBatches::new(home_count),
+            batch_deadline: Timestamp::MAX,
             senders: None,
             threads: Vec::new(),
             thread_cpus,
@@ -106,7 +111,7 @@ impl Network {
 
 impl Arrays for Network {
     fn wait_for_input(&mut self, deadline: Timestamp) {
-        self.group.wait_for_input(self.clock_origin, deadline, &self.outputs);
+        self.group.wait_for_input(self.clock_origin, deadline.min(self.batch_deadline), &self.outputs);
     }
 
     fn receive(&mut self, now: Timestamp, reports: &mut Reports) {
@@ -123,14 +128,17 @@ impl Arrays for Network {
 
     fn queue_command(&mut self, now: Timestamp, array: usize, command: ArrayCommand) {
         if array < self.home_count {
-            let thread = array % self.homes.len();
-            self.homes[thread].queued_commands.push((array, command));
+            self.batches.push_command(now, array, command);
         } else {
             self.group.handle_command(now, array, command);
         }
     }
 
-    fn send(&mut self, now: Timestamp, reports: &mut Reports) {
+    fn send(&mut self, now: Timestamp, open_operation_count: usize, reports: &mut Reports) {
+        self.batch_deadline = self.batches.take_commands(now, open_operation_count, |array, command| {
+            let thread = array % self.homes.len();
+            self.homes[thread].queued_commands.push((array, command));
+        });
         // The homes go first, because an operation that waits for a read still has its commit ahead.
         for home in self.homes.iter_mut().filter(|home| !home.queued_commands.is_empty()) {
             // The send fails only after a panic, which `receive` reports.

@@ -32,7 +32,7 @@ pub(super) trait Arrays {
     fn wait_for_input(&mut self, deadline: Timestamp);
     fn receive(&mut self, now: Timestamp, reports: &mut Reports);
     fn queue_command(&mut self, now: Timestamp, array: usize, command: ArrayCommand);
-    fn send(&mut self, now: Timestamp, reports: &mut Reports);
+    fn send(&mut self, now: Timestamp, open_operation_count: usize, reports: &mut Reports);
     /// Empties `wakeups`.
     fn wake_tasks(&mut self, wakeups: &mut Vec<Wakeup>);
     /// Disconnects, and waits for the threads.
@@ -130,7 +130,7 @@ impl Owner {
                 let deadlines = [self.volume.poll_timeout(), self.close_deadline];
                 deadline = deadlines.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
             }
-            arrays.send(now, &mut reports);
+            arrays.send(now, self.volume.get_open_operation_count(), &mut reports);
             let can_sleep = now >= polling_deadline && reports.is_empty() && mailbox.prepare_sleep();
             arrays.wait_for_input(if can_sleep { deadline } else { Timestamp::ZERO });
             mailbox.finish_sleep();

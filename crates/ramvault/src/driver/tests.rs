@@ -109,7 +109,7 @@ impl Arrays for ModelArrays {
         assert!(self.commands.send(Some(command)).is_ok());
     }
 
-    fn send(&mut self, _: Timestamp, _: &mut Reports) {}
+    fn send(&mut self, _: Timestamp, _: usize, _: &mut Reports) {}
 
     fn wake_tasks(&mut self, wakeups: &mut Vec<Wakeup>) {
         wakeups.clear();

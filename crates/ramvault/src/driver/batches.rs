@@ -1,0 +1,106 @@
+//! Holds a home's commands until they make up its share of the open operations, because a round costs a
+//! wakeup of every member whatever it carries (`journal/one-owner.md`).
+
+use std::time::Duration;
+
+use ramvault_protocol::{ArrayCommand, Timestamp};
+
+/// This many open operations are no backlog, and hold no command back.
+const UNBATCHED_OPERATIONS: usize = 256;
+/// One read request, or two entries.
+const MAX_BATCH_SECTORS: usize = 128;
+/// A batch that does not fill waits this long for each sector of its size.
+const DELAY_PER_SECTOR: Duration = Duration::from_micros(250);
+
+#[derive(Default)]
+struct Batch {
+    commands: Vec<ArrayCommand>,
+    sector_count: usize,
+    start: Timestamp,
+}
+
+pub(super) struct HomeBatches {
+    /// By home.
+    batches: Vec<Batch>,
+    /// The homes whose batch has commands.
+    pending_homes: Vec<usize>,
+}
+
+impl HomeBatches {
+    pub fn new(home_count: usize) -> Self {
+        Self { batches: (0..home_count).map(|_| Batch::default()).collect(), pending_homes: Vec::new() }
+    }
+
+    pub fn push_command(&mut self, now: Timestamp, home: usize, command: ArrayCommand) {
+        let batch = &mut self.batches[home];
+        if batch.commands.is_empty() {
+            (batch.start, batch.sector_count) = (now, 0);
+            self.pending_homes.push(home);
+        }
+        batch.sector_count +=
+            if let ArrayCommand::Write { writes, .. } = &command { writes.len() } else { 1 };
+        batch.commands.push(command);
+    }
+
+    /// Passes on the batches that are due, and returns when the next one is. A batch fills in about one round
+    /// trip at any load, and a closed loop of any depth still fills it.
+    pub fn take_commands(
+        &mut self,
+        now: Timestamp,
+        open_operation_count: usize,
+        mut send: impl FnMut(usize, ArrayCommand),
+    ) -> Timestamp {
+        let backlog = open_operation_count.saturating_sub(UNBATCHED_OPERATIONS);
+        let full_count = (backlog / self.batches.len()).min(MAX_BATCH_SECTORS);
+        let (delay, mut deadline) = (DELAY_PER_SECTOR * full_count as u32, Timestamp::MAX);
+        self.pending_homes.retain(|&home| {
+            let batch = &mut self.batches[home];
+            let should_wait = batch.sector_count < full_count && now < batch.start + delay;
+            if should_wait {
+                deadline = deadline.min(batch.start + delay);
+            } else {
+                batch.commands.drain(..).for_each(|command| send(home, command));
+            }
+            should_wait
+        });
+        deadline
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ramvault_protocol::SectorIndex;
+
+    use super::*;
+
+    const NOW: Timestamp = Duration::from_secs(1);
+
+    fn create_batches(homes: &[usize]) -> HomeBatches {
+        let mut batches = HomeBatches::new(2);
+        for &home in homes {
+            batches.push_command(NOW, home, ArrayCommand::Read { token: 0, sector: SectorIndex(0) });
+        }
+        batches
+    }
+
+    fn take_homes(batches: &mut HomeBatches, now: Timestamp, open_count: usize) -> (Timestamp, Vec<usize>) {
+        let mut homes = Vec::new();
+        (batches.take_commands(now, open_count, |home, _| homes.push(home)), homes)
+    }
+
+    #[test]
+    fn nothing_waits_without_a_backlog() {
+        assert_eq!(
+            take_homes(&mut create_batches(&[0]), NOW, UNBATCHED_OPERATIONS),
+            (Timestamp::MAX, vec![0])
+        );
+    }
+
+    #[test]
+    fn a_batch_waits_until_it_is_full_or_due() {
+        let (mut batches, open_count) = (create_batches(&[0, 1, 1, 1]), UNBATCHED_OPERATIONS + 6);
+        let deadline = NOW + 3 * DELAY_PER_SECTOR;
+        assert_eq!(take_homes(&mut batches, NOW, open_count), (deadline, vec![1, 1, 1]));
+        assert_eq!(take_homes(&mut batches, deadline, open_count), (Timestamp::MAX, vec![0]));
+    }
+}
