@@ -1,0 +1,105 @@
+# One connection per host
+
+## Problem
+
+On 13 storage VMs of 4 cores and a signer VM of 8, joined by user-space tunnels with an MTU of 60,000, 20,000 updates/s had a p99 of 667 to 1,680 ms with a connection per member, and 49 to 852 ms with the optional relay of 0.1.0.
+The tunnel costs CPU for each packet, and a signer with 845 connections sent 28,000 to 43,000 a second. That relay had two timers (0.5 ms and 150 us), a socket pair per member, two threads per host and no priorities.
+
+All figures below are from those VMs unless stated, with 3 million sectors on 64 arrays, and 90% of the updates on 1%. The **floor** is `network-floor`: 1,000 rounds/s of 11.5 KB to 13 machines, until the 8th reply.
+Each row is a single run, timed from attach, so differences under about 30% of a p99 are noise. Four of 20 floor runs had a stall of 70 to 165 ms. Other changes landed between the tables, so compare only within one.
+
+## Design
+
+| question | choice | rejected, by argument |
+|---|---|---|
+| What clocks the link? | A marker at the end of each packet, which the relay answers | A timer delays an idle link. Nagle's algorithm waits for delayed ACKs, has no priorities, and a proxy acknowledges on the relay's behalf |
+| How does an old relay answer? | The marker opens and closes a stream to a port without a member, which 0.1.0 answers with a close | A new chunk type would need a negotiation, and two clocks in the client |
+| Can a read pass a write on one stream? | No: it raises the priority of the bytes ahead of it | Frames may be reordered, but a write can be half sent |
+| How do replies share a packet? | The relay sends once every member that got a frame has replied, after 250 us at most | A window in that direction would need packets that only acknowledge |
+| Which port? | The last free one of `ports`, taken after the members have theirs, and reported in the host's status | In the layout it would need a signed generation for each upgraded host. The control port is closed to signers |
+| What if the relay is silent? | Dial directly after 500 ms, and keep the old session until the new one is established | Closing first would turn a slow link into an outage |
+
+## The window
+
+Homes were still written back after 1 s here, at 12 to 15 KB per update. Runs of 10 s; the floor's p50 was 2.6 to 3.6 ms, and its p99 164 ms before the first row, 160 ms before the second and 7.4 ms after the last.
+
+| link | p50, ms | p99, ms | p99 of the last full second | packets/s |
+|---|---|---|---|---|
+| the relay of 0.1.0 (with the older `bench`) | 18.8 | 202 | | 15,600 |
+| windows of 4, 2 and 1 packets for commits, reads and write-backs | 7.5 | 41 | 13 | 16,000 |
+| 2, 1, 1 | 11.0 | 104 | 24 | 11,500 |
+| 3, 1, 1 | 7.5 | 72 | 16 | 13,300 |
+| 8, 2, 1 | 7.5 | 44 | 17 | 15,800 |
+
+A window below the writer's number of open entries is a second queue in front of each commit, and a larger one gains nothing. So commits get 4, the number of open entries.
+Reads got 1 in the end, so they join the commits' packets: that saved about 2,000 packets/s, and a read waits about 1 ms for it.
+
+Wrong guess: that BBR's pacing delays the bursts. With CUBIC the floor's p99 was 8.3 and 8.6 ms, and with BBR 5.8, 7.0 and 6.6 ms. The congestion control is left alone.
+
+## What was left was not in the link
+
+With the (13, 7) cache code and write-back on eviction, the bytes fell to 8.8 KB, but the p50 rose to 12 to 15 ms. Timers at each stage showed that a commit waited 3 us for the link at the median, and that a marker's round trip was 3.0 ms.
+A member's acknowledgment took 4.7 ms, and a commit 6.5 ms. There were two causes.
+
+1. **Sender threads.** An entry of 16 sectors went to another thread to be encoded, came back, and went there again to be sent. Waking a thread is slow in these VMs, and a send to a relay takes only 9 us.
+2. **Open entries bunched.** When three commits arrive together, the first new entry takes every waiting write, and the next two take one each. The small ones catch up with the large one, so the pattern is stable: one entry per round trip.
+   An entry now waits until it has half as many writes as are uncommitted. That spaces the entries without a timer.
+
+Runs of 10 s; the floor was 2.4 and 4.9 ms before, and 2.6 and 6.0 ms after.
+
+| open entries | size rule | read window | sender thread | p50, ms | p99, ms | packets/s |
+|---|---|---|---|---|---|---|
+| 3 | none | 2 | yes | 11.9 | 48 | 13,800 |
+| 4 | half | 1 | yes | 12.4 | 46 | 11,600 |
+| 6 | a third | 1 | yes | 12.2 | 42 | 13,300 |
+| 3 | none | 2 | no | 10.2 | 50 | 14,500 |
+| 4 | half | 1 | no | 8.7 | 33 | 12,200 |
+
+The size rule gains nothing while the sender thread is in the way. Runs of 22 s without it, with a read window of 1; the floor was 2.3 and 4.7 ms after.
+
+| open entries | size rule | p50, ms | p99, ms | p50 of the last 5 s | median wait for an entry | packets/s |
+|---|---|---|---|---|---|---|
+| 3 | none | 7.3 | 31 | 6.4 to 9.1 | 0.83 ms | 12,300 |
+| **4** | **half** | 6.1 | 30 | 4.6 to 5.4 | 0.48 ms | 13,700 |
+| 6 | a quarter | 5.0 | 28 | 4.0 to 4.3 | 0.21 ms | 18,000 |
+
+Six entries are faster here, but exceed the 15,000 packets/s that leave the tunnel headroom. The p99 of a whole run is set by its first seconds, in which the hot set is read from the cache array:
+by second it was 45, 30, 25, 20 and 18 ms, and 10 to 17 ms from the tenth on.
+
+## A capped link
+
+The floor was 2.7 and 5.3 ms under the first cap.
+
+| signer's link | updates/s | p99 | errors | sent per update |
+|---|---|---|---|---|
+| 2 Gbit/s | 19,990 | 45 ms; 14 to 19 ms after 5 s | none | 8.7 KB |
+| 1 Gbit/s | 8,231 | 5.3 s | 39,000 refusals and 129,000 timeouts | 15.0 KB |
+
+At 1 Gbit/s the backlog made writes bypass the cache array, and each hot sector gave up its line: it was sent to the cache array and then to its home. Reads waited 10 s behind those writes.
+That rule relieves a saturated cache array, but behind relays all arrays share the connections. So there a sector keeps its line, and only sectors without one go directly, which is the fewest bytes for both.
+On one machine, with 13 hosts, 8 arrays and the relays' port capped at 1 Gbit/s:
+
+| under a backlog | updates/s | timeouts | refusals | sent per update |
+|---|---|---|---|---|
+| every write bypasses the cache array | 12,289 | 15,576 | 52,030 | 10.2 KB |
+| none does | 15,757 | 0 | 43,174 | 7.9 KB |
+| **only sectors without a line do** | 15,878 | 0 | 41,480 | 7.7 KB |
+
+An admitted update still takes a second there, because `max_open_operations` admits 16,384.
+
+## Faults
+
+One run of 72 s without an error. Healthy seconds had a p99 of 12 to 20 ms, with one of 42 ms, and the second after attach had 293 ms. The floor afterwards was 2.3 and 72 ms.
+
+| fault | worst second's p99 |
+|---|---|
+| one machine 30 ms slower, with 3% loss, for 7 s | 16 ms |
+| 3 machines paused for 7 s, and the recovery | 32 ms |
+| 3 machines partitioned for 6 s, and the recovery | 40 ms |
+
+## Costs
+
+- Background writes have 96 KiB per host and round trip. That is 490 MB/s for 13 hosts at 2.6 ms, and a tenth of it at 26 ms. Filling 3 million sectors took 99 and 144 s at about 320 MB/s, against 37 s with the relay of 0.1.0.
+  The fill's routing and client changed in between too, and the causes were not separated.
+- One thread encodes and sends all commits behind relays, so the peak write rate on a fast network is that thread's.
+- A local cluster keeps direct connections. A relay adds three wakeups to a round trip, and saves nothing on loopback. That was not measured.
