@@ -7,7 +7,7 @@ fn arrays_that_cannot_refill_do_not_keep_the_budget_from_another() {
     let cluster = TestCluster::start(3, 300);
     cluster.write_marker();
     let status = cluster.wait_until_healthy();
-    // With 9 responsive voters, the joiners of arrays 0 and 1 cannot join. They are first in the order.
+    // Arrays 0 and 1 are first in the order, and have only 9 responsive voters.
     let paused_pids =
         [0, 1].map(|array| [1, 2, 3].map(|slot| status.arrays[array].members[slot].pid.unwrap()));
     paused_pids.iter().flatten().for_each(|&pid| send_signal(pid, Signal::STOP));

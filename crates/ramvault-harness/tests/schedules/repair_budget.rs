@@ -72,7 +72,7 @@ fn a_later_joiner_does_not_wait_for_an_earlier_one_to_decode() {
     script.limit_refill(later, 4);
     script.run_for(Duration::from_millis(10));
     let status = script.get_status(later);
-    assert_eq!((status.role, status.reported_voters.len()), (Role::Voter, 11));
+    assert_eq!((status.role, status.likely_voters.len()), (Role::Voter, 11));
     assert_eq!(script.get_status(earlier).role, Role::Refilling);
     script.resume_service(ReadValue::Written(V1));
 }

@@ -22,8 +22,11 @@ const MAX_ARRAY_COUNT: usize = 2;
 pub(super) const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
 /// Each status renews the joiner's limit, which expires after 3 s.
 const MAX_STATUS_INTERVAL: Duration = Duration::from_secs(1);
-/// A joiner that receives no range for this long keeps its limit, but no longer makes another one wait.
-const STALL_TIMEOUT: Duration = Duration::from_millis(50);
+/// The first interval for a joiner that waits. Later ones grow with its waiting time.
+const MIN_WAITING_INTERVAL: Duration = Duration::from_millis(25);
+/// A joiner that receives no range for this long no longer makes another one wait. It is longer than a
+/// retransmission and a retry, because starting more refills behind a slow peer would only slow it further.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A member that is not known to vote.
 pub(super) struct Joiner {
@@ -36,18 +39,18 @@ pub(super) struct Joiner {
 #[derive(Clone, Copy, Default)]
 pub(super) struct RefillProgress {
     range_count: u32,
-    /// Known once the joiner is in the record.
+    /// Present while the joiner is in the record and lacks ranges.
     voter_count: Option<usize>,
 }
 
 impl RefillProgress {
     /// Returns `None` for a voter.
-    pub fn from_status(status: &EnclaveStatus) -> Option<Self> {
-        let connected = status.peers.as_ref().map(|peers| peers.connected).unwrap_or_default();
-        (status.member.role != Role::Voter).then(|| Self {
-            range_count: status.member.refilled_range_count,
-            voter_count: (status.member.role == Role::Refilling)
-                .then(|| status.member.reported_voters.intersection(connected).len()),
+    pub fn from_status(EnclaveStatus { member, peers, .. }: &EnclaveStatus) -> Option<Self> {
+        let connected = peers.as_ref().map(|peers| peers.connected).unwrap_or_default();
+        let needs_ranges = member.role == Role::Refilling && member.refilled_range_count < member.range_count;
+        (member.role != Role::Voter).then(|| Self {
+            range_count: member.refilled_range_count,
+            voter_count: needs_ranges.then(|| member.likely_voters.intersection(connected).len()),
         })
     }
 }
@@ -96,7 +99,7 @@ impl RepairBudget {
             table.iter_joiners().map(|joiner| (joiner.enclave.label.id, joiner)).collect();
         self.grants
             .retain(|id, grant| joiners.get(id).is_some_and(|joiner| joiner.enclave.pid() == grant.pid));
-        let candidates = joiners.iter().map(|(&id, Joiner { enclave, array, progress })| {
+        let candidates = joiners.iter().filter_map(|(&id, Joiner { enclave, array, progress })| {
             let grant = self.grants.entry(id).or_insert(Grant {
                 pid: enclave.pid(),
                 range_limit: 0,
@@ -111,17 +114,16 @@ impl RepairBudget {
                 grant.progress_time = now;
             }
             let geometry = array.genesis.geometry;
-            let down_count =
-                progress.voter_count.map_or(1, |count| geometry.slot_count().saturating_sub(count));
-            Candidate {
+            let down_count = geometry.slot_count().saturating_sub(progress.voter_count?);
+            Some(Candidate {
                 id,
                 margin: geometry.loss_tolerance() as isize - down_count as isize,
                 is_home: array.role == ArrayRole::Home,
                 is_stalled: is_active && grant.progress_time + STALL_TIMEOUT <= now,
-            }
+            })
         });
         let mut candidates: Vec<_> = candidates.collect();
-        // The joiners of an array report at different times, and the cache array does not wait for its report.
+        // The joiners of an array report at different times.
         let mut margins = BTreeMap::new();
         for candidate in &candidates {
             let margin = margins.entry(candidate.id.array).or_insert(candidate.margin);
@@ -143,7 +145,8 @@ impl RepairBudget {
                 joiners[id].enclave.limit_refill(range_limit);
                 // A waiting or stalled joiner changes ever more rarely.
                 let idle_time = now - grant.progress_time;
-                let interval = if range_limit > 0 { idle_time / 4 } else { idle_time.max(STALL_TIMEOUT) };
+                let interval =
+                    if range_limit > 0 { idle_time / 4 } else { (idle_time / 2).max(MIN_WAITING_INTERVAL) };
                 grant.status_time = now + interval.clamp(MIN_STATUS_INTERVAL, MAX_STATUS_INTERVAL);
             }
         }

@@ -153,12 +153,9 @@ impl Member {
         self.record.get_occupied_slots().difference(silent_slots).len() < self.geometry.read_quorum()
     }
 
-    /// Returns the peers whose last report said that they vote. Members only report it to their host.
-    pub(super) fn list_reported_voters(&self) -> SlotSet {
-        self.peers
-            .hints
-            .select_slots(|hint| hint.is_voter && hint.has_reported)
-            .intersection(self.get_other_slots())
+    /// Returns the peers that are taken for voters. Members only report it to their host.
+    pub(super) fn list_likely_voters(&self) -> SlotSet {
+        self.peers.hints.select_slots(|hint| hint.is_voter).intersection(self.get_other_slots())
     }
 
     /// A joiner cannot tell from its first record which of the earlier joiners have become voters.

@@ -39,9 +39,9 @@ pub struct MemberStatus {
     /// Set while the member asks to leave and the array lacks the margin.
     #[serde(default)]
     pub leave_refusal: Option<LeaveRefusal>,
-    /// The peers that last reported to this member as voters. It orders a host's refills, and proves nothing.
+    /// The peers that this member takes for voters. It orders a host's refills, and proves nothing.
     #[serde(default)]
-    pub reported_voters: SlotSet,
+    pub likely_voters: SlotSet,
     pub counters: Counters,
 }
 
@@ -127,7 +127,7 @@ impl Member {
             },
             range_count,
             leave_refusal: self.get_leave_refusal(),
-            reported_voters: self.list_reported_voters(),
+            likely_voters: self.list_likely_voters(),
             counters: self.counters,
         }
     }
