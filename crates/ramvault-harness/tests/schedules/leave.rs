@@ -98,6 +98,17 @@ fn of_two_hosts_that_drain_at_once_only_one_gives_up_members() {
 }
 
 #[test]
+fn no_member_of_a_host_leaves_unless_all_of_them_can() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    script.kill(founders[12]);
+    assert_eq!(request_leaves(&mut script, &founders[..3], 0, create_slots(0..3)), 0);
+    script.cycle_member(12);
+    assert_eq!(request_leaves(&mut script, &founders[..3], 0, create_slots(0..3)), 3);
+    script.resume_service(Written(V1));
+}
+
+#[test]
 fn a_request_that_the_host_no_longer_repeats_expires() {
     let mut script = Script::start();
     let founders = script.founders.clone();

@@ -183,6 +183,17 @@ impl<C> VolumeState<C> {
         }
     }
 
+    /// Operations that wait for a lost home to attach would otherwise wait for their timeouts.
+    pub(super) fn fail_waiters_if_lost(&mut self, home: usize) {
+        if self.arrays[home].unavailability.is_some_and(|cause| cause.is_lost()) {
+            for id in mem::take(&mut self.arrays[home].attach_waiters) {
+                if self.scheduler.is_open(id) {
+                    self.fail_operation(id, VolumeError::Unavailable(self.explain_unavailability(home)));
+                }
+            }
+        }
+    }
+
     /// Why `array` refuses operations: the cause that its writer reported, or else a missed attach.
     pub(super) fn explain_unavailability(&self, array: usize) -> UnavailableCause {
         self.get_reported_cause(array)

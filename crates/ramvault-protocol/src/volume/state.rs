@@ -192,6 +192,7 @@ impl<C> VolumeState<C> {
                 state.is_refusing = state.is_attached && availability.is_err();
                 state.unavailability = availability.err();
                 self.resume_write_back(array);
+                self.fail_waiters_if_lost(array);
                 self.finish_probe_if_complete();
                 self.finish_attach_if_complete();
             }

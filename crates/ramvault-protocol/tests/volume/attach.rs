@@ -167,3 +167,14 @@ fn lost_homes_cannot_pin_every_line() {
         world.get_written_version(batch);
     }
 }
+
+#[test]
+fn an_operation_that_waits_for_its_home_fails_as_soon_as_the_home_is_lost() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.start_signer();
+    world.run_arrays(signer, &[0, CACHE]);
+    let read = world.read(signer, world.find_sectors(1)[0]);
+    assert_eq!(world.get_result(read), None);
+    world.deliver_event(signer, 1, create_loss_event());
+    assert!(matches!(world.get_result(read), Some(Err(VolumeError::Unavailable(cause))) if cause.is_lost()));
+}
