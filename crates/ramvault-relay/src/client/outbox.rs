@@ -28,10 +28,11 @@ struct Limits {
 }
 
 /// By `Priority`. Only a commit can take the last packet of the window.
+/// Shares of 32 KiB halved the rate of bulk writes (`journal/relay.md`).
 const LIMITS: [Limits; 3] = [
     Limits { window: 4, bulk_window: 4, packet_bytes: 256 << 10 },
-    Limits { window: 1, bulk_window: 3, packet_bytes: 32 << 10 },
-    Limits { window: 1, bulk_window: 3, packet_bytes: 32 << 10 },
+    Limits { window: 1, bulk_window: 3, packet_bytes: 128 << 10 },
+    Limits { window: 1, bulk_window: 3, packet_bytes: 128 << 10 },
 ];
 
 struct OutgoingStream {

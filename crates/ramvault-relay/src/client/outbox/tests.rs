@@ -64,7 +64,9 @@ fn bytes_that_wait_for_an_answer_share_a_packet_in_order_of_priority() {
     assert!(!outbox.is_packet_due());
     outbox.acknowledge_packet(markers[0]);
     let packets = take_due_packets(&mut outbox);
-    assert_eq!((packets.len(), &packets[0].chunks[..]), (1, &[(1, 20), (2, 20), (3, BACKGROUND_BYTES)][..]));
+    let (awaited, background) = packets[0].chunks.split_at(2);
+    assert_eq!((packets.len(), awaited), (1, &[(1, 20), (2, 20)][..]));
+    assert_eq!(background.iter().map(|(_, length)| length).sum::<usize>(), BACKGROUND_BYTES);
 }
 
 #[test]
