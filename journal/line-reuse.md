@@ -1,5 +1,7 @@
 # Reusing cache lines instead of discarding them
 
+Since [hot-sectors.md](hot-sectors.md), a clean line waits for its reuse at any rate and without a time limit.
+
 **Problem.** When a home committed a write-back of 64 sectors, the writer sent the cache array 64 discards in one entry. At 20,000 writes/s that is up to
 15,000 discards per second. Each costs a member about as much as a write, and the members that share a CPU handle the entry one after another, while commits wait.
 

@@ -1,5 +1,7 @@
 # Volume: line count, write routing and the cost of the state machine
 
+[hot-sectors.md](hot-sectors.md) replaced the timed write-back and the routing described here.
+
 All figures come from `cargo run --release -p ramvault-protocol --example volume_cost`: the state machine alone, 3 million sectors, 64 homes, 90% of 2 million
 operations on 30,000 sectors, and model arrays that answer in 200 us of virtual time. They count work. They say nothing about the latency of real arrays.
 

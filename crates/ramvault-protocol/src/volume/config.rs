@@ -14,10 +14,10 @@ pub enum WriteRouting {
     #[default]
     Automatic,
     /// Gains the most group commit. Off because one array then limits throughput. Turn it on to
-    /// measure the cache array alone (journal/volume-write-routing.md).
+    /// measure the cache array alone (journal/hot-sectors.md).
     AlwaysCache,
     /// Stores each sector once instead of twice. Off because every write then wakes a whole home
-    /// array. Turn it on for a bulk load, or to measure (journal/volume-write-routing.md).
+    /// array. Turn it on for a bulk load, or to measure (journal/hot-sectors.md).
     AlwaysDirect,
 }
 
