@@ -87,6 +87,7 @@ define_caps! {
     WriterWindow => "writer_window",
     OpenEntries => "open_entries",
     TailWrites => "tail_writes",
+    TailWritesWithoutSpares => "tail_writes_without_spares",
     ReadSectors => "read_sectors",
     ReadBatches => "read_batches",
     OpenOperations => "open_operations",

@@ -12,7 +12,7 @@ use crate::Version;
 pub(crate) struct LogPosition {
     /// The member has its primary shards through this version.
     pub last: Version,
-    /// It also has the spares of the uncommitted entries through this version.
+    /// It also has the spares of the entries above `stable` through this version.
     pub protected: Version,
 }
 

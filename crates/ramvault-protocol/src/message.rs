@@ -286,8 +286,7 @@ mod sector_bytes {
 pub struct Progress {
     pub is_voter: bool,
     pub last: Version,
-    /// `last`, or less if the member holds an uncommitted entry without its spares. In a `CatchUpReply` and in
-    /// protocol version 1, a committed entry without spares lowers it too.
+    /// `last`, or less if the member holds an entry above `stable` without its spares.
     pub protected: Version,
     pub commit: Version,
     /// `min(last, commit)`, or less while the member needs its peers' spares for a repair.

@@ -237,6 +237,7 @@ fn draw_member_config(random: &mut Random, limits: Limits) -> MemberConfig {
         ]),
         orphan_timeout: from_millis(random.choose(&[20, 100, 1000])),
         status_timeout: defaults.status_timeout / divisor,
+        spare_timeout: random.choose(&[from_millis(50), defaults.spare_timeout]) / divisor,
         vacancy_timeout: defaults.vacancy_timeout / divisor,
         spare_limit: random.choose(&[None, None, Some(1), Some(2), Some(4)]),
         scrub_period: from_millis(if has_scrub { 300 } else { 4000 }),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ramvault_harness::simulator::MessageKind::{Ack, CatchUp, CatchUpReply, FetchReply};
+use ramvault_harness::simulator::MessageKind::{Ack, CatchUpReply, FetchReply, Write};
 use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, NodeId, ReadValue};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{CellLayout, Role, ShardLocation, Version};
@@ -20,11 +20,12 @@ fn list_versions(cluster: &Cluster, member: NodeId, location: ShardLocation) -> 
     versions
 }
 
-/// Returns a stable (4, 1) array whose entries carry no spares, with its writer and the members.
+/// Returns a stable (4, 1) array whose members must decode their own spares, with its writer and the members.
 fn start_without_spares() -> (Cluster, NodeId, Vec<NodeId>) {
     let mut config = ClusterConfig::new(4, 1);
     config.writer.late_member_margin = 0;
-    config.writer.min_spare_delay = Duration::from_millis(100);
+    config.writer.min_spare_delay = Duration::from_secs(3600);
+    config.member.spare_timeout = Duration::from_millis(50);
     let mut cluster = Cluster::new(config);
     let (writer, members) = (cluster.attach(0), cluster.get_members(0));
     cluster.wait_until_stable(writer);
@@ -100,27 +101,29 @@ fn a_delayed_repair_does_not_put_an_old_version_back() {
 #[test]
 fn a_request_for_spares_keeps_no_overwritten_shard() {
     let (mut cluster, writer, members) = start_without_spares();
-    let member = members[0];
-    let acks = cluster.hold_messages(|sent| sent.get_kind() == Ack);
+    let (member, laggard) = (members[0], members[4]);
+    let lag = cluster.hold_messages(move |sent| sent.to == laggard && sent.get_kind() == Write);
+    cluster.hold_messages(move |sent| sent.to == member && sent.get_kind() == CatchUpReply);
     let old_version = cluster.get_commit(0).next();
-    for value in [1, 2] {
-        cluster.begin_write(writer, 0, value);
-        cluster.run_for(Duration::from_millis(1));
-    }
-    // A seal levels both entries. The members' own replies are too few to decode their spares.
-    cluster.hold_messages(|sent| sent.get_kind() == CatchUpReply);
-    cluster.begin_attach(0);
+    cluster.begin_write(writer, 0, 1);
+    cluster.run_for(Duration::from_millis(1));
+    cluster.begin_write(writer, 0, 2);
     cluster.wait_until("the member buffers the first value", |cluster| {
         list_versions(cluster, member, ShardLocation::Buffer).contains(&old_version)
     });
 
-    cluster.release(acks);
+    // Both entries commit at once, so that `stable` is still below the first and the request stays open.
+    cluster.drop_messages(
+        move |sent| matches!(&sent.message.body, Body::Ack(ack) if ack.progress.last == old_version),
+    );
+    cluster.release(lag);
     cluster.wait_until("the member applies the second value", |cluster| {
         cluster.get_status(member).commit > old_version
     });
     assert!(!list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
-    assert!(cluster.deliver_held(|sent| sent.from == members[2] && sent.to == member) > 0);
+    assert_eq!(cluster.deliver_held(|sent| sent.from == members[2]), 1);
     assert!(!list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
+    cluster.wait_until_stable(writer);
 }
 
 #[test]
@@ -147,39 +150,27 @@ fn a_replaced_member_exits_although_its_successor_died_and_no_signer_runs() {
 }
 
 #[test]
-fn catch_up_does_not_take_an_omitted_spare_for_damage() {
+fn a_member_does_not_report_a_spare_that_it_could_not_decode() {
     let (mut cluster, writer, members) = start_without_spares();
-    let (laggard, late_holder) = (members[4], members[3]);
-    // The laggard gets the second entry only, and the late holder answers its request before it has either.
-    let version = cluster.get_commit(0).next();
-    cluster.drop_messages(move |sent| {
-        matches!(&sent.message.body, Body::Write(write) if write.entries.iter().any(|entry| entry.version == version))
-            && sent.to == laggard
-    });
-    let lag = cluster.hold_messages(move |sent| sent.to == late_holder && sent.from == writer);
-    let replies = cluster.hold_messages(move |sent| sent.to == laggard && sent.get_kind() == CatchUpReply);
+    let (member, laggard) = (members[0], members[4]);
+    let lag = cluster.hold_messages(move |sent| sent.to == laggard && sent.get_kind() == Write);
+    let replies = cluster.hold_messages(move |sent| sent.to == member && sent.get_kind() == CatchUpReply);
     let token = cluster.begin_write(writer, 0, 1);
-    cluster.run_for(Duration::from_millis(1));
-    cluster.begin_write(writer, 1, 2);
-    cluster.hold_messages(move |sent| sent.from == late_holder && sent.get_kind() == CatchUp);
-    cluster.wait_until("the late holder answers", |cluster| {
-        cluster.iter_held().any(|sent| sent.from == late_holder && sent.get_kind() == CatchUpReply)
-    });
-    cluster.deliver_held(|sent| sent.from == late_holder && sent.get_kind() == CatchUpReply);
-    cluster.release(lag);
     cluster.wait_until("the write commits", |cluster| cluster.is_committed(writer, token));
+    let version = cluster.get_commit(0);
+    cluster.isolate(&[laggard]);
 
-    // A read quorum has answered, with three shards: only slots 0 and 1 have spares, and slot 0 is silent.
-    for _ in 0..100 {
-        cluster.run_for(Duration::from_millis(50));
-        cluster.deliver_held(|sent| sent.to == laggard && members[1..3].contains(&sent.from));
-    }
-    let status = cluster.get_status(laggard);
-    assert!(status.last < version && status.commit >= version, "{status:?}");
+    // One holder's answer is missing: a read quorum has answered, with three primaries.
+    cluster.deliver_held(|sent| sent.to == member && sent.from != members[3]);
+    cluster.run_for(Duration::from_secs(1));
+    assert!(cluster.get_member(member).progress().protected < version);
 
     cluster.release(replies);
-    cluster.wait_until("the laggard catches up", |cluster| cluster.get_status(laggard).last > version);
-    assert_eq!(cluster.get_status(laggard).counters.undecodable_writes, 0);
+    cluster.wait_until("the member has its spare", |cluster| {
+        cluster.get_member(member).progress().protected == version
+    });
+    cluster.release(lag);
+    assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
 }
 
 #[test]

@@ -154,12 +154,37 @@ fn a_long_outage_makes_no_member_decode_spares() {
     let (mut cluster, writer, members) = start_cluster(create_config(SHAPES[0]));
     cluster.kill(members[12]);
     cluster.write(writer, 1, 2);
-    let counts = count_shards(&mut cluster, |cluster| cluster.run_for(Duration::from_secs(10)));
-    assert_eq!(counts, (0, 0));
+    // The other members get the spares that they lack, so that a seal finds nothing to decode.
+    let (primary_count, _) = count_shards(&mut cluster, |cluster| cluster.run_for(Duration::from_secs(10)));
+    assert_eq!(primary_count, 0);
+    assert!(
+        members[..12]
+            .iter()
+            .all(|&member| cluster.get_member(member).progress().protected == cluster.get_commit(0))
+    );
+    assert_eq!(count_shards_of_write(&mut cluster, writer, 3), (12, 12));
+}
 
-    // The next holder of spares needs them for new entries only.
-    cluster.kill(members[0]);
-    assert_eq!(count_shards_of_write(&mut cluster, writer, 3), (11, 5));
+#[test]
+fn a_write_survives_a_holder_that_misses_its_commit_and_two_records() {
+    for shape in SHAPES {
+        let (mut cluster, writer, members) = start_cluster(create_config(shape));
+        cluster.write(writer, 0, 2);
+        let (laggard, version) = (members[0], cluster.get_commit(0));
+        let isolation = cluster.isolate(&[laggard]);
+        cluster.wait_until("the others apply the write", |cluster| {
+            members[1..].iter().all(|&member| cluster.get_status(member).commit == version)
+        });
+        cluster.kill(writer);
+        let successors = [cluster.attach(0), cluster.attach(0)];
+
+        // The laggard cannot tell whether its entry was rolled back, so it erases it.
+        members[1..4].iter().for_each(|&member| cluster.kill(member));
+        cluster.remove_rule(isolation);
+        assert_eq!(cluster.read(successors[1], 0), ReadValue::Written(2), "{shape:?}");
+        let counters = cluster.get_status(laggard).counters;
+        assert_eq!((counters.distant_installs, counters.rollbacks), (1, 1));
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Fills a gap in the log, or the spares that a seal needs, from the peers' logs.
+//! Fills a gap in the log, or the spares that an entry arrived without, from the peers' logs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,9 +9,9 @@ use super::hints::Targets;
 use crate::backoff::{compute_backoff, find_earliest, is_due};
 use crate::gather::{Resolution, decode_version, encode_resolution};
 use crate::log_position::LogPosition;
-use crate::message::{Body, Progress};
+use crate::message::Body;
 use crate::writer::DEFAULT_TAIL_LIMIT;
-use crate::{Cap, Content, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::{Cap, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 /// The attempts that every peer gets to supply a shard before a write is stored without one.
 const UNDECODABLE_ATTEMPTS: u32 = 3;
@@ -72,6 +72,9 @@ pub(super) struct CatchUp {
     suppliers: SlotSet,
     /// How long the first reply to the last request took.
     latency: Duration,
+    /// The oldest entry without spares, and when the member stops waiting for `stable` to pass it.
+    spare_timer: Option<(Version, Timestamp)>,
+    spares_needed_through: Version,
     /// Refill could not tell the version of some sector, so this member's log is incomplete through here.
     pub incomplete_through: Version,
     /// Set once a forced level of this segment has stored a write without shards.
@@ -95,7 +98,7 @@ impl CatchUp {
     }
 
     pub fn find_deadline(&self) -> Option<Timestamp> {
-        self.deadline
+        find_earliest([self.deadline, self.spare_timer.map(|(_, deadline)| deadline)])
     }
 
     #[cfg(feature = "inspection")]
@@ -112,7 +115,7 @@ impl Member {
         let gap_end = self.sequence.find_gap_end().unwrap_or(required);
         let gap =
             (gap_end > frontier).then_some(Need { after: frontier, until: gap_end, is_for_spares: false });
-        let until = level_start.min(frontier);
+        let until = self.catch_up.spares_needed_through.max(level_start).min(frontier);
         let first_unprotected = self.sequence.find_first_unprotected().filter(|&version| version <= until);
         let spares =
             first_unprotected.map(|version| Need { after: version.previous(), until, is_for_spares: true });
@@ -135,6 +138,7 @@ impl Member {
     pub(super) fn schedule_catch_up(&mut self) {
         let need = self.find_need();
         let start_time = need.map(|need| self.find_start_time(need));
+        let first_unprotected = self.sequence.find_first_unprotected();
         let catch_up = &mut self.catch_up;
         if need.is_none_or(|need| need.after != catch_up.after) {
             catch_up.after = need.map_or(Version(0), |need| need.after);
@@ -149,6 +153,10 @@ impl Member {
             None => find_earliest([catch_up.deadline, start_time]),
             Some(_) => catch_up.deadline.or(start_time),
         };
+        let waiting = first_unprotected.filter(|&version| version > catch_up.spares_needed_through);
+        if waiting != catch_up.spare_timer.map(|(version, _)| version) {
+            catch_up.spare_timer = waiting.map(|version| (version, self.now + self.config.spare_timeout));
+        }
     }
 
     /// Asks at once, for a seal or for the next part of a long gap.
@@ -160,6 +168,10 @@ impl Member {
     }
 
     pub(super) fn handle_catch_up_timeout(&mut self) {
+        if self.catch_up.spare_timer.take_if(|(_, deadline)| *deadline <= self.now).is_some() {
+            self.catch_up.spares_needed_through = self.sequence.frontier();
+            self.expedite_catch_up();
+        }
         if is_due(self.catch_up.deadline, self.now) && !self.store_decodable_prefix() {
             self.request_log_range();
         }
@@ -223,9 +235,8 @@ impl Member {
             through = after;
         }
         let (mut shards, mut damaged, mut previous) = (ShardBatch::default(), Vec::new(), after);
-        let mut protected = self.sequence.last();
         for write in self.storage.iter_log(after) {
-            let SectorShards { sector, version, content } = write.shards;
+            let SectorShards { sector, version, .. } = write.shards;
             if version > previous
                 && !shards.is_empty()
                 && Cap::CatchUpBytes
@@ -236,17 +247,24 @@ impl Member {
             if version > through {
                 break;
             }
-            // The requester must not take an omitted spare for damage, whether or not the write has committed.
-            if !write.has_bad_tag && matches!(content, Content::Data { primary: Some(_), spare: None }) {
-                protected = protected.min(version.previous());
-            }
             previous = version;
             shards.push(write.shards);
             damaged.extend(write.has_bad_tag.then_some(sector));
         }
         self.report_bad_tags(&damaged);
-        let progress = Progress { protected, ..self.get_progress() };
-        self.send_to_slot(from, Body::CatchUpReply { request_id, progress, through, shards });
+        self.send_to_slot(
+            from,
+            Body::CatchUpReply { request_id, progress: self.get_progress(), through, shards },
+        );
+    }
+
+    /// A request for spares does not hold `applied` back, so its replies must not keep what a write erases.
+    pub(super) fn supersede_catch_up_shards(&mut self, sector: SectorIndex, version: Version) {
+        let is_for_spares = self.catch_up.after < self.sequence.frontier();
+        let Some(request) = self.catch_up.request.as_mut().filter(|_| is_for_spares) else { return };
+        for reply in &mut request.replies {
+            reply.shards.erase_writes(self.geometry, |other, older| other == sector && older < version);
+        }
     }
 
     pub(super) fn handle_catch_up_reply(&mut self, request_id: u64, mut reply: Reply) {

@@ -36,8 +36,8 @@ pub struct MemberConfig {
     pub orphan_timeout: Duration,
     /// How long `stable` stays behind before members exchange their progress.
     pub status_timeout: Duration,
-    /// Only an enclave of protocol version 1 reads this: how long an entry without spares may stay above `stable`
-    /// before the member decodes its own.
+    /// How long an entry without spares may stay above `stable` before the member decodes its own. The
+    /// writer usually supplies them much sooner, with a sixth of the bytes.
     pub spare_timeout: Duration,
     /// How long a slot leaves requests unanswered before it may be declared vacant.
     pub vacancy_timeout: Duration,

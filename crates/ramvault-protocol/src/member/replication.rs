@@ -86,6 +86,7 @@ impl Member {
 
     fn finish_store(&mut self, sector: SectorIndex, version: Version, outcome: Outcome, origin: Origin) {
         self.supersede_gathered_shards(sector, version);
+        self.supersede_catch_up_shards(sector, version);
         self.track_damage(sector, version, outcome, origin);
     }
 

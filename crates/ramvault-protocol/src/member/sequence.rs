@@ -16,7 +16,7 @@ pub(super) struct Sequence {
     skip_barrier: Version,
     /// The first and last sequence number of each run of entries beyond the gap after `frontier`.
     runs: BTreeMap<Version, Version>,
-    /// The entries above `commit` that arrived without spares. A committed one is durable without them.
+    /// The entries above `stable` that arrived without spares.
     unprotected: BTreeSet<Version>,
 }
 
@@ -59,7 +59,7 @@ impl Sequence {
     }
 
     pub fn mark_unprotected(&mut self, version: Version) {
-        self.unprotected.extend((version > self.commit).then_some(version));
+        self.unprotected.insert(version);
     }
 
     /// Returns whether the entry lacked its spares.
@@ -75,11 +75,11 @@ impl Sequence {
 
     pub fn raise_commit(&mut self, commit: Version) {
         self.commit = self.commit.max(commit);
-        self.mark_protected(self.commit);
     }
 
     pub fn raise_stable(&mut self, stable: Version) {
         self.stable = self.stable.max(stable.min(self.applied()));
+        self.mark_protected(self.stable);
     }
 
     /// Returns the last sequence number of the first gap, if an entry beyond it has arrived.
@@ -126,7 +126,7 @@ impl Sequence {
         let commit = self.commit;
         self.last = self.last.min(commit);
         self.frontier = self.frontier.min(commit);
-        self.unprotected.clear();
+        self.unprotected.retain(|&version| version <= commit);
         self.runs.retain(|&first, last| {
             *last = commit.min(*last);
             first <= commit

@@ -106,7 +106,7 @@ impl ArrayWriter {
         self.events.extend(last_token.map(|token| ArrayEvent::Committed { token }));
     }
 
-    fn find_version_held_by_all(&self) -> Version {
+    pub(super) fn find_version_held_by_all(&self) -> Version {
         self.iter_links().map(|(_, link)| link.tally.last).min().unwrap_or_default()
     }
 
@@ -125,7 +125,7 @@ impl ArrayWriter {
         let applied_by_all = self.iter_links().map(|(_, link)| link.tally.applied).min().unwrap_or_default();
         let stable = self.log.stable.max(applied_by_all.max(reported).min(self.log.commit));
         self.log.stable = stable;
-        self.log.trim_tail(stable.max(self.find_version_held_by_all()), self.config.tail_limit);
+        self.trim_tail();
         let reached =
             std::iter::from_fn(|| self.waiters.stable.pop_front_if(|(version, _)| *version <= stable));
         self.events.extend(reached.last().map(|(_, token)| ArrayEvent::Stable { token }));

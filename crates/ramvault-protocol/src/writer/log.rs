@@ -117,12 +117,10 @@ impl Log {
         self.queue.iter().take(weight).map(QueuedWrite::get_weight).sum::<usize>() >= weight
     }
 
-    /// Erases the committed entries through `held_by_all`, and older ones until `tail_limit` writes remain.
-    pub fn trim_tail(&mut self, held_by_all: Version, tail_limit: usize) {
-        while let Some(entry) = self.tail.pop_front_if(|LogEntry { source, .. }| {
-            source.version <= self.commit
-                && (source.version <= held_by_all
-                    || Cap::TailWrites.mark_if(self.committed_weight > tail_limit))
+    /// Erases the oldest committed entries while `should_erase` holds for one and `committed_weight`.
+    pub fn trim_tail(&mut self, should_erase: impl Fn(&LogEntry, usize) -> bool) {
+        while let Some(entry) = (self.tail).pop_front_if(|entry| {
+            entry.source.version <= self.commit && should_erase(entry, self.committed_weight)
         }) {
             self.committed_weight -= entry.weight;
         }

@@ -42,7 +42,7 @@ impl ArrayWriter {
             self.log.find_index(tally.sent_through.next().max(self.log.get_tail_start())).is_some()
                 || self.find_resend_range(link).is_some()
                 || self.iter_missing_spares(slot).next().is_some();
-        if has_entries || self.needs_commit_notice(slot) {
+        if has_entries || self.needs_stable_notice(slot) {
             return Some(self.now);
         }
         // The other members are asked only if the `confirmers` are slow.

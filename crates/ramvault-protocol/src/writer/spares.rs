@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use super::ArrayWriter;
 use super::link::Link;
+use super::log::LogEntry;
 use crate::log_position::count_required_spares;
-use crate::{Slot, SlotSet, Timestamp, Version};
+use crate::{Cap, Slot, SlotSet, Timestamp, Version};
 
 /// Times the members against a write quorum, so that a delay common to all makes none late.
 #[derive(Default)]
@@ -30,6 +31,10 @@ impl ArrayWriter {
     /// Supplying spares takes a round trip, so a shorter wait gains little.
     fn get_spare_delay(&self) -> Duration {
         (self.round_trip.average * 2).max(self.config.min_spare_delay)
+    }
+
+    fn get_silence_timeout(&self) -> Duration {
+        self.get_stall_timeout().max(self.get_spare_delay())
     }
 
     pub(super) fn update_spare_slots(&mut self) {
@@ -59,8 +64,15 @@ impl ArrayWriter {
         let awaits_spares = link.tally.acknowledged_stamp < link.tally.spare_stamp;
         !link.is_silent(
             self.now,
-            if awaits_spares { self.get_retry_timeout() } else { self.get_stall_timeout() },
+            if awaits_spares { self.get_retry_timeout() } else { self.get_silence_timeout() },
         )
+    }
+
+    /// A seal needs the spares of every entry above `stable` at a write quorum, and members would decode the
+    /// omitted ones from each other at ten times the bytes.
+    fn is_stable_blocked(&self) -> bool {
+        self.log.committed_weight > self.config.tail_limit + self.config.window
+            || self.iter_links().any(|(_, link)| link.is_silent(self.now, self.get_silence_timeout()))
     }
 
     /// Returns the fewest slots whose spares let an entry commit without the late members and
@@ -70,7 +82,8 @@ impl ArrayWriter {
         let timely_slots = self.select_slots(|link| self.is_responsive(link)).difference(self.lag.late_slots);
         let voters = timely_slots.difference(self.select_slots(|link| !link.is_voter));
         let holder_count = voters.len().saturating_sub(margin);
-        if !self.can_count_shards() || voters.len() < self.geometry.write_quorum() {
+        if !self.can_count_shards() || self.is_stable_blocked() || voters.len() < self.geometry.write_quorum()
+        {
             occupied_slots
         } else if margin == 0 && timely_slots == occupied_slots {
             SlotSet::default()
@@ -79,22 +92,44 @@ impl ArrayWriter {
         }
     }
 
-    /// Returns the uncommitted entries that `slot` has acknowledged and whose spares it should now get. A member
+    /// Returns the entries above `stable` that `slot` has acknowledged and whose spares it should now get. A member
     /// gets no second run before it has acknowledged the first.
-    pub(super) fn iter_missing_spares(&self, slot: Slot) -> impl Iterator<Item = &super::log::LogEntry> {
+    pub(super) fn iter_missing_spares(&self, slot: Slot) -> impl Iterator<Item = &LogEntry> {
         let tally = &self.links[slot.index()].tally;
         let is_ready = self.spare_slots.contains(slot) && tally.acknowledged_stamp >= tally.spare_stamp;
-        let after = if is_ready { tally.protected.max(self.log.commit) } else { tally.last };
+        let after = if is_ready { tally.protected.max(self.log.stable) } else { tally.last };
         self.log
             .iter_range(after.next(), tally.last)
             .filter(move |entry| !entry.source.spare_slots.contains(slot))
     }
 
-    /// A committed entry needs no spare, but holds `protected` back until the member learns of the commit.
-    pub(super) fn needs_commit_notice(&self, slot: Slot) -> bool {
-        let (tally, commit) = (&self.links[slot.index()].tally, self.log.commit);
+    /// A stable entry needs no spare, but holds `protected` back until the member learns that it is stable.
+    pub(super) fn needs_stable_notice(&self, slot: Slot) -> bool {
+        let tally = &self.links[slot.index()].tally;
         self.spare_slots.contains(slot)
-            && tally.protected.max(tally.sent_commit) < commit
-            && commit < tally.last
+            && tally.protected.max(tally.sent_stable) < self.log.stable
+            && self.log.commit < tally.last
+    }
+
+    /// Drops the entries that no member will need again.
+    pub(super) fn trim_tail(&mut self) {
+        let responsive_links = self.iter_links().filter(|(_, link)| self.is_responsive(link));
+        let protected = responsive_links.map(|(_, link)| link.tally.protected).min().unwrap_or_default();
+        let (held_by_all, stable) = (self.find_version_held_by_all(), self.log.stable);
+        let (tail_limit, window) = (self.config.tail_limit, self.config.window);
+        let (has_spares, occupied_slots) = (self.geometry.has_spares(), self.record.get_occupied_slots());
+        self.log.trim_tail(|LogEntry { source, .. }, committed_weight| {
+            let omits_spares = has_spares && !occupied_slots.difference(source.spare_slots).is_empty();
+            match source.version {
+                version if version <= stable => true,
+                version if omits_spares && version > protected => {
+                    Cap::TailWritesWithoutSpares.mark_if(committed_weight > tail_limit + 2 * window)
+                }
+                version => {
+                    version <= held_by_all && !omits_spares
+                        || Cap::TailWrites.mark_if(committed_weight > tail_limit)
+                }
+            }
+        });
     }
 }

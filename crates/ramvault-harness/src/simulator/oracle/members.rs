@@ -252,17 +252,18 @@ impl ArrayOracle {
         );
     }
 
-    /// A member that claims an uncommitted version as protected has both of its shards.
+    /// Until `stable` passes a version, a member that claims it as protected has both of its shards.
     fn check_spares(&self, view: &MemberView, protected: Version) {
-        let shards =
-            view.holdings.iter().filter(|held| held.location == ShardLocation::Provisional && held.has_shard);
-        for shard in shards.clone().filter(|shard| shard.version <= protected) {
-            let copies =
-                shards.clone().filter(|other| (other.sector, other.version) == (shard.sector, shard.version));
+        let iter_shards =
+            |location| view.holdings.iter().filter(move |held| held.location == location && held.has_shard);
+        for cell in iter_shards(ShardLocation::Table)
+            .filter(|cell| cell.version > self.stable && cell.version <= protected)
+        {
+            let has_spare = iter_shards(ShardLocation::Spare).any(|spare| spare.sector == cell.sector);
             assert!(
-                copies.count() == 2,
-                "durability: {:?} claims {protected} as protected, but has only {shard:?}",
-                view.key
+                has_spare,
+                "durability: {:?} has no spare of {cell:?}, above stable {}",
+                view.key, self.stable
             );
         }
     }
