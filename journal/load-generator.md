@@ -22,7 +22,9 @@ The factors were not measured one by one. The cold start weighs more in 10 s tha
 all 30,000 hot sectors. A fill would have left sectors in the signer's memory, so `bench` attaches again after it.
 
 `bench` shares its binary with `nbd`, and a binary has one global allocator, so `nbd` lost `mimalloc` too. An allocator that switches at
-run time would have to tell at each `free` which heap a pointer is from, and was not built.
+run time would have to tell at each `free` which heap a pointer is from, and was not built. One run of 1 s each on an idle VM, 8437cdd against
+82448b8a: sequential writes fell from 921 to 370 MB/s, sequential reads from 2,089 to 846 MB/s, and random writes from 148,000 to 101,000/s.
+The allocator, the pinning and the signer's threads all differ between the two. An attempt to separate them on a busy machine gave only noise.
 
 ## Counting bytes and packets
 
@@ -87,3 +89,7 @@ the generator, and any error ended the run.
 | Separate connections for `GET` | `WAIT` blocks its connection |
 | The hot set is 1% of 3,000,000, folded onto 300,000 keys | With 1% of 300,000, each hot key gets 6 updates/s, which queue behind each other on a slow network |
 | No client library | The `redis` crate adds 48 packages to the workspace for four reply types |
+
+The Tokio client has not been timed beside the threaded one on an idle machine. Its one such run, of 5 s with 0.7 cores withheld by the hypervisor,
+had an update p50 of 1.2 ms and a p99 of 4.4 ms, and peaked at 199,000 writes/s without TLS, below the figures above. So it may understate Valkey.
+On a busy machine, 1 to 8 connections and 4 or 32 Tokio workers differed by less than the noise.
