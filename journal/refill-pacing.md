@@ -1,5 +1,7 @@
 # Pacing many refills on one machine
 
+The [repair budget](repair-budget.md) has replaced these rules.
+
 **Problem.** Each joiner paces itself to finish in 3 s, or at 16,000 sectors/s if that is sooner. When 3 members of all 65 arrays are killed on one machine, that asks for
 a million decoded sectors per second. On 640,000 sectors at 20,000 updates/s, the enclaves took 20 cores, updates fell to 5,900/s with timeouts, and the cluster had not recovered 10 s later.
 
