@@ -27,7 +27,9 @@ impl Member {
         if self.has_just_sent_range(joiner, range) {
             return;
         }
-        if self.has_gather(purpose) || Cap::RefillGathers.mark_if(self.gathers.len() >= max_count) {
+        // A repair that waits for a dead source repeats for ever, so it must not count toward the cap.
+        let count = self.gathers.iter().filter(|task| matches!(task.purpose, Purpose::Refill { .. })).count();
+        if self.has_gather(purpose) || Cap::RefillGathers.mark_if(count >= max_count) {
             return;
         }
         // Every joiner's `join_start` is at or below `start`, so each source has applied all that they need.
