@@ -32,7 +32,6 @@
 
 mod addresses;
 mod affinity;
-mod body_pool;
 mod creation;
 mod credential;
 mod driver;

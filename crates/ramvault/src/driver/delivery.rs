@@ -10,7 +10,6 @@ use super::UpdateLock;
 use super::call::{Answer, Request, UpdateInputSender};
 use super::owner::Owner;
 use super::reply::Wakeup;
-use crate::body_pool::release_body;
 use crate::{ArrayName, Error};
 
 impl Owner {
@@ -79,7 +78,7 @@ impl Owner {
     /// A caller that has its answer finds the old values wiped, its slot free and its operation counted.
     pub fn deliver_answers(&mut self, wakeups: &mut Vec<Wakeup>) {
         self.volume.take_released_bodies(&mut self.released_bodies);
-        self.released_bodies.drain(..).for_each(release_body);
+        self.released_bodies.clear();
         let open_count = self.volume.get_open_operation_count();
         if open_count != self.admitted_count {
             self.driver.admitted_count.fetch_add(open_count.wrapping_sub(self.admitted_count), SeqCst);
