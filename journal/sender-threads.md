@@ -1,5 +1,7 @@
 # One sender thread against several
 
+The sender threads no longer depend on the rate: see [one-owner.md](one-owner.md). b8009caf has the design below.
+
 **Problem.** The cache array's thread encrypts, encodes, seals and sends every write. Sealing, copying and `send` are about half of its time, and it saturates near 50,000 writes/s.
 
 **Design.** A link's sending half is lent to a sender thread as a `SendJob`, with the messages that wait for it. The cache thread keeps the writer and all receiving, and does not wait for the job.
