@@ -2,6 +2,7 @@
 """Runs Valkey as shards of 1 primary and 3 replicas, without persistence, which survives 3 failures.
 
 As a command, it serves one machine's part of a cluster. `valkey-server` must be on PATH.
+SIGUSR1 then kills that machine's replicas, which restart empty.
 """
 
 import argparse
@@ -66,17 +67,17 @@ class Servers:
 
     def kill_replicas(self) -> None:
         """They restart at once and empty, as killed enclaves do."""
-        self._signal_replicas(signal.SIGKILL)
+        self.signal_replicas(signal.SIGKILL)
         for index in self._replica_indices:
             self._processes[index].wait()
         self.restart_exited_processes()
 
     def pause_replicas(self, duration_s: float) -> None:
-        self._signal_replicas(signal.SIGSTOP)
+        self.signal_replicas(signal.SIGSTOP)
         time.sleep(duration_s)
-        self._signal_replicas(signal.SIGCONT)
+        self.signal_replicas(signal.SIGCONT)
 
-    def _signal_replicas(self, number: signal.Signals) -> None:
+    def signal_replicas(self, number: signal.Signals) -> None:
         for index in self._replica_indices:
             self._processes[index].send_signal(number)
 
@@ -130,7 +131,7 @@ def start_valkey(
 
 
 def place_shards(hosts: list[str], shard_count: int, first_port: int) -> list[Shard]:
-    """Deals the copies to the hosts in turn, so that 3 shards on 12 hosts share no machine."""
+    """Deals the copies to the hosts in turn, so that 13 shards give each of 13 hosts one primary."""
     indices = range(shard_count * COPY_COUNT)
     addresses = [Address(hosts[index % len(hosts)], first_port + index) for index in indices]
     return [addresses[index : index + COPY_COUNT] for index in indices[::COPY_COUNT]]
@@ -219,7 +220,7 @@ def wait_for_replicas(shards: list[Shard], certificate: Path | None) -> str:
 def parse_arguments() -> argparse.Namespace:
     cluster = argparse.ArgumentParser(add_help=False)
     cluster.add_argument("--hosts", type=lambda text: text.split(","), required=True, help="comma-separated")
-    cluster.add_argument("--shards", type=parse_positive_integer, default=3)
+    cluster.add_argument("--shards", type=parse_positive_integer, default=13)
     cluster.add_argument("--first-port", type=parse_positive_integer, default=6400)
     cluster.add_argument("--certificate", type=lambda text: Path(text).resolve(), required=True)
     parser = argparse.ArgumentParser(description=__doc__)
@@ -248,6 +249,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the servers.
     with ExitStack() as stack, suppress(KeyboardInterrupt):
         servers = Servers(stack, shards, arguments.name, arguments.certificate, use_nodelay=True)
+        signal.signal(signal.SIGUSR1, lambda *_: servers.signal_replicas(signal.SIGKILL))
         while True:
             time.sleep(RESTART_INTERVAL_S)
             servers.restart_exited_processes()

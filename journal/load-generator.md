@@ -90,6 +90,14 @@ the generator, and any error ended the run.
 | The hot set is 1% of 3,000,000, folded onto 300,000 keys | With 1% of 300,000, each hot key gets 6 updates/s, which queue behind each other on a slow network |
 | No client library | The `redis` crate adds 48 packages to the workspace for four reply types |
 
+The first layout across 13 VMs had 3 shards, one machine per copy, which was unfair: Valkey did not sustain the load. Update p99 at 20,000/s,
+one run of 8 s each, while `network-floor` had a p99 of 9 ms:
+
+| Connections per shard | 1 | 2 | 4 | 8 | 16 | 32 |
+|---|--:|--:|--:|--:|--:|--:|
+| 3 shards | timeouts | 3,693 ms | | 434 ms | 2,055 ms | timeouts |
+| 13 shards | 42 ms | 43 ms | 48 ms | 49 ms | | |
+
 The Tokio client has not been timed beside the threaded one on an idle machine. Its one such run, of 5 s with 0.7 cores withheld by the hypervisor,
 had an update p50 of 1.2 ms and a p99 of 4.4 ms, and peaked at 199,000 writes/s without TLS, below the figures above. So it may understate Valkey.
 On a busy machine, 1 to 8 connections and 4 or 32 Tokio workers differed by less than the noise.
