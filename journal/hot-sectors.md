@@ -31,7 +31,7 @@ Each write that needs a line therefore pays for two evictions. That needs no tim
 in a build whose tail had other causes. 16 stays because of the arithmetic, not because of that measurement.
 
 **Two wrong first versions.** Open write-backs counted as future free lines, also for a waiting batch. Three silent homes then filled the headroom with write-backs that never finished, and nothing else was evicted.
-And a home below its reservation evicted nothing, although a batch can need all of it. `lost_homes_cannot_pin_every_line` found both.
+And a home below its reservation evicted nothing, although a batch can need all of it. `lost_homes_cannot_pin_every_line` failed until both were fixed.
 
 ## Labels
 
@@ -46,7 +46,7 @@ With full lines, reading them all at attach is 280 MB, or 1.1 s at 2 Gbit/s.
 The (13, 7) stripe had 96 unused bytes, and a stripe without a body takes 64. So a label is encrypted, authenticated and checksummed like any stripe, and is read by the same code with a narrower geometry.
 It also carries the version, which gives the eviction order, and the tombstone bit, so that a successor finishes an interrupted discard.
 
-On 13 storage VMs with the signer capped at 2 Gbit/s and all lines full, attach to first commit took 427, 517 and 551 ms, with 2,048 labels in flight. The limit is now 8,192, which saves 24 round trips.
+On 13 storage VMs with the signer capped at 2 Gbit/s and all lines full, attach to first commit took 427, 517 and 551 ms, with 2,048 labels in flight. The limit is now 8,192, which saves 24 round trips and was not measured by itself.
 
 A cache array without labels now stays full too. Below 275 Mbit/s its attach would have missed the 8 s timeout every time, after it had fenced the predecessor. Each line now restarts the timeout.
 
@@ -65,5 +65,11 @@ Demand and eviction read most lines within 20 s anyway, so the load now also wai
 | sequential, 4,000 open | 205, 190, 261 | 135, 134, 154 |
 
 That rule keeps the cache array saturated, and everything that it takes is written twice: 7.6 KB per write against 5.5 KB. The hold had avoided this by leaving the cache array altogether.
-Counting direct writes in the backlog does the same without a timer, since a closed loop keeps its depth wherever its writes go. The limit fell to 2,048 so that NBD's 4,096 open writes pass it.
-The price is known from the earlier history: an open loop whose rate times the latency of a direct write exceeds 2,048 stays direct after one stall.
+Counting direct writes in the backlog should do the same without a timer, since a closed loop keeps its depth wherever its writes go. The limit fell to 2,048 so that NBD's 4,096 open writes pass it.
+That second rule was not measured by itself. Its price is known from the earlier history: an open loop whose rate times the latency of a direct write exceeds 2,048 stays direct after one stall.
+
+## The whole volume in the signer
+
+`keep_volume_in_memory` reuses the background load: after the lines, the homes take turns with 32 sectors each. Nothing is evicted from memory, and the index is allocated at its full size, so it does not rehash.
+One 15 s run on the 13 VMs at 2 Gbit/s, all of it during the load, had a p99 of 40 ms, against 46 to 47 ms in 6 s runs without it. So the load did no visible harm there.
+Neither the time to load 3 million sectors nor the latency afterwards was measured with this change.
