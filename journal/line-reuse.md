@@ -11,6 +11,6 @@ keeps only the last write of a line in an entry, so no discard is sent. The rele
 
 It applies from `line_reuse_rate` (2,000 writes/s) and only while lines are plentiful, so an idle or a bulk-loading volume releases at once.
 
-**Result.** At 20,000 writes/s, one run without it had a p99 of 1.40 ms, and the two runs with it in the same session 1.38 and 0.93 ms. Before the signer's threads were separated, the
+**Result.** At 20,000 writes/s, one run without it had a p99 of 1.40 ms, and the two runs with it in the same series 1.38 and 0.93 ms. Before the signer's threads were separated, the
 two were equal (3.59 and 3.55 ms). So the guess that the discards caused the tail was wrong, and the gain is within the noise. It stays on because it only removes work.
 `polling-and-affinity.md` has the method.

@@ -118,7 +118,7 @@ and a request waits for the slowest of all 64 homes, so any CPU that the hypervi
 | `bench`, 20,000 updates/s: p99, ms | 3.2, 3.5, 2.8 | 9.4, 8.5, 3.2 |
 
 The last row was repeated on a shared VM. In its quiet minutes, the old signer gave 1.70, 1.52, 1.79 and 1.62 ms and the new one 1.46, 1.73, 1.92 and 2.06 ms on the same clusters. Two pairs with their own clusters gave 1.48 and 1.43 against 4.5 and 1.37 ms.
-Four more alternations of the final signer on one cluster gave 2.07, 2.46, 2.12 and 2.36 ms without this round's changes, and 2.20, 2.03, 1.97 and 2.02 ms with them.
+Four more alternations of the final signer on one cluster gave 2.07, 2.46, 2.12 and 2.36 ms without these changes, and 2.20, 2.03, 1.97 and 2.02 ms with them.
 The slower runs of either build have single seconds with stalls of about 8 ms. They were more frequent with the new build, and their cause was not found.
 
 **Spares.** The homes' default has since become [spares on demand](omitting-spares.md). The server keeps sending them. In five alternating pairs on a shared VM, random writes were

@@ -1,5 +1,7 @@
 # Polling, CPU affinity and the commit's tail
 
+Since release 0.2.0, `up` and `bench` pin nothing by default: see [load-generator.md](load-generator.md).
+
 **Problem.** The target is a write p99 of 0.5 ms at 20,000/s on 6 cores. With every thread sleeping and placed by the kernel, p50 was already 0.84 ms.
 
 All figures are from one 32-vCPU Zen 5 VM over loopback. Unless stated, they are single 3 s runs of `ramvault bench --rate 20000` on 64 homes and

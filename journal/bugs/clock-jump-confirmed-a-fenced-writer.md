@@ -1,6 +1,6 @@
 # A clock jump confirmed a fenced writer
 
-Found by review. The sweep's clock jumps are far shorter.
+Found by reading the code. The sweep's clock jumps are far shorter.
 
 1. The host moves the signer's clock to just below 2^64 ns. Stamps follow the clock, and members echo them.
 2. The host holds those acknowledgments, and a successor attaches and writes.

@@ -4,7 +4,7 @@
 kept sector before it has attached that home. The old signer's write then committed on the old value. Its caller got `OutcomeUnknown`, but the write stayed.
 
 The design had argued that a direct write is safe because a successor attaches a home before it uses that home's sectors. That covers only the written sector. The model did not compare a kept input with the writes of other epochs,
-and the simulator checked kept inputs only after an acknowledgment. An independent reading of the routing found it before any release.
+and the simulator checked kept inputs only after an acknowledgment. A model that read the routing independently found it before any release.
 
 A write with a kept input now always goes through the deciding array, and both checkers check the inputs of every write that takes effect.
 

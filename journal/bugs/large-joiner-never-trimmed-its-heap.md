@@ -1,6 +1,6 @@
 # A large joiner never trimmed its heap
 
-Found by review.
+Found by reading the code.
 
 1. An enclave with locked memory and a table of at least 256 MiB joins, and starts threads that back the table.
 2. glibc gives each thread its own arena, which reserves 64 MiB of the lock limit.

@@ -1,6 +1,6 @@
 # A rolled-back cell on one member hid an acknowledged write
 
-Found by review. The sweep restores only cells that it copied from the table, and those had all committed.
+Found by reading the code. The sweep restores only cells that it copied from the table, and those had all committed.
 
 1. A discard of a sector reaches one member as version 3, and its writer dies. The host copies the provisional cell.
 2. The next writer's seal rolls the discard back. That writer commits a value for the sector, also as version 3.

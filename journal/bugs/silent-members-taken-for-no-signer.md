@@ -1,6 +1,6 @@
 # A command fenced a connected signer without `--force`
 
-Found by an independent check of the promises, on real processes. It caused no wrong answer, but it stopped the signer for good.
+Found by a model's independent check of the promises, on real processes. It caused no wrong answer, but it stopped the signer for good.
 
 1. Every member is paused for 2 s, or only hosts without members answer.
 2. `ramvault read` asks the hosts. One answers, and no member reports a signer.

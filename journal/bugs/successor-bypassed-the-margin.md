@@ -1,6 +1,6 @@
 # A move replaced paused voters without a margin
 
-Found by the independent check, on real processes, after members had already learned to ask before they leave.
+Found by a model's independent check, on real processes, after members had already learned to ask before they leave.
 
 1. The three members on one of five hosts are paused. Their daemon answers.
 2. `move` takes one second of silence for "down, so moving it costs nothing", and starts all three successors.

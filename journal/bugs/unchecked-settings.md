@@ -1,6 +1,6 @@
 # Settings that were accepted and failed later
 
-Found by review.
+Found by reading the code.
 
 | input | effect | now |
 |---|---|---|
