@@ -35,6 +35,8 @@ pub struct Machine {
     boot_id_path: PathBuf,
     executable: PathBuf,
     daemon: Mutex<Option<Child>>,
+    /// Held while `nft` runs in the network namespace, so that `power_off` does not kill it.
+    firewall_lock: Mutex<()>,
 }
 
 impl Machine {
@@ -64,6 +66,7 @@ impl Machine {
             directory,
             executable: executable.to_owned(),
             daemon: Mutex::new(None),
+            firewall_lock: Mutex::new(()),
         })
     }
 
@@ -121,6 +124,7 @@ impl Machine {
     pub fn power_off(&self) -> Result<()> {
         self.kill_daemon()?;
         write_boot_id(&self.boot_id_path)?;
+        let _guard = self.firewall_lock.lock();
         retry_until_ok(PROCESS_TIMEOUT, || {
             let pids = self.list_pids()?;
             for &pid in &pids {
@@ -152,11 +156,16 @@ impl Machine {
             "add table inet faults; add chain inet faults input {{ type filter hook input priority 0; }}; \
              add rule inet faults input iif eth0 {rule}"
         );
-        run_program(self.create_command("nft").arg(script)).map(drop)
+        self.run_nft(&script)
     }
 
     pub fn remove_input_rules(&self) -> Result<()> {
-        run_program(self.create_command("nft").arg("flush ruleset")).map(drop)
+        self.run_nft("flush ruleset")
+    }
+
+    fn run_nft(&self, script: &str) -> Result<()> {
+        let _guard = self.firewall_lock.lock();
+        run_program(self.create_command("nft").arg(script)).map(drop)
     }
 
     /// Leaves no free space under `directory`.
