@@ -123,7 +123,7 @@ fn check_max_latency(inject_faults: impl Fn(&mut LoadedArray, usize)) {
     let mut latencies = Vec::new();
     for geometry in [Geometry::STANDARD, Geometry::CACHE] {
         for load in LOADS {
-            for first_slot in [0, 7] {
+            for first_slot in [0, 7, 10] {
                 let mut array = LoadedArray::start(geometry, load, first_slot as u64);
                 array.run_for(Duration::from_millis(100));
                 inject_faults(&mut array, first_slot);

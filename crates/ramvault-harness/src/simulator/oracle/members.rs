@@ -256,6 +256,17 @@ impl ArrayOracle {
     fn check_spares(&self, view: &MemberView, protected: Version) {
         let iter_shards =
             |location| view.holdings.iter().filter(move |held| held.location == location && held.has_shard);
+        let provisional = iter_shards(ShardLocation::Provisional);
+        for shard in provisional.clone().filter(|shard| shard.version <= protected) {
+            let copies = provisional
+                .clone()
+                .filter(|other| (other.sector, other.version) == (shard.sector, shard.version));
+            assert!(
+                copies.count() == 2,
+                "durability: {:?} claims {protected} as protected, but has only {shard:?}",
+                view.key
+            );
+        }
         for cell in iter_shards(ShardLocation::Table)
             .filter(|cell| cell.version > self.stable && cell.version <= protected)
         {
