@@ -6,11 +6,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use ramvault_protocol::MemoryPlan;
 
-use super::replace::{Replacement, is_down};
+use super::replace::{Replacement, has_no_member, has_session, is_down};
 use super::{Cluster, MEMBER_OVERHEAD_BYTES, POLL_INTERVAL, Progress, create_candidate, is_reachable};
 use crate::control::Request;
 use crate::placement::{Candidate, Location, Planner};
 use crate::{ArrayLayout, ClusterStatus, HostConfig, Layout, MemberState, SlotId, SlotStatus};
+
+/// A session with a machine that vanished ends after at most 24 s of silence and 3 s of probes.
+const SESSION_EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct MoveOptions {
     pub source: String,
@@ -28,8 +31,8 @@ impl Cluster {
     /// Returns the number of moved slots. Running it again continues an interrupted move.
     pub fn move_slots(&self, options: &MoveOptions, progress: Progress) -> Result<usize> {
         let _lock = self.hosts.lock_directory()?;
-        let status = self.settle_layout()?;
-        let (layout, source) = (self.get_layout(), options.source.to_lowercase());
+        let source = options.source.to_lowercase();
+        let (status, layout) = (self.settle_source(&source)?, self.get_layout());
         let slots = layout.get_host_slots(&source);
         if slots.is_empty() {
             self.deployment().get_host(&source)?;
@@ -88,6 +91,21 @@ impl Cluster {
             }
         }
         Ok(slots.len())
+    }
+
+    /// After a reboot of `source`, its dead members' sessions would make their slots look occupied.
+    fn settle_source(&self, source: &str) -> Result<ClusterStatus> {
+        let start = Instant::now();
+        loop {
+            let status = self.settle_layout()?;
+            let is_uncertain = |member: &SlotStatus| {
+                member.host == source && has_no_member(&status, member) && has_session(&status, member)
+            };
+            if !status.iter_members().any(is_uncertain) || start.elapsed() >= SESSION_EXPIRY_TIMEOUT {
+                return Ok(status);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
     }
 
     /// Follows the order of `replace_members`, in which members that are down move first.

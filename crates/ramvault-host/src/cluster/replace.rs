@@ -35,17 +35,23 @@ fn is_settled(layout: &Layout, member: &SlotStatus) -> bool {
 
 /// Returns whether the slot has no voter, by its host's or its enclave's own word. Replacing it costs nothing.
 pub(super) fn is_empty(status: &ClusterStatus, member: &SlotStatus) -> bool {
-    let has_no_process = member.pid.is_none() && is_reachable(status, &member.host);
     let is_joiner = member.has_answered() && member.report.state == MemberState::Refilling;
-    // A daemon that was started from another directory does not know its predecessor's enclaves, but their peers do.
-    let has_session = status.arrays[member.array].members.iter().any(|peer| {
+    (has_no_member(status, member) && !has_session(status, member))
+        || (is_joiner && !member.report.may_have_incumbent)
+}
+
+pub(super) fn has_no_member(status: &ClusterStatus, member: &SlotStatus) -> bool {
+    member.crash_loop_cause.is_some() || (member.pid.is_none() && is_reachable(status, &member.host))
+}
+
+/// A daemon that was started from another directory does not know its predecessor's enclaves, but their peers do.
+pub(super) fn has_session(status: &ClusterStatus, member: &SlotStatus) -> bool {
+    status.arrays[member.array].members.iter().any(|peer| {
         peer.has_answered()
             && peer.is_voter()
             && !peer.is_legacy
             && !peer.report.disconnected_slots.contains(&member.slot)
-    });
-    ((has_no_process || member.crash_loop_cause.is_some()) && !has_session)
-        || (is_joiner && !member.report.may_have_incumbent)
+    })
 }
 
 /// Returns whether waiting for the member to vote is pointless. It may be a voter that is paused or cut off.
