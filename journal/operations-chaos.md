@@ -34,6 +34,7 @@ The wrong guess was that uniform draws would overlap enough. `restart-host` and 
 
 - [A host that started on a full disk exited](bugs/host-start-on-a-full-disk.md), in the first run with `disk-full`.
 - `scripts/check-upgrade` found that an `upgrade` command of 0.1.0 never finished against a new host with old enclaves: the host waited for a permission that those enclaves cannot request.
+- The first 30-minute run ended after 886 s, from a fault of the harness: a simulated reboot kills every process in the machine's namespace, and hit the `nft` command that was ending a partition. The two now exclude each other.
 
 ## Not covered
 
