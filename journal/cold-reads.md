@@ -16,4 +16,6 @@ I had expected a gain on a healthy network too, and there is none. It costs up t
 
 **Decision: ask all 13**, because the main job is also measured while machines fail. A full batch of 128 sectors is limited by the link, and still asks 10.
 
-Not measured: what this rule costs a cold start on one machine, where the first 10 s now have a p99 of 15 to 19 ms against 3.2 to 3.7 ms in release 0.1.0. It is the first suspect, beside the unpinned members.
+On one machine, the first 10 s after a cold start have a p99 of 15 to 19 ms, against 3.2 to 3.7 ms in release 0.1.0. This rule was my first suspect, so I timed both rules alternately:
+15.8, 13.5 and 16.3 ms with all 13, and 10.7, 11.4 and 18.6 ms with 10. The ranges overlap, and the medians differ by about a third of the gap.
+The rest is not profiled. The suspects are the unpinned members, the home's threads and the eviction of the lines that the fill left.
