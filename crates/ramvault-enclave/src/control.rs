@@ -13,7 +13,9 @@ use std::fmt;
 use std::time::Duration;
 
 use ramvault_channel::{Evidence, MinReleaseOrder, Refusal};
-use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemberStatus, NodeKey, Release, Slot, SlotSet};
+use ramvault_protocol::{
+    ArrayId, Genesis, MemberConfig, MemberStatus, NodeKey, PrefillKind, Release, Slot, SlotSet,
+};
 use ramvault_transport::{Address, TransportStatus};
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +50,8 @@ pub enum Request {
     /// Asks the member to wipe itself and exit, if the array can then lose the slots `companions` and
     /// `margin` more members. The request expires after 3 s. The status shows a refusal.
     Leave { margin: u8, companions: SlotSet },
+    /// Like `Leave`, but the member stays until a successor is ready to take its slot.
+    HandOver { margin: u8 },
     /// Asks these members for their role. The status shows their answers.
     SurveyPeers(SlotSet),
     /// Limits a joiner's open ranges for 3 s; at 0 it requests none. Answered with [`Response::Status`].
@@ -84,6 +88,10 @@ pub struct Assignment {
     /// Has the effect of [`Request::LimitRefill`] before the enclave can join.
     #[serde(default)]
     pub refill_limit: Option<u32>,
+    /// Makes a blank enclave fill its table before it replaces the slot's member. With `incumbent_join_segment`,
+    /// it replaces any later member as an ordinary joiner.
+    #[serde(default)]
+    pub prefill: Option<PrefillKind>,
 }
 
 impl Assignment {
@@ -100,6 +108,7 @@ impl Assignment {
             incumbent_join_segment: None,
             incumbent_margin: 0,
             refill_limit: None,
+            prefill: None,
         }
     }
 }
@@ -132,7 +141,8 @@ pub struct EnclaveStatus {
     /// `None` from an enclave of release 0.1.0, which takes no `SurveyPeers`.
     #[serde(default)]
     pub peers: Option<PeerView>,
-    /// Whether the enclave is blank, and its record lists a member that `incumbent_join_segment` covers.
+    /// Whether the enclave is a candidate for an occupied slot, or is blank and its record lists a member that
+    /// `incumbent_join_segment` covers.
     #[serde(default)]
     pub may_have_incumbent: bool,
 }

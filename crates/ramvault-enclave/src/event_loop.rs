@@ -62,10 +62,10 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
         let now = origin.elapsed();
         if let Some(service) = &mut enclave.service {
             service.run_iteration(now);
-            if service.is_retired() {
-                tracing::info!(array_id = %service.array_id, slot = %service.slot, "exiting: the member was replaced");
-                return Ok(());
-            }
+        }
+        if let Some(service) = enclave.service.take_if(|service| service.is_retired()) {
+            service.shut_down();
+            return Ok(());
         }
         if control_state != ControlState::Blocked {
             let is_assigned = enclave.service.is_some();
@@ -110,6 +110,10 @@ impl Enclave {
             (Request::LimitRefill { range_count }, Some(service)) => {
                 service.limit_refill(now, range_count);
                 Ok(Response::Status(Box::new(service.get_status(now, self.wakeup_count))))
+            }
+            (Request::HandOver { margin }, Some(service)) => {
+                service.request_handover(now, margin);
+                Ok(Response::Done)
             }
             (Request::Leave { margin, companions }, Some(service)) => {
                 service.request_leave(now, margin, companions);

@@ -65,6 +65,9 @@ impl PreparedMember {
         if let Some(join_segment) = assignment.incumbent_join_segment {
             member.set_incumbent(Segment(join_segment), assignment.incumbent_margin);
         }
+        if let Some(kind) = assignment.prefill {
+            member.start_prefill(kind);
+        }
         if let Some(range_count) = assignment.refill_limit {
             member.limit_refill(now, range_count);
         }
@@ -83,6 +86,7 @@ pub(crate) struct Service {
     table_range: TableRange,
     /// A member that polls is latency-critical, so its first client message backs its whole table.
     should_populate_table: bool,
+    has_populated_table: bool,
     memory_lock: MemoryLock,
     pub(crate) scheduling: Scheduling,
     /// The member's timers are held until this time, or until a read quorum of peers is connected.
@@ -141,9 +145,10 @@ impl Service {
             table_bytes,
             table_range,
             should_populate_table: !polling_time.is_zero(),
+            has_populated_table: false,
             memory_lock,
             scheduling: Scheduling::new(now, polling_time),
-            timers_held_until: if role == Role::Blank { now + MAX_JOIN_DELAY } else { Timestamp::ZERO },
+            timers_held_until: if role == Role::Voter { Timestamp::ZERO } else { now + MAX_JOIN_DELAY },
             read_quorum: genesis.geometry.read_quorum(),
             trim_at: None,
             traffic_bytes: 0,
@@ -162,6 +167,14 @@ impl Service {
 
     pub(crate) fn is_retired(&self) -> bool {
         self.member.role() == Role::Retired
+    }
+
+    /// Closes the sockets of a retired member, so that its successor can take the port, and then wipes it.
+    pub(crate) fn shut_down(self) {
+        let Self { mut member, endpoint, array_id, slot, .. } = self;
+        tracing::info!(%array_id, %slot, "exiting: the member was replaced");
+        drop(endpoint);
+        member.wipe();
     }
 
     /// Handles one batch of input, and sends its answers before any timer's work can delay them.
@@ -222,10 +235,10 @@ impl Service {
 
     fn flush_output(&mut self, now: Timestamp) {
         let (role, record) = (self.member.role(), self.member.record());
+        if self.member.is_filling_written_table() && !std::mem::replace(&mut self.has_populated_table, true) {
+            self.table_range.populate_in_background();
+        }
         if self.logged_state != (role, record.segment) {
-            if (self.logged_state.0, role) == (Role::Blank, Role::Refilling) && record.start.0 > 0 {
-                self.table_range.populate_in_background();
-            }
             self.logged_state = (role, record.segment);
             // Before the output, so that a retired release receives none of it.
             self.endpoint.raise_min_release(now, record.min_release);
@@ -264,6 +277,10 @@ impl Service {
         self.member.request_leave(now, margin, companions);
     }
 
+    pub(crate) fn request_handover(&mut self, now: Timestamp, margin: u8) {
+        self.member.request_handover(now, margin);
+    }
+
     pub(crate) fn limit_refill(&mut self, now: Timestamp, range_count: u32) {
         self.member.limit_refill(now, range_count);
         self.flush_output(now);
@@ -279,9 +296,10 @@ impl Service {
 
     fn may_have_incumbent(&self) -> bool {
         let occupancy = self.member.record().slots[self.slot.index()];
-        self.member.role() == Role::Blank
-            && occupancy.member.is_some()
-            && self.incumbent_join_segment.is_some_and(|segment| occupancy.join_segment.0 <= segment)
+        let is_covered =
+            self.incumbent_join_segment.is_some_and(|segment| occupancy.join_segment.0 <= segment);
+        let role = self.member.role();
+        occupancy.member.is_some() && (role == Role::Prefilling || (role == Role::Blank && is_covered))
     }
 
     pub(crate) fn get_status(&self, now: Timestamp, wakeup_count: u64) -> EnclaveStatus {

@@ -160,7 +160,7 @@ impl From<EnclaveStatus> for MemberReport {
             may_have_incumbent: status.may_have_incumbent,
             state: match member.role {
                 Role::Voter => MemberState::Voter,
-                Role::Blank | Role::Refilling => MemberState::Refilling,
+                Role::Blank | Role::Prefilling | Role::Refilling => MemberState::Refilling,
                 Role::Retired => MemberState::Unreachable,
             },
             provisional_count: member.provisional_count,

@@ -30,7 +30,7 @@ pub use lifecycle::{Lifecycle, VolumeId};
 pub use limits::{Cap, Limits};
 pub use member::{
     CellLayout, Counters, LeaveRefusal, Member, MemberConfig, MemberSetup, MemberStatus, MemoryPlan,
-    RefillMode, Role, SetupError, TableMemory,
+    PrefillKind, PrefillStage, PrefillStatus, RefillMode, Role, SetupError, TableMemory,
 };
 #[cfg(feature = "inspection")]
 pub use member::{HeldShard, ShardLocation};

@@ -23,6 +23,8 @@ pub struct Limits {
     pub min_range_count: u32,
     /// Bounds a decoder's memory, at about 0.6 MB for each 128 sectors. A joiner retries what is refused.
     pub refill_gathers: u32,
+    /// The candidates for which a voter holds `stable` back. It refuses further ones.
+    pub candidates: usize,
     /// A write or a catch-up reply takes no further entry once it has this many bytes.
     pub message_bytes: usize,
     /// A writer packs queued writes into one entry up to this many sectors.
@@ -48,6 +50,7 @@ impl Default for Limits {
             fetch_sectors: crate::message::MAX_FETCH_SECTORS,
             min_range_count: 16,
             refill_gathers: 64,
+            candidates: 16,
             message_bytes: crate::message::TARGET_MESSAGE_BYTES,
             entry_writes: crate::MAX_ENTRY_WRITES,
             read_batches: 16,
@@ -80,6 +83,7 @@ define_caps! {
     RepairSectors => "repair_sectors",
     RefillGathers => "refill_gathers",
     RefillWindow => "refill_window",
+    Candidates => "candidates",
     DeferredReads => "deferred_reads",
     CatchUpBytes => "catch_up_bytes",
     WriteBytes => "write_bytes",

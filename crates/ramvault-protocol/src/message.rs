@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 pub use self::encoding::{MIN_PROTOCOL_VERSION, MessageError, PROTOCOL_VERSION};
 use crate::shard_batch::without_shards;
 use crate::{
-    Destination, Epoch, Lifecycle, Record, SectorIndex, Segment, ShardBatch, Slot, SlotSet, Timestamp,
-    Version,
+    Destination, Epoch, Lifecycle, PrefillStage, Record, SectorIndex, Segment, ShardBatch, Slot, SlotSet,
+    Timestamp, Version,
 };
 
 /// The largest encoded message.
@@ -175,6 +175,16 @@ pub enum Body {
 
     /// The owner's `Fetch` of only the first bytes of each shard, which decode to the sector's label.
     FetchLabels(Fetch),
+
+    /// A candidate asks a voter to hold `stable` back for it. The incumbent also answers with its log.
+    Prefill(PrefillRequest),
+    PrefillReply {
+        progress: Progress,
+        /// The voter reports no `applied` above it. `None` is a refusal.
+        hold: Option<Version>,
+        /// The voter is sealed, and could propose a record that lists the candidate.
+        needs_promise: bool,
+    },
 }
 
 impl Body {
@@ -188,6 +198,7 @@ impl Body {
             | Self::Status { progress, .. }
             | Self::ProbeReply { progress, .. }
             | Self::CatchUpReply { progress, .. }
+            | Self::PrefillReply { progress, .. }
             | Self::RefillReply { progress, .. } => Some(progress),
             _ => None,
         }
@@ -205,6 +216,23 @@ pub struct Presence {
     pub lacks_quorum: bool,
     /// Whether its refill still needs ranges, which only a read quorum can supply.
     pub is_missing_ranges: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefillRequest {
+    pub slot: Slot,
+    pub stage: PrefillStage,
+    /// `None` while the candidate is waiting.
+    pub position: Option<PrefillPosition>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefillPosition {
+    /// The candidate takes the versions through it from ranges, and later ones from the log.
+    pub base: Version,
+    pub applied: Version,
+    /// It needs the log after this.
+    pub frontier: Version,
 }
 
 /// A signer asks to become the owner.
@@ -289,7 +317,7 @@ pub struct Progress {
     /// `last`, or less if the member holds an entry above `stable` without its spares.
     pub protected: Version,
     pub commit: Version,
-    /// `min(last, commit)`, or less while the member needs its peers' spares for a repair.
+    /// `min(last, commit)`, or less while the member needs its peers' spares for a repair or a candidate.
     pub applied: Version,
     pub stable: Version,
 }

@@ -94,7 +94,7 @@ pub struct Occupancy {
     /// `None` is a vacant slot.
     pub member: Option<Identity>,
     pub join_segment: Segment,
-    /// The `start` of `join_segment`. The member gets older versions by refill.
+    /// The `start` of `join_segment`. A joiner gets older versions by refill.
     pub join_start: Version,
 }
 
@@ -147,6 +147,11 @@ impl Record {
 
     pub fn is_owner(&self, key: NodeKey) -> bool {
         self.owner.is_some_and(|owner| owner.key == key)
+    }
+
+    /// Begins a new occupancy of `slot` in this segment. Without `member` the slot is vacant.
+    pub(crate) fn replace_member(&mut self, slot: Slot, member: Option<Identity>) {
+        self.slots[slot.index()] = Occupancy { member, join_segment: self.segment, join_start: self.start };
     }
 
     /// Checks what every later record of the same array satisfies.

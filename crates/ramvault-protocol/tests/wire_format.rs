@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ramvault_codec::SecretBytes;
-use ramvault_protocol::message::{Ack, Attach, Ballot, Body, Entry, Fetch, Presence, Progress, Write};
+use ramvault_protocol::message::{
+    Ack, Attach, Ballot, Body, Entry, Fetch, PrefillPosition, PrefillRequest, Presence, Progress, Write,
+};
 use ramvault_protocol::{
-    ArrayId, Content, Identity, Lifecycle, Message, MessageError, NodeKey, Occupancy, Owner, Record,
-    SectorIndex, SectorShards, Segment, ShardBatch, Slot, SlotSet, Version, VolumeId,
+    ArrayId, Content, Identity, Lifecycle, Message, MessageError, NodeKey, Occupancy, Owner, PrefillStage,
+    Record, SectorIndex, SectorShards, Segment, ShardBatch, Slot, SlotSet, Version, VolumeId,
 };
 
 /// One line per message, in variant order: the variant's name and the hexadecimal encoding.
@@ -155,6 +157,16 @@ fn create_version_2_messages() -> Vec<Message> {
             position: Version(41),
             sectors: [SectorIndex(1)].into(),
         }),
+        Body::Prefill(PrefillRequest {
+            slot: Slot(12),
+            stage: PrefillStage::Promised,
+            position: Some(PrefillPosition {
+                base: Version(41),
+                applied: Version(42),
+                frontier: Version(43),
+            }),
+        }),
+        Body::PrefillReply { progress, hold: Some(Version(41)), needs_promise: true },
     ];
     messages.extend(bodies.map(|body| Message { segment: Segment(7), body }));
     messages

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use ramvault_protocol::{Cap, Role};
+use ramvault_protocol::{Cap, PrefillKind, PrefillStage, Role};
 
 use super::adversary::{Adversary, Fault};
 use super::coverage::Coverage;
@@ -175,6 +175,18 @@ fn is_live_member(cluster: &Cluster, node: NodeId) -> bool {
 
 /// Returns what keeps an array from resting at full redundancy, with no orphan and no spare.
 fn find_unsettled_state(cluster: &Cluster) -> Option<&'static str> {
+    let is_unsettled = |node| match cluster.get_prefill_status(node).map(|status| (status.kind, status.stage))
+    {
+        None | Some((PrefillKind::Standby, PrefillStage::Waiting)) => false,
+        // Members with a lost sector count as down, so the incumbent lacks the margin.
+        Some((PrefillKind::Successor, _)) => {
+            cluster.get_oracle(cluster.get_array(node)).get_lost_sectors().is_empty()
+        }
+        Some((PrefillKind::Standby, _)) => true,
+    };
+    if cluster.iter_nodes().any(is_unsettled) {
+        return Some("every successor and every standby with shards has voted or exited");
+    }
     (0..cluster.get_array_count()).find_map(|array| {
         let record = cluster.get_record(array);
         if record.iter_members().count() < record.slots.len() {

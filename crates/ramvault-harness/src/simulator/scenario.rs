@@ -41,6 +41,8 @@ enum Focus {
     Seals,
     /// Several signers, each of which owns only some arrays or does not know that it is fenced.
     Signers,
+    /// Successors and standbys, under partitions that heal.
+    Swaps,
 }
 
 #[derive(Clone, Debug)]
@@ -133,7 +135,7 @@ impl Scenario {
         let sector_counts = if has_large_shards { vec![16] } else { sector_counts };
         // A member must hold the largest batch, which overwrites a whole array.
         limits.provisional_writes = limits.provisional_writes.max(sector_counts[0] as usize);
-        let cluster = ClusterConfig {
+        let mut cluster = ClusterConfig {
             geometry: Geometry::new(data_count, parity_count, shard_bytes).expect("the geometry is valid"),
             sector_counts,
             member: draw_member_config(random, limits),
@@ -147,12 +149,19 @@ impl Scenario {
             .iter()
             .map(|&fault| (fault, fault.get_weight() * random.choose(&[0, 0, 1, 1, 4])))
             .collect();
+        let mut max_outage = from_millis(random.choose(&[50, 500, 5000]));
+        let mut max_fault_probability = 1.0;
         let mut network = draw_network_faults(random);
         let focus = match level {
-            Level::Array => {
-                random.choose_weighted(&[(Focus::None, 14), (Focus::Seals, 4), (Focus::Signers, 2)])
+            Level::Array => random.choose_weighted(&[
+                (Focus::None, 14),
+                (Focus::Seals, 4),
+                (Focus::Signers, 2),
+                (Focus::Swaps, 4),
+            ]),
+            Level::Volume => {
+                random.choose_weighted(&[(Focus::None, 4), (Focus::Signers, 4), (Focus::Swaps, 1)])
             }
-            Level::Volume => random.choose_weighted(&[(Focus::None, 1), (Focus::Signers, 1)]),
         };
         match focus {
             Some(Focus::Seals) => {
@@ -175,6 +184,23 @@ impl Scenario {
                     (Fault::BlockWriter, 6),
                 ];
             }
+            Some(Focus::Swaps) => {
+                // Members refuse candidates under a small spare limit.
+                cluster.member.spare_limit = None;
+                cluster.member.vacancy_timeout /= random.choose(&[1, 10, 100]);
+                (cluster.member.max_refill_rate, max_outage) = (None, from_millis(5000));
+                fault_weights = vec![
+                    (Fault::Successor, random.choose(&[0, 1, 4])),
+                    (Fault::Standby, random.choose(&[1, 2])),
+                    (Fault::EndCandidate, random.draw_index(2)),
+                    (Fault::Restart, random.draw_index(2)),
+                    (Fault::Corrupt, random.draw_index(2)),
+                    (Fault::ForkSigner, random.draw_index(2)),
+                    (Fault::AdvanceClock, random.choose(&[0, 4])),
+                    (Fault::BlockKinds, random.choose(&[0, 3])),
+                ];
+                max_fault_probability = random.choose(&[0.05, 0.3]);
+            }
             Some(Focus::None) | None => {}
         }
         fault_weights
@@ -184,9 +210,9 @@ impl Scenario {
             network,
             batch_probability: random.choose(&[0.0, 0.1, 0.7]),
             fault_weights,
-            fault_probability: random.choose(&[0.1, 0.3, 0.6]),
+            fault_probability: f64::min(random.choose(&[0.1, 0.3, 0.6]), max_fault_probability),
             max_pause: from_millis(random.choose(&[4, 40, 40, 400])),
-            max_outage: from_millis(random.choose(&[50, 500, 5000])),
+            max_outage,
             action_count: random.choose(&[30, 80, 200]),
             step_count: 500 * (data_count + parity_count) as u64,
             has_lost_sector,
@@ -213,6 +239,7 @@ fn draw_limits(random: &mut Random) -> Limits {
         fetch_sectors: draw(&[1, 1, 2, 3], defaults.fetch_sectors),
         min_range_count: draw(&[1, 2], defaults.min_range_count as usize) as u32,
         refill_gathers: draw(&[1, 2], defaults.refill_gathers as usize) as u32,
+        candidates: draw(&[1], defaults.candidates),
         message_bytes: draw(&[1, 200], defaults.message_bytes),
         entry_writes: draw(&[1, 2], defaults.entry_writes),
         read_batches: draw(&[1, 2], defaults.read_batches),

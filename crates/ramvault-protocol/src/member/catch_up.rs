@@ -230,6 +230,11 @@ impl Member {
     }
 
     pub(super) fn handle_catch_up(&mut self, from: Slot, request_id: u64, after: Version, until: Version) {
+        let reply = self.create_catch_up_reply(request_id, after, until);
+        self.send_to_slot(from, reply);
+    }
+
+    pub(super) fn create_catch_up_reply(&mut self, request_id: u64, after: Version, until: Version) -> Body {
         let mut through = until.min(self.sequence.last());
         if after < self.catch_up.incomplete_through {
             through = after;
@@ -252,10 +257,7 @@ impl Member {
             damaged.extend(write.has_bad_tag.then_some(sector));
         }
         self.report_bad_tags(&damaged);
-        self.send_to_slot(
-            from,
-            Body::CatchUpReply { request_id, progress: self.get_progress(), through, shards },
-        );
+        Body::CatchUpReply { request_id, progress: self.get_progress(), through, shards }
     }
 
     /// A request for spares does not hold `applied` back, so its replies must not keep what a write erases.

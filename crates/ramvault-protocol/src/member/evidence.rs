@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use ramvault_codec::Geometry;
 
+use super::PrefillStage;
 use super::catch_up::Reply;
 use crate::gather::Gather;
 use crate::message::Ballot;
-use crate::{Content, Identity, Occupancy, Record, SectorIndex, Segment, Slot, SlotSet, Version};
+use crate::{Content, Identity, Record, SectorIndex, Segment, Slot, SlotSet, Version};
 
 /// One gather's result that a sector would not decode even if every silent slot supplied its shards.
 pub(crate) struct Shortage {
@@ -155,7 +156,24 @@ impl RemovalProof {
 
     /// Ends the slot's occupancy in `record`. Without a `successor` the slot is vacant.
     pub fn remove_member(self, record: &mut Record, successor: Option<Identity>) {
-        record.slots[self.slot.index()] =
-            Occupancy { member: successor, join_segment: record.segment, join_start: record.start };
+        record.replace_member(self.slot, successor);
+    }
+}
+
+/// A candidate has every sector through a version that `stable` cannot pass in this segment, and keeps them until
+/// the next record. So it can vote in that record, like any member that lags.
+pub(super) struct SwapProof {
+    candidate: Identity,
+}
+
+impl SwapProof {
+    /// The candidate has reported `stage` in this segment, and `applied`. The proposer is sealed, and has reported
+    /// no `applied` above `hold`.
+    pub fn find(candidate: Identity, stage: PrefillStage, applied: Version, hold: Version) -> Option<Self> {
+        (stage == PrefillStage::Promised && applied >= hold).then_some(Self { candidate })
+    }
+
+    pub fn candidate(&self) -> Identity {
+        self.candidate
     }
 }

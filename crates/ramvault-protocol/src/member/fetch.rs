@@ -96,14 +96,17 @@ impl Member {
     }
 
     pub(super) fn handle_peer_fetch(&mut self, from: Slot, fetch: &Fetch) {
+        let answer = self.create_fetch_answer(fetch);
+        self.send_to_slot(from, answer);
+    }
+
+    /// Returns the answer to a peer or a candidate.
+    pub(super) fn create_fetch_answer(&mut self, fetch: &Fetch) -> Body {
         if !self.is_voter() {
-            let (request_id, progress) = (fetch.request_id, self.get_progress());
-            return self.send_to_slot(from, Body::FetchDeclined { request_id, progress });
+            return Body::FetchDeclined { request_id: fetch.request_id, progress: self.get_progress() };
         }
-        match self.create_fetch_reply(fetch, self.geometry) {
-            Some(reply) => self.send_to_slot(from, reply),
-            None => self.send_status(from),
-        }
+        self.create_fetch_reply(fetch, self.geometry)
+            .unwrap_or_else(|| Body::Status { progress: self.get_progress(), is_request: false })
     }
 
     /// Returns `None` until this member has applied the request's position.

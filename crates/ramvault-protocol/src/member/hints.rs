@@ -134,6 +134,11 @@ impl Member {
             .select_slots(|hint| hint.awaiting_since.is_some_and(|since| since + timeout <= self.now))
     }
 
+    /// Decides only whether a candidate may fill for `slot`, and from whom. A swap also takes a `RemovalProof`.
+    pub(super) fn guess_is_silent(&self, slot: Slot) -> bool {
+        self.find_silent_slots(self.config.vacancy_timeout).contains(slot)
+    }
+
     /// The silence in a reply gives a proposer a reason to seal. A removal also takes a `RemovalProof`.
     pub(super) fn handle_probe(&mut self, from: Slot, probe_id: u64) {
         let reply = Body::ProbeReply {

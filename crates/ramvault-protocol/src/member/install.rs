@@ -7,7 +7,7 @@ use super::sequence::Sequence;
 use super::{Member, Role};
 use crate::backoff::{compute_backoff, is_due};
 use crate::message::Body;
-use crate::{Destination, Record, Segment, Slot, Timestamp};
+use crate::{Destination, Record, Segment, Slot, SlotSet, Timestamp};
 
 /// Repeats a blank enclave's `Join`, or a listed member's record to the addresses of vacant slots.
 #[derive(Default)]
@@ -23,6 +23,12 @@ impl Member {
         self.incumbent = Some((join_segment, margin));
     }
 
+    /// Returns true if the slot's occupancy began after the one that `set_incumbent` named.
+    pub(super) fn has_outlived_incumbent(&self) -> bool {
+        let join_segment = self.record.slots[self.slot.index()].join_segment;
+        self.incumbent.is_some_and(|(incumbent_segment, _)| incumbent_segment < join_segment)
+    }
+
     pub(super) fn learn_record(&mut self, record: Arc<Record>) {
         if !record.can_follow(&self.record) {
             return;
@@ -31,13 +37,21 @@ impl Member {
         let (old_slot, new_slot) =
             (old_record.slots[self.slot.index()], self.record.slots[self.slot.index()]);
         self.peers.install(&old_record, &self.record);
+        self.candidates.install(&old_record, &self.record);
         match self.role {
-            Role::Blank if new_slot.member == Some(self.identity) => {
-                self.role = Role::Refilling;
+            Role::Prefilling if new_slot.member == Some(self.identity) && self.refill.is_some() => {
+                (self.role, self.prefill) = (Role::Voter, None);
+                self.resolve_provisional_entries(&old_record);
+                self.enter_segment(&old_record);
+                self.become_voter();
+            }
+            Role::Blank | Role::Prefilling if new_slot.member == Some(self.identity) => {
+                (self.role, self.prefill) = (Role::Refilling, None);
                 self.sequence = Sequence::start_at(new_slot.join_start);
-                self.start_refill();
+                self.start_refill(new_slot.join_start);
                 self.enter_segment(&old_record);
             }
+            Role::Prefilling => self.install_as_candidate(&old_record),
             Role::Blank | Role::Retired => {}
             Role::Refilling | Role::Voter if old_slot == new_slot => {
                 self.resolve_provisional_entries(&old_record);
@@ -48,7 +62,7 @@ impl Member {
         self.schedule_announcement();
     }
 
-    fn resolve_provisional_entries(&mut self, old_record: &Record) {
+    pub(super) fn resolve_provisional_entries(&mut self, old_record: &Record) {
         if self.record.segment == old_record.segment.next() {
             self.counters.roll_forwards += self.raise_commit(self.record.start);
         } else {
@@ -60,7 +74,7 @@ impl Member {
     }
 
     /// Restarts everything that counts answers, because an answer is valid in one segment only.
-    fn enter_segment(&mut self, old_record: &Record) {
+    pub(super) fn enter_segment(&mut self, old_record: &Record) {
         self.counters.installs += 1;
         self.raise_commit(self.record.start);
         self.writer = WriterLink::new(self.now);
@@ -73,6 +87,9 @@ impl Member {
         self.gathers.clear();
         self.restart_refill_requests();
         self.repair.restart(self.now);
+        if !self.is_listed() {
+            return;
+        }
 
         // The owner waits for this record, and its predecessor should stop.
         let predecessor = old_record.owner.filter(|&owner| Some(owner) != self.record.owner);
@@ -82,21 +99,34 @@ impl Member {
     }
 
     pub(super) fn retire(&mut self) {
-        self.role = Role::Retired;
-        self.storage.wipe();
+        (self.role, self.prefill) = (Role::Retired, None);
         self.catch_up.restart();
         self.gathers.clear();
         self.loopback.clear();
         self.announcer = Announcer::default();
     }
 
-    fn iter_slots(&self) -> impl Iterator<Item = Slot> + use<> {
-        (0..self.geometry.slot_count() as u8).map(Slot)
+    /// Erases a retired member's shards. That takes seconds for a large table, and the array may be waiting for
+    /// the member's last output, or its successor for its port.
+    pub fn wipe(&mut self) {
+        if self.role == Role::Retired {
+            self.storage.wipe();
+        }
+    }
+
+    pub(super) fn list_other_addresses(&self) -> SlotSet {
+        (0..self.geometry.slot_count() as u8).map(Slot).filter(|&slot| slot != self.slot).collect()
+    }
+
+    /// A candidate joins a vacant slot as a blank enclave does.
+    fn should_join(&self) -> bool {
+        let is_vacant = self.record.slots[self.slot.index()].member.is_none();
+        self.role == Role::Blank || (self.role == Role::Prefilling && is_vacant)
     }
 
     pub(super) fn schedule_announcement(&mut self) {
         let has_vacancy = self.record.slots.iter().any(|occupancy| occupancy.member.is_none());
-        let is_needed = self.role == Role::Blank || (self.is_listed() && has_vacancy);
+        let is_needed = self.should_join() || (self.is_listed() && has_vacancy);
         self.announcer = Announcer { deadline: is_needed.then_some(self.now), attempt_count: 0 };
     }
 
@@ -108,8 +138,8 @@ impl Member {
             Some(self.now + compute_backoff(self.config.retry_timeout, self.announcer.attempt_count));
         self.announcer.attempt_count = self.announcer.attempt_count.saturating_add(1);
         let (own_slot, occupied) = (self.slot, self.record.get_occupied_slots());
-        for slot in self.iter_slots().filter(|&slot| slot != own_slot) {
-            if self.role == Role::Blank {
+        for slot in self.list_other_addresses().iter() {
+            if self.should_join() {
                 let replaces = self.record.slots[own_slot.index()].join_segment;
                 let incumbent = self.incumbent.filter(|&(join_segment, _)| replaces <= join_segment);
                 let margin = incumbent.map_or(0, |(_, margin)| margin);

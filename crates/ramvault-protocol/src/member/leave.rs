@@ -22,28 +22,49 @@ pub(super) struct LeaveRequest {
     required_count: usize,
     /// This member's slot, and those that leave with it.
     leaving_slots: SlotSet,
+    /// Whether the member stays unless a successor takes its slot in the same record.
+    needs_successor: bool,
     expiry_time: Timestamp,
     refusal: Option<LeaveRefusal>,
 }
 
 impl Member {
     /// Asks the member to wipe itself, if the array can then lose `companions` and `margin` more members.
+    /// A successor that is ready takes its slot.
     pub fn request_leave(&mut self, now: Timestamp, margin: u8, companions: SlotSet) {
         self.now = now;
-        if self.role != Role::Voter {
+        if self.role == Role::Voter {
+            self.add_leave_request(margin, companions, false);
+        } else if !self.has_promised_swap() {
             // No quorum has counted it. Only the member can know that at the moment of the exit.
-            return self.retire();
+            self.retire();
         }
+    }
+
+    /// Asks a voter to leave as soon as a successor is ready, if the array could lose that and `margin` more members.
+    pub fn request_handover(&mut self, now: Timestamp, margin: u8) {
+        self.now = now;
+        if self.role == Role::Voter {
+            self.add_leave_request(margin, SlotSet::default(), true);
+        }
+    }
+
+    fn add_leave_request(&mut self, margin: u8, companions: SlotSet, needs_successor: bool) {
         let previous = self.reasons.leave.take();
         self.reasons.leave = Some(LeaveRequest {
             required_count: self.geometry.read_quorum() + usize::from(margin),
             leaving_slots: companions.union([self.slot].into_iter().collect()),
-            expiry_time: now + LEAVE_LIFETIME,
+            needs_successor,
+            expiry_time: self.now + LEAVE_LIFETIME,
             refusal: previous.as_ref().and_then(|request| request.refusal),
         });
         if previous.is_none() {
             self.add_request();
         }
+    }
+
+    pub(super) fn may_vacate_slot(&self) -> bool {
+        self.reasons.leave.as_ref().is_some_and(|request| !request.needs_successor)
     }
 
     pub(super) fn get_leave_refusal(&self) -> Option<LeaveRefusal> {

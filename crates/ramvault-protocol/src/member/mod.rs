@@ -1,6 +1,7 @@
 //! One storage enclave's part of the array protocol. This file routes inputs; each phase has its own.
 
 mod acceptor;
+mod candidates;
 mod catch_up;
 mod cell;
 mod cell_block;
@@ -17,6 +18,7 @@ mod lifecycle_request;
 mod memory_plan;
 mod owner_request;
 mod peers;
+mod prefill;
 mod proposal_reasons;
 mod proposer;
 mod ranges;
@@ -31,6 +33,7 @@ mod sequence;
 mod spares;
 mod status;
 mod storage;
+mod swap;
 mod table;
 
 use std::collections::VecDeque;
@@ -48,6 +51,7 @@ pub(crate) use self::evidence::Shortage;
 pub use self::inspection::{HeldShard, ShardLocation};
 pub use self::leave::LeaveRefusal;
 pub use self::memory_plan::MemoryPlan;
+pub use self::prefill::{PrefillKind, PrefillStage, PrefillStatus};
 pub use self::status::{Counters, MemberStatus, Role};
 pub use self::table::TableMemory;
 use crate::backoff::find_earliest;
@@ -80,7 +84,8 @@ pub enum SetupError {
 }
 
 /// Call [`Member::handle_message`] and [`Member::handle_timeout`] with a batch of inputs, then drain
-/// [`Member::poll_transmit`], then sleep until [`Member::poll_timeout`].
+/// [`Member::poll_transmit`], then sleep until [`Member::poll_timeout`]. Once its role is `Retired`, send its
+/// last output and call [`Member::wipe`].
 pub struct Member {
     geometry: Geometry,
     identity: Identity,
@@ -118,6 +123,9 @@ pub struct Member {
     /// The moving average of the time from the start of a gather to a reply.
     fetch_latency: std::time::Duration,
     refill: Option<refill::Refill>,
+    /// Set while the role is `Prefilling`.
+    prefill: Option<prefill::Prefill>,
+    candidates: candidates::Candidates,
     host_refill_limit: Option<refill::HostLimit>,
     /// The last ranges that this member has decoded in this segment.
     sent_ranges: VecDeque<refill_decoder::SentRange>,
@@ -184,6 +192,8 @@ impl Member {
             gathers: Vec::new(),
             fetch_latency: Default::default(),
             refill: None,
+            prefill: None,
+            candidates: candidates::Candidates::default(),
             sent_ranges: VecDeque::new(),
             host_refill_limit: None,
             repair: repair::Repair::default(),
@@ -216,31 +226,46 @@ impl Member {
         self.now = now;
         self.handle_announcement_timeout();
         if self.is_listed() {
-            self.storage.spares.remove_through(self.sequence.stable());
             self.handle_status_timeout();
-            self.handle_catch_up_timeout();
-            self.handle_gather_timeouts();
-            self.drive_refill();
-            self.handle_repair_timeout();
+            self.handle_recovery_timeouts();
             self.handle_scrub_timeout();
+            self.expire_candidates();
             self.handle_proposer_timeout();
+        } else if self.role == Role::Prefilling {
+            self.handle_prefill_timeout();
         }
         self.finish_input();
     }
 
-    pub fn poll_timeout(&self) -> Option<Timestamp> {
-        if !self.is_listed() {
-            return self.announcer.deadline;
-        }
+    /// Drives the phases that fetch shards, which a candidate runs too.
+    fn handle_recovery_timeouts(&mut self) {
+        self.storage.spares.remove_through(self.sequence.stable());
+        self.handle_catch_up_timeout();
+        self.handle_gather_timeouts();
+        self.drive_refill();
+        self.handle_repair_timeout();
+    }
+
+    fn get_recovery_deadline(&self) -> Option<Timestamp> {
         find_earliest([
-            self.announcer.deadline,
             self.storage.spares.has_any_through(self.sequence.stable()).then_some(self.now),
-            self.peers.status_deadline,
             self.catch_up.find_deadline(),
             self.gathers.iter().map(|task| task.deadline).min(),
             self.get_refill_deadline(),
             self.repair.deadline,
+        ])
+    }
+
+    pub fn poll_timeout(&self) -> Option<Timestamp> {
+        if !self.is_listed() {
+            return find_earliest([self.announcer.deadline, self.get_prefill_deadline()]);
+        }
+        find_earliest([
+            self.announcer.deadline,
+            self.peers.status_deadline,
+            self.get_recovery_deadline(),
             self.scrub.deadline,
+            self.get_candidate_deadline(),
             self.get_proposer_deadline(),
         ])
     }
@@ -259,6 +284,9 @@ impl Member {
 
     /// Handles the messages that this member sent to itself, and reacts to whatever progress it made.
     fn finish_input(&mut self) {
+        if self.role == Role::Prefilling {
+            self.advance_prefill();
+        }
         while self.is_listed() {
             self.update_stable();
             self.finish_refill();
@@ -288,6 +316,7 @@ impl Member {
                 self.send(sender, Body::Record(self.record.clone()));
             }
             _ if segment > self.record.segment => self.send(sender, Body::GetRecord),
+            body if self.role == Role::Prefilling => self.handle_message_as_candidate(from, body),
             body => match from {
                 Peer::Client(_) if !self.is_listed() => self.send(sender, Body::Blank),
                 Peer::Member(_) if !self.is_listed() => {}
@@ -297,7 +326,7 @@ impl Member {
                     (None, Body::Join { slot, replaces, margin }) => {
                         self.handle_join(identity, slot, replaces, margin)
                     }
-                    (None, _) => self.counters.refused_messages += 1,
+                    (None, body) => self.handle_candidate_message(identity, body),
                 },
             },
         }
@@ -329,25 +358,11 @@ impl Member {
                 self.replace_decoder(from);
             }
         }
+        let Some(body) = self.handle_shard_reply(from, body) else { return };
         match body {
             Body::Status { is_request: true, .. } => self.send_status(from),
             Body::Status { is_request: false, .. } | Body::GetRecord => {}
             Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
-            Body::FetchReply { request_id, shards, .. } => self.handle_fetch_reply(from, request_id, shards),
-            Body::FetchDeclined { request_id, .. } => self.handle_fetch_declined(from, request_id),
-            Body::CatchUpReply { request_id, progress, through, shards } => {
-                self.handle_catch_up_reply(
-                    request_id,
-                    catch_up::Reply {
-                        from,
-                        commit: progress.commit,
-                        protected: progress.protected,
-                        through,
-                        shards,
-                    },
-                );
-            }
-            Body::RefillReply { range, shards, .. } => self.handle_refill_reply(range, &shards),
             Body::Refill { range, first_needed_range } if self.is_voter() || from == self.slot => {
                 self.handle_refill_request(from, range, first_needed_range);
             }
@@ -367,6 +382,29 @@ impl Member {
         }
     }
 
+    /// Returns `body` unless it answers a request for shards.
+    fn handle_shard_reply(&mut self, from: Slot, body: Body) -> Option<Body> {
+        match body {
+            Body::FetchReply { request_id, shards, .. } => self.handle_fetch_reply(from, request_id, shards),
+            Body::FetchDeclined { request_id, .. } => self.handle_fetch_declined(from, request_id),
+            Body::CatchUpReply { request_id, progress, through, shards } => {
+                self.handle_catch_up_reply(
+                    request_id,
+                    catch_up::Reply {
+                        from,
+                        commit: progress.commit,
+                        protected: progress.protected,
+                        through,
+                        shards,
+                    },
+                );
+            }
+            Body::RefillReply { range, shards, .. } => self.handle_refill_reply(range, &shards),
+            body => return Some(body),
+        }
+        None
+    }
+
     fn create_request_id(&mut self) -> u64 {
         self.request_count += 1;
         self.request_count
@@ -383,7 +421,8 @@ impl Member {
     }
 
     fn send_to_slot(&mut self, slot: Slot, body: Body) {
-        if slot == self.slot {
+        // The member in a candidate's slot is the incumbent.
+        if slot == self.slot && self.role != Role::Prefilling {
             self.loopback.push_back(Message { segment: self.record.segment, body });
         } else if let Some(destination) = self.record.get_destination(slot) {
             self.send(destination, body);

@@ -50,6 +50,7 @@ impl Peers {
 impl Member {
     pub(super) fn get_progress(&self) -> Progress {
         let applied = self.sequence.applied();
+        let applied = self.candidates.find_lowest_hold().map_or(applied, |hold| applied.min(hold));
         Progress {
             is_voter: self.is_voter(),
             last: self.sequence.last(),

@@ -8,7 +8,7 @@ use super::evidence::RemovalProof;
 use super::leave::LeaveRequest;
 use super::owner_request::OwnerRequest;
 use crate::backoff::find_earliest;
-use crate::{Identity, Lifecycle, Occupancy, Record, Release, Segment, Slot, SlotSet, Timestamp, Version};
+use crate::{Identity, Lifecycle, Record, Release, Segment, Slot, SlotSet, Timestamp, Version};
 
 /// A joiner repeats its request at least once a second, so an older request is from a dead one.
 const JOIN_LIFETIME: Duration = Duration::from_secs(3);
@@ -28,6 +28,9 @@ pub(super) struct Reasons {
     pub leave: Option<LeaveRequest>,
     pub lifecycle: Option<Lifecycle>,
     joins: BTreeMap<Slot, JoinRequest>,
+    /// The slots of silent members that have a ready candidate.
+    pub swap_slots: SlotSet,
+    pub has_promised_candidate: bool,
     min_release: Option<Release>,
     /// When the oldest of them arrived.
     since: Option<Timestamp>,
@@ -38,6 +41,7 @@ impl Reasons {
     pub fn install(&mut self, record: &Record, now: Timestamp) {
         self.owner.take_if(|request| !request.is_valid(record, now));
         self.lifecycle = None;
+        (self.swap_slots, self.has_promised_candidate) = Default::default();
         self.min_release.take_if(|release| *release <= record.min_release);
         self.joins.retain(|slot, join| {
             join.replaces == record.slots[slot.index()].join_segment
@@ -52,6 +56,8 @@ impl Reasons {
             || self.lifecycle.is_some()
             || self.min_release.is_some()
             || !self.joins.is_empty()
+            || !self.swap_slots.is_empty()
+            || self.has_promised_candidate
     }
 }
 
@@ -114,7 +120,7 @@ impl Member {
         }
     }
 
-    fn has_spare_pressure(&self) -> bool {
+    pub(super) fn has_spare_pressure(&self) -> bool {
         self.storage.spare_count() > self.spare_limit - self.spare_limit / 4 - self.spare_limit.min(1)
     }
 
@@ -135,8 +141,11 @@ impl Member {
     /// After a stalled level it does, because only a record that removes those members can be forced.
     pub(super) fn must_wait_for_probe(&self, probe: &ProbeResult) -> bool {
         let unanswered = self.record.get_occupied_slots().difference(probe.answered);
-        let is_removal_possible =
-            unanswered.iter().any(|slot| self.reasons.joins.contains_key(&slot) || self.has_spare_pressure());
+        let is_removal_possible = unanswered.iter().any(|slot| {
+            self.reasons.joins.contains_key(&slot)
+                || self.reasons.swap_slots.contains(slot)
+                || self.has_spare_pressure()
+        });
         let is_urgent = self.reasons.owner.is_some() && self.acceptor.level_failure_count == 0;
         !probe.has_waited && !is_urgent && is_removal_possible
     }
@@ -151,6 +160,8 @@ impl Member {
                 && probe.undamaged_voters.len() >= join.required_count
                 && now < join.last_received + JOIN_LIFETIME
         });
+        self.reasons.swap_slots =
+            self.reasons.swap_slots.intersection(self.list_ready_slots()).difference(probe.answered);
         let record = &self.record;
         self.reasons
             .min_release
@@ -160,7 +171,8 @@ impl Member {
         }
         let has_orphans = self.storage.provisional_count() > 0
             && probe.writer_silent_voters.len() >= self.geometry.read_quorum();
-        self.check_leave(probe.undamaged_voters)
+        let has_successor = self.list_ready_slots().contains(self.slot);
+        (self.check_leave(probe.undamaged_voters) && (has_successor || self.may_vacate_slot()))
             || self.is_sealed()
             || has_orphans
             || self.reasons.has_request()
@@ -185,7 +197,13 @@ impl Member {
         let owner = self.reasons.owner.map(|request| request.owner).or(self.record.owner);
         let mut record = Record { segment, start, owner, ..Record::clone(&self.record) };
         self.apply_lifecycle_request(&mut record);
+        // Only one record follows this segment, so two members cannot both leave on the same promises.
+        let may_leave = self.check_leave(undamaged_promises);
+        self.swap_one_slot(&mut record, probe, may_leave);
         for index in 0..record.slots.len() {
+            if record.slots[index].join_segment == segment {
+                continue;
+            }
             let (slot, is_vacant) = (Slot(index as u8), record.slots[index].member.is_none());
             let Some(proof) = RemovalProof::find(self.geometry, probe.voters, probe.answered, slot) else {
                 continue;
@@ -201,11 +219,9 @@ impl Member {
                 proof.remove_member(&mut record, None);
             }
         }
-        // Only one record follows this segment, so two members cannot both leave on the same promises.
-        if self.check_leave(undamaged_promises) {
+        if may_leave && self.may_vacate_slot() && record.find_slot(self.identity.key).is_some() {
             self.counters.leaves += 1;
-            record.slots[self.slot.index()] =
-                Occupancy { member: None, join_segment: segment, join_start: start };
+            record.replace_member(self.slot, None);
         }
         let is_satisfied =
             |release: &Release| record.iter_members().all(|(_, member)| member.release >= *release);

@@ -30,6 +30,8 @@ enum Phase {
         ballot: Ballot,
         record: Arc<Record>,
         is_forced: bool,
+        /// Their answers do not count, because their shards end with this record.
+        removed_slots: SlotSet,
     },
     Accept {
         ballot: Ballot,
@@ -131,13 +133,16 @@ impl Member {
                 Body::Probe { probe_id }
             }
             Phase::Prepare { ballot, .. } => Body::Prepare { ballot },
-            Phase::Level { ballot, ref record, is_forced } => {
+            Phase::Level { ballot, ref record, is_forced, .. } => {
                 Body::Level { ballot, start: record.start, is_forced }
             }
             Phase::Accept { ballot, ref record } => Body::Accept { ballot, record: record.clone() },
         };
         let unanswered = self.record.get_occupied_slots().difference(proposal.answered);
         self.send_request(unanswered, &request);
+        if matches!(request, Body::Prepare { .. }) {
+            self.request_swap_promises();
+        }
     }
 
     fn abandon_proposal(&mut self) {
@@ -217,7 +222,7 @@ impl Member {
     }
 
     /// Returns true if the phase had its quorum and has ended.
-    fn advance_phase(&mut self) -> bool {
+    pub(super) fn advance_phase(&mut self) -> bool {
         let Some(proposal) = self.proposer.proposal.take() else { return true };
         if !self.is_phase_complete(&proposal) {
             self.proposer.proposal = Some(proposal);
@@ -244,13 +249,17 @@ impl Member {
             Phase::Prepare { ballot, adopted: Some(accepted), .. } => {
                 self.counters.adopted_records += 1;
                 let proof = PromiseProof::from_accepted_record(&accepted);
-                self.start_level(ballot, accepted.1, Some(proof));
+                // It was leveled before it was accepted, and a read quorum may now have to include a removed member.
+                self.start_level(ballot, accepted.1, Some(proof), SlotSet::default());
             }
             Phase::Prepare { ballot, probe, positions, undamaged_promises, adopted: None } => {
                 let start = self.choose_start(positions);
                 let record = Arc::new(self.create_next_record(start, &probe, undamaged_promises));
                 let proof = PromiseProof::from_promises(&self.record, &record, proposal.answered);
-                self.start_level(ballot, record, proof);
+                let removed =
+                    self.record.iter_members().filter(|(_, old)| record.find_slot(old.key).is_none());
+                let removed_slots = removed.map(|(slot, _)| slot).collect();
+                self.start_level(ballot, record, proof, removed_slots);
             }
             Phase::Level { ballot, record, .. } => self.start_phase(Phase::Accept { ballot, record }),
             Phase::Accept { record, .. } => self.announce_decision(record),
@@ -258,8 +267,19 @@ impl Member {
         true
     }
 
-    fn start_level(&mut self, ballot: Ballot, record: Arc<Record>, proof: Option<PromiseProof>) {
-        self.start_phase(Phase::Level { ballot, record, is_forced: self.should_force_level(proof) });
+    fn start_level(
+        &mut self,
+        ballot: Ballot,
+        record: Arc<Record>,
+        proof: Option<PromiseProof>,
+        removed_slots: SlotSet,
+    ) {
+        self.start_phase(Phase::Level {
+            ballot,
+            record,
+            is_forced: self.should_force_level(proof),
+            removed_slots,
+        });
     }
 
     fn is_phase_complete(&self, proposal: &Proposal) -> bool {
@@ -274,6 +294,7 @@ impl Member {
             {
                 false
             }
+            Phase::Prepare { .. } if !proposal.has_waited_for_rest && self.awaits_swap_promise() => false,
             Phase::Probe { result, .. } => {
                 result.voters.len() >= self.geometry.read_quorum() && !self.must_wait_for_probe(result)
             }
@@ -284,7 +305,10 @@ impl Member {
                 answer_count >= self.geometry.read_quorum()
                     && (self.acceptor.level_failure_count == 0 || has_waited)
             }
-            Phase::Level { .. } | Phase::Accept { .. } => answer_count >= self.geometry.write_quorum(),
+            Phase::Level { removed_slots, .. } => {
+                proposal.answered.difference(*removed_slots).len() >= self.geometry.write_quorum()
+            }
+            Phase::Accept { .. } => answer_count >= self.geometry.write_quorum(),
         }
     }
 

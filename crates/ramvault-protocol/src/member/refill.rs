@@ -9,7 +9,7 @@ use super::storage::Origin;
 use super::{Member, RefillMode, Role};
 use crate::backoff::find_earliest;
 use crate::message::Body;
-use crate::{Cap, Content, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::{Cap, Content, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 /// After this many attempts at a range, a joiner no longer trusts its guess of who votes.
 const MAX_VOTER_ATTEMPTS: u32 = 2;
@@ -39,6 +39,8 @@ impl OpenRange {
 }
 
 pub(super) struct Refill {
+    /// The ranges supply the versions through this one, and the log the later ones.
+    pub base: Version,
     is_done: Vec<bool>,
     done_count: u32,
     /// Every lower range is done or open.
@@ -73,13 +75,26 @@ impl Member {
     pub fn limit_refill(&mut self, now: Timestamp, range_count: u32) {
         self.now = now;
         let range_count = self.refill_ranges.scale_limit(range_count) as usize;
+        let is_resumed = self.is_refill_paused() && range_count > 0;
         self.host_refill_limit = Some(HostLimit { range_count, expiry_time: now + HOST_LIMIT_LIFETIME });
+        if let Some(prefill) = self.prefill.as_mut().filter(|_| is_resumed) {
+            prefill.request_now(now);
+        }
         if self.role == Role::Refilling {
             self.ask_unreported_peers();
         }
     }
 
-    pub(super) fn start_refill(&mut self) {
+    /// Returns true during a refill or prefill of an array that has been written.
+    pub fn is_filling_written_table(&self) -> bool {
+        self.refill.as_ref().is_some_and(|refill| refill.base > Version(0))
+    }
+
+    pub(super) fn is_refill_paused(&self) -> bool {
+        self.host_refill_limit.is_some_and(|limit| limit.range_count == 0 && self.now < limit.expiry_time)
+    }
+
+    pub(super) fn start_refill(&mut self, base: Version) {
         let range_count = self.refill_ranges.count();
         let min_duration = self.config.max_refill_rate.map_or(Duration::ZERO, |rate| {
             Duration::from_secs(self.ranges.sector_count().into()) / rate.get()
@@ -87,6 +102,7 @@ impl Member {
         let max_window = self.refill_ranges.scale_limit(self.config.refill_window);
         self.peers.hints.record_refill_start(self.slot);
         self.refill = Some(Refill {
+            base,
             is_done: vec![false; range_count as usize],
             done_count: 0,
             next_range: 0,
@@ -155,6 +171,10 @@ impl Member {
 
     /// Joiners that know the same voters choose the same decoder, which then decodes once for all.
     fn choose_decoder(&self, range: u32, attempt_count: u32) -> Targets {
+        if let Some(sources) = self.get_prefill_sources() {
+            let responsive = self.guess_responsive_voters().intersection(sources).require_count(1, sources);
+            return responsive.take_one(range as usize + attempt_count as usize);
+        }
         if self.config.refill_mode == RefillMode::Joiner {
             return SlotSet::from_iter([self.slot]).into();
         }
@@ -168,21 +188,20 @@ impl Member {
         let is_valid = shards.iter_sectors().all(|sector| self.ranges.contains(sector));
         let is_needed = |refill: &mut Refill| is_valid && refill.is_done.get(range as usize) == Some(&false);
         let Some(mut refill) = self.refill.take_if(is_needed) else { return };
-        let join_start = self.record.slots[self.slot.index()].join_start;
         let mut upcoming = shards.iter_sectors();
         for (index, write) in shards.iter(self.geometry).enumerate() {
             self.storage.get_cells().prefetch(index, &mut upcoming);
             if write.content == Content::Unknown {
                 if self.storage.invalidate_unwritten(write.sector) {
-                    self.catch_up.incomplete_through = join_start;
+                    self.catch_up.incomplete_through = refill.base;
                     self.mark_damaged(write.sector);
                 }
-            } else if write.version > join_start {
+            } else if write.version > refill.base {
                 self.counters.refill_skips += 1;
                 refill.skipped = refill.skipped.max(write.version);
-            } else {
+            } else if write.version > Version(0) {
                 self.counters.refill_writes += 1;
-                self.store_committed(write, Origin::Log);
+                self.store_copied_write(write);
             }
         }
         refill.window.record_lead(range.saturating_sub(refill.next_range));
@@ -196,6 +215,15 @@ impl Member {
         self.drive_refill();
     }
 
+    /// A decoder sends the spare of every version above `stable`, but an incumbent may not have got it.
+    pub(super) fn store_copied_write(&mut self, write: SectorShards<'_>) {
+        let lacks_spare = matches!(write.content, Content::Data { primary: Some(_), spare: None });
+        if lacks_spare && self.geometry.has_spares() && write.version > self.sequence.stable() {
+            self.sequence.mark_unprotected(write.version);
+        }
+        self.store_committed(write, Origin::Log);
+    }
+
     /// Returns true if this joiner has every range, and has *applied* every version that it skipped. With `last`
     /// alone it could omit an older write from a peer's catch-up while its `commit` does not cover the newer one.
     pub(super) fn has_copied_all_ranges(&self) -> bool {
@@ -206,10 +234,17 @@ impl Member {
     }
 
     /// A decoder's timeout leaves a sector pending. The slot stays down until that is repaired or proven lost.
+    pub(super) fn is_refill_complete(&self) -> bool {
+        self.has_copied_all_ranges() && !self.repair.has_pending_sector()
+    }
+
     pub(super) fn finish_refill(&mut self) {
-        if !self.has_copied_all_ranges() || self.repair.has_pending_sector() {
-            return;
+        if self.is_refill_complete() {
+            self.become_voter();
         }
+    }
+
+    pub(super) fn become_voter(&mut self) {
         self.refill = None;
         self.role = Role::Voter;
         self.writer.is_ack_pending = true;

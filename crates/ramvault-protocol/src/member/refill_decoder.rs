@@ -7,7 +7,7 @@ use super::fetch::{GatherTask, Purpose};
 use super::hints::Targets;
 use crate::gather::{Resolution, encode_resolution};
 use crate::message::Body;
-use crate::{Cap, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::{Cap, Destination, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 pub(super) struct SentRange {
     range: u32,
@@ -22,6 +22,11 @@ impl Member {
             return;
         }
         self.peers.hints.record_refill_request(joiner, first_needed_range.min(range));
+        self.decode_range(joiner, range);
+    }
+
+    /// `joiner` is the slot of the joiner or candidate that asks.
+    pub(super) fn decode_range(&mut self, joiner: Slot, range: u32) {
         let purpose = Purpose::Refill { range };
         let max_count = self.refill_ranges.scale_limit(self.config.limits.refill_gathers) as usize;
         if self.has_just_sent_range(joiner, range) {
@@ -34,7 +39,8 @@ impl Member {
         }
         // Every joiner's `join_start` is at or below `start`, so each source has applied all that they need.
         let (sectors, sources) = (self.refill_ranges.list_sectors(range), self.choose_refill_sources());
-        self.start_gather(purpose, self.record.start, sectors, sources);
+        let position = self.record.start.max(self.candidates.find_highest_base().unwrap_or_default());
+        self.start_gather(purpose, position, sectors, sources);
     }
 
     /// Joiners on different hosts request the same range at slightly different times, so a request often crosses
@@ -71,6 +77,11 @@ impl Member {
         let create_batch =
             || ShardBatch::with_capacity(sectors.len(), sectors.len() * self.geometry.shard_bytes());
         let mut replies = self.peers.hints.create_refill_replies(range, create_batch);
+        let mut candidate_keys = vec![None; replies.len()];
+        for candidate in self.candidates.iter_receivers(range, task.gather.request.position) {
+            replies.push((candidate.slot, create_batch()));
+            candidate_keys.push(Some(candidate.identity.key));
+        }
         // Each stripe is used and erased before the next, so that it stays in the CPU's first cache.
         for (index, &sector) in sectors.iter().enumerate() {
             task.gather.prefetch_shards(index + 1);
@@ -97,8 +108,12 @@ impl Member {
         }
         let joiners = replies.iter().map(|&(joiner, _)| joiner).collect();
         self.sent_ranges.push_back(SentRange { range, joiners, time: self.now });
-        for (joiner, shards) in replies {
-            self.send_to_slot(joiner, Body::RefillReply { range, progress, shards });
+        for ((joiner, shards), candidate_key) in replies.into_iter().zip(candidate_keys) {
+            let reply = Body::RefillReply { range, progress, shards };
+            match candidate_key {
+                Some(key) => self.send(Destination::Node(key), reply),
+                None => self.send_to_slot(joiner, reply),
+            }
         }
         Some(())
     }

@@ -4,17 +4,19 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{LeaveRefusal, Member};
+use super::{LeaveRefusal, Member, PrefillStatus};
 use crate::{Record, SlotSet, Version};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     /// No record lists this enclave yet.
     Blank,
+    /// A candidate: no record lists it, and it fills its table to replace the slot's member.
+    Prefilling,
     /// Takes live writes, and counts in no quorum.
     Refilling,
     Voter,
-    /// Replaced and wiped. The enclave must exit.
+    /// Replaced, or no longer a candidate. The enclave must wipe it and exit.
     Retired,
 }
 
@@ -42,6 +44,9 @@ pub struct MemberStatus {
     /// The peers that this member takes for voters. It orders a host's refills, and proves nothing.
     #[serde(default)]
     pub likely_voters: SlotSet,
+    /// Set while the role is `Prefilling`.
+    #[serde(default)]
+    pub prefill: Option<PrefillStatus>,
     pub counters: Counters,
 }
 
@@ -77,6 +82,16 @@ define_counters! {
     vacancies,
     /// Proposals in which this member gave up its slot.
     leaves,
+    /// Proposals in which this member gave its slot to a successor.
+    handovers,
+    /// Proposals that gave a silent member's slot to a candidate.
+    standby_swaps,
+    /// Ranges that this member sent to its successor.
+    copied_ranges,
+    /// Writes that this candidate took from the incumbent's log.
+    copied_log_writes,
+    /// 1 if this candidate wiped itself because the array no longer needed it, or had moved past it.
+    abandoned_prefills,
     /// Entries that arrived again.
     duplicate_entries,
     /// Messages from an older segment, or from a sender that the record does not allow.
@@ -128,6 +143,7 @@ impl Member {
             range_count,
             leave_refusal: self.get_leave_refusal(),
             likely_voters: self.list_likely_voters(),
+            prefill: self.prefill.as_ref().map(|prefill| prefill.get_status()),
             counters: self.counters,
         }
     }

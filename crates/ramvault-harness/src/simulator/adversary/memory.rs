@@ -79,7 +79,9 @@ impl Adversary {
         let is_exempt =
             is_lost_sector(cluster, array, sector) && !matches!(corruption, Corruption::SwapWith(_));
         let is_allowed = is_exempt || self.may_take_down(cluster, array, slot.index());
-        if cluster.is_alive(member) && is_listed && is_allowed {
+        let is_copied = matches!(corruption, Corruption::FlipBitAndRetag(_))
+            && self.has_successor(cluster, array, slot.index());
+        if cluster.is_alive(member) && is_listed && is_allowed && !is_copied {
             cluster.corrupt(member, sector, corruption);
         }
     }

@@ -2,11 +2,12 @@
 
 mod leave;
 mod memory;
+mod prefill;
 mod supervisor;
 
 use std::time::Duration;
 
-use ramvault_protocol::{Release, Slot, Timestamp};
+use ramvault_protocol::{PrefillKind, Release, Slot, Timestamp};
 
 use super::cluster::RuleAction;
 use super::random::Random;
@@ -25,6 +26,12 @@ pub(super) enum Fault {
     Replace,
     /// Asks a member to leave.
     Leave,
+    /// Starts a successor, and asks the incumbent to hand over.
+    Successor,
+    /// Starts standbys for members that are dead or cut off.
+    Standby,
+    /// Kills a candidate, or asks it to leave.
+    EndCandidate,
     Isolate,
     /// Cuts one set of nodes off from another, in one direction.
     Partition,
@@ -48,12 +55,15 @@ pub(super) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 21] = [
         Self::Restart,
         Self::Kill,
         Self::Clone,
         Self::Replace,
         Self::Leave,
+        Self::Successor,
+        Self::Standby,
+        Self::EndCandidate,
         Self::Isolate,
         Self::Partition,
         Self::BlockKinds,
@@ -74,6 +84,7 @@ impl Fault {
             Self::Partition | Self::BlockKinds | Self::BlockWriter => 4,
             Self::Restart | Self::Isolate | Self::AdvanceClock | Self::RaiseMinRelease => 3,
             Self::CrashSigner | Self::ForkSigner | Self::Kill | Self::Corrupt | Self::RestoreCell => 2,
+            Self::Successor | Self::Standby => 2,
             _ => 1,
         }
     }
@@ -95,6 +106,7 @@ pub(super) struct Adversary {
     snapshot: Option<memory::Snapshot>,
     flipped_bits: [usize; 3],
     leaving_members: Vec<NodeId>,
+    candidates: Vec<NodeId>,
     /// The release of the enclaves that the host starts.
     release: Release,
 }
@@ -113,6 +125,7 @@ impl Adversary {
             snapshot: None,
             flipped_bits: [0, 16, 32].map(|shift| usize::from((seed >> shift) as u16)),
             leaving_members: Vec::new(),
+            candidates: Vec::new(),
             release: FIRST_RELEASE + 1,
         }
     }
@@ -148,11 +161,14 @@ impl Adversary {
                 self.schedule_expiry(cluster, Expiry::Outage(array, slot));
             }
             Fault::Replace => {
-                self.block_messages(cluster, vec![member], nodes.clone(), u32::MAX);
-                self.block_messages(cluster, nodes, vec![member], u32::MAX);
+                self.block_messages(cluster, vec![member], nodes.clone(), u64::MAX);
+                self.block_messages(cluster, nodes, vec![member], u64::MAX);
                 self.start_member(cluster, array, slot);
             }
             Fault::Leave => self.start_leave(cluster, array, slot),
+            Fault::Successor => self.start_candidate(cluster, array, slot, PrefillKind::Successor),
+            Fault::Standby => self.start_standbys(cluster, array),
+            Fault::EndCandidate => self.end_candidate(cluster),
             Fault::Isolate => {
                 let isolated = self.draw_subset(&nodes);
                 let others: Vec<_> = nodes.into_iter().filter(|node| !isolated.contains(node)).collect();
@@ -170,7 +186,7 @@ impl Adversary {
                     1 => receivers = nodes,
                     _ => {}
                 }
-                let kind_mask = if fault == Fault::Partition { u32::MAX } else { self.draw_kind_mask() };
+                let kind_mask = if fault == Fault::Partition { u64::MAX } else { self.draw_kind_mask() };
                 self.block_messages(cluster, senders, receivers, kind_mask);
             }
             Fault::BlockWriter => self.block_writer(cluster, nodes),
@@ -230,9 +246,9 @@ impl Adversary {
         nodes.iter().copied().filter(|&node| node == included || self.random.draw_bool(probability)).collect()
     }
 
-    fn draw_kind_mask(&mut self) -> u32 {
+    fn draw_kind_mask(&mut self) -> u64 {
         use MessageKind::*;
-        let phases: [&[MessageKind]; 10] = [
+        let phases: [&[MessageKind]; 12] = [
             &[Write],
             &[Ack],
             &[Record],
@@ -243,10 +259,12 @@ impl Adversary {
             &[Write, Status, Record],
             &[RefillReply],
             &[FetchReply],
+            &[Prefill],
+            &[PrefillReply, CatchUpReply],
         ];
         let extra_kinds: Vec<_> =
             (0..self.random.draw_index(3)).map(|_| self.random.choose(MessageKind::ALL)).collect();
-        self.random.choose(&phases).iter().chain(&extra_kinds).fold(0, |mask, &kind| mask | 1 << kind as u32)
+        self.random.choose(&phases).iter().chain(&extra_kinds).fold(0, |mask, &kind| mask | 1 << kind as u64)
     }
 
     fn block_messages(
@@ -254,12 +272,12 @@ impl Adversary {
         cluster: &mut Cluster,
         senders: Vec<NodeId>,
         receivers: Vec<NodeId>,
-        kind_mask: u32,
+        kind_mask: u64,
     ) {
         let action = self.random.choose(&[RuleAction::Hold, RuleAction::Drop]);
-        let is_blocked = move |kind: MessageKind| kind_mask & 1 << kind as u32 != 0;
+        let is_blocked = move |kind: MessageKind| kind_mask & 1 << kind as u64 != 0;
         let kinds: Vec<_> =
-            MessageKind::ALL.iter().filter(|&&kind| is_blocked(kind) && kind_mask != u32::MAX).collect();
+            MessageKind::ALL.iter().filter(|&&kind| is_blocked(kind) && kind_mask != u64::MAX).collect();
         cluster.trace(format_args!("{action:?} {kinds:?} from {senders:?} to {receivers:?}"));
         let rule = cluster.add_rule(action, move |sent| {
             is_blocked(sent.get_kind()) && senders.contains(&sent.from) && receivers.contains(&sent.to)
@@ -276,9 +294,9 @@ impl Adversary {
             members.retain(|member| !reachable.contains(member));
         }
         match self.random.draw_index(5) {
-            0 | 1 => self.block_messages(cluster, vec![writer], members, u32::MAX),
-            2 => self.block_messages(cluster, members, vec![writer], u32::MAX),
-            _ => self.block_messages(cluster, members, vec![writer], 1 << MessageKind::Record as u32),
+            0 | 1 => self.block_messages(cluster, vec![writer], members, u64::MAX),
+            2 => self.block_messages(cluster, members, vec![writer], u64::MAX),
+            _ => self.block_messages(cluster, members, vec![writer], 1 << MessageKind::Record as u64),
         }
     }
 

@@ -12,6 +12,7 @@ impl Adversary {
     /// Ends the faults that have expired, and repairs the slots that are not in an outage.
     pub fn supervise(&mut self, cluster: &mut Cluster) {
         self.repeat_leaves(cluster);
+        self.repeat_handovers(cluster);
         let now = cluster.get_time();
         for (_, expiry) in self.expiries.extract_if(.., |(time, _)| *time <= now) {
             match expiry {

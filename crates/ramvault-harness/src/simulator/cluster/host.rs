@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use ramvault_protocol::{
-    CellLayout, Identity, Member, MemberSetup, Peer, Release, SectorIndex, Slot, SlotSet, Timestamp,
+    CellLayout, Identity, Member, MemberSetup, Peer, PrefillKind, PrefillStatus, Release, SectorIndex, Slot,
+    SlotSet, Timestamp,
 };
 
 use super::node::{Node, Process};
@@ -99,21 +100,46 @@ impl Cluster {
     /// Passes on a request that the release key has signed.
     pub fn request_min_release(&mut self, id: NodeId, min_release: Release) {
         self.trace(format_args!("{} min_release {min_release}", self.nodes[id.0]));
-        let node = &mut self.nodes[id.0];
-        if let (Process::Member { member, .. }, true) = (&mut node.process, node.is_alive) {
-            member.request_min_release(node.clock.get_time(self.now), min_release);
-            self.drain_outputs(id);
-        }
+        self.call_member(id, |member, now| member.request_min_release(now, min_release));
     }
 
     /// The request expires unless it is repeated.
     pub fn request_leave(&mut self, id: NodeId, margin: u8, companions: SlotSet) {
         self.trace(format_args!("{} leave margin {margin} with {companions:?}", self.nodes[id.0]));
+        self.call_member(id, |member, now| member.request_leave(now, margin, companions));
+    }
+
+    /// The request expires unless it is repeated.
+    pub fn request_handover(&mut self, id: NodeId, margin: u8) {
+        self.trace(format_args!("{} handover margin {margin}", self.nodes[id.0]));
+        self.call_member(id, |member, now| member.request_handover(now, margin));
+    }
+
+    fn call_member(&mut self, id: NodeId, call: impl FnOnce(&mut Member, Timestamp)) {
         let node = &mut self.nodes[id.0];
         if let (Process::Member { member, .. }, true) = (&mut node.process, node.is_alive) {
-            member.request_leave(node.clock.get_time(self.now), margin, companions);
+            call(member, node.clock.get_time(self.now));
             self.drain_outputs(id);
         }
+    }
+
+    /// Starts an enclave that fills its table before it replaces the slot's member.
+    pub fn start_candidate(
+        &mut self,
+        array: usize,
+        slot: usize,
+        release: Release,
+        kind: PrefillKind,
+    ) -> NodeId {
+        let node = self.add_member(array, Slot(slot as u8), release);
+        self.trace(format_args!("{} prefill as {kind:?}", self.nodes[node.0]));
+        self.call_member(node, |member, _| member.start_prefill(kind));
+        node
+    }
+
+    /// Returns `None` unless `id` is a live candidate.
+    pub fn get_prefill_status(&self, id: NodeId) -> Option<PrefillStatus> {
+        self.get_slot(id).filter(|_| self.is_alive(id)).and_then(|_| self.get_status(id).prefill)
     }
 
     /// Starts the blank enclave of a `move`, which replaces the slot's member only with `margin`.
@@ -127,11 +153,7 @@ impl Cluster {
     /// Gives a joiner its share of the host's repair budget. The limit expires unless it is repeated.
     pub fn limit_refill(&mut self, id: NodeId, range_count: u32) {
         self.trace(format_args!("{} refill limit {range_count}", self.nodes[id.0]));
-        let node = &mut self.nodes[id.0];
-        if let (Process::Member { member, .. }, true) = (&mut node.process, node.is_alive) {
-            member.limit_refill(node.clock.get_time(self.now), range_count);
-            self.drain_outputs(id);
-        }
+        self.call_member(id, |member, now| member.limit_refill(now, range_count));
     }
 
     /// Counts the slot as down until its occupancy ends.

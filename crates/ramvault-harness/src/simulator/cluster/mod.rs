@@ -379,6 +379,7 @@ impl Cluster {
         let oracle = &mut self.arrays[node.array].oracle;
         match &mut node.process {
             Process::Member { member, view_index, .. } => {
+                member.wipe();
                 oracle.observe_member(*view_index, member, std::mem::take(&mut node.may_store_shards));
             }
             Process::Writer(writer) => {

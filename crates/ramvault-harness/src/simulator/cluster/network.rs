@@ -33,7 +33,7 @@ macro_rules! define_message_kinds {
 define_message_kinds! {
     GetRecord, Record, Blank, Inquire, Presence, Attach, Join, Write, Ack, Sealed, Fetch, FetchReply, FetchDeclined, Status, Probe, ProbeReply,
     Prepare, Promise, Level, Leveled, Accept, Accepted, Rejected, CatchUp, CatchUpReply, Refill, RefillReply,
-    RepairHint, WrongLifecycle, ChangeLifecycle, FetchLabels,
+    RepairHint, WrongLifecycle, ChangeLifecycle, FetchLabels, Prefill, PrefillReply,
 }
 
 /// A message between two processes. A session binds it to both, so the host cannot redirect it.
@@ -82,7 +82,7 @@ pub(in crate::simulator) struct FaultRates {
 }
 
 /// Random faults, drawn when a message is sent. The default is a reliable FIFO network.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(in crate::simulator) struct NetworkFaults {
     /// Indexed by `MessageKind`.
     pub rates: [FaultRates; MessageKind::ALL.len()],
@@ -90,6 +90,13 @@ pub(in crate::simulator) struct NetworkFaults {
     pub jitter: Duration,
     /// The longest delay of a delayed message or a replayed copy.
     pub max_delay: Duration,
+}
+
+impl Default for NetworkFaults {
+    fn default() -> Self {
+        let rates = [FaultRates::default(); MessageKind::ALL.len()];
+        Self { rates, jitter: Duration::ZERO, max_delay: Duration::ZERO }
+    }
 }
 
 const LATENCY: Duration = Duration::from_micros(100);

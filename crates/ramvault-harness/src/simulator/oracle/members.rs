@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use ramvault_protocol::{
-    HeldShard, Member, MemberStatus, NodeKey, Role, SectorIndex, ShardLocation, Slot, SlotSet, Version,
+    HeldShard, Member, MemberStatus, NodeKey, PrefillStage, Record, Role, SectorIndex, ShardLocation, Slot,
+    SlotSet, Version,
 };
 
 use super::ArrayOracle;
@@ -34,6 +35,8 @@ pub(super) struct MemberView {
     /// Table cells that were given a wrong shard with a valid tag.
     retagged: Vec<(SectorIndex, Version)>,
     is_damaged: bool,
+    /// Whether it has filled its table as a candidate.
+    has_prefilled: bool,
 }
 
 impl MemberView {
@@ -52,6 +55,10 @@ impl MemberView {
         let is_corrupted = || self.corrupted.iter().any(|&(sector, _)| sector == held.sector);
         (is_detached_spare && held.version > self.status.stable)
             || (held.location == ShardLocation::Buffer && is_corrupted())
+    }
+
+    fn get_prefill_stage(&self) -> Option<PrefillStage> {
+        self.status.prefill.map(|prefill| prefill.stage)
     }
 
     fn find_table_cell(&self, sector: SectorIndex) -> Option<&Holding> {
@@ -78,6 +85,7 @@ impl ArrayOracle {
             altered_sectors: BTreeSet::new(),
             retagged: Vec::new(),
             is_damaged: false,
+            has_prefilled: false,
         });
         self.needs_check = true;
         self.views.len() - 1
@@ -110,7 +118,7 @@ impl ArrayOracle {
         let status = member.get_status();
         let get_position = |status: &MemberStatus| {
             (
-                status.role,
+                (status.role, status.prefill),
                 status.record.segment,
                 status.commit,
                 status.last,
@@ -127,8 +135,13 @@ impl ArrayOracle {
             self.observe_stable(member.progress().stable);
         }
         let is_promoted = (self.views[index].status.role, status.role) == (Role::Refilling, Role::Voter);
-        self.views[index].status = status;
+        let view = &mut self.views[index];
+        view.status = status;
+        view.has_prefilled |= view.get_prefill_stage() > Some(PrefillStage::Waiting);
         self.scan_member(index, member);
+        if self.views[index].status.role == Role::Prefilling {
+            self.check_erasure(&self.views[index], member.progress().applied);
+        }
         self.check_missing_shards(&self.views[index], is_promoted);
         self.check_member(&self.views[index]);
         if self.geometry.has_spares() && !self.has_corruption && !self.has_exceeded_limit {
@@ -184,7 +197,10 @@ impl ArrayOracle {
     fn is_retagged(&self, view: &MemberView, held: HeldShard<'_>) -> bool {
         let write = || self.log.get_write(held.sector, held.version);
         held.location == ShardLocation::Table
-            && view.retagged.contains(&(held.sector, held.version))
+            && self.views.iter().any(|other| {
+                let is_source = other.key == view.key || (view.has_prefilled && other.slot == view.slot);
+                is_source && other.retagged.contains(&(held.sector, held.version))
+            })
             && write().is_some_and(|write| !write.matches_shard(self.geometry, held.shard_index, held.bytes))
     }
 
@@ -212,7 +228,9 @@ impl ArrayOracle {
     fn check_member(&self, view: &MemberView) {
         let MemberView { key, status, .. } = view;
         assert!(
-            matches!(status.role, Role::Refilling | Role::Voter) || view.holdings.is_empty(),
+            matches!(status.role, Role::Refilling | Role::Voter)
+                || view.get_prefill_stage() > Some(PrefillStage::Waiting)
+                || view.holdings.is_empty(),
             "erasure: {key:?} is {:?} and holds shards",
             status.role
         );
@@ -228,7 +246,7 @@ impl ArrayOracle {
                 "bounds: {key:?} keeps the superseded {spare:?}"
             );
         }
-        if status.role == Role::Voter {
+        if status.role == Role::Voter || view.get_prefill_stage() >= Some(PrefillStage::Ready) {
             self.check_table_versions(view, status.last.min(status.commit));
         }
     }
@@ -297,28 +315,62 @@ impl ArrayOracle {
         self.iter_listed_views().any(|view| view.is_damaged)
     }
 
+    /// Returns whether an enclave of `slot` has ever got a wrong shard with a valid tag.
+    pub fn has_retagged_cell(&self, slot: usize) -> bool {
+        self.views.iter().any(|view| view.slot.index() == slot && !view.retagged.is_empty())
+    }
+
+    /// Returns the slots that `record` gives to a candidate, and checks that it is one, which kept its promise.
+    pub(super) fn check_swaps(&self, record: &Record) -> SlotSet {
+        let is_new = |view: &&MemberView| {
+            view.has_prefilled
+                && record.find_slot(view.key).is_some()
+                && self.get_record().find_slot(view.key).is_none()
+        };
+        let check_candidate = |view: &MemberView| {
+            assert!(
+                view.get_prefill_stage() == Some(PrefillStage::Promised),
+                "durability: {record:?} lists {:?}, which has not promised: {:?}",
+                view.key,
+                view.status
+            );
+            view.slot
+        };
+        let slots: SlotSet = self.views.iter().filter(is_new).map(check_candidate).collect();
+        assert!(slots.len() <= 1, "durability: {record:?} swaps slots {slots:?} at once");
+        slots
+    }
+
     pub(super) fn update_down_slots(&mut self) {
-        let is_up = |view: &&MemberView| view.status.role == Role::Voter && !view.is_damaged;
+        // A listed candidate votes as soon as it gets the record.
+        let is_up =
+            |view: &&MemberView| (view.status.role == Role::Voter || view.has_prefilled) && !view.is_damaged;
         let up_slots: SlotSet = self.iter_listed_views().filter(is_up).map(|view| view.slot).collect();
         let all_slots: SlotSet = (0..self.geometry.slot_count() as u8).map(Slot).collect();
         // A live blank enclave will send a `Join`, even if it has not yet.
         let blank_views = self.views.iter().filter(|view| view.is_alive && view.status.role == Role::Blank);
-        let joining_slots = blank_views.map(|view| view.slot).collect();
+        // The next record may list a candidate that was killed, or was damaged, after its promise.
+        let promised_views = self.views.iter().filter(|view| {
+            view.get_prefill_stage() == Some(PrefillStage::Promised)
+                && view.status.record == *self.get_record()
+        });
+        let lost_views = promised_views.filter(|view| !view.is_alive || view.is_damaged);
+        let joining_slots = blank_views.chain(lost_views).map(|view| view.slot).collect();
         self.down_slots = all_slots.difference(up_slots).union(self.contested_slots).union(joining_slots);
         self.has_exceeded_limit |= self.down_slots.len() > self.geometry.loss_tolerance();
     }
 
-    pub(super) fn check_erasure(&self, view: &MemberView) {
-        for held in view.holdings.iter().filter(|held| held.has_shard && held.version < self.stable) {
-            let newest = self.log.find_newest_version(held.sector, self.stable);
+    /// A candidate is checked against its own `applied`, which its sources' reports never exceed.
+    pub(super) fn check_erasure(&self, view: &MemberView, stable: Version) {
+        for held in view.holdings.iter().filter(|held| held.has_shard && held.version < stable) {
+            let newest = self.log.find_newest_version(held.sector, stable);
             // A member that missed an install may hold a rolled-back entry with any number.
             let is_rolled_back =
                 held.location == ShardLocation::Provisional && view.status.record != *self.get_record();
             assert!(
                 held.version >= newest || is_rolled_back || view.is_kept_by_host(held),
-                "erasure: {:?} has {held:?}, although version {newest} is at or below stable {}",
-                view.key,
-                self.stable
+                "erasure: {:?} has {held:?}, although version {newest} is at or below stable {stable}",
+                view.key
             );
         }
     }

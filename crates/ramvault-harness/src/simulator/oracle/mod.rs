@@ -183,7 +183,10 @@ impl ArrayOracle {
                 self.contest_slot(*slot);
             }
             Body::Accept { record, .. } if message.segment == self.get_record().segment => {
-                for slot in (0..record.slots.len() as u8).map(Slot) {
+                let swapped_slots = self.check_swaps(record);
+                for slot in
+                    (0..record.slots.len() as u8).map(Slot).filter(|&slot| !swapped_slots.contains(slot))
+                {
                     if record.slots[slot.index()] != self.get_record().slots[slot.index()] {
                         self.contest_slot(slot);
                     }
@@ -221,7 +224,7 @@ impl ArrayOracle {
     pub fn finish_step(&mut self) {
         if std::mem::take(&mut self.needs_check) {
             self.update_down_slots();
-            self.iter_listed_views().for_each(|view| self.check_erasure(view));
+            self.iter_listed_views().for_each(|view| self.check_erasure(view, self.stable));
             if !self.has_exceeded_limit {
                 self.check_durability();
             }

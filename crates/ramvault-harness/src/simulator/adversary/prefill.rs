@@ -1,0 +1,87 @@
+//! Candidates: the host starts successors and standbys, ends some early, and asks incumbents to hand over.
+
+use ramvault_protocol::{PrefillKind, SlotSet};
+
+use super::{Adversary, Expiry, list_live_nodes};
+use crate::simulator::{Cluster, NodeId};
+
+impl Adversary {
+    /// The slot does not count as down, because no swap may cost redundancy.
+    pub(super) fn start_candidate(
+        &mut self,
+        cluster: &mut Cluster,
+        array: usize,
+        slot: usize,
+        kind: PrefillKind,
+    ) {
+        // A copy repeats a wrong shard that has a valid tag, also after the incumbent has repaired its own.
+        if kind == PrefillKind::Successor && cluster.get_oracle(array).has_retagged_cell(slot) {
+            return;
+        }
+        let candidate = cluster.start_candidate(array, slot, self.release, kind);
+        if let Some(range_count) = self.random.choose(&[None, None, None, Some(0), Some(1)]) {
+            cluster.limit_refill(candidate, range_count);
+        }
+        self.candidates.push(candidate);
+    }
+
+    /// Gives each of up to `loss_tolerance` slots a standby, and cuts its member off or kills it.
+    pub(super) fn start_standbys(&mut self, cluster: &mut Cluster, array: usize) {
+        let geometry = cluster.get_config().geometry;
+        for _ in 0..self.random.draw_in_range(1..=geometry.loss_tolerance()) {
+            let slot = self.random.draw_index(geometry.slot_count());
+            let member = cluster.get_members(array)[slot];
+            let kind =
+                self.random.choose(&[PrefillKind::Standby, PrefillKind::Standby, PrefillKind::Successor]);
+            self.start_candidate(cluster, array, slot, kind);
+            match self.random.draw_index(4) {
+                0 if self.may_take_down(cluster, array, slot) => {
+                    cluster.kill(member);
+                    self.schedule_expiry(cluster, Expiry::Outage(array, slot));
+                }
+                1 => self.block_messages(cluster, vec![member], list_live_nodes(cluster, array), u64::MAX),
+                _ => {
+                    let rule = cluster.isolate(&[member]);
+                    self.schedule_expiry(cluster, Expiry::Rule(rule));
+                }
+            }
+        }
+    }
+
+    pub(super) fn end_candidate(&mut self, cluster: &mut Cluster) {
+        self.candidates.retain(|&candidate| cluster.get_prefill_status(candidate).is_some());
+        let Some(candidate) = self.random.try_choose(&self.candidates) else { return };
+        let (array, slot) = (cluster.get_array(candidate), get_slot_index(cluster, candidate));
+        if self.random.draw_bool(0.5) {
+            cluster.request_leave(candidate, u8::MAX, SlotSet::default());
+        } else if self.may_take_down(cluster, array, slot) {
+            cluster.kill(candidate);
+        }
+    }
+
+    pub(super) fn has_successor(&self, cluster: &Cluster, array: usize, slot: usize) -> bool {
+        self.iter_successors(cluster)
+            .any(|node| (cluster.get_array(node), get_slot_index(cluster, node)) == (array, slot))
+    }
+
+    fn iter_successors(&self, cluster: &Cluster) -> impl Iterator<Item = NodeId> {
+        self.candidates.iter().copied().filter(|&candidate| {
+            cluster.get_prefill_status(candidate).is_some_and(|status| status.kind == PrefillKind::Successor)
+        })
+    }
+
+    pub(super) fn repeat_handovers(&mut self, cluster: &mut Cluster) {
+        for successor in Vec::from_iter(self.iter_successors(cluster)) {
+            let record = cluster.get_record(cluster.get_array(successor));
+            if let Some(incumbent) = record.slots[get_slot_index(cluster, successor)].member {
+                let max_margin = cluster.get_config().geometry.loss_tolerance() - 1;
+                let margin = self.random.choose(&[0, 0, max_margin as u8]);
+                cluster.request_handover(NodeId::from_key(incumbent.key), margin);
+            }
+        }
+    }
+}
+
+fn get_slot_index(cluster: &Cluster, candidate: NodeId) -> usize {
+    cluster.get_slot(candidate).expect("a candidate is an enclave").index()
+}

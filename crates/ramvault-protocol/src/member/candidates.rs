@@ -1,0 +1,208 @@
+//! A voter's side of prefill: it holds `stable` back for each candidate, and serves it shards.
+
+use std::time::Duration;
+
+use super::evidence::SwapProof;
+use super::{Member, PrefillStage};
+use crate::message::{Body, PrefillRequest};
+use crate::{Cap, Destination, Identity, NodeKey, Record, Slot, Timestamp, Version};
+
+/// A candidate repeats its request at least every `status_timeout`. A dead one delays erasure for this long.
+const HOLD_LIFETIME: Duration = Duration::from_secs(3);
+
+/// Marks the log that the incumbent sends with each `PrefillReply`. No `CatchUp` has this id.
+pub(super) const COPY_REQUEST_ID: u64 = 0;
+
+pub(super) struct Candidate {
+    pub identity: Identity,
+    pub slot: Slot,
+    /// This member reports no `applied` above it. It starts at or above every earlier report.
+    hold: Version,
+    /// The highest `applied` that the candidate has reported.
+    applied: Option<Version>,
+    /// The latest stage that the candidate has reported in this segment.
+    stage: PrefillStage,
+    /// The version at which it began, and the first range that it still needs.
+    base: Option<Version>,
+    first_needed_range: u32,
+    expiry_time: Timestamp,
+}
+
+impl Candidate {
+    pub fn is_ready(&self) -> bool {
+        self.stage >= PrefillStage::Ready && self.applied >= Some(self.hold)
+    }
+
+    pub fn find_swap_proof(&self) -> Option<SwapProof> {
+        SwapProof::find(self.identity, self.stage, self.applied?, self.hold)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Candidates(Vec<Candidate>);
+
+impl Candidates {
+    pub fn iter(&self) -> impl Iterator<Item = &Candidate> {
+        self.0.iter()
+    }
+
+    fn find_mut(&mut self, key: NodeKey) -> Option<&mut Candidate> {
+        self.0.iter_mut().find(|candidate| candidate.identity.key == key)
+    }
+
+    pub fn find_lowest_hold(&self) -> Option<Version> {
+        self.0.iter().map(|candidate| candidate.hold).min()
+    }
+
+    /// A decoder's sources must have applied this, so that one decode serves every candidate.
+    pub fn find_highest_base(&self) -> Option<Version> {
+        self.0.iter().filter_map(|candidate| candidate.base).max()
+    }
+
+    /// Returns the candidates that are likely to need `range`, and for which a decode at `position` is new enough.
+    pub fn iter_receivers(&self, range: u32, position: Version) -> impl Iterator<Item = &Candidate> {
+        self.0.iter().filter(move |candidate| {
+            candidate.stage < PrefillStage::Ready
+                && candidate.first_needed_range <= range
+                && candidate.base.is_some_and(|base| base <= position)
+        })
+    }
+
+    /// Keeps the holds for the slots that both records give the same member. A promise ends with its segment.
+    pub fn install(&mut self, old: &Record, new: &Record) {
+        self.0.retain(|candidate| old.slots[candidate.slot.index()] == new.slots[candidate.slot.index()]);
+        self.0.iter_mut().for_each(|candidate| candidate.stage = candidate.stage.min(PrefillStage::Filling));
+    }
+}
+
+impl Member {
+    /// A sealed member keeps every hold, because a record that it has proposed may list that candidate.
+    pub(super) fn get_candidate_deadline(&self) -> Option<Timestamp> {
+        self.candidates.iter().map(|candidate| candidate.expiry_time).min().filter(|_| !self.is_sealed())
+    }
+
+    pub(super) fn expire_candidates(&mut self) {
+        if self.get_candidate_deadline().is_some_and(|deadline| deadline <= self.now) {
+            self.candidates.0.retain(|candidate| self.now < candidate.expiry_time);
+            self.writer.is_ack_pending = true;
+        }
+    }
+
+    /// Handles a message from an attested enclave that the record does not list.
+    pub(super) fn handle_candidate_message(&mut self, from: Identity, body: Body) {
+        let answer = match body {
+            Body::Prefill(request) => return self.handle_prefill_request(from, request),
+            Body::Refill { range, first_needed_range } => {
+                return self.handle_candidate_refill(from.key, range, first_needed_range);
+            }
+            Body::Fetch(fetch) => self.create_fetch_answer(&fetch),
+            // Under load, a candidate that asked only through the `commit` that it knew would never pass its skip barrier.
+            Body::CatchUp { request_id, after, .. } if self.is_voter() => {
+                self.create_catch_up_reply(request_id, after, self.sequence.last())
+            }
+            _ => return self.counters.refused_messages += 1,
+        };
+        self.send(Destination::Node(from.key), answer);
+    }
+
+    fn handle_prefill_request(&mut self, from: Identity, request: PrefillRequest) {
+        let PrefillRequest { slot, stage, position } = request;
+        if self.record.get_destination(slot).is_none() || !self.is_voter() {
+            return self.counters.refused_messages += 1;
+        }
+        let is_accepted = self.renew_candidate(from, slot);
+        let mut hold = None;
+        if let Some(candidate) = self.candidates.find_mut(from.key) {
+            let was_ready = candidate.is_ready();
+            candidate.stage = stage.max(candidate.stage.min(PrefillStage::Filling));
+            candidate.base = position.map(|position| position.base).or(candidate.base);
+            candidate.applied = candidate.applied.max(position.map(|position| position.applied));
+            if let Some(applied) = candidate.applied.filter(|&applied| applied > candidate.hold) {
+                candidate.hold = applied;
+                self.writer.is_ack_pending = true;
+            }
+            hold = is_accepted.then_some(candidate.hold);
+            if is_accepted && candidate.is_ready() {
+                self.add_swap_reason(slot, was_ready);
+            }
+        }
+        let (destination, progress) = (Destination::Node(from.key), self.get_progress());
+        self.send(destination, Body::PrefillReply { progress, hold, needs_promise: false });
+        let applied = self.sequence.applied();
+        if let Some(position) = position.filter(|position| slot == self.slot && position.frontier < applied) {
+            let log = self.create_catch_up_reply(COPY_REQUEST_ID, position.frontier, applied);
+            self.send(destination, log);
+        }
+        if slot != self.slot {
+            self.send_request([slot].into_iter().collect(), &Body::Status { progress, is_request: true });
+        }
+        if stage == PrefillStage::Promised {
+            self.handle_swap_promise();
+        }
+    }
+
+    /// Returns true if this member holds `stable` back for `identity` for another `HOLD_LIFETIME`.
+    ///
+    /// When the incumbent returns, the hold stays until it expires, so that the standby wipes itself first.
+    fn renew_candidate(&mut self, identity: Identity, slot: Slot) -> bool {
+        // A candidate must not make the writer pause.
+        let has_pressure = self.has_spare_pressure();
+        let is_accepted = !has_pressure && (slot == self.slot || self.guess_is_silent(slot));
+        let (expiry_time, count) = (self.now + HOLD_LIFETIME, self.candidates.0.len());
+        match self.candidates.find_mut(identity.key) {
+            Some(candidate) if has_pressure => candidate.expiry_time = self.now,
+            Some(candidate) if is_accepted => candidate.expiry_time = expiry_time,
+            None if is_accepted && !Cap::Candidates.mark_if(count >= self.config.limits.candidates) => {
+                self.candidates.0.push(Candidate {
+                    identity,
+                    slot,
+                    hold: self.sequence.applied(),
+                    applied: None,
+                    stage: PrefillStage::Waiting,
+                    base: None,
+                    first_needed_range: 0,
+                    expiry_time,
+                });
+            }
+            _ => return false,
+        }
+        is_accepted
+    }
+
+    /// The incumbent sends its own cells, and any other voter decodes the range.
+    fn handle_candidate_refill(&mut self, key: NodeKey, range: u32, first_needed_range: u32) {
+        let candidate = self.candidates.find_mut(key).filter(|_| range < self.refill_ranges.count());
+        let Some(Candidate { slot, base: Some(base), first_needed_range: first_range, .. }) = candidate
+        else {
+            return self.counters.refused_messages += 1;
+        };
+        let (slot, base) = (*slot, *base);
+        if slot != self.slot {
+            *first_range = first_needed_range.min(range);
+            return self.decode_range(slot, range);
+        }
+        // What this member decodes for others is of no use to its own successor.
+        *first_range = u32::MAX;
+        if base <= self.sequence.applied() {
+            let sectors = self.refill_ranges.list_sectors(range);
+            let (shards, damaged) = self.storage.read_table(&sectors, self.geometry.shard_bytes());
+            self.report_bad_tags(&damaged);
+            self.counters.copied_ranges += 1;
+            self.send(
+                Destination::Node(key),
+                Body::RefillReply { range, progress: self.get_progress(), shards },
+            );
+        }
+    }
+
+    /// Asks each ready candidate for `slot` to stay until the next record. This member must be sealed.
+    pub(super) fn request_swap_promise(&mut self, slot: Slot) {
+        let ready = self.candidates.iter().filter(|candidate| candidate.slot == slot && candidate.is_ready());
+        let requests: Vec<_> =
+            ready.map(|candidate| (candidate.identity.key, Some(candidate.hold))).collect();
+        for (key, hold) in requests {
+            let reply = Body::PrefillReply { progress: self.get_progress(), hold, needs_promise: true };
+            self.send(Destination::Node(key), reply);
+        }
+    }
+}
