@@ -15,7 +15,7 @@ pub(super) enum WriteKind {
     /// A caller's write to a home.
     Direct,
     WriteBack(VolumeVersion),
-    /// The discard of a line, or its reuse for another sector.
+    /// The discard of a line.
     Release,
 }
 
@@ -110,7 +110,7 @@ impl<C> VolumeState<C> {
                 WriteKind::Direct => {}
                 WriteKind::WriteBack(version) => {
                     self.close_write_back(array);
-                    self.clean_line(write.entry, version, &mut releases);
+                    self.release_line(write.entry, version, &mut releases);
                     should_wake_waiters = true;
                 }
                 // It allows a direct write, which needs no line.

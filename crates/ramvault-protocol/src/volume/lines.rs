@@ -1,6 +1,4 @@
-//! Which sector has which line: allocation, reuse and release.
-
-use std::collections::BTreeSet;
+//! Which sector has which line: allocation and release.
 
 use super::array::{ArrayWrites, WriteKind};
 use super::sectors::EntryKey;
@@ -10,18 +8,15 @@ use crate::SectorIndex;
 pub(super) struct LinePool {
     /// Includes lines whose release is uncommitted: the cache array commits it before any reuse.
     pub free_lines: Vec<SectorIndex>,
-    /// The sectors whose line holds the value that their home has committed, least recently written first.
-    /// Such a line is as available as a free one.
-    clean_sectors: BTreeSet<(VolumeVersion, EntryKey)>,
-    /// The lines that are neither free nor clean.
+    /// The lines in use.
     pub dirty_count: usize,
     /// Writes that can go nowhere but to the cache array, and found no line.
     pub waiters: Vec<OperationId>,
     pub quota: usize,
     /// How many lines are reserved for each home.
     pub reserved_count: usize,
-    /// The available lines that are reserved for some home.
-    available_reserved_count: usize,
+    /// The free lines that are reserved for some home.
+    free_reserved_count: usize,
 }
 
 impl LinePool {
@@ -29,29 +24,24 @@ impl LinePool {
         let reserved_count = layout.compute_reserved_line_count();
         Self {
             free_lines: Vec::new(),
-            clean_sectors: BTreeSet::new(),
             dirty_count: 0,
             waiters: Vec::new(),
             quota: layout.compute_line_quota(),
             reserved_count,
-            available_reserved_count: reserved_count * layout.home_count(),
+            free_reserved_count: reserved_count * layout.home_count(),
         }
     }
 
-    fn get_available_count(&self) -> usize {
-        self.free_lines.len() + self.clean_sectors.len()
-    }
-
-    /// The available lines that any home may take.
+    /// The free lines that any home may take.
     pub fn get_shared_count(&self) -> usize {
-        self.get_available_count().saturating_sub(self.available_reserved_count)
+        self.free_lines.len().saturating_sub(self.free_reserved_count)
     }
 }
 
 impl<C> VolumeState<C> {
-    /// Whether a write of the sector to the cache array would add a dirty line.
+    /// Whether a write of the sector to the cache array would take a free line.
     pub(super) fn needs_line(&self, key: EntryKey) -> bool {
-        self.sectors[key].line.is_none() || self.sectors[key].clean_version.is_some()
+        self.sectors[key].line.is_none()
     }
 
     /// A batch needs each home to be below its quota, and may then exceed it. It never takes a line that is
@@ -64,7 +54,7 @@ impl<C> VolumeState<C> {
             let dirty_count = self.arrays[home].dirty_count;
             let earlier_count = homes.clone().take(index).filter(|&other| other == home).count();
             let is_shared = dirty_count + earlier_count >= self.lines.reserved_count;
-            if index >= self.lines.get_available_count()
+            if index >= self.lines.free_lines.len()
                 || dirty_count >= self.lines.quota
                 || (is_shared && shared_count == 0)
             {
@@ -88,48 +78,29 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// Gives each target a dirty line. The caller must send them all in the cache array's next entry.
+    /// Gives each target a line. The caller must send them all in the cache array's next entry.
     pub(super) fn allocate_lines(&mut self, id: OperationId) {
-        let target_count = self.scheduler[id].targets.len();
-        // First, so that no target takes the clean line of another.
-        for index in 0..target_count {
+        for index in 0..self.scheduler[id].targets.len() {
             let key = self.scheduler[id].targets[index].entry;
-            if let Some(version) = self.sectors[key].clean_version.take() {
-                self.lines.clean_sectors.remove(&(version, key));
-                self.add_dirty_line(key);
-            }
-        }
-        for index in 0..target_count {
-            let key = self.scheduler[id].targets[index].entry;
-            if self.sectors[key].line.is_none() {
-                let line = self.lines.free_lines.pop().unwrap_or_else(|| self.take_oldest_clean_line());
+            if self.needs_line(key) {
+                let line = self.lines.free_lines.pop().expect("has_lines_for found a free line");
                 self.assign_line(key, line);
             }
         }
     }
 
-    /// The write that overwrites the line is its release, so the cache array gets no discard.
-    fn take_oldest_clean_line(&mut self) -> SectorIndex {
-        let (_, key) = self.lines.clean_sectors.pop_first().expect("has_lines_for found an available line");
-        self.sectors[key].clean_version = None;
-        self.release_line(key)
-    }
-
     pub(super) fn assign_line(&mut self, key: EntryKey, line: SectorIndex) {
         self.sectors.pin(key);
         self.sectors[key].line = Some(line);
-        self.add_dirty_line(key);
-    }
-
-    fn add_dirty_line(&mut self, key: EntryKey) {
         let dirty_count = &mut self.arrays[self.sectors[key].location.home].dirty_count;
-        self.lines.available_reserved_count -= usize::from(*dirty_count < self.lines.reserved_count);
+        self.lines.free_reserved_count -= usize::from(*dirty_count < self.lines.reserved_count);
         *dirty_count += 1;
         self.lines.dirty_count += 1;
     }
 
-    /// The home has committed `version`. If the sector was not written again, its line is redundant.
-    pub(super) fn clean_line(&mut self, key: EntryKey, version: VolumeVersion, releases: &mut ArrayWrites) {
+    /// The home has committed `version`. If the sector was not written again, its line is redundant. It is
+    /// discarded at once, because a successor could not tell it from a dirty one.
+    pub(super) fn release_line(&mut self, key: EntryKey, version: VolumeVersion, releases: &mut ArrayWrites) {
         if self.needs_line(key)
             || self.sectors[key].value.as_ref().is_none_or(|value| value.version != version)
         {
@@ -137,30 +108,19 @@ impl<C> VolumeState<C> {
         }
         let dirty_count = &mut self.arrays[self.sectors[key].location.home].dirty_count;
         *dirty_count -= 1;
-        self.lines.available_reserved_count += usize::from(*dirty_count < self.lines.reserved_count);
+        self.lines.free_reserved_count += usize::from(*dirty_count < self.lines.reserved_count);
         self.lines.dirty_count -= 1;
-        if !self.sectors[key].is_write_through {
-            self.sectors[key].clean_version = Some(version);
-            self.lines.clean_sectors.insert((version, key));
-            return;
-        }
-        let line = self.release_line(key);
-        self.lines.free_lines.push(line);
-        releases.push((line, None));
-        if releases.len() == MAX_BATCH_SECTORS {
-            self.send_releases(std::mem::take(releases));
-        }
-    }
-
-    /// The cache array's next entry must discard or overwrite the returned line.
-    fn release_line(&mut self, key: EntryKey) -> SectorIndex {
         let cache = self.layout.get_deciding_array(self.sectors[key].location.home);
         let line = self.sectors[key].line.take().expect("the sector has a line");
         self.sectors[key].release_token = self.get_next_position(cache).token;
         self.add_open_write(cache, key, WriteKind::Release);
         self.sectors.unpin(key);
         self.counters.release_count += 1;
-        line
+        self.lines.free_lines.push(line);
+        releases.push((line, None));
+        if releases.len() == MAX_BATCH_SECTORS {
+            self.send_releases(std::mem::take(releases));
+        }
     }
 
     pub(super) fn send_releases(&mut self, releases: ArrayWrites) {

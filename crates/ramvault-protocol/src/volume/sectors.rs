@@ -11,7 +11,7 @@ use super::VolumeConfig;
 use super::pool::Pool;
 use super::read_cache::{ReadCache, Residency};
 use super::write_back::WriteBackOrder;
-use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue, VolumeVersion};
+use super::{Body, HomeLocation, OperationId, SectorContent, SectorValue};
 use crate::{Cap, SectorIndex};
 
 /// The index is split so that one rehash moves 1/256 of the entries.
@@ -41,9 +41,7 @@ pub(super) struct SectorEntry {
     pub write_back_value: Option<SectorValue>,
     /// Set while the sector is in its home's `write_back_queue`.
     pub write_back_order: Option<WriteBackOrder>,
-    /// The line's version, while the home is known to have it too.
-    pub clean_version: Option<VolumeVersion>,
-    /// Whether the line is written back at once and then discarded, instead of staying until its eviction.
+    /// Whether the line is written back at once, instead of staying until its eviction.
     pub is_write_through: bool,
     pub is_loading: bool,
     pub is_loading_for_write_back: bool,
@@ -109,7 +107,6 @@ impl SectorTable {
                 release_token: 0,
                 write_back_value: None,
                 write_back_order: None,
-                clean_version: None,
                 is_write_through: false,
                 is_loading: false,
                 is_loading_for_write_back: false,

@@ -1,7 +1,7 @@
 //! Which lines are written back, and when.
 
+use ramvault_protocol::ArrayCommand;
 use ramvault_protocol::volume::{Operation, SectorWrite, VolumeConfig};
-use ramvault_protocol::{ArrayCommand, StoredValue};
 
 use crate::world::{CACHE, SECOND, World};
 
@@ -39,14 +39,16 @@ fn hot_sectors_are_never_written_back_and_no_write_waits_for_a_line() {
     let counters = world.get_counters(signer);
     assert_eq!(counters.direct_write_count, 0);
     assert!((694..=900).contains(&counters.write_back_count), "{counters:?}");
-    assert!(!world.arrays[CACHE].cells.contains(&StoredValue::Discarded), "a reused line needs no discard");
+    assert_eq!(world.get_used_line_count(), world.signers[signer].state.get_dirty_count());
 }
 
 #[test]
 fn a_sector_whose_line_is_being_reused_is_not_written_directly() {
     let mut world = World::new(64, 1, Some(1), VolumeConfig::default());
     let signer = world.attach_signer();
-    world.commit_writes(signer, [1, 2]);
+    world.commit_writes(signer, [1]);
+    world.write(signer, 2);
+    world.run_arrays(signer, &[0]);
     assert_eq!(world.signers[signer].state.get_dirty_count(), 0);
     world.write(signer, 3);
     let write = world.write(signer, 1);
@@ -56,10 +58,26 @@ fn a_sector_whose_line_is_being_reused_is_not_written_directly() {
 }
 
 #[test]
-fn a_successor_with_full_lines_writes_back_in_proportion_to_its_writes() {
+fn a_successor_finds_the_evicted_lines_free() {
     let mut world = World::new(4_096, 1, Some(1_024), VolumeConfig::default());
     let signer = world.attach_signer();
     world.commit_writes(signer, 0..1_100);
+    let dirty_count = world.signers[signer].state.get_dirty_count();
+    let successor = world.attach_signer();
+    assert_eq!((world.signers[successor].state.get_dirty_count(), dirty_count), (892, 892));
+    world.commit_writes(successor, 2_000..2_040);
+    let counters = world.get_counters(successor);
+    assert_eq!((counters.write_back_count, counters.direct_write_count), (32, 0));
+}
+
+#[test]
+fn a_successor_with_full_lines_writes_back_in_proportion_to_its_writes() {
+    let mut world = World::new(4_096, 1, Some(1_024), VolumeConfig::default());
+    let signer = world.attach_signer();
+    for sector in 0..1_024 {
+        world.write(signer, sector);
+        world.run_arrays(signer, &[1]);
+    }
     let successor = world.attach_signer();
     assert_eq!(world.signers[successor].state.get_dirty_count(), 1_024);
     world.commit_writes(successor, 2_000..2_040);
