@@ -3,13 +3,13 @@
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use futures_channel::oneshot;
 use ramvault_protocol::volume::Outcome;
 
-use crate::driver::reply;
 use crate::{Error, Sector, UnknownCause, Version};
 
-pub(crate) type OutcomeSender = reply::Sender<Result<Outcome, Error>>;
-pub(crate) type OutcomeReceiver = reply::Receiver<Result<Outcome, Error>>;
+pub(crate) type OutcomeSender = oneshot::Sender<Result<Outcome, Error>>;
+pub(crate) type OutcomeReceiver = oneshot::Receiver<Result<Outcome, Error>>;
 
 /// An operation that is already submitted, as a future that works on any executor.
 ///

@@ -10,7 +10,8 @@ use crate::{Error, Tuning, WriteRouting};
 
 /// With fewer cores, a polling thread takes its core from the signer's other threads.
 const MIN_POLLING_CORE_COUNT: usize = 8;
-const CORES_PER_HOME_THREAD: usize = 3;
+/// Fewer threads send fewer and larger requests under load (`journal/cold-reads.md`).
+const CORES_PER_HOME_THREAD: usize = 4;
 const CORES_PER_SENDER_THREAD: usize = 5;
 const MAX_DEFAULT_SENDER_THREAD_COUNT: usize = 6;
 /// Entries grow with the round trip, so a slow network gets fewer and larger messages.
@@ -42,10 +43,10 @@ pub struct Options {
     pub max_open_operations: usize,
     /// The most sectors that the signer caches, at 4 KiB each. 0 disables the cache. The default is 49,152.
     pub read_cache_sectors: usize,
-    /// The threads that serve the home arrays. `None` is one per 3 cores. The cache array has its own.
+    /// The threads that serve the home arrays. `None` is one per 4 cores. The cache array has its own.
     pub home_thread_count: Option<usize>,
-    /// Lets the volume's thread poll instead of sleep while it has traffic, and a home thread while it
-    /// waits for a read. That lowers latency and costs about one core. The default is on with 8 cores or more.
+    /// Lets the volume's thread poll instead of sleep while it has traffic. That lowers latency and
+    /// costs about one core. The default is on with 8 cores or more.
     pub polling: bool,
     /// Threads that encode and send the cache array's large entries, which only high write rates produce.
     /// They sleep otherwise, and none is started behind relays. The default is one per 5 cores, at most 6.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::sectors::EntryKey;
-use super::{Body, Operation, SectorWrite, VolumeState};
+use super::{Body, Operation, OperationId, SectorWrite, UpdateDecision, VolumeState};
 use crate::ArrayEvent;
 use crate::prefetch::{Access, prefetch_range};
 
@@ -19,17 +19,31 @@ fn prefetch_body(body: &Body) {
 }
 
 impl<C> VolumeState<C> {
-    /// A hint that `operations` are submitted next. It works best for a few dozen.
-    pub fn prefetch_operations<'a>(&self, operations: impl Iterator<Item = &'a Operation>) {
-        for operation in operations {
-            if let Operation::Write(SectorWrite { body: Some(body), .. }) = operation {
-                prefetch_body(body);
-            }
-            if let Operation::Read { sector } | Operation::Write(SectorWrite { sector, .. }) = operation
-                && let Some(key) = self.sectors.find_key(*sector as u32)
-            {
-                self.sectors.prefetch_entry(key);
-            }
+    /// A hint that `operation` is submitted soon. These hints work best a few dozen inputs ahead.
+    pub fn prefetch_operation(&self, operation: &Operation) {
+        if let Operation::Write(SectorWrite { body: Some(body), .. }) = operation {
+            prefetch_body(body);
+        }
+        if let Operation::Read { sector } | Operation::Write(SectorWrite { sector, .. }) = operation {
+            self.prefetch_sector(*sector);
+        }
+    }
+
+    /// A hint that an update of `sector` begins soon.
+    pub fn prefetch_sector(&self, sector: u64) {
+        if let Some(key) = self.sectors.find_key(sector as u32) {
+            self.sectors.prefetch_entry(key);
+        }
+    }
+
+    /// A hint that update `id` finishes soon.
+    pub fn prefetch_decision(&self, id: OperationId, decision: &UpdateDecision) {
+        if let UpdateDecision::Write(body) = decision {
+            prefetch_body(body);
+        }
+        if self.scheduler.is_open(id) {
+            self.scheduler.prefetch(id);
+            self.scheduler[id].targets.iter().for_each(|target| self.sectors.prefetch_entry(target.entry));
         }
     }
 

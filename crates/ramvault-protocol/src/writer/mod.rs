@@ -130,11 +130,6 @@ impl ArrayWriter {
         self.log.commit
     }
 
-    /// Whether a read waits for answers that are not yet overdue.
-    pub fn is_awaiting_read_replies(&self) -> bool {
-        self.reads.count_open_batches() > 0
-    }
-
     /// Commands other than a probe or an attach wait until the array is attached.
     ///
     /// # Panics

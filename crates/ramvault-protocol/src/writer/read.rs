@@ -53,7 +53,7 @@ impl Reads {
     }
 
     /// A batch that has timed out does not count, because it may never finish.
-    pub fn count_open_batches(&self) -> usize {
+    fn count_open_batches(&self) -> usize {
         self.batches.iter().filter(|batch| batch.retry_count == 0).count()
     }
 

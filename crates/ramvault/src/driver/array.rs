@@ -22,16 +22,18 @@ pub(super) struct ArrayLinks {
 pub(super) struct Reports {
     pub events: Vec<(usize, ArrayEvent)>,
     pub links: Vec<(usize, ArrayLinks)>,
+    pub finished_delivery_count: usize,
 }
 
 impl Reports {
     pub fn is_empty(&self) -> bool {
-        self.events.is_empty() && self.links.is_empty()
+        self.events.is_empty() && self.links.is_empty() && self.finished_delivery_count == 0
     }
 
     pub fn append(&mut self, other: Self) {
         self.events.extend(other.events);
         self.links.extend(other.links);
+        self.finished_delivery_count += other.finished_delivery_count;
     }
 }
 
@@ -60,10 +62,6 @@ impl ArrayConnection {
             have_links_changed: true,
             has_written: false,
         }
-    }
-
-    pub fn is_awaiting_read_replies(&self) -> bool {
-        self.writer.is_awaiting_read_replies()
     }
 
     pub fn handle_readiness(&mut self, event: &mio::event::Event) {

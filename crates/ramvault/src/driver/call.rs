@@ -2,11 +2,10 @@
 
 use futures_channel::oneshot;
 use ramvault_protocol::Timestamp;
-use ramvault_protocol::volume::{Operation, OperationId, SectorValue, UpdateDecision};
+use ramvault_protocol::volume::{Operation, OperationId, Outcome, SectorValue, UpdateDecision, VolumeState};
 use smallvec::SmallVec;
 
 use super::UpdateLock;
-use super::reply::{self, Wakeup};
 use crate::Error;
 use crate::operation::OutcomeSender;
 
@@ -14,7 +13,7 @@ use crate::operation::OutcomeSender;
 pub(crate) type UpdateFunction =
     Box<dyn FnOnce(Vec<SectorValue>) -> Result<Vec<UpdateDecision>, Error> + Send>;
 pub(super) type UpdateInput = (SectorValue, UpdateLock);
-pub(super) type UpdateInputSender = reply::Sender<Result<UpdateInput, Error>>;
+pub(super) type UpdateInputSender = oneshot::Sender<Result<UpdateInput, Error>>;
 
 pub(super) enum Input {
     Call { call: Call, submit_time: Timestamp, deadline: Option<Timestamp> },
@@ -24,10 +23,14 @@ pub(super) enum Input {
 }
 
 impl Input {
-    pub fn get_operation(&self) -> Option<&Operation> {
+    pub fn prefetch_state(&self, volume: &VolumeState<Request>) {
         match self {
-            Self::Call { call: Call::Operation(operation, _), .. } => operation.as_ref().ok(),
-            _ => None,
+            Self::Call { call: Call::Operation(Ok(operation), _), .. } => {
+                volume.prefetch_operation(operation)
+            }
+            Self::Call { call: Call::BeginUpdate(sector, _), .. } => volume.prefetch_sector(*sector),
+            Self::FinishUpdate { id, decision, .. } => volume.prefetch_decision(*id, decision),
+            _ => {}
         }
     }
 }
@@ -41,10 +44,6 @@ pub(super) enum Call {
 }
 
 impl Call {
-    pub fn fail(self, error: Error) {
-        self.create_refusal(error).send();
-    }
-
     pub fn create_refusal(self, error: Error) -> Answer {
         match self {
             Self::Operation(_, sender) | Self::UpdateMany(_, _, sender) => {
@@ -63,16 +62,16 @@ pub(crate) enum Request {
 }
 
 pub(super) enum Answer {
-    Outcome(OutcomeSender, Result<ramvault_protocol::volume::Outcome, Error>),
+    Outcome(OutcomeSender, Result<Outcome, Error>),
     UpdateInput(UpdateInputSender, Result<UpdateInput, Error>),
 }
 
 impl Answer {
     /// If the caller has dropped its future, the answer is dropped.
-    pub fn send(self) -> Option<Wakeup> {
+    pub fn send(self) {
         match self {
-            Self::Outcome(sender, result) => sender.send(result),
-            Self::UpdateInput(sender, result) => sender.send(result),
+            Self::Outcome(sender, result) => drop(sender.send(result)),
+            Self::UpdateInput(sender, result) => drop(sender.send(result)),
         }
     }
 }

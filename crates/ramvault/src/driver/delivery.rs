@@ -1,109 +1,121 @@
-//! Turns the volume's completions into answers, and delivers them.
+//! Sends answers and wipes released bodies. Both are cache misses, which would limit the volume thread's throughput,
+//! so large batches go to other threads (`journal/one-owner.md`).
 
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, PoisonError};
+use ramvault_protocol::volume::{Body, Outcome};
 
-use ramvault_protocol::Timestamp;
-use ramvault_protocol::volume::{Completion, OperationId, Outcome, SectorValue, VolumeError, VolumeStatus};
+use super::call::Answer;
 
-use super::UpdateLock;
-use super::call::{Answer, Request, UpdateInputSender};
-use super::owner::Owner;
-use super::reply::Wakeup;
-use crate::{ArrayName, Error};
+/// This many answers take longer than waking another thread.
+const MIN_JOB_ANSWERS: usize = 8;
+/// The same for bodies.
+const MIN_JOB_BODIES: usize = 32;
+const MAX_JOB_ANSWERS: usize = 64;
+/// Beyond this, the volume thread delivers by itself.
+const MAX_OPEN_JOBS: usize = 256;
 
-impl Owner {
-    /// Also runs the functions of `update_many`. Each passes its locks to the next, so a whole queue joins one entry.
-    pub fn collect_completions(&mut self, now: Timestamp) {
-        while let Some(Completion { context, result }) = self.volume.poll_completion() {
-            match (context, result) {
-                (Request::Outcome { sender, submit_time }, Ok(outcome)) => {
-                    self.metrics.record_success(&outcome, now.saturating_sub(submit_time));
-                    self.answers.push(Answer::Outcome(sender, Ok(outcome)));
-                }
-                (Request::Outcome { sender, .. } | Request::UpdateMany { sender, .. }, Err(error)) => {
-                    let error = self.report_error(error.into());
-                    self.answers.push(Answer::Outcome(sender, Err(error)));
-                }
-                (Request::UpdateInput { id, sender }, Ok(Outcome::UpdateReady(value))) => {
-                    self.answer_update_input(sender, Ok((value, id)));
-                }
-                (Request::UpdateInput { sender, .. }, Err(error)) => {
-                    self.answer_update_input(sender, Err(error))
-                }
-                (
-                    Request::UpdateMany { id, function, sender, submit_time },
-                    Ok(Outcome::UpdateManyReady(values)),
-                ) => match function(values) {
-                    Ok(decisions) => {
-                        let request = Request::Outcome { sender, submit_time };
-                        self.volume.finish_update_many(now, id, decisions, request);
-                    }
-                    Err(error) => {
-                        self.volume.cancel_update(now, id);
-                        let error = self.report_error(error);
-                        self.answers.push(Answer::Outcome(sender, Err(error)));
-                    }
-                },
-                (_, Ok(outcome)) => unreachable!("an update's input is {outcome:?}"),
+#[derive(Default)]
+pub(super) struct Delivery {
+    pub answers: Vec<Answer>,
+    pub released_bodies: Vec<Body>,
+}
+
+impl Delivery {
+    pub fn run(&mut self) {
+        self.answers.drain(..).for_each(Answer::send);
+        self.released_bodies.clear();
+    }
+}
+
+#[derive(Default)]
+pub(super) struct DeliveryQueue {
+    pub next: Delivery,
+    /// The deliveries that other threads have not finished.
+    pub open_job_count: usize,
+    /// An open job may hold an old value, so `Outcome::Erased` waits until none is open. No job starts meanwhile.
+    erasure_answers: Vec<Answer>,
+}
+
+impl DeliveryQueue {
+    /// `start_job` returns its argument if there is no other thread to run it.
+    pub fn flush(&mut self, mut start_job: impl FnMut(Delivery) -> Option<Delivery>) {
+        let Delivery { answers, released_bodies } = &mut self.next;
+        let is_erasure = |answer: &mut Answer| matches!(answer, Answer::Outcome(_, Ok(Outcome::Erased)));
+        self.erasure_answers.extend(answers.extract_if(.., is_erasure));
+        while self.erasure_answers.is_empty()
+            && self.open_job_count < MAX_OPEN_JOBS
+            && (answers.len() >= MIN_JOB_ANSWERS || released_bodies.len() >= MIN_JOB_BODIES)
+        {
+            let job_count = answers.len().div_ceil(MAX_JOB_ANSWERS).max(1);
+            let job = Delivery {
+                answers: answers.drain(..answers.len() / job_count).collect(),
+                released_bodies: released_bodies.drain(..released_bodies.len() / job_count).collect(),
+            };
+            match start_job(job) {
+                Some(mut job) => job.run(),
+                None => self.open_job_count += 1,
             }
         }
-    }
-
-    pub fn answer_update_input(
-        &mut self,
-        sender: UpdateInputSender,
-        input: Result<(SectorValue, OperationId), VolumeError>,
-    ) {
-        let input = match input {
-            Ok((value, id)) => Ok((value, UpdateLock { driver: Arc::clone(&self.driver), id: Some(id) })),
-            Err(error) => Err(self.report_error(error.into())),
-        };
-        self.answers.push(Answer::UpdateInput(sender, input));
-    }
-
-    /// Counts `error`, and adds what the transport knows about its cause.
-    pub fn report_error(&mut self, mut error: Error) -> Error {
-        if let Error::Unavailable { cause, connection_failures } = &mut error {
-            let index = match cause.get_array() {
-                ArrayName::Home(index) => index,
-                ArrayName::Cache => self.links.len() - 1,
-            };
-            *connection_failures = self.links[index].failures.clone();
-        }
-        self.metrics.record_error(&error);
-        error
-    }
-
-    /// A caller that has its answer finds the old values wiped, its slot free and its operation counted.
-    pub fn deliver_answers(&mut self, wakeups: &mut Vec<Wakeup>) {
-        self.volume.take_released_bodies(&mut self.released_bodies);
-        self.released_bodies.clear();
-        let open_count = self.volume.get_open_operation_count();
-        if open_count != self.admitted_count {
-            self.driver.admitted_count.fetch_add(open_count.wrapping_sub(self.admitted_count), SeqCst);
-            self.admitted_count = open_count;
-        }
-        self.publish_metrics(open_count);
-        wakeups.extend(self.answers.drain(..).filter_map(Answer::send));
-        if *self.volume.get_status() != VolumeStatus::Attaching
-            && let Some(sender) = self.attach_sender.take()
-        {
-            drop(sender.send(match self.volume.get_status().clone() {
-                VolumeStatus::Failed(error) => Err(self.report_error(error.into())),
-                status => Ok(status),
-            }));
+        self.next.run();
+        if self.open_job_count == 0 {
+            self.erasure_answers.drain(..).for_each(Answer::send);
         }
     }
+}
 
-    pub fn publish_metrics(&mut self, open_count: usize) {
-        let snapshot = &mut self.metrics.0;
-        snapshot.set_volume_counters(self.volume.get_counters());
-        snapshot.connected_member_count = self.links.iter().map(|links| links.connected_count as u64).sum();
-        snapshot.open_operation_count = open_count as u64;
-        snapshot.dirty_line_count = self.volume.get_dirty_count() as u64;
-        snapshot.unloaded_sector_count = self.volume.get_unloaded_count();
-        snapshot.is_fenced = matches!(self.volume.get_status(), VolumeStatus::Failed(_));
-        self.driver.metrics.lock().unwrap_or_else(PoisonError::into_inner).clone_from(&self.metrics);
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use futures_channel::oneshot;
+    use ramvault_protocol::volume::VolumeVersion;
+
+    use super::*;
+    use crate::operation::OutcomeReceiver;
+
+    fn queue_answer(queue: &mut DeliveryQueue, outcome: Outcome) -> OutcomeReceiver {
+        let (sender, receiver) = oneshot::channel();
+        queue.next.answers.push(Answer::Outcome(sender, Ok(outcome)));
+        receiver
+    }
+
+    fn queue_commits(queue: &mut DeliveryQueue, count: usize) -> Vec<OutcomeReceiver> {
+        (0..count).map(|_| queue_answer(queue, Outcome::Written(VolumeVersion::UNWRITTEN))).collect()
+    }
+
+    #[test]
+    fn answers_beyond_the_job_limit_are_sent_at_once() {
+        let mut queue = DeliveryQueue::default();
+        let mut commits = queue_commits(&mut queue, (MAX_OPEN_JOBS + 1) * MAX_JOB_ANSWERS);
+        let mut jobs = Vec::new();
+        queue.flush(|job| {
+            jobs.push(job);
+            None
+        });
+        commits.retain_mut(|commit| commit.try_recv() != Ok(None));
+        assert_eq!((jobs.len(), commits.len()), (MAX_OPEN_JOBS, MAX_JOB_ANSWERS));
+    }
+
+    #[test]
+    fn an_erasure_is_reported_only_after_every_earlier_job_has_wiped_its_bodies() {
+        let (mut queue, mut jobs, body) = (DeliveryQueue::default(), Vec::new(), Body::default());
+        let mut commits = queue_commits(&mut queue, MAX_JOB_ANSWERS + 1);
+        queue.next.released_bodies.push(Arc::clone(&body));
+        queue.flush(|job| {
+            jobs.push(job);
+            None
+        });
+        assert_eq!((jobs.len(), Arc::strong_count(&body)), (2, 2));
+
+        let mut erasure = queue_answer(&mut queue, Outcome::Erased);
+        for mut job in jobs {
+            commits.extend(queue_commits(&mut queue, MIN_JOB_ANSWERS));
+            queue.flush(|_| panic!("a new job would delay the erasure"));
+            assert_eq!(erasure.try_recv(), Ok(None));
+            job.run();
+            queue.open_job_count -= 1;
+        }
+        queue.flush(Some);
+        assert_eq!((erasure.try_recv(), Arc::strong_count(&body)), (Ok(Some(Ok(Outcome::Erased))), 1));
+        assert!(commits.iter_mut().all(|commit| matches!(commit.try_recv(), Ok(Some(Ok(_))))));
     }
 }

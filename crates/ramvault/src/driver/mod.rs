@@ -6,12 +6,13 @@
 //!                         '<--large jobs--> sender threads
 //! ```
 //!
-//! The volume thread owns the `VolumeState` and delivers every result. It also runs the cache array's writer
+//! The volume thread owns the `VolumeState` and produces every result. It also runs the cache array's writer
 //! and sockets, so a commit needs no other thread.
 
 mod array;
 mod batches;
 mod call;
+mod completion;
 mod delivery;
 mod descriptors;
 mod group;
@@ -19,7 +20,6 @@ mod home;
 mod mailbox;
 mod network;
 mod owner;
-pub(crate) mod reply;
 mod senders;
 mod start;
 #[cfg(test)]
@@ -41,7 +41,6 @@ use shuttle::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 pub(crate) use self::call::UpdateFunction;
 use self::call::{Call, Input, UpdateInput};
 pub(crate) use self::descriptors::reserve_descriptors;
-use self::reply::create_reply;
 pub(crate) use self::start::StateConstructor;
 use crate::metrics::Metrics;
 use crate::operation::OutcomeReceiver;
@@ -87,16 +86,16 @@ impl Driver {
 
     /// Submits `operation`, or completes it with the error that its validation returned.
     pub fn submit(&self, operation: Result<Operation, Error>, deadline: Option<Instant>) -> OutcomeReceiver {
-        let (sender, receiver) = create_reply();
+        let (sender, receiver) = oneshot::channel();
         self.send_call(Call::Operation(operation, sender), deadline);
         receiver
     }
 
     /// Dropping the future or its result unlocks the sector.
     pub async fn begin_update(&self, sector: u64, deadline: Option<Instant>) -> Result<UpdateInput, Error> {
-        let (sender, receiver) = create_reply();
+        let (sender, receiver) = oneshot::channel();
         self.send_call(Call::BeginUpdate(sector, sender), deadline);
-        receiver.await.unwrap_or_else(|| Err(Error::from_thread_failure()))
+        receiver.await.unwrap_or_else(|_| Err(Error::from_thread_failure()))
     }
 
     pub fn update_many(
@@ -105,14 +104,14 @@ impl Driver {
         function: UpdateFunction,
         deadline: Option<Instant>,
     ) -> OutcomeReceiver {
-        let (sender, receiver) = create_reply();
+        let (sender, receiver) = oneshot::channel();
         self.send_call(Call::UpdateMany(sectors.into(), function, sender), deadline);
         receiver
     }
 
     fn send_call(&self, call: Call, deadline: Option<Instant>) {
         if let Err(error) = self.admit_call() {
-            return call.fail(error);
+            return call.create_refusal(error).send();
         }
         let deadline = deadline.map(|deadline| deadline.saturating_duration_since(self.clock_origin));
         self.send_input(Input::Call { call, submit_time: self.get_time(), deadline });
@@ -143,7 +142,7 @@ impl Driver {
 
     fn answer_after_exit(&self, input: Input) {
         match input {
-            Input::Call { call, .. } => call.fail(self.create_closed_error()),
+            Input::Call { call, .. } => call.create_refusal(self.create_closed_error()).send(),
             Input::FinishUpdate { sender, .. } => drop(sender.send(Err(self.create_closed_error()))),
             Input::Close(sender) if !self.has_thread_failed.load(SeqCst) => _ = sender.send(()),
             Input::Close(_) | Input::CancelUpdate(_) => {}
@@ -183,7 +182,7 @@ pub(crate) struct UpdateLock {
 impl UpdateLock {
     /// It is never refused as overloaded, because the update is an open operation.
     pub fn finish_update(mut self, decision: UpdateDecision) -> OutcomeReceiver {
-        let (sender, receiver) = create_reply();
+        let (sender, receiver) = oneshot::channel();
         let (id, submit_time) =
             (self.id.take().expect("only this call takes the id"), self.driver.get_time());
         self.driver.send_input(Input::FinishUpdate { id, decision, sender, submit_time });

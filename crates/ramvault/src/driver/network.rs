@@ -3,24 +3,20 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{io, mem};
 
 use ramvault_protocol::{ArrayCommand, Timestamp};
 
 use super::array::Reports;
 use super::batches::HomeBatches;
+use super::delivery::Delivery;
 use super::group::ArrayGroup;
 use super::home::{HomeInput, HomeThread};
 use super::mailbox::{self, create_mailbox};
 use super::owner::Arrays;
-use super::reply::Wakeup;
 use super::senders::{FinishedJob, Job, JobSender, create_job_queue, run_jobs};
 use crate::set_thread_cpus;
-
-/// A wakeup can cost a system call, so this many take longer than waking a sender thread.
-const MIN_JOB_WAKEUPS: usize = 8;
-const MAX_JOB_WAKEUPS: usize = 64;
 
 /// Each answers a command, a job or a change of a link, so the volume's limits bound them.
 pub(super) enum ThreadOutput {
@@ -78,14 +74,12 @@ impl Network {
         }
     }
 
-    pub fn start_home_thread(&mut self, group: ArrayGroup, polling_duration: Duration) -> io::Result<()> {
+    pub fn start_home_thread(&mut self, group: ArrayGroup) -> io::Result<()> {
         let name = format!("ramvault-home{}", self.homes.len());
         let (sender, inputs) = create_mailbox(Arc::clone(&group.wake));
         self.homes.push(HomeHandle { inputs: sender, queued_commands: Vec::new() });
         let (outputs, clock_origin) = (Arc::clone(&self.output_sender), self.clock_origin);
-        self.start_thread(name, move || {
-            HomeThread { group, inputs, outputs, clock_origin, polling_duration }.run()
-        })
+        self.start_thread(name, move || HomeThread { group, inputs, outputs, clock_origin }.run())
     }
 
     pub fn start_sender_threads(&mut self, thread_count: usize) -> io::Result<()> {
@@ -149,11 +143,11 @@ impl Arrays for Network {
         }
     }
 
-    fn wake_tasks(&mut self, wakeups: &mut Vec<Wakeup>) {
-        while let Some(senders) = self.senders.as_ref().filter(|_| wakeups.len() >= MIN_JOB_WAKEUPS) {
-            let _ = senders.send(Job::Wake(wakeups.drain(..wakeups.len().min(MAX_JOB_WAKEUPS)).collect()));
-        }
-        wakeups.clear();
+    fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery> {
+        let Some(senders) = &self.senders else { return Some(delivery) };
+        // The send fails only after every sender thread has panicked, which stops the volume.
+        let _ = senders.send(Job::Deliver(delivery));
+        None
     }
 
     fn stop(self, now: Timestamp) {

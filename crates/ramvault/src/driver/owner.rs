@@ -1,4 +1,4 @@
-//! The loop of the volume thread, and its inputs. `delivery.rs` has its outputs.
+//! The loop of the volume thread, and its inputs. `completion.rs` has its outputs.
 
 use std::mem;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -7,12 +7,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_channel::oneshot;
-use ramvault_protocol::volume::{Body, VolumeState, VolumeStatus};
+use ramvault_protocol::volume::{VolumeState, VolumeStatus};
 use ramvault_protocol::{ArrayCommand, Timestamp};
 
 use super::array::{ArrayLinks, Reports};
-use super::call::{Answer, Call, Input, Request};
-use super::reply::Wakeup;
+use super::call::{Call, Input, Request};
+use super::delivery::{Delivery, DeliveryQueue};
 use super::{Driver, mailbox};
 use crate::Error;
 use crate::metrics::Metrics;
@@ -33,8 +33,8 @@ pub(super) trait Arrays {
     fn receive(&mut self, now: Timestamp, reports: &mut Reports);
     fn queue_command(&mut self, now: Timestamp, array: usize, command: ArrayCommand);
     fn send(&mut self, now: Timestamp, open_operation_count: usize, reports: &mut Reports);
-    /// Empties `wakeups`.
-    fn wake_tasks(&mut self, wakeups: &mut Vec<Wakeup>);
+    /// Returns `delivery` if no other thread can run it. Otherwise a later report counts it as finished.
+    fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery>;
     /// Disconnects, and waits for the threads.
     fn stop(self, now: Timestamp);
 }
@@ -46,8 +46,7 @@ pub(super) struct Owner {
     /// By array.
     pub links: Vec<ArrayLinks>,
     pub attach_sender: Option<oneshot::Sender<AttachResult>>,
-    pub answers: Vec<Answer>,
-    pub released_bodies: Vec<Body>,
+    pub deliveries: DeliveryQueue,
     /// This thread's share of `Driver::admitted_count`.
     pub admitted_count: usize,
     /// Not empty once the volume is closing.
@@ -71,8 +70,7 @@ impl Owner {
             volume,
             metrics: Metrics::default(),
             attach_sender: Some(attach_sender),
-            answers: Vec::new(),
-            released_bodies: Vec::new(),
+            deliveries: DeliveryQueue::default(),
             admitted_count: 0,
             close_senders: Vec::new(),
             close_deadline: None,
@@ -101,7 +99,7 @@ impl Owner {
     }
 
     fn serve(&mut self, mailbox: &mailbox::Receiver<Input>, arrays: &mut impl Arrays) {
-        let (mut inputs, mut wakeups, mut reports) = (Vec::new(), Vec::new(), Reports::default());
+        let (mut inputs, mut reports) = (Vec::new(), Reports::default());
         let (mut deadline, mut polling_deadline) = (Timestamp::ZERO, Timestamp::ZERO);
         loop {
             arrays.receive(self.driver.get_time(), &mut reports);
@@ -122,8 +120,7 @@ impl Owner {
                 while let Some((array, command)) = self.volume.poll_command() {
                     arrays.queue_command(now, array, command);
                 }
-                self.deliver_answers(&mut wakeups);
-                arrays.wake_tasks(&mut wakeups);
+                self.deliver_answers(arrays);
                 if self.advance_close(now) {
                     return;
                 }
@@ -138,6 +135,7 @@ impl Owner {
     }
 
     fn apply_reports(&mut self, now: Timestamp, reports: &mut Reports) {
+        self.deliveries.open_job_count -= mem::take(&mut reports.finished_delivery_count);
         for (array, links) in reports.links.drain(..) {
             self.links[array] = links;
         }
@@ -154,7 +152,7 @@ impl Owner {
         let mut inputs = inputs.drain(..);
         while inputs.len() > 0 {
             let chunk = inputs.as_slice().iter().take(PREFETCH_CHUNK_LENGTH);
-            self.volume.prefetch_operations(chunk.filter_map(Input::get_operation));
+            chunk.for_each(|input| input.prefetch_state(&self.volume));
             inputs.by_ref().take(PREFETCH_CHUNK_LENGTH).for_each(|input| self.apply_input(now, input));
         }
     }
@@ -164,7 +162,7 @@ impl Owner {
             Input::Call { call, submit_time, deadline } => {
                 self.admitted_count += 1;
                 if !self.close_senders.is_empty() {
-                    self.answers.push(call.create_refusal(Error::Closed));
+                    self.deliveries.next.answers.push(call.create_refusal(Error::Closed));
                 } else if let Err(error) = self.volume.check_deadline(now, deadline) {
                     self.refuse_call(call, error.into());
                 } else {
@@ -229,12 +227,13 @@ impl Owner {
 
     fn refuse_call(&mut self, call: Call, error: Error) {
         let error = self.report_error(error);
-        self.answers.push(call.create_refusal(error));
+        self.deliveries.next.answers.push(call.create_refusal(error));
     }
 
     /// Returns whether the volume has finished closing.
     fn advance_close(&mut self, now: Timestamp) -> bool {
-        if self.close_senders.is_empty() || self.volume.get_open_operation_count() > 0 {
+        let open_count = self.volume.get_open_operation_count() + self.deliveries.open_job_count;
+        if self.close_senders.is_empty() || open_count > 0 {
             return false;
         }
         let deadline = *self.close_deadline.get_or_insert(now + CLOSE_IDLE_TIMEOUT);

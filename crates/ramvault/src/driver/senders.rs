@@ -1,17 +1,18 @@
-//! Threads that encode the cache array's large entries, write its large frames and wake large batches of tasks
+//! Threads that encode the cache array's large entries, write its large frames and deliver large batches of answers
 //! (`journal/one-owner.md`).
 
 use ramvault_protocol::{EncodeJob, EncodedEntry};
 use ramvault_transport::SendJob;
 
+use super::array::Reports;
+use super::delivery::Delivery;
 use super::mailbox;
 use super::network::ThreadOutput;
-use super::reply::Wakeup;
 
 pub(super) enum Job {
     Encode(EncodeJob),
     Send(SendJob),
-    Wake(Vec<Wakeup>),
+    Deliver(Delivery),
 }
 
 pub(super) enum FinishedJob {
@@ -22,30 +23,30 @@ pub(super) enum FinishedJob {
 pub(super) type JobSender = crossbeam_channel::Sender<Job>;
 type JobReceiver = crossbeam_channel::Receiver<Job>;
 
-/// It holds at most the entries of the writer's window, one job for each link, and a wakeup for each waiting task.
+/// It holds at most the entries of the writer's window, one job for each link, and `MAX_OPEN_JOBS` deliveries.
 pub(super) fn create_job_queue() -> (JobSender, JobReceiver) {
     crossbeam_channel::unbounded()
 }
 
 pub(super) fn run_jobs(jobs: &JobReceiver, outputs: &mailbox::Sender<ThreadOutput>) {
     for job in jobs {
-        let finished_job = match job {
+        let output = match job {
             Job::Encode(job) => {
                 let entry = job.run();
                 // Before the entry can commit, so that `wait_erased` finds no plaintext here.
                 drop(job);
-                FinishedJob::Encode(entry)
+                ThreadOutput::Job(FinishedJob::Encode(entry))
             }
-            Job::Wake(wakeups) => {
-                drop(wakeups);
-                continue;
+            Job::Deliver(mut delivery) => {
+                delivery.run();
+                ThreadOutput::Reports(Reports { finished_delivery_count: 1, ..Reports::default() })
             }
             Job::Send(mut job) => {
                 job.run();
-                FinishedJob::Send(job)
+                ThreadOutput::Job(FinishedJob::Send(job))
             }
         };
         // The send fails only while the volume stops.
-        let _ = outputs.send(ThreadOutput::Job(finished_job));
+        let _ = outputs.send(output);
     }
 }

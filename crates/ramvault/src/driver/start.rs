@@ -23,7 +23,7 @@ use crate::{Addresses, Credential, Error, Options, set_thread_cpus};
 /// An epoll instance, its clone for the endpoints, and an eventfd.
 const DESCRIPTORS_PER_THREAD: usize = 3;
 
-/// How long a thread polls after its last call or command.
+/// How long the volume thread polls after its last call.
 const POLLING_DURATION: Duration = Duration::from_micros(500);
 
 /// `VolumeState::new`, or one that does something other than attach.
@@ -100,7 +100,7 @@ impl Driver {
         let sender_thread_count = if relays.is_empty() { options.sender_thread_count } else { 0 };
         network.start_sender_threads(sender_thread_count).map_err(convert_error)?;
         for group in home_groups {
-            network.start_home_thread(group, polling_duration).map_err(convert_error)?;
+            network.start_home_thread(group).map_err(convert_error)?;
         }
 
         let config =

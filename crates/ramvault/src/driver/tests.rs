@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_channel::oneshot::Canceled;
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::volume::{
     Operation, Outcome, SectorWrite, UpdateDecision, VolumeConfig, VolumeLayout, VolumeState,
@@ -15,9 +16,9 @@ use shuttle::thread::{self, JoinHandle};
 
 use super::Driver;
 use super::array::Reports;
+use super::delivery::Delivery;
 use super::mailbox::{self, WakeFunction, create_mailbox};
 use super::owner::{Arrays, Owner};
-use super::reply::Wakeup;
 use crate::operation::OutcomeReceiver;
 use crate::{Error, Overload};
 
@@ -111,8 +112,8 @@ impl Arrays for ModelArrays {
 
     fn send(&mut self, _: Timestamp, _: usize, _: &mut Reports) {}
 
-    fn wake_tasks(&mut self, wakeups: &mut Vec<Wakeup>) {
-        wakeups.clear();
+    fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery> {
+        Some(delivery)
     }
 
     fn stop(self, _: Timestamp) {
@@ -138,7 +139,7 @@ fn check_schedules(max_open_operations: usize, should_fail_on_write: bool, test:
         test(&driver);
         assert_eq!(block_on(driver.start_close()).is_err(), should_fail_on_write);
         thread.join().unwrap();
-        assert!(matches!(block_on(submit_write(&driver, 0)), Some(Err(Error::Closed | Error::System(_)))));
+        assert!(matches!(block_on(submit_write(&driver, 0)), Ok(Err(Error::Closed | Error::System(_)))));
     };
     let create_config = || {
         let mut config = shuttle::Config::new();
@@ -162,15 +163,15 @@ fn submit_write(driver: &Driver, sector: u64) -> OutcomeReceiver {
     )
 }
 
-fn run_update(driver: &Driver) -> Option<Result<Outcome, Error>> {
+fn run_update(driver: &Driver) -> Result<Result<Outcome, Error>, Canceled> {
     match block_on(driver.begin_update(0, None)) {
         Ok((_, lock)) => block_on(lock.finish_update(UpdateDecision::Write(create_body()))),
-        Err(error) => Some(Err(error)),
+        Err(error) => Ok(Err(error)),
     }
 }
 
 /// Writes, updates and updates many, each on a thread of its own.
-fn spawn_callers(driver: &Arc<Driver>) -> [JoinHandle<Option<Result<Outcome, Error>>>; 3] {
+fn spawn_callers(driver: &Arc<Driver>) -> [JoinHandle<Result<Result<Outcome, Error>, Canceled>>; 3] {
     let calls: [fn(&Driver) -> _; 3] = [
         |driver| block_on(submit_write(driver, 0)),
         run_update,
@@ -188,7 +189,7 @@ fn spawn_callers(driver: &Arc<Driver>) -> [JoinHandle<Option<Result<Outcome, Err
 fn every_call_wakes_the_volume_thread_and_is_answered() {
     check_schedules(3, false, |driver| {
         for caller in spawn_callers(driver) {
-            assert!(matches!(caller.join().unwrap(), Some(Ok(Outcome::Written(_)))));
+            assert!(matches!(caller.join().unwrap(), Ok(Ok(Outcome::Written(_)))));
         }
         assert_eq!(driver.get_metrics().0.commit_count, 3);
     });
@@ -213,7 +214,7 @@ fn a_dropped_update_unlocks_its_sector() {
         let first_poll = update.as_mut().poll(&mut std::task::Context::from_waker(std::task::Waker::noop()));
         thread::yield_now();
         drop((first_poll, update));
-        assert!(matches!(run_update(driver), Some(Ok(_))));
+        assert!(matches!(run_update(driver), Ok(Ok(_))));
     });
 }
 
@@ -221,7 +222,7 @@ fn a_dropped_update_unlocks_its_sector() {
 fn a_thread_failure_answers_every_call() {
     check_schedules(3, true, |driver| {
         for caller in spawn_callers(driver) {
-            assert!(matches!(caller.join().unwrap(), None | Some(Err(Error::System(_)))));
+            assert!(matches!(caller.join().unwrap(), Err(Canceled) | Ok(Err(Error::System(_)))));
         }
     });
 }
@@ -236,7 +237,7 @@ fn excess_calls_are_refused_and_every_answer_frees_a_slot() {
         assert_eq!(driver.get_metrics().0.overloaded_count, refusal_count as u64);
 
         let (_, lock) = block_on(driver.begin_update(0, None)).unwrap();
-        assert_eq!(block_on(submit_write(driver, 1)), Some(refusal));
-        assert!(matches!(block_on(lock.finish_update(UpdateDecision::Keep)), Some(Ok(_))));
+        assert_eq!(block_on(submit_write(driver, 1)), Ok(refusal));
+        assert!(matches!(block_on(lock.finish_update(UpdateDecision::Keep)), Ok(Ok(_))));
     });
 }
