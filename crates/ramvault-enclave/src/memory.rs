@@ -25,8 +25,8 @@ const MIN_BYTES_PER_POPULATE_THREAD: usize = 256 << 20;
 /// One huge page, because the call holds the address space's lock and the heap may wait for that.
 const POPULATE_STEP_BYTES: usize = 2 << 20;
 
-/// Covers the largest cache array, and takes about 20 ms.
-const MAX_SYNCHRONOUS_POPULATE_BYTES: usize = 32 << 20;
+/// Covers the default cache array's table of 40.5 MiB, and takes about 30 ms.
+const MAX_SYNCHRONOUS_POPULATE_BYTES: usize = 48 << 20;
 
 /// Excludes this process from core dumps. It also denies `ptrace` and `/proc/PID/mem` to processes
 /// without `CAP_SYS_PTRACE`.
