@@ -9,7 +9,6 @@ use ramvault_protocol::{CellLayout, Role};
 
 use crate::script::*;
 
-const SHARD_BIT: usize = 8 * CellLayout::HEADER_BYTES;
 /// Flipping it makes the version far newer than any real one.
 const VERSION_BIT: usize = 8 * CellLayout::VERSION.start + 40;
 
@@ -137,21 +136,10 @@ fn a_damaged_cell_does_not_make_a_peer_skip_a_write() {
     let mut script = Script::start_with(|config| {
         (config.writer.tail_limit, config.writer.late_member_margin) = (0, SLOT_COUNT)
     });
-    let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
+    let founders = script.founders.clone();
     let (laggard, damaged) = (founders[0], founders[12]);
     let partition = script.isolate(&[laggard]);
-    script
-        .drop_messages(move |envelope| envelope.from == damaged && envelope.get_kind() == MessageKind::Fetch);
-    let late_write =
-        script.hold_messages(move |envelope| envelope.to == damaged && carries_entry(envelope, version));
-    script.write(writer, SECTOR, V2);
-    script.write(writer, 1, V1);
-    script.wait_until("the later write is applied", |cluster| cluster.get_status(damaged).commit > version);
-    script.corrupt(damaged, SECTOR, Corruption::FlipBit(SHARD_BIT));
-    script.release(late_write);
-    script.wait_until("the late write meets the bad tag", |cluster| {
-        cluster.get_status(damaged).counters.bad_tags == 1
-    });
+    script.deliver_late_write_over_damage(damaged);
 
     // The damaged member is one of only six peers that answer.
     let silent = founders[1..7].to_vec();

@@ -1,7 +1,7 @@
 //! No number of old or zeroed cells brings a value back, although their tags are valid or not needed.
 
 use ramvault_harness::simulator::ReadValue::{Corrupt, Written};
-use ramvault_harness::simulator::{Corruption, MessageKind, NodeId, ReadValue};
+use ramvault_harness::simulator::{Corruption, NodeId, ReadValue};
 use ramvault_protocol::{CellLayout, ShardLocation};
 
 use crate::script::*;
@@ -75,18 +75,9 @@ fn old_cells_put_over_provisional_cells_do_not_roll_a_sector_back() {
 #[test]
 fn a_cell_that_missed_a_write_while_damaged_stays_invalid() {
     let mut script = Script::start();
-    let (writer, member, version) = (script.writer, script.founders[0], script.get_next_version());
+    let member = script.founders[0];
     let old_cell = script.copy_cell(member, SECTOR);
-    script
-        .drop_messages(move |envelope| envelope.from == member && envelope.get_kind() == MessageKind::Fetch);
-    let late_write =
-        script.hold_messages(move |envelope| envelope.to == member && carries_entry(envelope, version));
-    script.write(writer, SECTOR, V2);
-    script.write(writer, 1, V1);
-    script.wait_until("the later write is applied", |cluster| cluster.get_status(member).commit > version);
-    script.corrupt(member, SECTOR, Corruption::FlipBit(8 * CellLayout::HEADER_BYTES));
-    script.release(late_write);
-    script.wait_until("the late write is skipped", |cluster| cluster.get_status(member).last > version);
+    script.deliver_late_write_over_damage(member);
 
     script.corrupt(member, SECTOR, Corruption::Replace(old_cell));
     let shards = list_shards(&script, member);

@@ -3,14 +3,17 @@
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
-use ramvault_harness::simulator::{Cluster, ClusterConfig, Envelope, MessageKind, NodeId, ReadValue, RuleId};
+use ramvault_harness::simulator::{
+    Cluster, ClusterConfig, Corruption, Envelope, MessageKind, NodeId, ReadValue, RuleId,
+};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{Counters, HeldShard, Role, ShardLocation, Version};
+use ramvault_protocol::{CellLayout, Counters, HeldShard, Role, ShardLocation, Version};
 
 pub const SLOT_COUNT: usize = 13;
 pub const SECTOR_COUNT: u32 = 16;
 /// The sector under attack. Every sector starts with `V1`.
 pub const SECTOR: u32 = 0;
+pub const SHARD_BIT: usize = 8 * CellLayout::HEADER_BYTES;
 pub const V1: u64 = 1;
 pub const V2: u64 = 2;
 pub const V3: u64 = 3;
@@ -100,6 +103,27 @@ impl Script {
         assert!(!self.is_committed(writer, token));
         self.kill(writer);
         version
+    }
+
+    /// Writes `V2` to `SECTOR`. The write reaches `member` after a later one, and after the host has damaged
+    /// the cell, which that member cannot repair.
+    #[track_caller]
+    pub fn deliver_late_write_over_damage(&mut self, member: NodeId) {
+        let (writer, version) = (self.writer, self.get_next_version());
+        self.drop_messages(move |envelope| {
+            envelope.from == member && envelope.get_kind() == MessageKind::Fetch
+        });
+        let late_write =
+            self.hold_messages(move |envelope| envelope.to == member && carries_entry(envelope, version));
+        self.write(writer, SECTOR, V2);
+        self.write(writer, 1, V1);
+        self.wait_until("the later write is applied", |cluster| cluster.get_status(member).commit > version);
+        self.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT));
+        self.release(late_write);
+        self.wait_until("the late write meets the bad tag and is skipped", |cluster| {
+            let status = cluster.get_status(member);
+            status.counters.bad_tags == 1 && status.last > version
+        });
     }
 
     #[track_caller]
