@@ -7,15 +7,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use ramvault_protocol::volume::{
-    InvalidArgument, Operation, Outcome, Overload, SectorWrite, UnknownCause, UpdateDecision, VolumeConfig,
-    VolumeError, VolumeStatus, VolumeVersion, WriteRouting,
+    InvalidArgument, Operation, Outcome, Overload, SectorContent, SectorValue, SectorWrite, UnknownCause,
+    UpdateDecision, VolumeConfig, VolumeError, VolumeStatus, VolumeVersion, WriteRouting,
 };
 use ramvault_protocol::{ArrayEvent, Limits, ReadError};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::checker::OperationResult;
+use crate::checker::{OperationResult, parse_plaintext};
 use crate::model::{ModelArray, UNAVAILABILITY};
 use crate::world::World;
 
@@ -218,7 +218,7 @@ impl Schedule {
             && self.world.arrays.iter().all(|array| array.owner_epoch == epoch)
         {
             let line_count = self.world.get_used_line_count();
-            assert!(state.get_dirty_count() <= line_count);
+            assert!((self.count_lines_newer_than_homes()..=line_count).contains(&state.get_dirty_count()));
             assert_eq!(state.get_unloaded_count(), 0);
             match self.world.config.keep_volume_in_memory {
                 true => assert_eq!(state.get_resident_count() as u64, self.world.layout.capacity()),
@@ -228,6 +228,17 @@ impl Schedule {
             }
         }
         assert_eq!(state.poll_timeout(), None);
+    }
+
+    /// Also asserts that no tombstone is left in a line: a discard reaches its home without an eviction.
+    fn count_lines_newer_than_homes(&self) -> usize {
+        let World { layout, arrays, checker, .. } = &self.world;
+        let lines = layout.cache_array().into_iter().flat_map(|cache| arrays[cache].iter_plaintexts());
+        let is_newer = |(sector, line): &(u64, SectorValue)| {
+            assert_ne!(line.content, SectorContent::Discarded, "sector {sector}");
+            line.version > checker.read_home_copy(arrays, *sector).version
+        };
+        lines.map(parse_plaintext).filter(is_newer).count()
     }
 
     fn run(mut self) -> World {

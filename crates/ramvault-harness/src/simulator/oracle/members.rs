@@ -1,10 +1,10 @@
 //! The invariants on what members hold: integrity, bounds, erasure and durability.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use ramvault_protocol::{
     HeldShard, Member, MemberStatus, NodeKey, PrefillStage, Record, Role, SectorIndex, ShardLocation, Slot,
-    SlotSet, Version,
+    SlotSet, Timestamp, Version,
 };
 
 use super::ArrayOracle;
@@ -30,8 +30,10 @@ pub(super) struct MemberView {
     corrupted: Vec<(SectorIndex, Version)>,
     /// Sectors with a cell that fails its tag check.
     invalid_sectors: Vec<SectorIndex>,
-    /// Sectors that were ever in `corrupted` or `invalid_sectors`.
-    altered_sectors: BTreeSet<SectorIndex>,
+    /// Sectors that were ever in `corrupted` or `invalid_sectors`, each with the member's `last` at that time.
+    altered_sectors: BTreeMap<SectorIndex, Version>,
+    /// The `stable` that the member has learned, or less while the next step of its erasure is due.
+    erased_through: Version,
     /// Table cells that were given a wrong shard with a valid tag.
     retagged: Vec<(SectorIndex, Version)>,
     is_damaged: bool,
@@ -46,14 +48,17 @@ impl MemberView {
         shards.filter(is_committed).map(|held| (held.sector, held.version))
     }
 
-    /// The host can change the version by which an overwrite finds the old spare, which then lasts until
-    /// the member learns that `stable` has passed it. And a member cannot tell that a peer's delayed answer is
+    /// The host can change the version by which an overwrite finds the old spare.
+    fn is_detached_spare(&self, held: &Holding) -> bool {
+        held.location == ShardLocation::Spare
+            && self.altered_sectors.get(&held.sector).is_some_and(|&last| held.version <= last)
+    }
+
+    /// A detached spare lasts until the member learns that `stable` has passed it. And a member cannot tell that a peer's delayed answer is
     /// old while its own cell is damaged.
     fn is_kept_by_host(&self, held: &Holding) -> bool {
-        let is_detached_spare =
-            held.location == ShardLocation::Spare && self.altered_sectors.contains(&held.sector);
         let is_corrupted = || self.corrupted.iter().any(|&(sector, _)| sector == held.sector);
-        (is_detached_spare && held.version > self.status.stable)
+        (self.is_detached_spare(held) && held.version > self.erased_through)
             || (held.location == ShardLocation::Buffer && is_corrupted())
     }
 
@@ -82,7 +87,8 @@ impl ArrayOracle {
             holdings,
             corrupted,
             invalid_sectors,
-            altered_sectors: BTreeSet::new(),
+            altered_sectors: BTreeMap::new(),
+            erased_through: Version(0),
             retagged: Vec::new(),
             is_damaged: false,
             has_prefilled: false,
@@ -109,13 +115,16 @@ impl ArrayOracle {
         // The cell may be invalid already.
         let applied = view.status.last.min(view.status.commit);
         view.corrupted.push((sector, version.max(self.log.find_newest_version(sector, applied))));
-        view.altered_sectors.insert(sector);
+        view.altered_sectors.insert(sector, view.status.last.max(version));
         self.has_corruption = true;
     }
 
     /// Without `may_store_shards`, the memory is scanned only if the member's status has changed.
-    pub fn observe_member(&mut self, index: usize, member: &Member, may_store_shards: bool) {
+    pub fn observe_member(&mut self, index: usize, member: &Member, now: Timestamp, may_store_shards: bool) {
         let status = member.get_status();
+        let has_due_timeout = member.poll_timeout().is_some_and(|deadline| deadline <= now);
+        self.views[index].erased_through =
+            if has_due_timeout { status.stable } else { member.progress().stable };
         let get_position = |status: &MemberStatus| {
             (
                 (status.role, status.prefill),
@@ -190,7 +199,8 @@ impl ArrayOracle {
         let corrupted = view.corrupted.iter().map(|&(sector, _)| sector);
         let mut damaged = corrupted.chain(invalid_sectors.clone());
         view.is_damaged = damaged.any(|sector| !self.lost_sectors.contains(&sector));
-        view.altered_sectors.extend(&invalid_sectors);
+        let last = view.status.last.max(view.status.commit);
+        view.altered_sectors.extend(invalid_sectors.iter().map(|&sector| (sector, last)));
         view.invalid_sectors = invalid_sectors;
     }
 
@@ -242,7 +252,7 @@ impl ArrayOracle {
             let is_current =
                 view.find_table_cell(spare.sector).is_some_and(|cell| cell.version == spare.version);
             assert!(
-                is_current || view.altered_sectors.contains(&spare.sector),
+                is_current || view.is_detached_spare(spare),
                 "bounds: {key:?} keeps the superseded {spare:?}"
             );
         }
