@@ -7,7 +7,8 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use ramvault_harness::load::{
-    Distribution, LoadOptions, OperationKind, Stamp, VolumeTarget, Workload, build_content, run_load,
+    Distribution, HistoryRecorder, LoadOptions, OperationKind, Stamp, VolumeTarget, Workload, build_content,
+    run_load,
 };
 use serde_json::Value;
 use support::{Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
@@ -50,6 +51,38 @@ fn every_operation_runs_in_open_and_closed_loop() {
         assert_eq!(report["verified_sector_count"], SECTOR_COUNT);
         assert_eq!(report["balance_sum"].as_i64(), (operation == "transfer").then_some(0));
     }
+}
+
+#[test]
+fn a_history_is_checked_across_a_killed_signer() {
+    let cluster = TestCluster::start(2, SECTOR_COUNT);
+    let path = cluster.directory().join("history");
+    let history_option = format!("--history={}", path.display());
+    run_bench(&cluster, &["--seconds=0"]);
+    let mut command = cluster.command("bench");
+    let mut signer =
+        command.args([&history_option, "--rate=0", "--depth=64", "--seconds=600"]).spawn().unwrap();
+    wait_until("the signer commits", || path.metadata().is_ok_and(|file| file.len() > 100_000));
+    signer.kill().unwrap();
+    signer.wait().unwrap();
+    for (signer_count, operation) in (2..).zip(["update", "write", "transfer", "update-many"]) {
+        let load = ["--op", operation, "--rate=500", "--seconds=0.2"];
+        let report = run_bench(&cluster, &[&load[..], &[&history_option, "--force", "--verify"]].concat());
+        let history = &report["history"];
+        assert!(history["signer_count"] == signer_count && history["violation_count"] == 0, "{history}");
+    }
+
+    // Without the first signer's last acknowledged update, its value has no source.
+    let text = std::fs::read_to_string(&path).unwrap();
+    let (first_run, _) = text.split_at(text.match_indices("Attached").nth(1).unwrap().0);
+    let last_return =
+        first_run.lines().rfind(|line| line.contains("written") && line.ends_with("]}}}")).unwrap();
+    let (head, _) = last_return.split_once(r#"{"Succeeded""#).unwrap();
+    std::fs::write(&path, text.replace(last_return, &format!(r#"{head}{{"Refused":"Conflict"}}}}}}"#)))
+        .unwrap();
+    let output = cluster.run(&["bench", &history_option, "--seconds=0"]);
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains("NotLinearizable"), "{message}");
 }
 
 #[test]
@@ -153,7 +186,7 @@ fn faults_reach_every_array_and_lose_nothing() {
 fn the_balance_sum_shows_half_of_a_transfer() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     let volume = cluster.attach();
-    let target = VolumeTarget::new(volume.clone());
+    let target = VolumeTarget::new(volume.clone(), HistoryRecorder::default());
     target.prepare().unwrap();
     let initial_payer = volume.read(1).wait().unwrap();
     let workload = Workload::Synthetic {
@@ -175,10 +208,10 @@ fn the_balance_sum_shows_half_of_a_transfer() {
 fn the_verifier_reports_rolled_back_and_misdirected_sectors() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     let volume = cluster.attach();
-    let target = VolumeTarget::new(volume.clone());
+    let target = VolumeTarget::new(volume.clone(), HistoryRecorder::default());
     target.prepare().unwrap();
     assert_eq!(target.verify_all(|_| ()).unwrap(), 0);
-    volume.write(3, &build_content(3, Stamp { run_id: 0, sequence: 1, balance: 0 })).wait().unwrap();
+    volume.write(3, &build_content(3, Stamp { run_id: 0, sequence: 1, ..Stamp::default() })).wait().unwrap();
     volume.write(4, volume.read(5).wait().unwrap().data().unwrap()).wait().unwrap();
     volume.discard(6).wait().unwrap();
     assert_eq!(target.verify_all(|_| ()).unwrap(), 3);

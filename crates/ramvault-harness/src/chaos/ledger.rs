@@ -1,8 +1,6 @@
 //! The recorder's shared state. Its lock puts all events of a run in one order.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{self, BufWriter, Write};
 use std::sync::mpsc;
 use std::time::Instant;
 
@@ -10,7 +8,7 @@ use foldhash::HashMap;
 
 use super::pipe::{Request, Response};
 use super::statistics::Statistics;
-use crate::history::{Checker, Event, Operation, Outcome, ViolationKind};
+use crate::history::{Checker, Event, HistoryFile, Operation, Outcome, ViolationKind};
 
 /// Bounds what is queued for a paused signer. It equals the library's default limit.
 const MAX_OPEN_OPERATIONS: usize = 16_384;
@@ -35,19 +33,19 @@ pub(super) struct Ledger {
     pub signers: BTreeMap<u32, SignerState>,
     pub failed_sweep_operations: Vec<Operation>,
     pub last_error: String,
-    history_file: io::Result<Option<BufWriter<File>>>,
+    pub history_file: Option<HistoryFile>,
     last_id: u64,
 }
 
 impl Ledger {
-    pub fn new(sector_count: u64, history_file: Option<File>) -> Self {
+    pub fn new(sector_count: u64, history_file: Option<HistoryFile>) -> Self {
         Self {
             checker: Checker::new(sector_count),
             statistics: Statistics::new(),
             signers: BTreeMap::new(),
             failed_sweep_operations: Vec::new(),
             last_error: "none".to_owned(),
-            history_file: Ok(history_file.map(BufWriter::new)),
+            history_file,
             last_id: 0,
         }
     }
@@ -130,16 +128,6 @@ impl Ledger {
 
     fn record_event(&mut self, event: &Event) {
         self.checker.handle_event(event);
-        if let Ok(Some(file)) = &mut self.history_file {
-            let result = serde_json::to_writer(&mut *file, event).map_err(io::Error::from);
-            if let Err(error) = result.and_then(|()| file.write_all(b"\n")) {
-                self.history_file = Err(error);
-            }
-        }
-    }
-
-    /// Returns the first error of any write to the history file.
-    pub fn close_history_file(&mut self) -> io::Result<()> {
-        std::mem::replace(&mut self.history_file, Ok(None))?.map_or(Ok(()), |mut file| file.flush())
+        self.history_file.iter().for_each(|file| file.append_event(event));
     }
 }

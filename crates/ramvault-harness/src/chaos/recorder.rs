@@ -1,7 +1,6 @@
 //! Drives signer processes and records every call and return. The record is complete even when a
 //! signer is killed, because calls are recorded here before the signer sees them.
 
-use std::fs::File;
 use std::io::BufReader;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -17,7 +16,7 @@ use super::ledger::Ledger;
 use super::pipe::{Request, read_message, write_messages};
 use super::statistics::LoadSummary;
 use super::workload::{UPDATES_PER_OTHER_OPERATION, Workload};
-use crate::history::{ACCOUNT_GROUP_SIZE, Operation, Violation};
+use crate::history::{ACCOUNT_GROUP_SIZE, HistoryFile, Operation, Violation};
 
 /// The hidden subcommand of `ramvault` that calls [`run_signer`](super::run_signer).
 const SIGNER_SUBCOMMAND: &str = "chaos-signer";
@@ -80,7 +79,12 @@ impl Drop for SignerProcess {
 
 impl Recorder {
     /// `executable` is `ramvault`, `directory` the cluster's, and `sector_count` a multiple of 32.
-    pub fn new(executable: &Path, directory: &Path, sector_count: u64, history_file: Option<File>) -> Self {
+    pub fn new(
+        executable: &Path,
+        directory: &Path,
+        sector_count: u64,
+        history_file: Option<HistoryFile>,
+    ) -> Self {
         Self {
             ledger: Arc::new(Mutex::new(Ledger::new(sector_count, history_file))),
             executable: executable.to_owned(),

@@ -1,12 +1,11 @@
 //! One run: fill, load under faults, then a read of every touched sector by a fresh signer.
 
-use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use ramvault_host::{ArrayStatus, Cluster};
 
@@ -16,7 +15,7 @@ use super::report::{ChaosReport, FaultRecord, RedundancySample};
 use super::schedule::{Fault, FaultKind, Schedule};
 use super::testbed::Testbed;
 use super::workload::BLOCK_SECTORS;
-use crate::history::{ACCOUNT_GROUP_SIZE, ViolationKind};
+use crate::history::{ACCOUNT_GROUP_SIZE, HistoryFile, ViolationKind};
 use crate::operations::OperationsTestbed;
 
 /// Fault-free time before each round, so that the report shows the baseline.
@@ -73,9 +72,7 @@ pub fn run_chaos(target: Target, options: &ChaosOptions, progress: ProgressCallb
         layout.capacity
     );
     let sector_count = options.sector_count - options.sector_count % BLOCK_SECTORS;
-    let create_file =
-        |path: &Path| File::create(path).with_context(|| format!("cannot create {}", path.display()));
-    let history_file = options.history_path.as_deref().map(create_file).transpose()?;
+    let history_file = options.history_path.as_deref().map(HistoryFile::create).transpose()?;
     let recorder = Recorder::new(&options.executable, cluster.directory().path(), sector_count, history_file);
     let signer = recorder.start_signer()?;
     signer.wait_until_attached()?;
@@ -101,8 +98,8 @@ pub fn run_chaos(target: Target, options: &ChaosOptions, progress: ProgressCallb
     ensure!(progress("finishing", 1, 1), "the run was cancelled");
 
     *run.signer.lock() = None;
-    let mut ledger = run.recorder.lock_ledger();
-    ledger.close_history_file().context("cannot write the history file")?;
+    let ledger = run.recorder.lock_ledger();
+    ledger.history_file.iter().try_for_each(HistoryFile::check_writes)?;
     Ok(ChaosReport {
         seed: options.load.seed,
         rate: options.load.rate,

@@ -48,26 +48,13 @@ pub fn run_signer(credential: Credential, addresses: Addresses) -> Result<()> {
         runtime.spawn(async move {
             let (outcome, error) = match (Executor { volume, run_id, id }).execute(operation).await {
                 Ok(outcome) => (outcome, None),
-                Err(error) => (classify_error(&error), Some(error.to_string())),
+                Err(error) => (Outcome::from(&error), Some(error.to_string())),
             };
             responses.send(Response::Finished { id, outcome, error })
         });
     }
     runtime.shutdown_background();
     Ok(())
-}
-
-fn classify_error(error: &Error) -> Outcome {
-    Outcome::Refused(match error {
-        Error::OutcomeUnknown { .. } => return Outcome::Unknown,
-        Error::Conflict { .. } => Refusal::Conflict,
-        Error::Fenced { .. } => Refusal::Fenced,
-        Error::Unavailable { .. } | Error::Lost { .. } => Refusal::Unavailable,
-        Error::Overloaded { .. } => Refusal::Overloaded,
-        Error::Corrupt { .. } => Refusal::Corrupt,
-        Error::InvalidArgument(_) => Refusal::InvalidArgument,
-        _ => Refusal::Other,
-    })
 }
 
 struct Executor {

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use serde::Serialize;
 
 use super::window::{Call, Checkpoint, Window};
-use super::{Access, Content, Event, Operation, Outcome, Snapshot};
+use super::{Access, Content, Event, Operation, Outcome, Refusal, Snapshot};
 
 /// Violations beyond this many are only counted.
 const MAX_STORED_VIOLATIONS: usize = 20;
@@ -23,6 +23,8 @@ pub enum ViolationKind {
     DuplicateEpoch,
     /// The balances of an account group do not sum to zero, so a batch was not atomic.
     BalanceNotConserved,
+    /// A signer reported an array as lost. No run exceeds the fault limit, so that is false or a loss of data.
+    ReportedLost,
     /// After the faults ended, an operation was still refused or an array stayed degraded.
     NoProgress,
     /// A process exited without being killed.
@@ -39,6 +41,7 @@ pub struct Violation {
 /// Uses 56 bytes per sector, plus the open operations and the unresolved writes of unknown outcome.
 pub struct Checker {
     time: i64,
+    first_epoch: u32,
     attached_epochs: Vec<u32>,
     /// Each open call, and whether a successor of its signer had attached before it.
     open_calls: HashMap<u64, (Call, bool)>,
@@ -51,9 +54,15 @@ pub struct Checker {
 impl Checker {
     /// The history must begin each sector with a write, unless the sector is unwritten.
     pub fn new(sector_count: u64) -> Self {
+        Self::with_first_epoch(sector_count, 0)
+    }
+
+    /// A sector's history may also begin with any one value of an epoch below `first_epoch`.
+    pub fn with_first_epoch(sector_count: u64, first_epoch: u32) -> Self {
         let checkpoint = Checkpoint { snapshot: Snapshot::UNWRITTEN, epoch: 0, is_touched: false };
         Self {
             time: 0,
+            first_epoch,
             attached_epochs: Vec::new(),
             open_calls: HashMap::default(),
             checkpoints: vec![checkpoint; sector_count as usize],
@@ -89,6 +98,10 @@ impl Checker {
             self.open_calls.remove(&id).expect("an operation returns once, after its call");
         let accesses = match outcome {
             Outcome::Succeeded(accesses) => self.check_accesses(call, is_fenced, accesses),
+            Outcome::Refused(Refusal::Lost) => {
+                self.add_violation(ViolationKind::ReportedLost, None, format!("{call:?}"));
+                &[]
+            }
             _ => &[],
         };
         for sector in call.operation.get_sectors() {
@@ -100,7 +113,7 @@ impl Checker {
             for &access in accesses.iter().filter(|access| access.sector == sector) {
                 window.add_access(call, self.time, access);
             }
-            let result = window.check_prefix(&mut self.checkpoints[sector as usize]);
+            let result = window.check_prefix(&mut self.checkpoints[sector as usize], self.first_epoch);
             if window.is_empty() {
                 self.windows.remove(&sector);
             }

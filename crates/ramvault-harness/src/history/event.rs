@@ -1,6 +1,6 @@
 //! The vocabulary of a history: what clients send, and what they get back.
 
-use ramvault::Version;
+use ramvault::{Error, Version};
 use serde::{Deserialize, Serialize};
 
 /// Transfers stay within a group of this many consecutive sectors, whose balances sum to zero.
@@ -107,6 +107,7 @@ pub enum Refusal {
     Conflict,
     Fenced,
     Unavailable,
+    Lost,
     Overloaded,
     Corrupt,
     /// A batch across homes, in a volume without a cache array.
@@ -121,6 +122,22 @@ pub enum Outcome {
     Refused(Refusal),
     /// The library said so, or the signer was killed. The operation may have taken effect, or still do.
     Unknown,
+}
+
+impl From<&Error> for Outcome {
+    fn from(error: &Error) -> Self {
+        Self::Refused(match error {
+            Error::OutcomeUnknown { .. } => return Self::Unknown,
+            Error::Conflict { .. } => Refusal::Conflict,
+            Error::Fenced { .. } => Refusal::Fenced,
+            Error::Unavailable { .. } => Refusal::Unavailable,
+            Error::Lost { .. } => Refusal::Lost,
+            Error::Overloaded { .. } => Refusal::Overloaded,
+            Error::Corrupt { .. } => Refusal::Corrupt,
+            Error::InvalidArgument(_) => Refusal::InvalidArgument,
+            _ => Refusal::Other,
+        })
+    }
 }
 
 /// Events are in real-time order: a call is recorded before the signer receives it, and a return or an

@@ -3,6 +3,7 @@
 mod checker;
 mod content;
 mod event;
+mod file;
 mod model;
 #[cfg(test)]
 mod tests;
@@ -11,3 +12,4 @@ mod window;
 pub use checker::{Checker, Violation, ViolationKind};
 pub use content::{decode_wallet, encode_wallet};
 pub use event::{ACCOUNT_GROUP_SIZE, Access, Content, Event, Operation, Outcome, Refusal, Snapshot, Wallet};
+pub use file::{HistoryFile, HistoryReport};

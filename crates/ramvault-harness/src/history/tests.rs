@@ -107,6 +107,73 @@ fn rejects_effect_of_refused_write() {
 }
 
 #[test]
+fn rejects_a_report_of_a_lost_array() {
+    History::new().run(READ, Outcome::Refused(Refusal::Lost)).assert_violations(&[ReportedLost]);
+}
+
+/// A history whose first signer has epoch 2, on a volume that holds values of epoch 1.
+fn continue_volume() -> History {
+    let mut history = History { checker: Checker::with_first_epoch(4, 2), epoch: 0, last_id: 0 };
+    history.attach(2);
+    history
+}
+
+#[test]
+fn accepts_one_value_from_before_the_history() {
+    let (old, new) = (create_value(8, 0), create_value(9, 0));
+    continue_volume().read(old).read(old).assert_violations(&[]);
+    continue_volume().read(old).read(new).assert_violations(&[NotLinearizable]);
+    continue_volume().read(Snapshot::UNWRITTEN).read(old).assert_violations(&[NotLinearizable]);
+
+    let spent = Snapshot { version: Version { epoch: 2, counter: 1 }, ..create_value(1, 7) };
+    continue_volume().read(spent).assert_violations(&[NotLinearizable]);
+    continue_volume().write(spent).read(old).assert_violations(&[NotLinearizable]);
+    continue_volume().run(UPDATE, Outcome::Unknown).read(spent).assert_violations(&[]);
+}
+
+#[test]
+fn a_file_is_checked_across_a_kill_at_any_byte_of_a_return() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("history");
+    let value = create_value(1, 0);
+    let line = serde_json::to_string(&Event::Returned { id: 1, outcome: create_success(None, Some(value)) })
+        .unwrap();
+    for byte_count in 0..=line.len() {
+        for read in [value, Snapshot::UNWRITTEN] {
+            let file = HistoryFile::create(&path).unwrap();
+            file.append_event(&Event::Attached { epoch: 1 });
+            file.append_event(&Event::Called { id: 1, epoch: 1, operation: WRITE });
+            std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + &line[..byte_count]).unwrap();
+
+            let file = HistoryFile::open(&path).unwrap();
+            file.append_event(&Event::Attached { epoch: 2 });
+            file.append_event(&Event::Called { id: 2, epoch: 2, operation: READ });
+            file.append_event(&Event::Returned { id: 2, outcome: create_success(Some(read), None) });
+            let report = file.check_events(1).unwrap();
+            let is_acknowledged = byte_count == line.len();
+            assert_eq!(report.unfinished_count, u64::from(!is_acknowledged));
+            assert_eq!(report.violation_count, u64::from(is_acknowledged && read != value), "{report:?}");
+        }
+    }
+}
+
+#[test]
+fn an_invalid_file_is_refused_with_its_cause() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("history");
+    for (line, cause) in [
+        ("time_us,op,sector", "line 2: expected"),
+        (r#"{"Attached":{"epoch":3}}"#, "lacks the signer with epoch 2"),
+        (r#"{"Returned":{"id":1,"outcome":"Unknown"}}"#, "operation 1 returns without a call"),
+        (r#"{"Called":{"id":1,"epoch":1,"operation":{"Read":{"sector":4}}}}"#, "capacity of 4 sectors"),
+    ] {
+        std::fs::write(&path, format!("{{\"Attached\":{{\"epoch\":1}}}}\n{line}\n")).unwrap();
+        let error = HistoryFile::open(&path).unwrap().check_events(4).unwrap_err();
+        assert!(format!("{error:#}").contains(cause), "{error:#}");
+    }
+}
+
+#[test]
 fn rejects_corrupt_content() {
     let corrupt = Snapshot { content: Content::Corrupt, ..create_value(1, 0) };
     History::new().write(create_value(1, 0)).read(corrupt).assert_violations(&[CorruptContent]);

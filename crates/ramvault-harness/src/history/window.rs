@@ -75,7 +75,11 @@ impl Window {
     }
 
     /// Checks and forgets the steps that no open or future operation can precede, if a check is due.
-    pub fn check_prefix(&mut self, checkpoint: &mut Checkpoint) -> Result<(), (ViolationKind, String)> {
+    pub fn check_prefix(
+        &mut self,
+        checkpoint: &mut Checkpoint,
+        first_epoch: u32,
+    ) -> Result<(), (ViolationKind, String)> {
         let check_threshold = MIN_CHECK_INTERVAL.max(2 * self.retained_step_count);
         if !self.open_call_times.is_empty() && self.steps.len() < check_threshold {
             return Ok(());
@@ -93,8 +97,18 @@ impl Window {
             return Ok(());
         }
         sort_by_version(&mut prefix);
-        let initial = checkpoint.snapshot;
         self.resolve_unknown_writes(&mut prefix, *checkpoint);
+        if checkpoint.epoch < first_epoch {
+            // No step is checked yet, so the value from before the history is unknown.
+            match &mut prefix[0].action {
+                Action::Read(read) if read.version.epoch < first_epoch => checkpoint.snapshot = *read,
+                Action::Write(precondition @ Precondition::Spend { .. }, _) => {
+                    *precondition = Precondition::None
+                }
+                _ => {}
+            }
+        }
+        let initial = checkpoint.snapshot;
         let result = check_spends(initial, &prefix).and_then(|()| self.check_order(initial, &prefix));
 
         for step in &prefix {

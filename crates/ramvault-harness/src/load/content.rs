@@ -18,7 +18,7 @@ static PATTERN: LazyLock<[u64; SECTOR_BYTES / 8 - HEADER_WORDS]> = LazyLock::new
 });
 
 /// Identifies one write of a sector.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp {
     /// Random for each generator.
     pub run_id: u32,
@@ -26,6 +26,9 @@ pub struct Stamp {
     pub sequence: u32,
     /// What transfers have added to the sector in this run.
     pub balance: i64,
+    /// The fields of a [`Wallet`](crate::history::Wallet), or 0 if no history is recorded.
+    pub write_id: u64,
+    pub spend_count: u64,
 }
 
 impl Stamp {
@@ -38,6 +41,8 @@ impl Stamp {
         const ODD_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
         let mask = (self.to_word() ^ sector.wrapping_mul(ODD_MULTIPLIER)).wrapping_mul(ODD_MULTIPLIER);
         mask ^ (self.balance as u64).wrapping_mul(ODD_MULTIPLIER).rotate_left(32)
+            ^ self.write_id.wrapping_mul(ODD_MULTIPLIER).rotate_left(16)
+            ^ self.spend_count.wrapping_mul(ODD_MULTIPLIER).rotate_left(48)
     }
 }
 
@@ -51,6 +56,9 @@ pub fn build_content(sector: u64, stamp: Stamp) -> [u8; SECTOR_BYTES] {
     for (word, pattern) in body.iter_mut().zip(&*PATTERN) {
         *word = (pattern ^ mask).to_le_bytes();
     }
+    for (index, field) in [stamp.write_id, stamp.spend_count].into_iter().enumerate() {
+        body[index] = (PATTERN[index] ^ mask ^ field).to_le_bytes();
+    }
     content
 }
 
@@ -58,7 +66,12 @@ pub fn build_content(sector: u64, stamp: Stamp) -> [u8; SECTOR_BYTES] {
 pub fn parse_content(sector: u64, content: &[u8]) -> Option<Stamp> {
     let read_word = |index: usize| Some(u64::from_le_bytes(*content.get(index * 8..)?.first_chunk()?));
     let (balance, stamp_word) = ((read_word(1)? ^ sector) as i64, read_word(2)?);
-    let stamp = Stamp { run_id: (stamp_word >> 32) as u32, sequence: stamp_word as u32, balance };
+    let read_body = |index: usize| Some(read_word(HEADER_WORDS + index)? ^ PATTERN[index]);
+    // The third word of the body holds only the mask.
+    let mask = read_body(2)?;
+    let (write_id, spend_count) = (read_body(0)? ^ mask, read_body(1)? ^ mask);
+    let (run_id, sequence) = ((stamp_word >> 32) as u32, stamp_word as u32);
+    let stamp = Stamp { run_id, sequence, balance, write_id, spend_count };
     (content == build_content(sector, stamp)).then_some(stamp)
 }
 
@@ -66,7 +79,7 @@ pub fn parse_content(sector: u64, content: &[u8]) -> Option<Stamp> {
 mod tests {
     use super::*;
 
-    const STAMP: Stamp = Stamp { run_id: 9, sequence: 4, balance: -7 };
+    const STAMP: Stamp = Stamp { run_id: 9, sequence: 4, balance: -7, write_id: 12, spend_count: 2 };
 
     #[test]
     fn a_change_to_any_byte_is_detected() {

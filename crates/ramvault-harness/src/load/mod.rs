@@ -5,6 +5,7 @@
 
 mod content;
 mod driver;
+mod recorder;
 mod report;
 mod sweep;
 mod trace;
@@ -16,6 +17,7 @@ mod workload;
 
 pub use content::{HEADER_BYTES, Stamp, build_content, parse_content};
 pub use driver::{Completion, LoadOptions, Target, get_process_cpu_time, run_load};
+pub use recorder::HistoryRecorder;
 pub use report::{LoadReport, Outcome, SecondReport};
 pub use sweep::{Survey, SweepError};
 pub use trace::{Trace, TraceError};

@@ -139,8 +139,9 @@ impl Aggregator {
         let error_counts = self.error_counts_by_kind.iter();
         let seconds: Vec<_> = self.seconds.iter().map(build_second_report).collect();
         let divide_by_successes = |count: u64| count as f64 / self.total.success_count.max(1) as f64;
+        let compute_rate = |count: u64| if duration_s > 0.0 { count as f64 / duration_s } else { 0.0 };
         LoadReport {
-            operations_per_s: self.total.success_count as f64 / duration_s.max(f64::MIN_POSITIVE),
+            operations_per_s: compute_rate(self.total.success_count),
             p50_us: latencies_us.value_at_quantile(0.5),
             p99_us: latencies_us.value_at_quantile(0.99),
             p999_us: latencies_us.value_at_quantile(0.999),
@@ -156,7 +157,7 @@ impl Aggregator {
             error_counts_by_kind: error_counts.map(|(&kind, &count)| (kind.to_owned(), count)).collect(),
             sent_bytes_per_operation: divide_by_successes(traffic.byte_count),
             sent_packets_per_operation: divide_by_successes(traffic.packet_count),
-            sent_packets_per_s: traffic.packet_count as f64 / duration_s.max(f64::MIN_POSITIVE),
+            sent_packets_per_s: compute_rate(traffic.packet_count),
             seconds,
         }
     }

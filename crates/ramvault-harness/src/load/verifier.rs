@@ -95,7 +95,7 @@ impl Verifier {
         let mut record = self.records[sector as usize].lock();
         record.last_sequence += 1;
         record.open_write_count += 1;
-        Stamp { run_id: self.run_id, sequence: record.last_sequence, balance: 0 }
+        Stamp { run_id: self.run_id, sequence: record.last_sequence, ..Stamp::default() }
     }
 
     /// Registers a discard, which ends like a write.
@@ -184,7 +184,7 @@ impl SectorRecord {
 mod tests {
     use super::*;
 
-    const EARLIER_RUN: Stamp = Stamp { run_id: 2, sequence: 1, balance: 0 };
+    const EARLIER_RUN: Stamp = Stamp { run_id: 2, sequence: 1, balance: 0, write_id: 0, spend_count: 0 };
 
     fn create_version(counter: u64) -> Version {
         Version { epoch: 1, counter }

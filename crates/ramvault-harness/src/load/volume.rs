@@ -6,7 +6,8 @@ use ramvault::{Error, Sector, SectorState, Version, Volume};
 
 use super::content::{build_content, parse_content};
 use super::verifier::{Mismatch, Observation, Snapshot, Value, Verifier};
-use super::{Completion, OperationKind, Outcome, Request, Target};
+use super::{Completion, HistoryRecorder, OperationKind, Outcome, Request, Target};
+use crate::history::Operation;
 
 /// A volume whose only writer is the load generator. Fill it before any other use: see
 /// [`prepare`](Self::prepare).
@@ -18,6 +19,7 @@ pub struct VolumeTarget(pub(super) Arc<Shared>);
 pub(super) struct Shared {
     pub volume: Volume,
     pub verifier: Arc<Verifier>,
+    pub recorder: HistoryRecorder,
     first_error: OnceLock<Error>,
     first_mismatch: OnceLock<String>,
     permanent_error: OnceLock<Error>,
@@ -29,19 +31,21 @@ pub(super) enum Failure {
 }
 
 impl VolumeTarget {
-    pub fn new(volume: Volume) -> Self {
+    pub fn new(volume: Volume, recorder: HistoryRecorder) -> Self {
         let verifier = Arc::new(Verifier::new(volume.capacity(), rand::random()));
-        Self::with_verifier(volume, verifier)
+        Self::with_verifier(volume, recorder, verifier)
     }
 
     /// Continues on a later attachment of the same volume, and still expects what this target wrote.
     pub fn replace_volume(self, volume: Volume) -> Self {
-        Self::with_verifier(volume, Arc::clone(&self.0.verifier))
+        let recorder = self.0.recorder.record_reattach(volume.epoch());
+        Self::with_verifier(volume, recorder, Arc::clone(&self.0.verifier))
     }
 
-    fn with_verifier(volume: Volume, verifier: Arc<Verifier>) -> Self {
+    fn with_verifier(volume: Volume, recorder: HistoryRecorder, verifier: Arc<Verifier>) -> Self {
         Self(Arc::new(Shared {
             verifier,
+            recorder,
             volume,
             first_error: OnceLock::new(),
             first_mismatch: OnceLock::new(),
@@ -70,20 +74,32 @@ impl VolumeTarget {
 
     /// Commits sector 0 again with its own contents, if a benchmark wrote them. Returns whether it did.
     /// Call this before [`new`](Self::new), to time the first commit after an attach.
-    pub fn rewrite_first_sector(volume: &Volume) -> Result<bool, Error> {
-        let copy_content =
-            |sector: &Sector| sector.data().filter(|data| parse_content(0, data).is_some()).map(Vec::from);
-        Ok(ramvault::block_on(volume.update(0, copy_content))?.is_some())
+    pub fn rewrite_first_sector(volume: &Volume, recorder: &HistoryRecorder) -> Result<bool, Error> {
+        let id = recorder.record_call(Operation::Update { sector: 0 });
+        let mut change = None;
+        let copy_content = |sector: &Sector| {
+            let read = observe_sector(0, sector);
+            let Value::Written(stamp) = read.value else { return None };
+            let stamp = id.label_stamp(stamp, Some(read));
+            change = Some((0, Some(read), Value::Written(stamp)));
+            Some(Vec::from(build_content(0, stamp)))
+        };
+        let result = ramvault::block_on(volume.update(0, copy_content));
+        let version = result.clone().map(Option::unwrap_or_default);
+        recorder.record_write(id, change.as_slice(), version.as_ref());
+        Ok(result?.is_some())
     }
 
     /// Submits a read now. The future verifies its answer.
     pub(super) fn read_sector(&self, sector: u64) -> impl Future<Output = Result<(), Failure>> + use<> {
         let shared = Arc::clone(&self.0);
         let snapshot = shared.verifier.take_snapshot(sector);
+        let id = shared.recorder.record_call(Operation::Read { sector });
         let operation = shared.volume.read(sector);
         async move {
-            let answer = operation.await.map_err(Failure::Error)?;
-            shared.verifier.check_read(snapshot, observe_sector(sector, &answer)).map_err(Failure::Mismatch)
+            let result = operation.await.map(|answer| observe_sector(sector, &answer));
+            shared.recorder.record_read(id, sector, result.as_ref().copied());
+            shared.verifier.check_read(snapshot, result.map_err(Failure::Error)?).map_err(Failure::Mismatch)
         }
     }
 
@@ -95,29 +111,39 @@ impl VolumeTarget {
     ) -> impl Future<Output = Result<(), Failure>> + use<> {
         let shared = Arc::clone(&self.0);
         let snapshot = shared.verifier.take_snapshot(sector);
-        let (value, operation) = if is_discard {
+        let (id, value, operation) = if is_discard {
+            let id = shared.recorder.record_call(Operation::Discard { sector });
             shared.verifier.begin_discard(sector);
-            (Value::Discarded, shared.volume.discard(sector))
+            (id, Value::Discarded, shared.volume.discard(sector))
         } else {
-            let stamp = shared.verifier.begin_write(sector);
-            (Value::Written(stamp), shared.volume.write(sector, &build_content(sector, stamp)))
+            let id = shared.recorder.record_call(Operation::Write { sector });
+            let stamp = id.label_stamp(shared.verifier.begin_write(sector), None);
+            (id, Value::Written(stamp), shared.volume.write(sector, &build_content(sector, stamp)))
         };
-        async move { shared.finish_write(snapshot, value, None, operation.await) }
+        async move {
+            let result = operation.await;
+            shared.recorder.record_write(id, &[(sector, None, value)], result.as_ref());
+            shared.finish_write(snapshot, value, None, result)
+        }
     }
 
     async fn update_sector(&self, sector: u64) -> Result<(), Failure> {
-        let Shared { volume, verifier, .. } = &*self.0;
+        let Shared { volume, verifier, recorder, .. } = &*self.0;
         let snapshot = verifier.take_snapshot(sector);
+        let id = recorder.record_call(Operation::Update { sector });
         let mut submitted = None;
         let result = volume
             .update(sector, |current| {
-                let stamp = verifier.begin_write(sector);
-                submitted = Some((observe_sector(sector, current), stamp));
+                let read = observe_sector(sector, current);
+                let stamp = id.label_stamp(verifier.begin_write(sector), Some(read));
+                submitted = Some((read, stamp));
                 // Boxed, because the future of every open update would otherwise reserve a sector.
                 Some(Vec::from(build_content(sector, stamp)))
             })
             .await;
         let result = result.map(|version| version.expect("the update function never declines"));
+        let change = submitted.map(|(read, stamp)| (sector, Some(read), Value::Written(stamp)));
+        recorder.record_write(id, change.as_slice(), result.as_ref());
         let Some((read, stamp)) = submitted else {
             return Err(Failure::Error(result.expect_err("an update commits only after its function ran")));
         };
@@ -176,7 +202,9 @@ impl Target for VolumeTarget {
                 OperationKind::Write => target.write_sector(sector, false).await,
                 OperationKind::Discard => target.write_sector(sector, true).await,
                 OperationKind::Update => target.update_sector(sector).await,
-                OperationKind::UpdateMany => target.add_to_balances([(sector, 0)]).await,
+                OperationKind::UpdateMany => {
+                    target.add_to_balances(Operation::Update { sector }, [(sector, 0)]).await
+                }
                 OperationKind::Transfer => target.transfer_from(sector).await,
             };
             completion.finish(target.record_result(sector, result));

@@ -64,7 +64,8 @@ impl Store {
     }
 
     async fn write_key(&self, key: u64) -> Result<Outcome, &'static str> {
-        let value = Vec::from(build_content(key, Stamp { run_id: self.run_id, sequence: 0, balance: 0 }));
+        let value =
+            Vec::from(build_content(key, Stamp { run_id: self.run_id, sequence: 0, ..Stamp::default() }));
         let reply = self.get_shard(key).writes.call(&[b"SET", key.to_string().as_bytes(), &value]).await?;
         Ok(if reply == Reply::Ok { Outcome::Success } else { Outcome::Mismatch })
     }
@@ -81,7 +82,7 @@ impl Store {
             return Ok(Outcome::Mismatch);
         }
         *history = KeyHistory { known: old_stamp, last_sequence: history.last_sequence + 1 };
-        let stamp = Stamp { run_id: self.run_id, sequence: history.last_sequence, balance: 0 };
+        let stamp = Stamp { run_id: self.run_id, sequence: history.last_sequence, ..Stamp::default() };
         let value = Vec::from(build_content(key, stamp));
         let command =
             [b"EVAL", CONDITIONAL_SET_SCRIPT, b"1", name.as_bytes(), &old_value[..HEADER_BYTES], &value];
@@ -99,7 +100,7 @@ mod tests {
 
     #[test]
     fn a_read_may_return_the_known_value_or_a_later_unacknowledged_one() {
-        let create_stamp = |run_id, sequence| Stamp { run_id, sequence, balance: 0 };
+        let create_stamp = |run_id, sequence| Stamp { run_id, sequence, ..Stamp::default() };
         let history = KeyHistory { known: Some(create_stamp(1, 2)), last_sequence: 3 };
         let verdicts = [(1, 1), (1, 2), (1, 3), (1, 4), (7, 2)]
             .map(|(run_id, sequence)| history.is_possible(1, create_stamp(run_id, sequence)));

@@ -53,6 +53,10 @@ pub struct Arguments {
     #[arg(long)]
     pub(super) verify: bool,
 
+    /// Append every call and return to FILE, and check the whole file for linearizability after the run
+    #[arg(long, value_name = "FILE")]
+    pub(super) history: Option<PathBuf>,
+
     /// How sectors are selected; hot puts 90% of the operations on 1% of them
     #[arg(long, default_value = "hot", ignore_case = true,
           value_parser = PossibleValuesParser::new(["hot", "uniform", "sequential"]).try_map(|name| name.parse::<Distribution>()))]

@@ -6,13 +6,17 @@ mod interruption;
 mod preparation;
 mod report;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use ramvault::{Volume, block_on};
-use ramvault_harness::load::{OperationKind, VolumeTarget, Workload, get_process_cpu_time, run_load};
+use ramvault_harness::history::HistoryFile;
+use ramvault_harness::load::{
+    HistoryRecorder, OperationKind, VolumeTarget, Workload, get_process_cpu_time, run_load,
+};
 use ramvault_host::Cluster;
 
 pub use self::arguments::Arguments;
@@ -29,6 +33,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let workload = arguments.create_workload(credential.capacity())?;
     let fault = arguments.fault.create_fault(&cluster, &workload)?;
     arguments.attach.check_signer(&cluster)?;
+    let history_file = arguments.history.as_deref().map(HistoryFile::open).transpose()?.map(Arc::new);
 
     let addresses = cluster.get_addresses();
     let options = arguments.create_volume_options();
@@ -38,11 +43,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let attach_start = Instant::now();
     let volume = attach_volume()?;
-    let has_committed = VolumeTarget::rewrite_first_sector(&volume).context("cannot access sector 0")?;
+    let recorder = HistoryRecorder::record_attach(history_file.clone(), volume.epoch());
+    let has_committed =
+        VolumeTarget::rewrite_first_sector(&volume, &recorder).context("cannot access sector 0")?;
     let attach_to_first_commit = has_committed.then(|| attach_start.elapsed());
 
     let directory = &arguments.attach.cluster.directory;
-    let target = preparation::prepare_volume(volume, attach_volume, &credential, directory, &workload)?;
+    let target = VolumeTarget::new(volume, recorder);
+    let target = preparation::prepare_volume(target, attach_volume, &credential, directory, &workload)?;
     let (mut report, fault_result) = measure_load(&arguments, &cluster, &target, &workload, fault)?;
     report.attach_to_first_commit_ms = attach_to_first_commit.map(|time| 1e3 * time.as_secs_f64());
     let verification_result = if arguments.verify { verify_volume(&target, &mut report) } else { Ok(()) };
@@ -51,6 +59,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     } else {
         Ok(())
     };
+    let history_result =
+        history_file.map_or(Ok(()), |file| check_history(&file, credential.capacity(), &mut report));
 
     if arguments.json {
         println!("{}", serde_json::to_string(&report)?);
@@ -63,6 +73,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(mismatch) = target.first_mismatch() {
         bail!("{} wrong answers; the first: {mismatch}", report.load.mismatch_count);
     }
+    history_result?;
     if let Some(error) = target.permanent_error() {
         bail!("the run ended early: {error}");
     }
@@ -115,6 +126,7 @@ fn measure_load(
             recovery_s: recovery_time.as_ref().ok().copied().flatten().map(|time| time.as_secs_f64()),
             verified_sector_count: 0,
             balance_sum: None,
+            history: None,
             tuning: arguments.list_tuning(&cluster.get_layout()),
         };
         // From here on, one signal exits.
@@ -137,6 +149,18 @@ fn check_balances(target: &VolumeTarget, report: &mut BenchReport) -> anyhow::Re
     let sum = *report.balance_sum.insert(target.sum_balances().context("cannot read the balances")?);
     ensure!(sum == 0, "the balances sum to {sum}, expected 0");
     Ok(())
+}
+
+fn check_history(file: &HistoryFile, capacity: u64, report: &mut BenchReport) -> anyhow::Result<()> {
+    let history = report.history.insert(file.check_events(capacity).context("cannot check the history")?);
+    let Some(first) = history.violations.first() else { return Ok(()) };
+    let sector = first.sector.map(|sector| format!(" in sector {sector}")).unwrap_or_default();
+    bail!(
+        "{} violations; the first is {:?}{sector}: {}",
+        history.violation_count,
+        first.kind,
+        first.description
+    )
 }
 
 fn verify_volume(target: &VolumeTarget, report: &mut BenchReport) -> anyhow::Result<()> {

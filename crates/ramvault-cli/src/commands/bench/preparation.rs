@@ -17,13 +17,12 @@ const FIRST_EPOCH: u32 = 1;
 /// Without that proof, this reads the whole volume, and then attaches again, so that the run starts with
 /// nothing in the signer's memory.
 pub fn prepare_volume(
-    volume: Volume,
+    mut target: VolumeTarget,
     attach_volume: impl Fn() -> anyhow::Result<Volume>,
     credential: &Credential,
     cluster_directory: &Path,
     workload: &Workload,
 ) -> anyhow::Result<VolumeTarget> {
-    let mut target = VolumeTarget::new(volume);
     let marker_path = cluster_directory.join(MARKER_FILE_NAME);
     let volume_id = hex::encode(credential.homes()[0].compute_id().0);
     let format_marker = |epoch: u32| format!("{volume_id} {epoch}\n");

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use indicatif::HumanCount;
+use ramvault_harness::history::HistoryReport;
 use ramvault_harness::load::LoadReport;
 
 #[derive(serde::Serialize)]
@@ -20,6 +21,8 @@ pub struct BenchReport {
     pub verified_sector_count: u64,
     /// The sum of all balances after `--op transfer`, which must be 0.
     pub balance_sum: Option<i64>,
+    /// The check of the file of `--history`.
+    pub history: Option<HistoryReport>,
     /// The options of `bench` and `up` that a program with default settings does not have.
     pub tuning: Vec<&'static str>,
     #[serde(flatten)]
@@ -68,6 +71,13 @@ impl fmt::Display for BenchReport {
         }
         if let Some(sum) = self.balance_sum {
             writeln!(formatter, "balance sum    {sum}")?;
+        }
+        if let Some(HistoryReport { violation_count, operation_count, signer_count, .. }) = self.history {
+            let count = HumanCount(operation_count);
+            writeln!(
+                formatter,
+                "history        {violation_count} violations in {count} operations of {signer_count} signers"
+            )?;
         }
         if self.verified_sector_count > 0 {
             writeln!(formatter, "verified       {} sectors", HumanCount(self.verified_sector_count))?;
