@@ -15,6 +15,10 @@ A million seeds missed a loss behind a queue of 4,096 sectors, because simulated
 
 A mark is a thread-local counter, like TigerBeetle's. Counters in each state machine would have needed `&mut self` at predicates, and would be lost with each dropped signer.
 
+The counters were first in the protocol crate, behind the `inspection` feature. Cargo unifies features, so `cargo build --release` put them into the enclave; only a build of that package alone was checked.
+Unifying per package needs a nightly Cargo, and a second copy of the protocol crate would give the harness two incompatible sets of types. So the counters moved to the harness, and a mark calls an observer that only the simulator sets.
+The rule for a feature is now that it may add only functions that the enclave never calls, which the linker drops. A test checks the symbols of an enclave built with every feature.
+
 ## What it showed
 
 The sweep has 28 marks. 20,000 seeds took 24 s on 6 threads, and hit the rarest, `cap_repair_sectors`, 134 times. At first it and `cap_open_stable_waits` had 27 and 25 hits, too few

@@ -202,3 +202,12 @@ fn closes_control_connections_beyond_the_limit() {
     assert!(connect_client().get_boot_key(CONTROL_TIMEOUT).is_err());
     assert!(clients.iter_mut().all(|client| client.get_boot_key(CONTROL_TIMEOUT).unwrap() == enclave.key));
 }
+
+/// The tests' enclave is the worst case: it is built together with the simulator and every test feature.
+#[test]
+fn the_binary_has_no_simulator_test_relay_or_affinity_code() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-enclave-contents");
+    support::assert_success(Command::new(script).arg(ENCLAVE).output().unwrap());
+    let output = Command::new(script).arg(env!("CARGO_BIN_EXE_ramvault")).output().unwrap();
+    support::assert_refusal(output, "ramvault_harness");
+}

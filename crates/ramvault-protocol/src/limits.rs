@@ -2,8 +2,7 @@
 //!
 //! The simulator draws every cap small enough to be reached, and a sweep fails unless it reaches each [`Cap`].
 
-#[cfg(feature = "inspection")]
-use std::cell::Cell;
+use std::sync::OnceLock;
 
 /// The caps that are not settings. Deserialization skips them, so the host cannot change one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +69,10 @@ macro_rules! define_caps {
         }
 
         #[cfg(feature = "inspection")]
-        const CAP_NAMES: &[&str] = &[$(concat!("cap_", $name),)*];
+        impl Cap {
+            /// In the order of the variants.
+            pub const NAMES: &[&str] = &[$(concat!("cap_", $name),)*];
+        }
     };
 }
 
@@ -109,32 +111,29 @@ define_caps! {
     ReleasedBodies => "released_bodies",
 }
 
-#[cfg(feature = "inspection")]
-thread_local! {
-    /// The protocol never reads these. A simulated run stays on one thread, so they also cover nodes that it drops.
-    static HIT_COUNTS: [Cell<u64>; CAP_NAMES.len()] = const { [const { Cell::new(0) }; CAP_NAMES.len()] };
-}
+/// Only the simulator sets it. The counters are there and not behind a Cargo feature, which a build of the
+/// whole workspace would also turn on in the enclave.
+static OBSERVER: OnceLock<fn(Cap)> = OnceLock::new();
 
 impl Cap {
-    /// Returns `is_hit`, and counts it for the simulator if true.
+    /// Returns `is_hit`, and reports a hit to the observer.
     #[inline]
     pub(crate) fn mark_if(self, is_hit: bool) -> bool {
-        #[cfg(feature = "inspection")]
-        if is_hit {
-            HIT_COUNTS.with(|counts| counts[self as usize].update(|count| count.wrapping_add(1)));
+        if is_hit && let Some(observe_hit) = OBSERVER.get() {
+            observe_hit(self);
         }
         is_hit
     }
 
-    /// Returns at most `limit`, and counts a hit if `count` is more.
+    /// Returns at most `limit`, and reports a hit if `count` is more.
     #[inline]
     pub(crate) fn truncate<T: Ord + Copy>(self, count: T, limit: T) -> T {
         if self.mark_if(count > limit) { limit } else { count }
     }
 
-    /// Returns how often this thread hit each cap since the last call.
+    /// Only the first call in a process has an effect.
     #[cfg(feature = "inspection")]
-    pub fn take_hit_counts() -> impl Iterator<Item = (&'static str, u64)> {
-        CAP_NAMES.iter().copied().zip(HIT_COUNTS.with(|counts| counts.each_ref().map(Cell::take)))
+    pub fn set_observer(observe_hit: fn(Self)) {
+        OBSERVER.get_or_init(|| observe_hit);
     }
 }

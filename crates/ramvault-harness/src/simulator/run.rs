@@ -3,10 +3,10 @@
 use std::fmt;
 use std::time::Duration;
 
-use ramvault_protocol::{Cap, PrefillKind, PrefillStage, Role};
+use ramvault_protocol::{PrefillKind, PrefillStage, Role};
 
 use super::adversary::{Adversary, Fault};
-use super::coverage::Coverage;
+use super::coverage::{Coverage, take_cap_hit_counts};
 use super::random::Random;
 use super::scenario::{FaultLimit, Level, Scenario};
 use super::workload::{ArrayWorkload, Redundancy, VolumeWorkload, Workload};
@@ -41,7 +41,7 @@ struct Run {
 /// build give the same run.
 pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
     // A run that panicked on this thread has left its counts.
-    drop(Cap::take_hit_counts());
+    drop(take_cap_hit_counts());
     let mut random = Random::new(seed);
     let scenario = Scenario::draw(&mut random, options.level, options.fault_limit);
     let mut cluster = Cluster::new(ClusterConfig { trace: options.trace, ..scenario.cluster.clone() });
@@ -70,7 +70,7 @@ pub fn run_seed(seed: u64, options: RunOptions) -> Coverage {
     coverage.add("steps", run.cluster.get_step_count());
     coverage.add("recovered_runs", has_recovered.into());
     count_member_paths(&run.cluster, &mut coverage);
-    Cap::take_hit_counts().for_each(|(name, count)| coverage.add(name, count));
+    take_cap_hit_counts().for_each(|(name, count)| coverage.add(name, count));
     coverage
 }
 
