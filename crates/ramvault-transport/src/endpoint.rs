@@ -71,6 +71,8 @@ pub struct Endpoint {
     registry: Arc<Registry>,
     endpoint_index: usize,
     listener: Option<Listener>,
+    /// See `set_incumbent_address`.
+    incumbent_address: Option<Address>,
     /// When to call `accept`, if connections may be waiting.
     accept_at: Option<Timestamp>,
     links: Vec<Option<Link>>,
@@ -102,7 +104,7 @@ impl Endpoint {
             dialer.configured_address = address;
         }
         let (listener, advertised_address) = setup.listener.unzip();
-        let endpoint = Self {
+        let mut endpoint = Self {
             backoff_limits: if listener.is_some() { BackoffLimits::MEMBER } else { BackoffLimits::CLIENT },
             context: Context {
                 node: setup.node,
@@ -113,7 +115,8 @@ impl Endpoint {
             },
             registry: setup.registry,
             endpoint_index: setup.endpoint_index,
-            listener,
+            listener: None,
+            incumbent_address: None,
             accept_at: None,
             links: Vec::new(),
             routes: Vec::new(),
@@ -128,11 +131,23 @@ impl Endpoint {
             deadline: Timestamp::ZERO,
             last_inbound_refusal: None,
         };
-        if let Some(listener) = &endpoint.listener {
-            let token = endpoint.get_token(LISTENER_INDEX);
-            endpoint.registry.register(&mut SourceFd(&listener.as_raw_fd()), token, Interest::READABLE)?;
+        if let Some(listener) = listener {
+            endpoint.set_listener(listener)?;
         }
         Ok(endpoint)
+    }
+
+    /// Makes a member accept connections from `listener` instead of its previous one. Its sessions stay.
+    pub fn set_listener(&mut self, listener: Listener) -> std::io::Result<()> {
+        let token = self.get_token(LISTENER_INDEX);
+        self.registry.register(&mut SourceFd(&listener.as_raw_fd()), token, Interest::READABLE)?;
+        self.listener = Some(listener);
+        Ok(())
+    }
+
+    /// Sets where to dial the other enclave of this member's own slot, if not at the address that it advertises.
+    pub fn set_incumbent_address(&mut self, address: Option<Address>) {
+        self.incumbent_address = address;
     }
 
     /// Returns the `endpoint_index` of the endpoint that registered `token`. Tokens near `usize::MAX`

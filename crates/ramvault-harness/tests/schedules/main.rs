@@ -14,6 +14,7 @@ mod leave;
 mod membership;
 mod migration;
 mod old_cells;
+mod prefill;
 mod refill;
 mod repair_budget;
 mod replay;

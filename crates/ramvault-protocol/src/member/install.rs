@@ -40,6 +40,10 @@ impl Member {
         self.candidates.install(&old_record, &self.record);
         match self.role {
             Role::Prefilling if new_slot.member == Some(self.identity) && self.refill.is_some() => {
+                // Otherwise a `Join` from before the prefill was granted, and nothing vouches for the table.
+                if !self.has_promised_swap() || new_slot.join_segment != old_record.segment.next() {
+                    return self.retire();
+                }
                 (self.role, self.prefill) = (Role::Voter, None);
                 self.resolve_provisional_entries(&old_record);
                 self.enter_segment(&old_record);

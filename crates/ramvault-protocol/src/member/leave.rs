@@ -58,9 +58,15 @@ impl Member {
             expiry_time: self.now + LEAVE_LIFETIME,
             refusal: previous.as_ref().and_then(|request| request.refusal),
         });
-        if previous.is_none() {
+        if self.has_leave_reason() && previous.is_none_or(|request| request.needs_successor) {
             self.add_request();
         }
+    }
+
+    /// A handover needs no probe until a successor is ready.
+    pub(super) fn has_leave_reason(&self) -> bool {
+        self.may_vacate_slot()
+            || (self.reasons.leave.is_some() && self.list_ready_slots().contains(self.slot))
     }
 
     pub(super) fn may_vacate_slot(&self) -> bool {

@@ -166,13 +166,12 @@ impl Member {
         self.reasons
             .min_release
             .take_if(|release| record.iter_members().any(|(_, member)| member.release < *release));
-        if !self.reasons.has_request() && self.reasons.leave.is_none() {
+        if !self.reasons.has_request() && !self.has_leave_reason() {
             self.reasons.since = None;
         }
         let has_orphans = self.storage.provisional_count() > 0
             && probe.writer_silent_voters.len() >= self.geometry.read_quorum();
-        let has_successor = self.list_ready_slots().contains(self.slot);
-        (self.check_leave(probe.undamaged_voters) && (has_successor || self.may_vacate_slot()))
+        (self.check_leave(probe.undamaged_voters) && self.has_leave_reason())
             || self.is_sealed()
             || has_orphans
             || self.reasons.has_request()

@@ -64,10 +64,14 @@ impl Endpoint {
             dialer.has_traffic = true;
             let address =
                 key.and_then(|key| dialer.find_hint(key)).or(dialer.configured_address.as_ref()).cloned();
-            // Another enclave holds the slot's session, and the expected one may be elsewhere.
-            if self.is_connected(slot)
+            if self.context.node.get_slot() == Some(slot) {
+                // A candidate dials the incumbent. The slot's configured address is its own.
+                let hint = key.and_then(|key| dialer.find_hint(key));
+                dialer.requested_address = self.incumbent_address.as_ref().or(hint).cloned();
+            } else if self.is_connected(slot)
                 && let Some(address) = address.filter(|address| !self.has_session_at(slot, address))
             {
+                // Another enclave holds the slot's session, and the expected one may be elsewhere.
                 self.dialers[slot.index()].requested_address = Some(address);
             }
             self.schedule_dial(slot);
@@ -76,9 +80,10 @@ impl Endpoint {
     }
 
     pub(super) fn get_dial_time(&self, slot: Slot) -> Option<Timestamp> {
-        let dial_time =
-            self.dialers[slot.index()].get_dial_time(self.is_connected(slot), self.backoff_limits);
-        dial_time.filter(|_| self.context.node.get_slot() != Some(slot))
+        let dialer = &self.dialers[slot.index()];
+        let is_needed = self.context.node.get_slot() != Some(slot)
+            || (dialer.has_traffic && dialer.requested_address.is_some());
+        dialer.get_dial_time(self.is_connected(slot), self.backoff_limits).filter(|_| is_needed)
     }
 
     fn schedule_dial(&mut self, slot: Slot) {
@@ -170,6 +175,7 @@ impl Endpoint {
         if is_dialed {
             dialer.pending_connection = None;
         }
+        dialer.has_traffic &= self.context.node.get_slot() != Some(slot);
         if dialer.requested_address == address {
             dialer.requested_address = None;
         }
@@ -178,8 +184,10 @@ impl Endpoint {
         }
         self.schedule_dial(slot);
         self.context.events.push_back(EndpointEvent::Connected(slot));
-        let client_routes = self.routes.iter().filter(|route| route.remote.slot.is_none());
-        for index in client_routes.map(|route| route.link_index).collect::<Vec<_>>() {
+        // Clients need every member's address, and a candidate the incumbent's.
+        let receivers = (self.routes.iter())
+            .filter(|route| route.key != key && route.remote.slot.is_none_or(|other| other == slot));
+        for index in receivers.map(|route| route.link_index).collect::<Vec<_>>() {
             self.send_hints(index);
         }
     }
