@@ -1,5 +1,7 @@
 //! The cluster's status as text for people.
 
+mod standbys;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
@@ -8,6 +10,7 @@ use ramvault_host::{
     ArrayRole, ArrayState, ArrayStatus, ClusterStatus, HostStatus, LifecycleState, MemberState, SlotStatus,
 };
 
+pub use self::standbys::{format_standby_warning, print_standbys};
 use crate::output::format_count;
 
 /// Above this many arrays, the healthy home arrays share one row.
@@ -73,6 +76,8 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
         "HOST", "DOMAIN", "VERSION", "GENERATION", "VOTERS"
     ));
     lines.extend(status.hosts.iter().map(|host| format_host_row(status, host)));
+    lines.extend(standbys::format_standby_summary(status).map(|summary| format!("\n{summary}")));
+    lines.extend(standbys::format_occupied_standbys(status));
     let lost = status.arrays.iter().enumerate().filter(|(_, array)| array.state == ArrayState::Lost);
     lines.extend(lost.map(|(index, _)| {
         format!("error: array {index} is lost: too few members have their shards for a refill")
@@ -88,6 +93,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
             .iter_members()
             .filter_map(|member| Some(format!("{} {}", member.get_id(), member.pending_leave.as_ref()?))),
     );
+    lines.extend(format_standby_warning(status));
     lines.extend(format_memory_warning(status));
     lines.join("\n") + "\n"
 }

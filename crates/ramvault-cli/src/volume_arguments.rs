@@ -8,7 +8,9 @@ use anyhow::Context;
 use clap::builder::RangedU64ValueParser;
 use clap::value_parser;
 use ramvault::Geometry;
-use ramvault_host::{Build, Cluster, ClusterDirectory, KeyKind, VolumeOptions, find_enclave_binary};
+use ramvault_host::{
+    Build, Cluster, ClusterDirectory, KeyKind, StandbyPolicy, VolumeOptions, find_enclave_binary,
+};
 use ramvault_protocol::volume::MAX_HOME_COUNT;
 use ramvault_protocol::{MemberConfig, RefillMode};
 
@@ -89,7 +91,7 @@ impl VolumeArguments {
         NonZeroU32::new(u32::try_from(rate).unwrap_or(u32::MAX).max(MIN_REFILL_RATE))
     }
 
-    fn get_options(&self) -> anyhow::Result<VolumeOptions> {
+    fn get_options(&self, standby_policy: StandbyPolicy) -> anyhow::Result<VolumeOptions> {
         let standard = Geometry::STANDARD;
         let cache_geometry = Geometry::for_cache(self.cache_parity.into())?;
         Ok(VolumeOptions {
@@ -110,6 +112,7 @@ impl VolumeArguments {
                 scrub_period: Duration::from_secs(self.scrub_seconds),
                 ..MemberConfig::default()
             },
+            standby_policy,
         })
     }
 
@@ -125,11 +128,16 @@ impl VolumeArguments {
     }
 
     /// Creates the volume on the directory's running hosts, and prints a summary.
-    pub fn create_volume(&self, directory: &ClusterDirectory) -> anyhow::Result<()> {
-        let (options, build) = (self.get_options()?, self.load_build(directory)?);
+    pub fn create_volume(
+        &self,
+        directory: &ClusterDirectory,
+        standby_policy: StandbyPolicy,
+    ) -> anyhow::Result<()> {
+        let (options, build) = (self.get_options(standby_policy)?, self.load_build(directory)?);
         let cluster = Cluster::create(directory, &options, &build, &create_step_reporter())?;
         let status = cluster.get_status();
         println!("{}", crate::status_view::format_summary(&status));
+        crate::status_view::print_standbys(&status);
         let spare_limit = cluster.get_layout().arrays[0].member_config.spare_limit;
         if let Some(limit) = spare_limit.filter(|_| self.spare_limit.is_none()) {
             eprintln!(

@@ -209,6 +209,25 @@ fn a_new_volume_at_the_same_addresses_serves_no_old_credential() {
 }
 
 #[test]
+fn a_host_without_a_layout_erases_only_the_volume_of_its_enclaves() {
+    let (cluster, mut hosts) = TestDeployment::start(&SIX_DOMAINS[..5], "").create_volume(&SMALL_VOLUME);
+    let pids = get_host_pids(&cluster, "h1");
+    hosts.iter_mut().for_each(TestHost::kill_daemon);
+    hosts.iter().for_each(TestHost::remove_state);
+    hosts.iter_mut().for_each(TestHost::start);
+
+    let other = tempfile::tempdir().unwrap();
+    std::fs::create_dir(other.path().join("keys")).unwrap();
+    for file in ["hosts.toml", "keys/control.key"] {
+        std::fs::copy(cluster.directory().join(file), other.path().join(file)).unwrap();
+    }
+    assert_refusal(create_command("down", other.path()).arg("--yes").output().unwrap(), "another volume");
+    assert_eq!(get_host_pids(&cluster, "h1"), pids);
+    assert_success(cluster.run(&["down", "--yes"]));
+    assert!(hosts.iter().all(|host| host.directory().find_enclaves(&host.name).unwrap().is_empty()));
+}
+
+#[test]
 fn requests_without_the_control_key_or_for_another_volume_change_nothing() {
     let (cluster, _hosts) = TestDeployment::start(&SIX_DOMAINS[..5], "").create_volume(&SMALL_VOLUME);
     assert_refusal(cluster.run(&["down"]), "pass --yes");

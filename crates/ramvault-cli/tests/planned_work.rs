@@ -10,6 +10,9 @@ use support::deployment::{TestDeployment, TestHost};
 use support::updates::UpdateLoad;
 use support::{ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 
+/// `create` adds the standbys in a second generation.
+const CREATED_GENERATION: u64 = 2;
+
 fn start_deployment(host_count: usize) -> (TestCluster, Vec<TestHost>) {
     let domains = &["a", "b", "c", "d", "e", "f", "g"][..host_count];
     TestDeployment::start(domains, "").create_volume(&["--arrays", "1", "--sectors", "1000"])
@@ -43,7 +46,7 @@ fn planned_work_on_five_hosts_needs_an_explicit_margin() {
     assert_refusal(cluster.run(&["upgrade", &binary, "--margin", "3"]), "pass --margin 2");
     assert_refusal(cluster.run(&["restart-host", "h0", "--drain"]), "pass --margin 0");
     assert_eq!(list_pids(&cluster.wait_until_healthy()), pids);
-    assert_eq!(cluster.cluster().get_layout().generation, 1);
+    assert_eq!(cluster.cluster().get_layout().generation, CREATED_GENERATION);
 
     let load = UpdateLoad::start(cluster.attach());
     assert_success(cluster.run(&["upgrade", &binary, "--margin", "2"]));
@@ -56,7 +59,7 @@ fn a_move_is_refused_if_any_of_its_steps_lacks_the_margin() {
     let (cluster, _hosts) = start_deployment(7);
     // The first slot would make a domain of 3, which the array could not lose while the second slot moves.
     assert_refusal(cluster.run(&["move", "--from", "h2", "--to", "h0,h1"]), "pass --margin 2");
-    assert_eq!(Some(1), cluster.get_status().hosts[0].layout_generation);
+    assert_eq!(Some(CREATED_GENERATION), cluster.get_status().hosts[0].layout_generation);
     assert_success(cluster.run(&["move", "--from", "h2"]));
 }
 
@@ -121,7 +124,9 @@ fn a_host_that_learns_a_layout_late_does_not_cause_a_fourth_loss() {
     volume.write(1, b"after the crash").wait().unwrap();
 
     send_signal(hosts[0].pid(), Signal::CONT);
-    wait_until("h0 has the layout", || cluster.get_status().hosts[0].layout_generation == Some(2));
+    wait_until("h0 has the layout", || {
+        cluster.get_status().hosts[0].layout_generation == Some(CREATED_GENERATION + 1)
+    });
     assert_refusal(cluster.run(&["move", "--from", "h0", "--timeout-seconds", "5"]), "cannot leave host h0");
     assert!(pids.iter().all(|pid| Path::new(&format!("/proc/{pid}")).exists()));
     volume.write(1, b"last").wait().unwrap();
@@ -195,6 +200,41 @@ fn a_drain_outlasts_the_daemon_and_ends_with_a_reboot() {
 }
 
 #[test]
+fn a_drain_outlasts_the_deletion_of_the_hosts_state() {
+    let (cluster, mut hosts) = start_deployment(6);
+    assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
+    hosts[0].kill();
+    hosts[0].remove_state();
+    hosts[0].start();
+    wait_until("the host answers", || cluster.get_status().hosts[0].error.is_none());
+    assert!(cluster.get_status().hosts[0].is_drained);
+    assert_success(cluster.run(&["restart-host", "h0", "--undrain"]));
+    hosts[0].kill();
+    hosts[0].start();
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_move_waits_for_the_sessions_of_members_that_their_host_does_not_know() {
+    let (cluster, mut hosts) = start_deployment(7);
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "0"]));
+    // Like a rebooted machine: its daemon has no member, and the peers still have sessions with the old ones.
+    let old_directory = hosts[2].restart_from_another_directory();
+    wait_until("its slots crash-loop", || {
+        cluster
+            .get_status()
+            .iter_members()
+            .all(|member| member.crash_loop_cause.is_some() == (member.host == "h2"))
+    });
+    let mut process = cluster.command("move").args(["--from", "h2"]).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let early_exit = process.try_wait().unwrap();
+    old_directory.erase_enclaves("h2").unwrap();
+    assert_eq!(early_exit, None, "two members that may vote lack the margin, so the move would be refused");
+    assert!(process.wait().unwrap().success());
+}
+
+#[test]
 fn an_interrupted_drain_restores_the_redundancy() {
     let (cluster, _hosts) = start_deployment(5);
     // A paused member cannot leave, so the drain stays unfinished.
@@ -232,7 +272,7 @@ fn paused_voters_move_only_with_a_margin_that_covers_them_all() {
     );
     pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
     assert_refusal(cluster.run(&["move", "--from", "h2"]), "may hold its shards");
-    assert_eq!(cluster.cluster().get_layout().generation, 1);
+    assert_eq!(cluster.cluster().get_layout().generation, CREATED_GENERATION);
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
     assert_eq!(list_pids(&cluster.wait_until_healthy()), list_pids(&status));
 }

@@ -52,6 +52,8 @@ pub enum Request {
     Leave { margin: u8, companions: SlotSet },
     /// Like `Leave`, but the member stays until a successor is ready to take its slot.
     HandOver { margin: u8 },
+    /// Replaces [`Assignment::dead_members`].
+    SetDeadMembers { keys: Vec<NodeKey>, prefill: PrefillKind },
     /// Asks these members for their role. The status shows their answers.
     SurveyPeers(SlotSet),
     /// Limits a joiner's open ranges for 3 s; at 0 it requests none. Answered with [`Response::Status`].
@@ -92,6 +94,10 @@ pub struct Assignment {
     /// it replaces any later member as an ordinary joiner.
     #[serde(default)]
     pub prefill: Option<PrefillKind>,
+    /// For a slot that a standby may have healed. The enclave replaces these members as an ordinary joiner, and
+    /// any other only after its `prefill`, whatever `incumbent_join_segment` says.
+    #[serde(default)]
+    pub dead_members: Option<Vec<NodeKey>>,
 }
 
 impl Assignment {
@@ -109,6 +115,7 @@ impl Assignment {
             incumbent_margin: 0,
             refill_limit: None,
             prefill: None,
+            dead_members: None,
         }
     }
 }
@@ -145,6 +152,9 @@ pub struct EnclaveStatus {
     /// `incumbent_join_segment` covers.
     #[serde(default)]
     pub may_have_incumbent: bool,
+    /// False from a build that ignores [`Assignment::dead_members`].
+    #[serde(default)]
+    pub supports_standbys: bool,
 }
 
 /// What is protected from being swapped to disk.

@@ -111,6 +111,10 @@ impl Enclave {
                 service.limit_refill(now, range_count);
                 Ok(Response::Status(Box::new(service.get_status(now, self.wakeup_count))))
             }
+            (Request::SetDeadMembers { keys, prefill }, Some(service)) => {
+                service.set_dead_members(now, keys, prefill);
+                Ok(Response::Done)
+            }
             (Request::HandOver { margin }, Some(service)) => {
                 service.request_handover(now, margin);
                 Ok(Response::Done)

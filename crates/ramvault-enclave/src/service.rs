@@ -7,8 +7,8 @@ use mio::Registry;
 use ramvault_channel::{BootKey, EvidenceVerifier, LocalNode, MinReleaseOrder, generate_random_bytes};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
-    ArrayId, Identity, Member, MemberSetup, MemoryPlan, NodeKey, Peer, Role, Segment, Slot, SlotSet,
-    Timestamp,
+    ArrayId, Identity, Member, MemberSetup, MemoryPlan, NodeKey, Peer, PrefillKind, Role, Segment, Slot,
+    SlotSet, Timestamp,
 };
 use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
@@ -66,7 +66,10 @@ impl PreparedMember {
             member.set_incumbent(Segment(join_segment), assignment.incumbent_margin);
         }
         if let Some(kind) = assignment.prefill {
-            member.start_prefill(kind);
+            match &assignment.dead_members {
+                Some(keys) => member.set_dead_members(now, keys.clone(), kind),
+                None => member.start_prefill(kind),
+            }
         }
         if let Some(range_count) = assignment.refill_limit {
             member.limit_refill(now, range_count);
@@ -281,6 +284,11 @@ impl Service {
         self.member.request_handover(now, margin);
     }
 
+    pub(crate) fn set_dead_members(&mut self, now: Timestamp, keys: Vec<NodeKey>, prefill: PrefillKind) {
+        self.incumbent_join_segment = None;
+        self.member.set_dead_members(now, keys, prefill);
+    }
+
     pub(crate) fn limit_refill(&mut self, now: Timestamp, range_count: u32) {
         self.member.limit_refill(now, range_count);
         self.flush_output(now);
@@ -316,6 +324,7 @@ impl Service {
             wakeup_count,
             peers: Some(self.survey.get_view(now, self.member.record(), &self.endpoint)),
             may_have_incumbent: self.may_have_incumbent(),
+            supports_standbys: true,
         }
     }
 }

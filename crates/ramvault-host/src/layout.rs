@@ -6,9 +6,11 @@ use std::net::{IpAddr, SocketAddr};
 use anyhow::{Result, ensure};
 use ramvault::Addresses;
 use ramvault_channel::ReleaseCertificate;
-use ramvault_protocol::{ArrayId, Genesis, MemberConfig};
+use ramvault_protocol::{ArrayId, Genesis, MemberConfig, PrefillKind};
 use ramvault_transport::Address;
 use serde::{Deserialize, Serialize};
+
+use crate::{StandbyLayout, StandbyPolicy};
 
 /// Home arrays are numbered from 0. The cache array, if there is one, is last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,6 +48,8 @@ pub struct Layout {
     pub arrays: Vec<ArrayLayout>,
     #[serde(default)]
     pub signer_cpus: crate::SignerCpus,
+    #[serde(default, skip_serializing_if = "StandbyPolicy::is_default")]
+    pub standby_policy: StandbyPolicy,
     /// The operator's signature on the other fields, so that no host can forge a layout.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signature: Option<crate::ValueSignature>,
@@ -60,6 +64,9 @@ pub struct ArrayLayout {
     pub polling_us: u64,
     /// Indexed by slot.
     pub members: Vec<MemberLayout>,
+    /// In the order of their use.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub standbys: Vec<StandbyLayout>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +88,9 @@ pub struct MemberLayout {
     /// The margin that the array must have to replace that member if it does not answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub join_margin: Option<u8>,
+    /// How the slot's enclave fills its table before it replaces a member.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub prefill: Option<PrefillKind>,
 }
 
 impl ArrayLayout {
@@ -105,11 +115,9 @@ impl Layout {
         self.iter_members().filter(|(_, member)| member.host == host_name).map(|(id, _)| id).collect()
     }
 
-    /// Returns the advertised IP address of the host's members, if it has any.
+    /// Returns the advertised IP address of the host's members and standbys, if it has any.
     pub(crate) fn find_host_ip(&self, host_name: &str) -> Option<IpAddr> {
-        self.iter_members()
-            .find(|(_, member)| member.host == host_name)
-            .map(|(_, member)| member.address.ip())
+        self.iter_host_addresses(host_name).next().map(|address| address.ip())
     }
 
     /// Lists no relay, because the hosts choose their ports.
@@ -126,6 +134,10 @@ impl Layout {
     /// Returns how many further losses the array must survive once the slot's previous enclave has left.
     pub fn get_leave_margin(&self, id: SlotId) -> u8 {
         self.get_member(id).leave_margin.unwrap_or(self.arrays[id.array].get_max_leave_margin())
+    }
+
+    pub(crate) fn has_slot(&self, id: SlotId) -> bool {
+        self.arrays.get(id.array).is_some_and(|array| usize::from(id.slot) < array.members.len())
     }
 
     pub(crate) fn get_member(&self, id: SlotId) -> &MemberLayout {
@@ -148,6 +160,11 @@ impl Layout {
         list_members(self) == list_members(other)
     }
 
+    /// Compares all that a command can change.
+    pub(crate) fn has_same_plan(&self, other: &Self) -> bool {
+        (self.standby_policy, &self.arrays) == (other.standby_policy, &other.arrays)
+    }
+
     /// Checks what indexing relies on.
     pub(crate) fn validate(&self) -> Result<()> {
         ensure!(!self.arrays.is_empty(), "the layout has no arrays");
@@ -155,6 +172,6 @@ impl Layout {
             let (actual, expected) = (array.members.len(), array.genesis.geometry.slot_count());
             ensure!(actual == expected, "array {index} lists {actual} members; expected {expected}");
         }
-        Ok(())
+        self.standby_policy.validate()
     }
 }

@@ -22,6 +22,7 @@ mod local;
 mod logging;
 mod placement;
 mod probe;
+mod standby;
 mod status;
 mod supervisor;
 mod system;
@@ -29,7 +30,9 @@ mod threads;
 
 pub use affinity::{CpuAffinity, SignerCpus};
 pub use builds::{Build, find_enclave_binary};
-pub use cluster::{Cluster, MoveOptions, Progress, RotationReport, UpgradeOptions, VolumeOptions};
+pub use cluster::{
+    Cluster, MoveOptions, Progress, RotationReport, StandbyOptions, UpgradeOptions, VolumeOptions,
+};
 pub use control::ValueSignature;
 pub use deployment::{Deployment, HostConfig};
 pub use directory::ClusterDirectory;
@@ -38,9 +41,10 @@ pub use keys::KeyKind;
 pub use layout::{ArrayLayout, ArrayRole, Layout, MemberLayout, SlotId};
 pub use local::{LOCAL_HOST_NAME, LocalCluster, LocalPreparation, prepare_local_directory};
 pub use logging::{close_log, initialize_logging};
+pub use standby::{StandbyLayout, StandbyPolicy};
 pub use status::{
     ArrayState, ArrayStatus, ClusterStatus, HostStatus, LifecycleState, LifecycleStatus, MemberReport,
-    MemberState, SlotStatus,
+    MemberState, SlotStatus, StandbyStatus,
 };
 pub use supervisor::{AddressTranslator, Enclave, LeaveCause, PendingLeave, Supervisor};
 pub use system::{PortReservation, raise_descriptor_limit};

@@ -13,6 +13,18 @@ pub(crate) struct Candidate {
     pub slot_count: usize,
 }
 
+impl Candidate {
+    pub fn has_room(&self, member_bytes: u64) -> bool {
+        self.free_bytes >= member_bytes && self.free_port_count > 0
+    }
+
+    pub fn charge_member(&mut self, member_bytes: u64) {
+        self.free_bytes = self.free_bytes.saturating_sub(member_bytes);
+        self.free_port_count = self.free_port_count.saturating_sub(1);
+        self.slot_count += 1;
+    }
+}
+
 /// Where a member of the array is already placed.
 #[derive(Clone, Debug)]
 pub(crate) struct Location {
@@ -81,11 +93,10 @@ impl Planner {
         let count_on_host =
             |host: &Candidate| siblings.iter().filter(|other| other.host == host.name).count();
         let domain_limit = self.domain_limit;
-        let has_room = |host: &Candidate| host.free_bytes >= member_bytes && host.free_port_count > 0;
         // Spreading an array comes before balancing load: it decides how many hosts can fail at once.
         let eligible = self.candidates.iter_mut().filter(|host| count_in_domain(host) < domain_limit);
         let host = eligible
-            .min_by_key(|host| match has_room(host) {
+            .min_by_key(|host| match host.has_room(member_bytes) {
                 true => (false, count_on_host(host), count_in_domain(host), host.slot_count as u64),
                 false => (true, 0, 0, u64::MAX - host.free_bytes),
             })
@@ -98,9 +109,7 @@ impl Planner {
         if host.free_port_count == 0 {
             return Err(PlacementError::OutOfPorts { host: name, slot_count });
         }
-        host.free_bytes -= member_bytes;
-        host.free_port_count -= 1;
-        host.slot_count += 1;
+        host.charge_member(member_bytes);
         Ok(Location { host: name, domain: host.domain.clone() })
     }
 }

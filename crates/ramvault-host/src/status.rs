@@ -3,6 +3,7 @@
 mod array;
 mod collection;
 mod lifecycle;
+mod standby;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -15,9 +16,10 @@ pub use lifecycle::{LifecycleState, LifecycleStatus};
 use ramvault_enclave::control::{EnclaveStatus, MemoryLock, PeerAnswer};
 use ramvault_protocol::{Epoch, Release, Role, Slot, VolumeId};
 use serde::{Deserialize, Serialize};
+pub use standby::StandbyStatus;
 
 use crate::control::HostReport;
-use crate::{ArrayRole, HostConfig, Layout, PendingLeave, SlotId};
+use crate::{ArrayRole, HostConfig, Layout, PendingLeave, SlotId, StandbyPolicy};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -25,6 +27,8 @@ pub struct ClusterStatus {
     #[serde(default)]
     pub volume: String,
     pub capacity: u64,
+    #[serde(default)]
+    pub standby_policy: StandbyPolicy,
     pub hosts: Vec<HostStatus>,
     pub arrays: Vec<ArrayStatus>,
 }
@@ -43,6 +47,8 @@ pub struct HostStatus {
     /// A drain is under way or has finished, so the host starts no member.
     #[serde(default)]
     pub is_drained: bool,
+    #[serde(default)]
+    pub supports_standbys: bool,
     /// Where its relay listens, if it has one.
     pub relay_port: Option<u16>,
     pub available_memory_bytes: u64,
@@ -69,6 +75,8 @@ pub struct ArrayStatus {
     /// From the newest record. Absent if no member answers.
     pub lifecycle: Option<LifecycleStatus>,
     pub members: Vec<SlotStatus>,
+    #[serde(default)]
+    pub standbys: Vec<StandbyStatus>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +147,8 @@ pub struct MemberReport {
     pub connected_members: Vec<u8>,
     /// It is blank, and its host knows that the listed member may still run elsewhere.
     pub may_have_incumbent: bool,
+    /// Its build can fill on a standby.
+    pub supports_standbys: bool,
     /// Protocol and transport events since the enclave started. Zero counts are omitted.
     pub counters: BTreeMap<String, u64>,
 }
@@ -158,6 +168,7 @@ impl From<EnclaveStatus> for MemberReport {
             disconnected_slots: links.filter(|(_, link)| !link.is_connected).map(|(slot, _)| slot).collect(),
             connected_members: connected_members.iter().map(|slot| slot.0).collect(),
             may_have_incumbent: status.may_have_incumbent,
+            supports_standbys: status.supports_standbys,
             state: match member.role {
                 Role::Voter => MemberState::Voter,
                 Role::Blank | Role::Prefilling | Role::Refilling => MemberState::Refilling,
@@ -167,7 +178,7 @@ impl From<EnclaveStatus> for MemberReport {
             spare_count: member.spare_count,
             spare_limit: member.spare_limit,
             damaged_count: member.damaged_count,
-            is_blank: member.role == Role::Blank,
+            is_blank: matches!(member.role, Role::Blank | Role::Prefilling),
             refill_progress: f64::from(member.refilled_range_count) / f64::from(member.range_count.max(1)),
             is_signer_connected: status.is_owner_connected,
             is_memory_locked: status.memory_lock == MemoryLock::Locked,
@@ -243,6 +254,7 @@ impl HostStatus {
                 version: report.version.clone(),
                 layout_generation: report.layout_generation,
                 is_drained: report.is_drained,
+                supports_standbys: report.supports_standbys,
                 relay_port: report.relay_port,
                 available_memory_bytes: report.available_memory_bytes,
                 cpu_seconds: report.cpu_seconds,
@@ -259,7 +271,8 @@ impl HostStatus {
 }
 
 impl ClusterStatus {
-    /// Combines the hosts' reports. A member's answer counts only for a slot that `layout` gives its host.
+    /// Combines the hosts' reports. A member's answer counts only for a slot that `layout` gives its host,
+    /// or that occupies a standby.
     fn new(
         layout: &Layout,
         reports: Vec<(&HostConfig, Result<HostReport>)>,
@@ -271,45 +284,53 @@ impl ClusterStatus {
         let is_listed = |name: &str| reports.iter().any(|(host, _)| host.name == name);
         hosts.extend(slot_holders.into_iter().filter(|name| !is_listed(name)).map(HostStatus::new_unlisted));
 
-        let slots_by_address: BTreeMap<_, _> =
-            layout.iter_members().map(|(id, member)| (member.address, id)).collect();
-        let (mut answers, mut observations) = (BTreeMap::new(), BTreeMap::<usize, Observations>::new());
+        let (mut answers, mut failed_probes) = (BTreeMap::new(), Vec::new());
         for (host, report) in reports.into_iter().filter_map(|(host, report)| Some((host, report.ok()?))) {
             answers.extend(
                 report.slots.into_iter().map(|status| ((status.get_id(), status.host.clone()), status)),
             );
-            for id in report.unreachable_addresses.iter().filter_map(|address| slots_by_address.get(address))
-            {
-                observations.entry(id.array).or_default().failed_probes.insert((host.name.clone(), id.slot));
-            }
+            failed_probes.extend(report.unreachable_addresses.into_iter().map(|address| (host, address)));
+        }
+        let describe_standbys = |(index, array)| standby::describe_standbys(index, array, &hosts, &answers);
+        let standbys: Vec<_> = layout.arrays.iter().enumerate().map(describe_standbys).collect();
+        let take_answer = |(id, member): (SlotId, &crate::MemberLayout)| {
+            standby::take_answer(&mut answers, id, &member.host, &standbys[id.array]).unwrap_or_else(|| {
+                SlotStatus::new_unanswered(id, &member.host, member.address, member.certificate.release)
+            })
+        };
+        let members: Vec<_> = layout.iter_members().map(take_answer).collect();
+
+        let mut observations = BTreeMap::<usize, Observations>::new();
+        let own_members =
+            layout.iter_members().zip(&members).filter(|((_, member), status)| member.host == status.host);
+        let slots_by_address: BTreeMap<_, _> =
+            own_members.map(|((id, member), _)| (member.address, id)).collect();
+        for (host, id) in
+            failed_probes.iter().filter_map(|(host, address)| Some((host, slots_by_address.get(address)?)))
+        {
+            observations.entry(id.array).or_default().failed_probes.insert((host.name.clone(), id.slot));
         }
         for &(array, answer) in peer_answers {
             observations.entry(array).or_default().peer_answers.push(answer);
         }
-        let take_answer = |(id, member): (SlotId, &crate::MemberLayout)| {
-            let answer = answers.remove(&(id, member.host.clone()));
-            answer.unwrap_or_else(|| {
-                SlotStatus::new_unanswered(id, &member.host, member.address, member.certificate.release)
-            })
-        };
-        let mut members = layout.iter_members().map(take_answer).collect::<Vec<_>>().into_iter();
         for displaced in
             answers.into_values().filter(|status| status.pid.is_some() && !status.report.is_blank)
         {
             observations.entry(displaced.array).or_default().displaced_slots.insert(Slot(displaced.slot));
         }
-        let arrays = layout.arrays.iter().enumerate().map(|(index, array)| {
-            let (members, seen) = (members.by_ref().take(array.members.len()), observations.remove(&index));
-            ArrayStatus::new(
-                array.role,
-                array.genesis.geometry.read_quorum(),
-                members.collect(),
-                &seen.unwrap_or_default(),
-            )
+        let mut members = members.into_iter();
+        let arrays = layout.arrays.iter().zip(standbys).enumerate().map(|(index, (array, standbys))| {
+            let members = members.by_ref().take(array.members.len()).collect();
+            let seen = observations.remove(&index).unwrap_or_default();
+            ArrayStatus {
+                standbys,
+                ..ArrayStatus::new(array.role, array.genesis.geometry.read_quorum(), members, &seen)
+            }
         });
         Self {
             volume: VolumeId(layout.volume_id).to_string(),
             capacity: layout.capacity,
+            standby_policy: layout.standby_policy,
             hosts,
             arrays: arrays.collect(),
         }

@@ -25,10 +25,15 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A message this soon after a frame is probably an answer, which no frame has to follow. If it is a
 /// request, its retransmission starts `REPLY_TIMEOUT`.
 const ANSWER_INTERVAL: Duration = Duration::from_millis(100);
-/// Probing starts after this much silence. The listener waits a fifth longer, so one side probes.
+/// Probing starts after this much silence.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
+/// Longer, so that one side probes.
+const LISTENER_KEEPALIVE_INTERVAL: Duration = KEEPALIVE_INTERVAL.saturating_add(Duration::from_secs(4));
 /// About 3 s. Probes are counted, not timed, so a process that was paused keeps its connections.
 const MAX_UNANSWERED_PROBES: u32 = 11;
+/// A session with a peer that has vanished ends within this time.
+pub const MAX_SESSION_SILENCE: Duration =
+    LISTENER_KEEPALIVE_INTERVAL.saturating_add(MAX_RETRY_INTERVAL.saturating_mul(MAX_UNANSWERED_PROBES));
 /// Each corrupt frame before a session gets an answer, so their number is limited.
 const MAX_CORRUPT_HELLOS: u32 = 8;
 const BUFFER_RELEASE_DELAY: Duration = Duration::from_secs(1);
@@ -112,7 +117,7 @@ impl Connection {
             phase: Phase::AwaitingHello,
             session: None,
             format_check: None,
-            keepalive_interval: KEEPALIVE_INTERVAL + KEEPALIVE_INTERVAL / 5,
+            keepalive_interval: LISTENER_KEEPALIVE_INTERVAL,
             handshake_deadline: now + HANDSHAKE_TIMEOUT,
             retry_count: 0,
             retry_at: Timestamp::MAX,

@@ -15,6 +15,7 @@ mod status;
 mod stream;
 
 pub use address::{Address, AddressError};
+pub use connection::MAX_SESSION_SILENCE;
 pub use endpoint::{Endpoint, EndpointEvent, EndpointSetup, SendJob};
 pub use ramvault_channel::{MAX_FRAME_BYTES, Preamble, Refusal};
 pub use reader::{FrameReader, ReadError, ReadOutcome};

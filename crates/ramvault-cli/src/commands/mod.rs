@@ -1,5 +1,6 @@
 //! One module per command, each with `Arguments` and `run`.
 
+mod assign_standbys;
 mod bench;
 mod chaos;
 mod chaos_signer;
@@ -54,6 +55,8 @@ pub enum Command {
     Create(create::Arguments),
     /// Move the slots of a dead or retiring host
     Move(move_slots::Arguments),
+    /// Choose again the hosts that take a dead host's slots, or change the grace period
+    AssignStandbys(assign_standbys::Arguments),
     /// Copy every sector to an empty volume, and retire this one for good
     Migrate(migrate::Arguments),
     /// Replace every enclave with a new build, without stopping
@@ -92,6 +95,7 @@ impl Command {
             Self::Host(arguments) => host::run(arguments),
             Self::Create(arguments) => create::run(arguments),
             Self::Move(arguments) => move_slots::run(arguments),
+            Self::AssignStandbys(arguments) => assign_standbys::run(arguments),
             Self::Migrate(arguments) => migrate::run(arguments),
             Self::Upgrade(arguments) => upgrade::run(arguments),
             Self::RestartHost(arguments) => restart_host::run(arguments),

@@ -7,6 +7,7 @@ use ramvault_host::MoveOptions;
 use crate::arguments::ClusterArguments;
 use crate::output::format_count;
 use crate::progress::create_step_reporter;
+use crate::status_view::format_standby_warning;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -46,5 +47,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let moved_count = cluster.move_slots(&options, &create_step_reporter())?;
     println!("moved {}; host {} holds none", format_count(moved_count, "slot"), options.source);
+    format_standby_warning(&cluster.get_status()).inspect(|warning| eprintln!("{warning}"));
     Ok(())
 }

@@ -45,7 +45,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         return Ok(());
     }
     start_host(&directory, preparation.address, arguments.hostile.as_deref())?;
-    arguments.volume.create_volume(&directory).inspect_err(|_| {
+    arguments.volume.create_volume(&directory, Default::default()).inspect_err(|_| {
         // The directory was empty under the lock, so this can erase only what this command has started.
         if let Err(error) = Cluster::erase(&directory, true) {
             eprintln!("warning: cannot stop the host: {error:#}");

@@ -46,6 +46,15 @@ impl TestHost {
         }
     }
 
+    /// Returns the previous directory, whose enclaves the new daemon does not find. The caller erases them.
+    pub fn restart_from_another_directory(&mut self) -> ClusterDirectory {
+        self.kill_daemon();
+        let old_directory = std::mem::replace(&mut self.directory, tempfile::tempdir().unwrap());
+        std::fs::rename(old_directory.path(), self.directory.path()).unwrap();
+        self.start();
+        ClusterDirectory::new(old_directory.path())
+    }
+
     /// Leaves what a new machine has after its installation.
     pub fn remove_state(&self) {
         for name in ["hosts", "builds"] {

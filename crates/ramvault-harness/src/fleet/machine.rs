@@ -136,6 +136,18 @@ impl Machine {
         })
     }
 
+    /// Leaves the keys and the log, as if an administrator had installed the machine again.
+    pub fn remove_volume_state(&self) -> Result<()> {
+        for entry in fs::read_dir(self.directory.join("hosts").join(&self.name))? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "json") && !path.ends_with("keys.json") {
+                fs::remove_file(path)?;
+            }
+        }
+        let builds_path = self.directory.join("builds");
+        Ok(if builds_path.exists() { fs::remove_dir_all(builds_path) } else { Ok(()) }?)
+    }
+
     pub fn count_enclaves(&self) -> Result<usize> {
         // The kernel truncates a process's name to 15 bytes.
         let is_enclave = |pid: &Pid| {

@@ -52,13 +52,17 @@ impl OperationsTestbed {
             StepKind::Upgrade => format!("upgrade {}", self.sign_next_release()?),
             // The default margin refuses most work until that host has been emptied.
             StepKind::Move => format!("move --from {}", crowded_host.unwrap_or(host)),
-            StepKind::MoveDead => format!("move --from {host} --dead"),
+            StepKind::MoveDead => {
+                let destroyed_hosts = self.list_destroyed_hosts();
+                format!("move --from {} --dead", destroyed_hosts.get(step.operator_index).unwrap_or(&host))
+            }
+            StepKind::AssignStandbys => "assign-standbys".to_owned(),
             StepKind::RestartHost => format!("restart-host {host}"),
             StepKind::Drain => format!("restart-host {host} --drain"),
             StepKind::RotateKey => "rotate-key".to_owned(),
             kind => bail!("{kind:?} is not a command"),
         };
-        if !matches!(step.kind, StepKind::RestartHost | StepKind::RotateKey) {
+        if !matches!(step.kind, StepKind::RestartHost | StepKind::RotateKey | StepKind::AssignStandbys) {
             let seconds = if is_final { FINAL_STEP_TIMEOUT_SECONDS } else { STEP_TIMEOUT_SECONDS };
             command_line += &format!(" --timeout-seconds {seconds}");
             // Nothing fails during a final command, and it must succeed on any layout.

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use ramvault::Geometry;
 use ramvault_host::{ClusterStatus, Layout};
 
 use super::OperationsTestbed;
@@ -18,8 +19,10 @@ impl OperationsTestbed {
         let result = retry_until_ok(CONVERGENCE_TIMEOUT, || {
             let status = self.cluster().get_status();
             let layout = self.cluster().get_layout();
-            check_status(&status, &layout)?;
-            self.fleet.machines.iter().try_for_each(|machine| check_enclave_count(machine, &layout))
+            let destroyed_hosts = self.list_destroyed_hosts();
+            check_status(&status, &layout, &destroyed_hosts)?;
+            check_domain_limit(&status)?;
+            self.fleet.machines.iter().try_for_each(|machine| check_enclave_count(machine, &status))
         });
         if result.is_err() {
             fs::write(self.directory.join("status.json"), serde_json::to_vec(&self.cluster().get_status())?)?;
@@ -28,8 +31,8 @@ impl OperationsTestbed {
     }
 }
 
-fn check_status(status: &ClusterStatus, layout: &Layout) -> Result<()> {
-    for host in &status.hosts {
+fn check_status(status: &ClusterStatus, layout: &Layout, destroyed_hosts: &[&String]) -> Result<()> {
+    for host in status.hosts.iter().filter(|host| !destroyed_hosts.contains(&&host.name)) {
         if let Some(error) = &host.error {
             bail!("host {} does not answer: {error}", host.name);
         }
@@ -48,6 +51,11 @@ fn check_status(status: &ClusterStatus, layout: &Layout) -> Result<()> {
             report.state,
             member.crash_loop_cause
         );
+        ensure!(
+            (*host == expected.host) != destroyed_hosts.contains(&&expected.host),
+            "{id} runs on {host}; the layout has {}, and {destroyed_hosts:?} are destroyed",
+            expected.host
+        );
         ensure!(report.damaged_count == 0, "{id} on {host} has {} damaged sectors", report.damaged_count);
         let (release, expected_release) = (member.release, expected.certificate.release);
         ensure!(
@@ -58,13 +66,29 @@ fn check_status(status: &ClusterStatus, layout: &Layout) -> Result<()> {
     Ok(())
 }
 
+fn check_domain_limit(status: &ClusterStatus) -> Result<()> {
+    let get_domain =
+        |name: &String| status.hosts.iter().find(|host| host.name == *name).map(|host| &host.domain);
+    for (index, array) in status.arrays.iter().enumerate() {
+        let standby_hosts =
+            array.standbys.iter().filter(|standby| standby.slot.is_none()).map(|standby| &standby.host);
+        let domains: Vec<_> =
+            array.members.iter().map(|member| &member.host).chain(standby_hosts).map(get_domain).collect();
+        for domain in &domains {
+            let count = domains.iter().filter(|other| *other == domain).count();
+            ensure!(
+                count <= Geometry::STANDARD.loss_tolerance(),
+                "array {index} has {count} members and standbys in {domain:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// Finds an enclave that its host has forgotten, which `status` cannot show.
-fn check_enclave_count(machine: &Machine, layout: &Layout) -> Result<()> {
-    let (count, expected_count) = (machine.count_enclaves()?, layout.get_host_slots(&machine.name).len());
-    ensure!(
-        count == expected_count,
-        "{} runs {count} enclaves; the layout has {expected_count}",
-        machine.name
-    );
+fn check_enclave_count(machine: &Machine, status: &ClusterStatus) -> Result<()> {
+    let members = status.iter_members().filter(|member| member.host == machine.name);
+    let (count, expected_count) = (machine.count_enclaves()?, members.count());
+    ensure!(count == expected_count, "{} runs {count} enclaves; expected {expected_count}", machine.name);
     Ok(())
 }

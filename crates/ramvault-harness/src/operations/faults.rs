@@ -1,4 +1,4 @@
-//! Faults of daemons and of failure domains. Each one is reverted before it returns.
+//! Faults of daemons and of failure domains. Each one but a destruction is reverted before it returns.
 
 use std::thread;
 use std::time::Duration;
@@ -8,7 +8,8 @@ use rustix::process::Signal;
 
 use super::OperationsTestbed;
 use super::schedule::{Step, StepKind};
-use crate::fleet::{CONTROL_PORT, OPERATOR_ADDRESS};
+use super::testbed::GRACE_PERIOD;
+use crate::fleet::{CONTROL_PORT, ENCLAVE_PORTS, OPERATOR_ADDRESS};
 
 /// A drained machine stays up for this long, so that other steps meet a drained host.
 const REBOOT_DELAY: Duration = Duration::from_secs(3);
@@ -19,12 +20,18 @@ pub(super) struct PowerState {
     /// Counts the times that the machine lost its power.
     shutdown_count: u64,
     is_off: bool,
+    /// It stays off until it is reinstalled.
+    is_destroyed: bool,
 }
 
 impl OperationsTestbed {
     /// Returns the fault's description.
     pub(super) fn inject_fault(&self, step: &Step) -> Result<String> {
-        let (machine, duration) = (&self.fleet.machines[step.host_index], step.duration.unwrap_or_default());
+        let (machine, mut duration) =
+            (&self.fleet.machines[step.host_index], step.duration.unwrap_or_default());
+        if step.kind == StepKind::DomainLongPartition {
+            duration += GRACE_PERIOD;
+        }
         let wait = || thread::sleep(duration);
         let mut target = machine.name.clone();
         match step.kind {
@@ -59,40 +66,86 @@ impl OperationsTestbed {
                 wait();
                 machine.free_disk()?;
             }
-            StepKind::DomainPowerLoss | StepKind::DomainPartition => {
-                self.fail_domain(step, duration)?;
-                let names = self.fleet.machines[step.get_domain_hosts()].iter().map(|machine| &*machine.name);
-                target = Vec::from_iter(names).join(" and ");
+            StepKind::DomainPowerLoss => {
+                self.cut_domain_power(step, duration)?;
+                target = self.describe_domain(step);
+            }
+            StepKind::DomainPartition | StepKind::DomainLongPartition => {
+                let direction = self.partition_domain(step, duration)?;
+                target = format!("{direction} {}", self.describe_domain(step));
+            }
+            StepKind::DomainDestruction => {
+                self.destroy_domain(step)?;
+                return Ok(self.describe_domain(step));
             }
             kind => bail!("{kind:?} is not a fault"),
         }
         Ok(format!("{target} for {duration:.1?}"))
     }
 
-    fn fail_domain(&self, step: &Step, duration: Duration) -> Result<()> {
-        let is_partition = step.kind == StepKind::DomainPartition;
-        for index in step.get_domain_hosts() {
-            let machine = &self.fleet.machines[index];
-            if is_partition {
-                machine.add_input_rule("drop")?;
-            } else {
-                let mut power_state = self.power_states[index].lock();
-                *power_state = PowerState { shutdown_count: power_state.shutdown_count + 1, is_off: true };
-                machine.power_off()?;
-            }
-        }
+    fn describe_domain(&self, step: &Step) -> String {
+        let names = self.fleet.machines[step.get_domain_hosts()].iter().map(|machine| &*machine.name);
+        Vec::from_iter(names).join(" and ")
+    }
+
+    /// Returns what it drops.
+    fn partition_domain(&self, step: &Step, duration: Duration) -> Result<&'static str> {
+        let ports = format!("{CONTROL_PORT}-{}", ENCLAVE_PORTS[1]);
+        let (direction, rule) = match (step.kind, step.operator_index) {
+            (StepKind::DomainLongPartition, 1) => ("connections from", format!("tcp sport {ports} drop")),
+            (StepKind::DomainLongPartition, 2) => ("connections to", format!("tcp dport {ports} drop")),
+            _ => ("all packets to", "drop".to_owned()),
+        };
+        let machines = &self.fleet.machines[step.get_domain_hosts()];
+        machines.iter().try_for_each(|machine| machine.add_input_rule(&rule))?;
+        thread::sleep(duration);
+        machines.iter().try_for_each(|machine| machine.remove_input_rules())?;
+        Ok(direction)
+    }
+
+    fn cut_domain_power(&self, step: &Step, duration: Duration) -> Result<()> {
+        step.get_domain_hosts().try_for_each(|index| self.power_off_machine(index, false))?;
         thread::sleep(duration);
         for index in step.get_domain_hosts() {
-            let machine = &self.fleet.machines[index];
-            if is_partition {
-                machine.remove_input_rules()?;
-            } else {
-                let mut power_state = self.power_states[index].lock();
+            let mut power_state = self.power_states[index].lock();
+            if !power_state.is_destroyed {
                 power_state.is_off = false;
+                self.fleet.machines[index].start_daemon()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The previous domain returns at the same moment, so that the fleet does not run out of machines.
+    fn destroy_domain(&self, step: &Step) -> Result<()> {
+        self.reinstall_machines()?;
+        step.get_domain_hosts().try_for_each(|index| self.power_off_machine(index, true))
+    }
+
+    fn power_off_machine(&self, index: usize, is_destroyed: bool) -> Result<()> {
+        let mut power_state = self.power_states[index].lock();
+        power_state.shutdown_count += 1;
+        power_state.is_off = true;
+        power_state.is_destroyed |= is_destroyed;
+        self.fleet.machines[index].power_off()
+    }
+
+    /// Starts the destroyed machines again, without a layout or a build.
+    pub(super) fn reinstall_machines(&self) -> Result<()> {
+        for (machine, power_state) in self.fleet.machines.iter().zip(&self.power_states) {
+            let mut power_state = power_state.lock();
+            if std::mem::take(&mut power_state.is_destroyed) {
+                power_state.is_off = false;
+                machine.remove_volume_state()?;
                 machine.start_daemon()?;
             }
         }
         Ok(())
+    }
+
+    pub(super) fn list_destroyed_hosts(&self) -> Vec<&String> {
+        let machines = self.fleet.machines.iter().zip(&self.power_states);
+        machines.filter(|(_, state)| state.lock().is_destroyed).map(|(machine, _)| &machine.name).collect()
     }
 
     /// Reboots a machine that has just been drained, unless it loses its power first, which ends the drain.

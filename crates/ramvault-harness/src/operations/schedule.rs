@@ -34,6 +34,8 @@ pub enum StepKind {
     Drain,
     /// `rotate-key`
     RotateKey,
+    /// `assign-standbys`
+    AssignStandbys,
     /// SIGSTOP a daemon
     DaemonPause,
     /// SIGKILL a daemon, and start it again later
@@ -46,16 +48,28 @@ pub enum StepKind {
     DomainPowerLoss,
     /// Drop all traffic to one failure domain
     DomainPartition,
+    /// Cut one failure domain off for longer than the grace period, both ways or one way
+    DomainLongPartition,
+    /// Destroy the machines of one failure domain; they are reinstalled only when the next domain is destroyed
+    DomainDestruction,
 }
 
 impl StepKind {
-    pub(super) const COMMANDS: [Self; 6] =
-        [Self::Upgrade, Self::Move, Self::MoveDead, Self::RestartHost, Self::Drain, Self::RotateKey];
+    pub(super) const COMMANDS: [Self; 7] = [
+        Self::Upgrade,
+        Self::Move,
+        Self::MoveDead,
+        Self::RestartHost,
+        Self::Drain,
+        Self::RotateKey,
+        Self::AssignStandbys,
+    ];
     /// Drawn once more per occurrence. Only two commands that take voters down can exceed a margin together.
     const FREQUENT_COMMANDS: [Self; 4] = [Self::Upgrade, Self::Move, Self::Drain, Self::Drain];
     const DAEMON_FAULTS: [Self; 4] =
         [Self::DaemonPause, Self::DaemonKill, Self::DaemonPartition, Self::DiskFull];
-    pub(super) const DOMAIN_FAULTS: [Self; 2] = [Self::DomainPowerLoss, Self::DomainPartition];
+    pub(super) const DOMAIN_FAULTS: [Self; 4] =
+        [Self::DomainPowerLoss, Self::DomainPartition, Self::DomainLongPartition, Self::DomainDestruction];
 
     pub fn get_name(self) -> String {
         clap::ValueEnum::to_possible_value(&self).expect("no variant is skipped").get_name().to_owned()

@@ -23,6 +23,8 @@ use crate::fleet::{Fleet, run_program};
 pub(super) const HOST_COUNT: usize = 16;
 pub(super) const DOMAIN_HOST_COUNT: usize = 2;
 pub(super) const OPERATOR_COUNT: usize = 3;
+/// Shorter than many faults, so that standbys start during all kinds of them.
+pub(super) const GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 pub struct OperationsTestbed {
     pub(super) fleet: Fleet,
@@ -52,7 +54,8 @@ impl OperationsTestbed {
         let fleet =
             Fleet::create(executable, directory, &Vec::from_iter(domains.iter().map(String::as_str)))?;
         fleet.start_daemons()?;
-        run_program(fleet.create_command("create").args(create_arguments))?;
+        let grace_argument = format!("--grace-seconds={}", GRACE_PERIOD.as_secs());
+        run_program(fleet.create_command("create").args(create_arguments).arg(grace_argument))?;
         let operator_directories: Vec<_> =
             (0..OPERATOR_COUNT).map(|index| directory.join(format!("operator{index}"))).collect();
         for copy in &operator_directories {
@@ -89,6 +92,8 @@ impl OperationsTestbed {
         while !is_ending.load(Ordering::Relaxed) {
             self.run_round(&schedule.draw_round(), start_time, false, records)?;
         }
+        self.reinstall_machines()?;
+        self.run_round(&[], start_time, true, records)?;
         // Under faults any command may refuse, so this is what shows that none is blocked for good.
         let commands = StepKind::COMMANDS.into_iter().filter(|&kind| kind != StepKind::MoveDead);
         for (index, kind) in commands.filter(|kind| self.kinds.contains(kind)).enumerate() {
@@ -156,7 +161,9 @@ impl OperationsTestbed {
     }
 
     fn check_daemons(&self) -> Result<()> {
-        for machine in &self.fleet.machines {
+        let destroyed_hosts = self.list_destroyed_hosts();
+        for machine in self.fleet.machines.iter().filter(|machine| !destroyed_hosts.contains(&&machine.name))
+        {
             ensure!(!machine.start_daemon()?, "the daemon of {} exited by itself", machine.name);
         }
         Ok(())

@@ -18,6 +18,7 @@ mod prefill;
 mod refill;
 mod repair_budget;
 mod replay;
+mod returned_host;
 mod script;
 mod scripted_signer;
 mod signers;

@@ -37,15 +37,20 @@ impl Cluster {
         mut layout: Layout,
         status: &ClusterStatus,
     ) -> Result<()> {
+        self.remove_excess_standbys(&mut layout, status);
         let mut addresses = BTreeSet::new();
         // Another command's generation makes a host drop the ports that it had reserved for this one.
         ensure!(layout.iter_members().all(|(_, member)| addresses.insert(member.address)), CONFLICT_MESSAGE);
+        ensure!(
+            layout.iter_standbys().all(|(_, standby)| addresses.insert(standby.address)),
+            CONFLICT_MESSAGE
+        );
         layout.generation += 1;
         let layout = Arc::new(layout);
         let decided = self.decide_layout(base, Some(layout.clone()), status)?;
         ensure!(
             decided.is_some_and(
-                |decided| (decided.generation, &decided.arrays) == (layout.generation, &layout.arrays)
+                |decided| decided.generation == layout.generation && decided.has_same_plan(&layout)
             ),
             CONFLICT_MESSAGE
         );

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::Mutex;
 use ramvault::{ArraySpec, Geometry, VolumeSpec};
 use ramvault_enclave::MAX_TABLE_BYTES;
 use ramvault_protocol::{CellLayout, Genesis, MemberConfig, MemoryPlan};
@@ -15,7 +14,9 @@ use super::{Cluster, HostSet, MEMBER_OVERHEAD_BYTES, Progress, create_candidate,
 use crate::affinity::CpuPlan;
 use crate::control::{Founder, HostClient, HostReport, Request};
 use crate::placement::{PlacementError, Planner};
-use crate::{ArrayLayout, ArrayRole, Build, ClusterDirectory, KeyKind, Layout, MemberLayout, SlotId};
+use crate::{
+    ArrayLayout, ArrayRole, Build, ClusterDirectory, KeyKind, Layout, MemberLayout, SlotId, StandbyPolicy,
+};
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
 const CACHE_REFILLS_PER_S: u32 = 2;
@@ -44,6 +45,8 @@ pub struct VolumeOptions {
     /// nothing else (`journal/polling-and-affinity.md`).
     pub cache_cpu_count: usize,
     pub member_config: MemberConfig,
+    /// A local cluster has no standbys.
+    pub standby_policy: StandbyPolicy,
 }
 
 impl Default for VolumeOptions {
@@ -57,6 +60,7 @@ impl Default for VolumeOptions {
             cache_polling_us: None,
             cache_cpu_count: 0,
             member_config: MemberConfig::default(),
+            standby_policy: StandbyPolicy::default(),
         }
     }
 }
@@ -108,6 +112,7 @@ impl Cluster {
                 path.display()
             );
         }
+        options.standby_policy.validate()?;
         build.check_signer(&directory.load_public_key(KeyKind::Release)?)?;
         let (mut options, placement) = hosts.plan_placement(options)?;
         let (layout, creation_id) = hosts.run_with_claim(|creation_id| {
@@ -132,8 +137,9 @@ impl Cluster {
         })?;
         hosts.volume_id = Some(layout.volume_id);
         hosts.publish_first_layout(layout.clone(), creation_id)?;
-        let cluster = Self { hosts, layout: Mutex::new(layout) };
+        let cluster = Self::new(hosts, layout);
         cluster.wait_for_voters(HEALTH_TIMEOUT, progress, |_| true)?;
+        cluster.refresh_standbys(Some(options.standby_policy), None)?;
         Ok(cluster)
     }
 }
@@ -219,6 +225,7 @@ impl HostSet {
                 leave_margin: None,
                 abandoned_join_segment: None,
                 join_margin: None,
+                prefill: None,
             });
             let (member_config, polling_us) = match role {
                 ArrayRole::Home => (options.member_config.clone(), 0),
@@ -233,6 +240,7 @@ impl HostSet {
                 member_config,
                 polling_us,
                 members: members.collect(),
+                standbys: Vec::new(),
             }
         };
         let mut layout = Layout {
@@ -241,6 +249,7 @@ impl HostSet {
             signer_cpus: cpu_plan.as_ref().map(CpuPlan::get_signer_cpus).unwrap_or_default(),
             capacity: options.sector_count,
             arrays: arrays.enumerate().map(create_array).collect(),
+            standby_policy: StandbyPolicy::default(),
             signature: None,
         };
         self.keyring.sign_layout(&mut layout)?;

@@ -5,16 +5,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use parking_lot::Mutex;
 use ramvault_protocol::ArrayId;
 use serde::{Deserialize, Serialize};
 
 use super::{Cluster, HostSet, POLL_INTERVAL, load_layout};
-use crate::control::{Access, HostClient, HostReport, REQUEST_TIMEOUT, Request, query_hosts};
+use crate::control::{Access, ChangeRequest, HostClient, HostReport, REQUEST_TIMEOUT, Request, query_hosts};
 use crate::files::{find_json, save_json};
 use crate::{
-    ArrayRole, ArrayStatus, ClusterDirectory, ClusterStatus, Deployment, LOCAL_HOST_NAME, Layout,
-    LifecycleState, SlotStatus,
+    ArrayLayout, ArrayRole, ArrayStatus, ClusterDirectory, ClusterStatus, Deployment, LOCAL_HOST_NAME,
+    Layout, LifecycleState, SlotStatus,
 };
 
 const HOST_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -109,11 +108,11 @@ fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Optio
     hosts.keyring.select_key(Access::Change)?;
     let Some(layout) = hosts.find_erased_layout() else {
         // Without a volume id, only the founders of an interrupted `create` can be erased.
-        hosts.erase_hosts()?;
+        hosts.erase_hosts(Vec::new())?;
         return Ok(None);
     };
     hosts.volume_id = Some(layout.volume_id);
-    let cluster = Cluster { hosts, layout: Mutex::new(Arc::new(layout)) };
+    let cluster = Cluster::new(hosts, Arc::new(layout));
     let get_obstacle = || find_signer_obstacle(&cluster.get_status(), &cluster.get_layout());
     if is_forced {
         // The newest layout names the hosts that must be erased.
@@ -125,13 +124,13 @@ fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Optio
     let layout = cluster.get_layout();
     let is_unlisted = |name: &&str| cluster.deployment().get_host(name).is_err();
     let unlisted_hosts: BTreeSet<_> =
-        layout.iter_members().map(|(_, member)| member.host.as_str()).filter(is_unlisted).collect();
+        layout.arrays.iter().flat_map(ArrayLayout::iter_hosts).filter(is_unlisted).collect();
     ensure!(
         is_forced || unlisted_hosts.is_empty(),
-        "hosts {unlisted_hosts:?} have slots but are not in hosts.toml; nothing was erased. List them, or pass \
+        "hosts {unlisted_hosts:?} have slots or standbys but are not in hosts.toml; nothing was erased. List them, or pass \
          --force to erase the other hosts"
     );
-    cluster.hosts.erase_hosts()?;
+    cluster.hosts.erase_hosts(layout.arrays.iter().map(|array| array.genesis.compute_id()).collect())?;
     ensure!(
         unlisted_hosts.is_empty(),
         "hosts {unlisted_hosts:?} were not erased, because they are not in hosts.toml; list them and run `down` \
@@ -188,8 +187,13 @@ impl HostSet {
     }
 
     /// Returns once every host has reported that it erased its slots, and that it runs no enclave.
-    fn erase_hosts(&self) -> Result<()> {
-        self.run_on_every_host(|client| client.send_request::<()>(Request::EraseVolume))?;
+    fn erase_hosts(&self, array_ids: Vec<ArrayId>) -> Result<()> {
+        // Earlier releases know only the first request. A host without a layout needs the second.
+        self.run_on_every_host(move |client| {
+            let request = Request::Change(ChangeRequest::EraseArrays { array_ids: array_ids.clone() });
+            let result = client.send_request::<()>(Request::EraseVolume);
+            result.or_else(|error| client.send_request(request).map_err(|_| error))
+        })?;
         if self.deployment.local {
             // The host exits now, and the caller looks for its enclaves.
             return Ok(());

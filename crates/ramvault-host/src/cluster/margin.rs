@@ -54,10 +54,10 @@ impl Cluster {
 
     fn find_largest_domain(&self, layout: &Layout, array: usize, absent_slots: &[u8]) -> Result<(&str, u8)> {
         let mut counts = BTreeMap::new();
-        for (_, member) in
-            (0..).zip(&layout.arrays[array].members).filter(|(slot, _)| !absent_slots.contains(slot))
+        for slot in (0..layout.arrays[array].members.len() as u8).filter(|slot| !absent_slots.contains(slot))
         {
-            *counts.entry(self.deployment().get_host(&member.host)?.domain.as_str()).or_insert(0) += 1;
+            let host = self.get_current_host(layout, SlotId { array, slot });
+            *counts.entry(self.deployment().get_host(&host)?.domain.as_str()).or_insert(0) += 1;
         }
         Ok(counts.into_iter().rev().max_by_key(|&(_, count)| count).unwrap_or_default())
     }

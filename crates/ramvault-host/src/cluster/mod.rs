@@ -1,6 +1,7 @@
 //! The operator's side of a cluster. It works from any machine that has the cluster directory.
 
 mod addresses;
+mod capacity;
 mod claim;
 mod commit;
 mod compatibility;
@@ -13,8 +14,10 @@ mod relocate;
 mod replace;
 mod restart;
 mod rotate;
+mod standbys;
 mod upgrade;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -26,6 +29,7 @@ use parking_lot::Mutex;
 use ramvault::{Addresses, Credential};
 pub use relocate::MoveOptions;
 pub use rotate::RotationReport;
+pub use standbys::StandbyOptions;
 pub use upgrade::UpgradeOptions;
 
 use crate::files::{load_json, save_json};
@@ -46,6 +50,8 @@ pub type Progress<'a> = &'a dyn Fn(&str, u64, u64);
 pub struct Cluster {
     hosts: HostSet,
     layout: Mutex<Arc<Layout>>,
+    /// The hosts of the slots that ran on standbys in the last status.
+    standby_hosts: Mutex<BTreeMap<SlotId, String>>,
 }
 
 impl Cluster {
@@ -61,10 +67,11 @@ impl Cluster {
                 directory.path().display()
             )
         })?;
-        Ok(Self {
-            hosts: HostSet::load(&directory, Some(layout.volume_id))?,
-            layout: Mutex::new(Arc::new(layout)),
-        })
+        Ok(Self::new(HostSet::load(&directory, Some(layout.volume_id))?, Arc::new(layout)))
+    }
+
+    fn new(hosts: HostSet, layout: Arc<Layout>) -> Self {
+        Self { hosts, layout: Mutex::new(layout), standby_hosts: Mutex::default() }
     }
 
     pub fn directory(&self) -> &ClusterDirectory {
@@ -105,7 +112,15 @@ impl Cluster {
             self.get_layout()
         });
         self.hosts.record_relays(&self.layout.lock(), &status.hosts).ok();
+        let occupants =
+            status.iter_members().filter(|member| status.arrays[member.array].find_standby(member).is_some());
+        *self.standby_hosts.lock() = occupants.map(|member| (member.get_id(), member.host.clone())).collect();
         status
+    }
+
+    /// Returns the host that runs the slot: a standby's, or else the one of `layout`.
+    fn get_current_host(&self, layout: &Layout, id: SlotId) -> String {
+        self.standby_hosts.lock().get(&id).unwrap_or(&layout.get_member(id).host).clone()
     }
 
     pub fn wait_until_healthy(&self, timeout: Duration) -> Result<ClusterStatus> {
@@ -173,6 +188,10 @@ impl CrashLoopMonitor {
 
 fn is_reachable(status: &ClusterStatus, host_name: &str) -> bool {
     status.hosts.iter().any(|host| host.name == host_name && host.error.is_none())
+}
+
+fn is_drained(status: &ClusterStatus, host_name: &str) -> bool {
+    status.hosts.iter().any(|host| host.name == host_name && host.is_drained)
 }
 
 fn load_layout(directory: &ClusterDirectory) -> Result<Option<Layout>> {

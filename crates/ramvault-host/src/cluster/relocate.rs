@@ -5,15 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ramvault_protocol::MemoryPlan;
+use ramvault_transport::MAX_SESSION_SILENCE;
 
+use super::capacity::{compute_member_bytes, describe_target};
 use super::replace::{Replacement, has_no_member, has_session, is_down};
-use super::{Cluster, MEMBER_OVERHEAD_BYTES, POLL_INTERVAL, Progress, create_candidate, is_reachable};
+use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
 use crate::control::Request;
-use crate::placement::{Candidate, Location, Planner};
-use crate::{ArrayLayout, ClusterStatus, HostConfig, Layout, MemberState, SlotId, SlotStatus};
-
-/// A session with a machine that vanished ends after at most 24 s of silence and 3 s of probes.
-const SESSION_EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
+use crate::placement::{Location, Planner};
+use crate::{ClusterStatus, HostConfig, Layout, MemberLayout, MemberState, SlotId, SlotStatus};
 
 pub struct MoveOptions {
     pub source: String,
@@ -33,7 +32,7 @@ impl Cluster {
         let _lock = self.hosts.lock_directory()?;
         let source = options.source.to_lowercase();
         let (status, layout) = (self.settle_source(&source)?, self.get_layout());
-        let slots = layout.get_host_slots(&source);
+        let slots = self.list_source_slots(&layout, &status, &source);
         if slots.is_empty() {
             self.deployment().get_host(&source)?;
         } else {
@@ -62,7 +61,9 @@ impl Cluster {
             let member = layout.get_member_mut(slot);
             member.address = target.send_request(Request::ReserveSlot { slot })?;
             member.host = target.host.name;
-            member.abandoned_join_segment = status.arrays[slot.array].find_join_segment(slot.slot);
+            let is_in_place = self.standby_hosts.lock().get(&slot) == Some(&member.host);
+            member.abandoned_join_segment =
+                status.arrays[slot.array].find_join_segment(slot.slot).filter(|_| !is_in_place);
             Ok(())
         };
         if options.is_dead {
@@ -80,6 +81,7 @@ impl Cluster {
             }
             // Only these slots: another dead host may still be waiting for its own move.
             self.wait_for_voters(options.timeout, progress, |id| slots.contains(&id))?;
+            self.wait_for_return(&slots, options.timeout)?;
         } else {
             // The last successors of an interrupted move are no longer among `slots`.
             let is_awaited = &|member: &SlotStatus| member.report.state == MemberState::Refilling;
@@ -90,7 +92,17 @@ impl Cluster {
                 self.wait_for_empty_host(&source, options.timeout)?;
             }
         }
+        self.refresh_standbys(None, Some(&source))?;
         Ok(slots.len())
+    }
+
+    /// Includes the slots on the standbys of `source` that cannot return to their own hosts.
+    fn list_source_slots(&self, layout: &Layout, status: &ClusterStatus, source: &str) -> Vec<SlotId> {
+        let is_moved = |&(id, member): &(SlotId, &MemberLayout)| {
+            let can_return = is_reachable(status, &member.host) && !is_drained(status, &member.host);
+            member.host == source || (!can_return && self.get_current_host(layout, id) == source)
+        };
+        layout.iter_members().filter(is_moved).map(|(id, _)| id).collect()
     }
 
     /// After a reboot of `source`, its dead members' sessions would make their slots look occupied.
@@ -101,7 +113,9 @@ impl Cluster {
             let is_uncertain = |member: &SlotStatus| {
                 member.host == source && has_no_member(&status, member) && has_session(&status, member)
             };
-            if !status.iter_members().any(is_uncertain) || start.elapsed() >= SESSION_EXPIRY_TIMEOUT {
+            if !status.iter_members().any(is_uncertain)
+                || start.elapsed() >= MAX_SESSION_SILENCE + STATUS_TIMEOUT
+            {
                 return Ok(status);
             }
             std::thread::sleep(POLL_INTERVAL);
@@ -131,6 +145,20 @@ impl Cluster {
                     .with_context(|| format!("cannot move {id}")),
             }?;
             layout.get_member_mut(id).host = targets[&id].clone();
+        }
+        Ok(())
+    }
+
+    /// A slot that ran on a standby had a voter all along, which hands over once the target's enclave has filled.
+    fn wait_for_return(&self, slots: &[SlotId], timeout: Duration) -> Result<()> {
+        let start = Instant::now();
+        while let Some(id) = slots.iter().find(|id| self.standby_hosts.lock().contains_key(id)) {
+            ensure!(
+                start.elapsed() < timeout,
+                "{id} still runs on a standby after {timeout:?}; see `ramvault status`"
+            );
+            std::thread::sleep(POLL_INTERVAL);
+            self.get_status();
         }
         Ok(())
     }
@@ -174,12 +202,7 @@ impl Cluster {
         target_names: &[String],
         get_bytes: fn(MemoryPlan) -> u64,
     ) -> Result<BTreeMap<SlotId, String>> {
-        let get_member_bytes = |array: &ArrayLayout| {
-            let plan =
-                MemoryPlan::new(array.genesis.geometry, array.genesis.sector_count, &array.member_config);
-            get_bytes(plan) + MEMBER_OVERHEAD_BYTES
-        };
-        let member_bytes: Vec<_> = layout.arrays.iter().map(get_member_bytes).collect();
+        let member_bytes = compute_member_bytes(layout, get_bytes);
         for name in target_names {
             let name = &self.deployment().get_host(name)?.name;
             ensure!(name != source, "host {name} is both the source and a target");
@@ -195,24 +218,34 @@ impl Cluster {
             host.name != source && is_available && (is_named || target_names.is_empty())
         };
         let hosts = self.deployment().hosts.iter().filter(is_target);
-        let candidates: Vec<_> = hosts.map(|host| describe_target(host, &member_bytes, status)).collect();
-        ensure!(
-            !candidates.is_empty() || layout.get_host_slots(source).is_empty(),
-            "no other host is reachable and undrained"
-        );
+        let candidates: Vec<_> =
+            hosts.map(|host| describe_target(host, &member_bytes, layout, status)).collect();
+        let slots = self.list_source_slots(layout, status, source);
+        ensure!(!candidates.is_empty() || slots.is_empty(), "no other host is reachable and undrained");
         let mut planner = Planner { candidates, domain_limit: 0 };
 
         let mut targets = BTreeMap::new();
         for (array, array_layout) in layout.arrays.iter().enumerate() {
-            let genesis = &array_layout.genesis;
-            planner.domain_limit = self.hosts.get_domain_limit(genesis.geometry);
+            planner.domain_limit = self.hosts.get_domain_limit(array_layout.genesis.geometry);
+            let members = layout.iter_members().filter(|(id, _)| id.array == array && !slots.contains(id));
+            let standbys = status.arrays[array]
+                .standbys
+                .iter()
+                .filter(|standby| standby.slot.is_some() && standby.host != source);
             let mut siblings = Vec::new();
-            for member in array_layout.members.iter().filter(|member| member.host != source) {
-                let domain = self.deployment().get_host(&member.host)?.domain.clone();
-                siblings.push(Location { host: member.host.clone(), domain });
+            for host in members.map(|(_, member)| &member.host).chain(standbys.map(|standby| &standby.host)) {
+                siblings.push(Location {
+                    host: host.clone(),
+                    domain: self.deployment().get_host(host)?.domain.clone(),
+                });
             }
-            for (slot, _) in (0..).zip(&array_layout.members).filter(|(_, member)| member.host == source) {
-                let id = SlotId { array, slot };
+            for &id in slots.iter().filter(|id| id.array == array) {
+                // A slot that runs on a standby stays there if it may, and needs no further room.
+                let current_host = self.get_current_host(layout, id);
+                if planner.candidates.iter().any(|host| host.name == current_host) {
+                    targets.insert(id, current_host);
+                    continue;
+                }
                 let location = planner
                     .place_member(&siblings, member_bytes[array])
                     .with_context(|| format!("cannot move {id}"))?;
@@ -222,10 +255,6 @@ impl Cluster {
         }
         Ok(targets)
     }
-}
-
-fn is_drained(status: &ClusterStatus, host_name: &str) -> bool {
-    status.hosts.iter().any(|host| host.name == host_name && host.is_drained)
 }
 
 fn check_source(status: &ClusterStatus, source: &str, is_dead: bool) -> Result<()> {
@@ -249,23 +278,4 @@ fn check_source(status: &ClusterStatus, source: &str, is_dead: bool) -> Result<(
         );
     }
     Ok(())
-}
-
-/// Tables become resident as they are written, so a host's members are charged their final size.
-fn describe_target(host: &HostConfig, member_bytes: &[u64], status: &ClusterStatus) -> Candidate {
-    let reported = status.hosts.iter().find(|other| other.name == host.name);
-    let members = || status.iter_members().filter(|member| member.host == host.name);
-    let resident_bytes: u64 = members().map(|member| member.resident_bytes).sum();
-    let mut candidate =
-        create_candidate(host, reported.map_or(0, |host| host.available_memory_bytes) + resident_bytes);
-    let relay_port = reported.and_then(|status| status.relay_port);
-    if host.get_port_range().zip(relay_port).is_some_and(|(ports, port)| ports.contains(&port)) {
-        candidate.free_port_count -= 1;
-    }
-    for member in members() {
-        candidate.free_bytes = candidate.free_bytes.saturating_sub(member_bytes[member.array]);
-        candidate.free_port_count = candidate.free_port_count.saturating_sub(1);
-        candidate.slot_count += 1;
-    }
-    candidate
 }

@@ -7,9 +7,9 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 
 use super::commit::{draw_backoff, is_legacy_host};
-use super::{Cluster, POLL_INTERVAL, Progress};
-use crate::ClusterStatus;
-use crate::control::{ChangeRequest, HostClient, Request};
+use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_reachable};
+use crate::control::{ChangeRequest, HostClient, Request, query_hosts};
+use crate::{ClusterStatus, SlotStatus};
 
 /// Two drains that have blocked each other both cancel, and each waits a random time up to this.
 const MAX_DRAIN_BACKOFF: Duration = Duration::from_secs(3);
@@ -67,7 +67,9 @@ impl Cluster {
                 is_requested = true;
                 let running_count: usize = send_change(client, ChangeRequest::RenewDrain { margins })?;
                 if running_count == 0 {
-                    return send_change(client, ChangeRequest::HoldDrain);
+                    send_change::<()>(client, ChangeRequest::HoldDrain)?;
+                    self.announce_reboot(name, &status);
+                    return Ok(());
                 }
                 let slot_count = self.get_layout().get_host_slots(name).len();
                 progress("draining", slot_count.saturating_sub(running_count) as u64, slot_count as u64);
@@ -87,6 +89,14 @@ impl Cluster {
         }
     }
 
+    /// The machine may be off before the others' next heartbeat. A host that misses this only heals early.
+    fn announce_reboot(&self, name: &str, status: &ClusterStatus) {
+        let members = status.iter_members().filter(|member| member.host == name);
+        let request = ChangeRequest::AnnounceReboot { slots: members.map(SlotStatus::get_id).collect() };
+        let clients = self.hosts.create_clients(|host| is_reachable(status, &host.name));
+        query_hosts(clients, STATUS_TIMEOUT, move |client| send_change::<()>(client, request.clone()));
+    }
+
     pub fn undrain_host(&self, name: &str) -> Result<()> {
         send_change(&self.create_maintenance_client(name)?, ChangeRequest::Undrain)
     }
@@ -104,7 +114,8 @@ impl Cluster {
     /// Covers every array, because the host may still run a member whose slot has moved.
     fn plan_drain(&self, name: &str, margin: Option<u8>) -> Result<BTreeMap<usize, u8>> {
         let layout = self.get_layout();
-        let host_slots = layout.get_host_slots(name);
+        let slots = layout.iter_members().map(|(id, _)| id);
+        let host_slots: Vec<_> = slots.filter(|&id| self.get_current_host(&layout, id) == name).collect();
         let plan_array = |array: usize| {
             let slots: Vec<_> = host_slots.iter().filter(|id| id.array == array).map(|id| id.slot).collect();
             match slots.is_empty() {

@@ -28,12 +28,9 @@ impl Cluster {
         build.check_signer(&layout.arrays[0].genesis.release_key)?;
         let min_release = status.iter_members().map(|member| member.report.min_release).max().unwrap_or(0);
         ensure!(release >= min_release, "release {release} is retired: min_release is {min_release}");
-        for (_, member) in layout.iter_members() {
-            ensure!(
-                is_reachable(&status, &member.host),
-                "host {} is unreachable; see `ramvault status`",
-                member.host
-            );
+        for (id, member) in layout.iter_members() {
+            let host = self.get_current_host(&layout, id);
+            ensure!(is_reachable(&status, &host), "host {host} is unreachable; see `ramvault status`");
             ensure!(
                 member.certificate.release != release || member.certificate == *certificate,
                 "release {release} already names the binary {}; sign this one with a higher number",

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ramvault_protocol::ArrayId;
 use serde::{Deserialize, Serialize};
 
-use crate::Layout;
 use crate::agreement::Phase;
+use crate::{Layout, SlotId};
 
 /// How long a claim or an unfinished drain outlasts the command that stopped renewing it.
 pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(10);
@@ -29,6 +30,12 @@ pub(crate) enum ChangeRequest {
     CancelDrain,
     /// `()`: ends any drain.
     Undrain,
+    /// `()`: the host of `slots` has been drained, and its silence is no sign of its death.
+    AnnounceReboot { slots: Vec<SlotId> },
+    /// `Vec<SocketAddr>`: up to `count` further addresses for standbys, which are kept until the next layout.
+    ReserveStandbys { count: usize },
+    /// `()`: like `EraseVolume`, for a host without a layout whose enclaves all belong to these arrays.
+    EraseArrays { array_ids: Vec<ArrayId> },
     /// `u64`: a random number that changes when the daemon restarts.
     GetInstanceId,
     /// `()`, after which the daemon executes its installed binary.

@@ -49,6 +49,8 @@ pub(crate) enum Request {
     GetLayout { known_generation: u64 },
     /// [`HostReport`], up to 4 s old and without a layout.
     GetRecentStatus,
+    /// `Heartbeat`.
+    GetHeartbeat,
     /// `Vec<(usize, PeerAnswer)>`, by array: what the members in `slots` tell this host's members.
     SurveyMembers { slots: Vec<SlotId> },
     /// `Vec<Probe>`: listens for 30 s, or until the next such request of `check_id`, where `count` new enclaves would.
@@ -113,7 +115,9 @@ impl Request {
             | Self::GetLayout { .. }
             | Self::SurveyMembers { .. }
             | Self::GetRecentStatus => Access::Read,
-            Self::HasBuild { .. } | Self::GetBuild { .. } | Self::GetVotes => Access::Peer,
+            Self::HasBuild { .. } | Self::GetBuild { .. } | Self::GetVotes | Self::GetHeartbeat => {
+                Access::Peer
+            }
             _ => Access::Change,
         }
     }
@@ -168,6 +172,8 @@ pub(crate) struct HostReport {
     pub cpu_seconds: f64,
     #[serde(default)]
     pub is_drained: bool,
+    #[serde(default)]
+    pub supports_standbys: bool,
     pub relay_port: Option<u16>,
     pub newer_layout: Option<Arc<Layout>>,
     pub version: Option<String>,

@@ -11,7 +11,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use listener::accept_connections;
@@ -94,6 +94,11 @@ impl Host {
         host.spawn_task("relay", Service::serve_relay)?;
         host.spawn_periodic_task("health", LOSS_CHECK_INTERVAL, Service::check_for_lost_arrays)?;
         host.spawn_periodic_task("synchronization", SYNCHRONIZATION_INTERVAL, Service::synchronize_layout)?;
+        host.spawn_task("standbys", |service, is_stopping| {
+            while !is_stopping.load(Ordering::Relaxed) {
+                thread::park_timeout(service.watch_slots().saturating_duration_since(Instant::now()));
+            }
+        })?;
         let directory = directory.clone();
         host.spawn_periodic_task("builds", BUILD_CHECK_INTERVAL, move |service| {
             if !build_recovery::recover_builds(service, &directory) {

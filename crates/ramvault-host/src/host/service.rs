@@ -4,6 +4,7 @@ mod creation;
 mod health;
 mod maintenance;
 mod relay;
+mod standby;
 mod synchronization;
 mod voting;
 
@@ -16,6 +17,7 @@ use anyhow::{Result, bail, ensure};
 use creation::Creation;
 use maintenance::Drain;
 use parking_lot::Mutex;
+use ramvault_protocol::ArrayId;
 use relay::RelayListener;
 use serde_json::{Value, to_value};
 
@@ -40,6 +42,7 @@ pub(super) struct Service {
     keyring: Arc<Keyring>,
     health: health::Health,
     relay: RelayListener,
+    standbys: standby::Standbys,
     layout: Mutex<Option<Arc<Layout>>>,
     /// Saving `layout` has failed, and is retried.
     is_layout_unsaved: AtomicBool,
@@ -71,6 +74,7 @@ impl Service {
             directory,
             deployment,
             health: Default::default(),
+            standbys: Default::default(),
             layout: Mutex::default(),
             is_layout_unsaved: AtomicBool::new(false),
             acceptor: Mutex::new(Acceptor::new_recovering()),
@@ -111,7 +115,8 @@ impl Service {
             tracing::info!(request = envelope.request.get_name(), requester, key, peer, "control request");
         }
         channel.reset_timeout(REQUEST_TIMEOUT);
-        if envelope.request.get_access() != Access::Read {
+        if envelope.request.get_access() != Access::Read && !matches!(envelope.request, Request::GetHeartbeat)
+        {
             // The enclaves that this thread starts must not inherit the listener's priority.
             set_nice_offset(0);
         }
@@ -152,6 +157,8 @@ impl Service {
                 | Request::GetVotes
                 | Request::SurveyMembers { .. }
                 | Request::GetRecentStatus
+                | Request::GetHeartbeat
+                | Request::Change(ChangeRequest::AnnounceReboot { .. })
                 | Request::ProbeAddresses { .. }
         ) || request.is_rotation();
         let is_discovery =
@@ -168,6 +175,7 @@ impl Service {
         Ok(match request {
             Request::GetStatus { known_generation } => to_value(self.create_report(known_generation)),
             Request::GetRecentStatus => to_value(self.get_recent_report()),
+            Request::GetHeartbeat => to_value(self.create_heartbeat()),
             Request::SurveyMembers { slots } => to_value(self.survey_members(&slots)),
             Request::OpenProbePorts { check_id, count } => to_value(self.open_probe_ports(check_id, count)?),
             Request::ProbeAddresses { probes } => to_value(run_probes(&probes, CHECK_TIMEOUT)?),
@@ -199,7 +207,7 @@ impl Service {
                 self.supervisor.raise_min_release(&slots, &order);
                 Ok(Value::Null)
             }
-            Request::EraseVolume => to_value(self.erase_volume()?),
+            Request::EraseVolume => to_value(self.erase_volume(volume_id.as_slice())?),
             Request::GetRotationClaim => to_value(self.keyring.get_claim()),
             Request::ClaimRotation { key_set, ballot } => {
                 to_value(self.keyring.claim_rotation(&key_set, ballot)?)
@@ -215,6 +223,11 @@ impl Service {
             ChangeRequest::GetInstanceId => return Ok(self.instance_id.into()),
             ChangeRequest::ClaimHost { creation_id } => self.claim_host(creation_id)?,
             ChangeRequest::ReleaseHost { creation_id } => self.release_host(creation_id),
+            ChangeRequest::ReserveStandbys { count } => {
+                return Ok(to_value(self.supervisor.reserve_standbys(count))?);
+            }
+            ChangeRequest::AnnounceReboot { slots } => self.record_reboot(slots),
+            ChangeRequest::EraseArrays { array_ids } => self.erase_volume(&array_ids)?,
             ChangeRequest::HoldDrain => self.hold_drain()?,
             ChangeRequest::CancelDrain => self.cancel_drain(),
             ChangeRequest::Undrain => self.undrain_host()?,
@@ -223,7 +236,12 @@ impl Service {
         Ok(Value::Null)
     }
 
-    fn erase_volume(&self) -> Result<()> {
+    /// Without a layout, only the enclaves can tell which volume the host serves, so they must be of `array_ids`.
+    fn erase_volume(&self, array_ids: &[ArrayId]) -> Result<()> {
+        if self.get_layout().is_none() && !self.deployment.local {
+            self.supervisor.check_array_ids(array_ids)?;
+        }
+        self.clear_activations()?;
         remove_path(&self.directory.get_host_state_path(&self.config.name))?;
         *self.layout.lock() = None;
         *self.creation.lock() = Creation::default();

@@ -26,8 +26,14 @@ impl ArrayStatus {
         members: Vec<SlotStatus>,
         seen: &Observations,
     ) -> Self {
-        let mut array =
-            Self { role, state: ArrayState::Healthy, loss_tolerance: 0, lifecycle: None, members };
+        let mut array = Self {
+            role,
+            state: ArrayState::Healthy,
+            loss_tolerance: 0,
+            lifecycle: None,
+            members,
+            standbys: Vec::new(),
+        };
         array.lifecycle = array.find_newest_member().and_then(|member| member.report.lifecycle.clone());
         array.adopt_peer_answers(&seen.peer_answers);
         array.exclude_replaced_voters();

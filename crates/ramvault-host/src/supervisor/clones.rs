@@ -50,7 +50,7 @@ impl Supervisor {
         let (_, array) = self.get_target(id)?.array.with_context(|| format!("{id} has no array yet"))?;
         let reservation = self.reserve_port(&self.shared.table.lock())?;
         let enclave = self.shared.start_extra_enclave(id, reservation.address(), certificate)?;
-        enclave.set_array(&array);
+        enclave.set_array(&array, &[]);
         // It listens before it reports its boot key. After a failure, `get_refusal` has the cause.
         enclave.wait_for_attestation(std::time::Instant::now() + super::BOOT_TIMEOUT).ok();
         Ok(enclave)

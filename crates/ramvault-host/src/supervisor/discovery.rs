@@ -68,6 +68,11 @@ impl SocketNames {
         Ok(Self { prefix: format!("ramvault/{hash:016x}/"), directory_owner })
     }
 
+    /// Returns a name that no other host or directory uses.
+    pub fn get_file_name(&self, suffix: &str) -> String {
+        self.prefix.replace('/', "-") + suffix
+    }
+
     /// Takes a lock that lasts until the socket is dropped. Returns `None` if it is held.
     pub fn try_lock_host(&self) -> io::Result<Option<UnixDatagram>> {
         match UnixDatagram::bind_addr(&self.get_lock_address()?) {

@@ -18,7 +18,7 @@ use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
 use ramvault_channel::{Evidence, MinReleaseOrder, ReleaseCertificate};
 use ramvault_enclave::control::{Assignment, EnclaveStatus, Request};
-use ramvault_protocol::{ArrayId, NodeKey, Role, Slot, SlotSet};
+use ramvault_protocol::{ArrayId, NodeKey, PrefillKind, Role, Slot, SlotSet};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use super::discovery::{EnclaveLabel, FoundEnclave};
@@ -65,6 +65,8 @@ struct State {
     attestation: Option<(NodeKey, Evidence)>,
     array: Option<Arc<ArrayLayout>>,
     is_assignment_sent: bool,
+    /// Set once the array has standbys. See [`Assignment::dead_members`].
+    dead_members: Option<Vec<NodeKey>>,
     /// By slot, the addresses that the enclave has been told.
     sent_addresses: Vec<Option<SocketAddr>>,
     /// In the order of their responses. The socket's buffer bounds their number.
@@ -182,7 +184,16 @@ impl Enclave {
 
     /// Returns the array that its last status named.
     pub(super) fn get_array_id(&self) -> Option<ArrayId> {
-        self.state.lock().status.as_ref().map(|(_, status)| status.array_id)
+        self.read_last_status(|status| status.array_id)
+    }
+
+    pub(super) fn get_key(&self) -> Option<NodeKey> {
+        let attested_key = self.state.lock().attestation.as_ref().map(|(key, _)| *key);
+        attested_key.or_else(|| self.read_last_status(|status| status.key))
+    }
+
+    pub(super) fn read_last_status<T>(&self, read: impl FnOnce(&EnclaveStatus) -> T) -> Option<T> {
+        self.state.lock().status.as_ref().map(|(_, status)| read(status))
     }
 
     pub(super) fn get_uptime(&self) -> Duration {
@@ -196,12 +207,25 @@ impl Enclave {
         status.is_none_or(|(_, status)| status.member.role != Role::Voter || status.is_owner_connected)
     }
 
-    /// Assigns the enclave as soon as it has booted. A later call sends the addresses that it lacks.
-    pub(super) fn set_array(&self, array: &Arc<ArrayLayout>) {
+    /// Assigns the enclave as soon as it has booted. A later call sends the addresses and `dead_members` that it lacks.
+    pub(super) fn set_array(&self, array: &Arc<ArrayLayout>, dead_members: &[NodeKey]) {
         let mut state = self.state.lock();
         state.array = Some(array.clone());
+        let dead_members = (!array.standbys.is_empty()).then(|| dead_members.to_vec());
         if !state.is_assignment_sent {
+            state.dead_members = dead_members;
             return self.send_assignment(&mut state);
+        }
+        let may_join = state
+            .status
+            .as_ref()
+            .is_none_or(|(_, status)| status.supports_standbys && status.member.role != Role::Voter);
+        if let Some(keys) = dead_members.filter(|keys| may_join && state.dead_members.as_ref() != Some(keys))
+        {
+            let request =
+                Request::SetDeadMembers { keys: keys.clone(), prefill: self.get_prefill_kind(array) };
+            state.dead_members =
+                self.send_request(&mut state, RequestKind::Other, &request, &[]).then_some(keys);
         }
         state.sent_addresses.resize(array.members.len(), None);
         for (index, member) in array.members.iter().enumerate() {
@@ -327,6 +351,11 @@ impl Enclave {
         address
     }
 
+    /// On the slot's own host, the enclave takes the slot back from a standby.
+    fn get_prefill_kind(&self, array: &ArrayLayout) -> PrefillKind {
+        array.members[usize::from(self.label.id.slot)].prefill.unwrap_or(PrefillKind::Successor)
+    }
+
     fn send_assignment(&self, state: &mut State) {
         let (Some((key, evidence)), Some(array)) = (&state.attestation, &state.array) else { return };
         let slot = self.label.id.slot;
@@ -340,8 +369,14 @@ impl Enclave {
             member_config: array.member_config.clone(),
             // An enclave that is not in a slot, such as a clone, gets no other limit, and this one expires.
             refill_limit: array.member_config.max_refill_rate.is_none().then_some(0),
-            incumbent_join_segment: array.members[usize::from(slot)].abandoned_join_segment,
             incumbent_margin: array.members[usize::from(slot)].join_margin.unwrap_or(0),
+            prefill: array.members[usize::from(slot)]
+                .prefill
+                .or(state.dead_members.as_ref().map(|_| self.get_prefill_kind(array))),
+            dead_members: state.dead_members.clone(),
+            incumbent_join_segment: array.members[usize::from(slot)]
+                .abandoned_join_segment
+                .filter(|_| state.dead_members.is_none()),
             polling_time: Duration::from_micros(array.polling_us),
             ..Assignment::new(array.genesis.clone(), Slot(slot), evidence.clone(), addresses)
         };

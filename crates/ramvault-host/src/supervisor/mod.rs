@@ -15,6 +15,7 @@ mod process;
 mod protection;
 mod repair_budget;
 mod slot;
+mod standby;
 mod status;
 mod table;
 mod tasks;
@@ -35,6 +36,7 @@ use monitor::Monitor;
 use parking_lot::{Condvar, Mutex, RwLock};
 use process::kill_processes;
 use ramvault_channel::{Measurement, MinReleaseOrder, ReleaseCertificate};
+use ramvault_protocol::PrefillKind;
 use slot::{Intent, SlotState};
 use table::SlotTable;
 use tasks::Shared;
@@ -184,9 +186,20 @@ impl Supervisor {
         let arrays: Vec<_> = arrays.collect();
         let own_slots = BTreeSet::from_iter(layout.get_host_slots(&self.config.name));
         self.change_table(|table| {
+            // When only a standby has changed, the ports that a command has reserved stay.
+            let is_new = table.generation.replace(layout.generation) != Some(layout.generation);
             for slot in table.slots.values_mut().filter(|slot| !own_slots.contains(&slot.id)) {
-                slot.intent = Intent::Vacate;
+                if is_new || !matches!(slot.intent, Intent::Keep) {
+                    slot.intent = Intent::Vacate;
+                }
             }
+            if is_new {
+                table.standby_ports = self.reserve_standby_ports(layout);
+            }
+            let successors =
+                layout.iter_members().filter(|(_, member)| member.prefill == Some(PrefillKind::Successor));
+            table.handover_slots =
+                successors.map(|(id, _)| id).filter(|id| !own_slots.contains(id)).collect();
             table.leave_margins =
                 layout.iter_members().map(|(id, _)| (id, layout.get_leave_margin(id))).collect();
             for (id, member) in layout.iter_members().filter(|(id, _)| own_slots.contains(id)) {
@@ -301,7 +314,11 @@ impl Supervisor {
                 .context("cannot reserve a port");
         };
         let taken: BTreeSet<_> = table.slots.values().map(|slot| slot.listen_address.port()).collect();
-        PortReservation::reserve_in_range(self.shared.ip, ports, |port| taken.contains(&port))
+        let is_taken = |port| taken.contains(&port);
+        let is_reserved = |port| is_taken(port) || table.standby_ports.contains(port);
+        // A member needs a port more than a free standby does.
+        PortReservation::reserve_in_range(self.shared.ip, ports.clone(), is_reserved)
+            .or_else(|_| PortReservation::reserve_in_range(self.shared.ip, ports, is_taken))
     }
 
     fn advertise_address(&self, id: SlotId, listen_address: SocketAddr) -> io::Result<SocketAddr> {

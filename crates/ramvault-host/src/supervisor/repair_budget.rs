@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_enclave::control::EnclaveStatus;
-use ramvault_protocol::Role;
+use ramvault_protocol::{PrefillKind, PrefillStage, Role};
 
 use super::enclave::Enclave;
 use super::table::SlotTable;
@@ -47,7 +47,12 @@ impl RefillProgress {
     /// Returns `None` for a voter.
     pub fn from_status(EnclaveStatus { member, peers, .. }: &EnclaveStatus) -> Option<Self> {
         let connected = peers.as_ref().map(|peers| peers.connected).unwrap_or_default();
-        let needs_ranges = member.role == Role::Refilling && member.refilled_range_count < member.range_count;
+        // A successor waits for its share before it asks its sources, and a standby for the member's silence.
+        let may_fill = member.prefill.is_some_and(|prefill| {
+            prefill.kind == PrefillKind::Successor || prefill.stage > PrefillStage::Waiting
+        });
+        let needs_ranges =
+            (member.role == Role::Refilling || may_fill) && member.refilled_range_count < member.range_count;
         (member.role != Role::Voter).then(|| Self {
             range_count: member.refilled_range_count,
             voter_count: needs_ranges.then(|| member.likely_voters.intersection(connected).len()),

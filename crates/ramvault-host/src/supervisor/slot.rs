@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_channel::ReleaseCertificate;
-use ramvault_protocol::ArrayId;
+use ramvault_protocol::{ArrayId, NodeKey};
 
 use super::discovery::EnclaveLabel;
 use super::enclave::Enclave;
@@ -20,6 +20,8 @@ const MIN_HEALTHY_UPTIME: Duration = Duration::from_secs(2);
 const IMMEDIATE_RESTART_COUNT: u32 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
+/// A member that is forgotten is replaced after a prefill, which only takes longer.
+const MAX_DEAD_MEMBER_COUNT: usize = 8;
 
 fn compute_backoff(crash_count: u32) -> Duration {
     match crash_count.checked_sub(IMMEDIATE_RESTART_COUNT + 1) {
@@ -67,6 +69,8 @@ pub(super) struct SlotState {
     /// The earliest time of the next start.
     pub start_time: Instant,
     pub start_count: u64,
+    /// The keys of the slot's last enclaves that are known to have exited, oldest first.
+    pub dead_members: Vec<NodeKey>,
     /// Consecutive crashes, and the cause of the last.
     crash_count: u32,
     crash_cause: String,
@@ -83,6 +87,7 @@ impl SlotState {
             enclaves: Vec::new(),
             start_time: Instant::now(),
             start_count: 0,
+            dead_members: Vec::new(),
             crash_count: 0,
             crash_cause: String::new(),
         }
@@ -104,6 +109,12 @@ impl SlotState {
         }
         self.intent = Intent::Run(Target { certificate: certificate.clone(), label, array });
         self.reserve_port();
+    }
+
+    pub fn record_dead_member(&mut self, key: NodeKey) {
+        self.dead_members.retain(|other| *other != key);
+        self.dead_members.drain(..self.dead_members.len().saturating_sub(MAX_DEAD_MEMBER_COUNT - 1));
+        self.dead_members.push(key);
     }
 
     /// If the port is taken, the enclave fails to listen, and is restarted with backoff.
@@ -162,6 +173,15 @@ impl SlotState {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_last_dead_members_are_kept() {
+        let address = ([127, 0, 0, 1], 1).into();
+        let mut slot = SlotState::new(SlotId { array: 0, slot: 0 }, address, address);
+        let keys = Vec::from_iter((0..2 * MAX_DEAD_MEMBER_COUNT as u8).map(|index| NodeKey([index; 32])));
+        keys.iter().flat_map(|key| [key, key]).for_each(|&key| slot.record_dead_member(key));
+        assert_eq!(slot.dead_members, keys[MAX_DEAD_MEMBER_COUNT..]);
+    }
 
     #[test]
     fn only_a_crash_loop_backs_off() {

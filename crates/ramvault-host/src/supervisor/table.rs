@@ -1,6 +1,6 @@
 //! All slots of a host, and the rule that decides which enclaves are asked to leave. Nothing here blocks.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,6 +13,7 @@ use super::enclave::Enclave;
 use super::leave::{LeaveCause, PendingLeave};
 use super::repair_budget::Joiner;
 use super::slot::{Intent, SlotState};
+use super::standby::StandbyPorts;
 use crate::{MemberReport, SlotId, SlotStatus};
 
 /// A build that is unusable for less time may be on its way from another host, and is no crash loop.
@@ -29,6 +30,11 @@ pub(super) struct SlotTable {
     pub slots: BTreeMap<SlotId, SlotState>,
     /// For every slot of the layout. Empty without a layout.
     pub leave_margins: BTreeMap<SlotId, u8>,
+    /// The slots whose members leave only for a successor that has filled.
+    pub handover_slots: BTreeSet<SlotId>,
+    /// That of the layout.
+    pub generation: Option<u64>,
+    pub standby_ports: StandbyPorts,
     /// By array, while the host drains.
     pub drain_margins: Option<BTreeMap<usize, u8>>,
     /// Whether each build that a slot needs could start when it was last checked, or else why not.
@@ -109,10 +115,13 @@ impl SlotTable {
             if let Some((array_id, array)) = slot.get_target().and_then(|target| target.array.as_ref())
                 && enclave.get_array_id().is_none_or(|actual| actual == *array_id)
             {
-                enclave.set_array(array);
+                enclave.set_array(array, &slot.dead_members);
             }
             enclave.set_leave_request(leave.filter(|leave| leave.obstacle.is_none()).map(|leave| {
                 let is_drain = leave.cause == LeaveCause::Drain;
+                if !is_drain && self.handover_slots.contains(&slot.id) {
+                    return Request::HandOver { margin: leave.margin };
+                }
                 let companions = if is_drain { self.list_companions(slot.id) } else { SlotSet::default() };
                 Request::Leave { margin: leave.margin, companions }
             }));
@@ -151,6 +160,7 @@ impl SlotTable {
         let Some(slot) = self.slots.get_mut(&id) else { return };
         let Some(index) = slot.enclaves.iter().position(|other| Arc::ptr_eq(other, enclave)) else { return };
         slot.enclaves.remove(index);
+        enclave.get_key().into_iter().for_each(|key| slot.record_dead_member(key));
         slot.reserve_port();
         if !is_planned {
             slot.handle_failure(enclave, status);

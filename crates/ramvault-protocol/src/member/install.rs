@@ -63,6 +63,7 @@ impl Member {
             }
             Role::Refilling | Role::Voter => self.retire(),
         }
+        self.choose_join_method();
         self.schedule_announcement();
     }
 

@@ -6,6 +6,7 @@ mod catch_up;
 mod cell;
 mod cell_block;
 mod config;
+mod dead_members;
 mod evidence;
 mod fetch;
 mod forced_level;
@@ -116,6 +117,7 @@ pub struct Member {
     announcer: install::Announcer,
     /// See `set_incumbent`.
     incumbent: Option<(crate::Segment, u8)>,
+    dead_members: Option<dead_members::DeadMembers>,
     catch_up: catch_up::CatchUp,
     /// The owner's reads that wait for catch-up, oldest first, each with its reply's geometry.
     deferred_reads: VecDeque<(Fetch, Geometry)>,
@@ -187,6 +189,7 @@ impl Member {
             reasons: proposal_reasons::Reasons::default(),
             announcer: install::Announcer::default(),
             incumbent: None,
+            dead_members: None,
             catch_up: catch_up::CatchUp::default(),
             deferred_reads: VecDeque::new(),
             gathers: Vec::new(),

@@ -137,6 +137,12 @@ impl Cluster {
         node
     }
 
+    /// Tells the blank enclave `id` which members of its slot its host has seen exit.
+    pub fn set_dead_members(&mut self, id: NodeId, dead_members: &[NodeId], kind: PrefillKind) {
+        let keys = dead_members.iter().map(|node| node.get_key()).collect();
+        self.call_member(id, |member, now| member.set_dead_members(now, keys, kind));
+    }
+
     /// Returns `None` unless `id` is a live candidate.
     pub fn get_prefill_status(&self, id: NodeId) -> Option<PrefillStatus> {
         self.get_slot(id).filter(|_| self.is_alive(id)).and_then(|_| self.get_status(id).prefill)

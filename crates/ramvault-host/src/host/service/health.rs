@@ -17,7 +17,7 @@ use crate::control::HostReport;
 use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure, ProbePorts, run_probes};
 use crate::status::{OwnHost, StatusSources};
 use crate::system::get_available_memory;
-use crate::{ArrayState, ClusterStatus, Enclave, HostConfig, Layout, SlotId};
+use crate::{ArrayLayout, ArrayState, ClusterStatus, Enclave, HostConfig, Layout, SlotId};
 
 /// Below the time that a report waits for a silent enclave.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
@@ -69,6 +69,7 @@ impl OwnHost for Service {
             layout_generation: layout.as_ref().map(|layout| layout.generation),
             newer_layout: layout.filter(|layout| layout.generation > known_generation),
             is_drained: self.is_drained(),
+            supports_standbys: true,
             relay_port: self.relay.get_port(),
             slots,
             unreachable_addresses,
@@ -89,8 +90,7 @@ impl OwnHost for Service {
             let is_sent = !expected.is_empty() && enclave.survey_peers(expected);
             is_sent.then_some((id.array, enclave, expected))
         };
-        let mut surveys: Vec<_> =
-            layout.get_host_slots(&self.config.name).into_iter().filter_map(start_survey).collect();
+        let mut surveys: Vec<_> = self.list_own_slots(&layout).into_iter().filter_map(start_survey).collect();
         let mut answers = BTreeMap::new();
         while !surveys.is_empty() && Instant::now() < deadline {
             thread::sleep(SURVEY_POLL_INTERVAL);
@@ -114,7 +114,8 @@ impl Service {
     /// Returns the addresses of this host's peers to which it cannot open a connection. A session is no
     /// proof of that: a member behind a one-way firewall still dials out, but no signer reaches it.
     fn find_unreachable_addresses(&self, layout: &Layout) -> Vec<SocketAddr> {
-        let peers = layout.iter_peers(&self.config.name);
+        let members = self.iter_own_arrays(layout).flat_map(|array| &array.members);
+        let peers = members.filter(|member| member.host != self.config.name);
         let addresses: Vec<_> = peers.map(|member| member.address).take(MAX_PROBE_COUNT).collect();
         let mut cache = self.health.probes.lock();
         cache.retain(|_, (time, _)| time.elapsed() < PROBE_LIFETIME);
@@ -160,10 +161,10 @@ impl Service {
     /// Asks the hosts that share an array with this one, so the result is valid only for those arrays.
     pub fn get_cluster_status(&self, layout: &Arc<Layout>) -> ClusterStatus {
         let peer_names: BTreeSet<_> =
-            layout.iter_peers(&self.config.name).map(|member| &member.host).collect();
+            self.iter_own_arrays(layout).flat_map(ArrayLayout::iter_hosts).collect();
         let peers = self.create_peer_clients().into_iter();
         let sources = StatusSources {
-            clients: peers.filter(|client| peer_names.contains(&client.host.name)).collect(),
+            clients: peers.filter(|client| peer_names.contains(client.host.name.as_str())).collect(),
             own_host: Some(self),
             layout: layout.clone(),
         };
@@ -194,7 +195,7 @@ impl Service {
     pub fn check_for_lost_arrays(&self) {
         let Some(layout) = self.get_layout() else { return };
         let (mut progress, mut is_stalled) = (self.health.progress.lock(), false);
-        for id in layout.get_host_slots(&self.config.name) {
+        for id in self.list_own_slots(&layout) {
             let Ok(enclave) = self.supervisor.get_enclave(id) else { continue };
             if progress.get(&id).is_some_and(|&(pid, role, _)| (pid, role) == (enclave.pid(), Role::Voter)) {
                 continue;
@@ -213,15 +214,10 @@ impl Service {
             self.get_cluster_status(&layout);
         }
     }
-}
 
-impl Layout {
-    /// Returns the members on other hosts of the arrays in which `host_name` has a slot.
-    fn iter_peers<'a>(&'a self, host_name: &'a str) -> impl Iterator<Item = &'a crate::MemberLayout> {
-        let shared = self
-            .arrays
-            .iter()
-            .filter(move |array| array.members.iter().any(|member| member.host == host_name));
-        shared.flat_map(|array| &array.members).filter(move |member| member.host != host_name)
+    /// Returns the arrays of which this host runs a slot.
+    fn iter_own_arrays<'a>(&self, layout: &'a Layout) -> impl Iterator<Item = &'a ArrayLayout> {
+        let indexes: BTreeSet<_> = self.list_own_slots(layout).into_iter().map(|id| id.array).collect();
+        indexes.into_iter().map(|index| &layout.arrays[index])
     }
 }

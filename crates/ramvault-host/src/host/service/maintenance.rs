@@ -2,18 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use super::Service;
 use crate::Deployment;
 use crate::control::LEASE_DURATION;
 use crate::files::{load_json, remove_path, save_json};
+use crate::supervisor::SocketNames;
 use crate::system::query_program;
 
 #[derive(Default)]
@@ -45,8 +48,21 @@ fn read_boot_id() -> Result<String> {
 
 /// The caller of each method that changes the drain holds `change_lock`.
 impl Service {
-    fn get_drain_path(&self) -> PathBuf {
-        self.directory.get_host_path(&self.config.name).join("drain.json")
+    /// The second copy is outside the host's directory, so that clearing that does not end a drain.
+    fn get_drain_paths(&self) -> Result<[PathBuf; 2]> {
+        let name = SocketNames::new(&self.directory, &self.config.name)?.get_file_name("drain.json");
+        Ok([
+            self.directory.get_host_path(&self.config.name).join("drain.json"),
+            Path::new("/dev/shm").join(name),
+        ])
+    }
+
+    /// Any user can create a file in `/dev/shm`.
+    fn list_drain_files(&self) -> Result<Vec<PathBuf>> {
+        let [path, copy] = self.get_drain_paths()?;
+        let is_own =
+            |path: &PathBuf| path.symlink_metadata().is_ok_and(|file| file.uid() == geteuid().as_raw());
+        Ok(Some(path).filter(|path| path.exists()).into_iter().chain(Some(copy).filter(is_own)).collect())
     }
 
     pub(super) fn is_drained(&self) -> bool {
@@ -54,10 +70,7 @@ impl Service {
     }
 
     pub(super) fn resume_drain(&self) -> Result<()> {
-        let path = self.get_drain_path();
-        if !path.exists() {
-            return Ok(());
-        }
+        let Some(path) = self.list_drain_files()?.into_iter().next() else { return Ok(()) };
         // A damaged file may be from this boot.
         let boot_id = read_boot_id()?;
         let file = load_json(&path).unwrap_or(DrainFile { boot_id: boot_id.clone(), margins: Vec::new() });
@@ -87,7 +100,8 @@ impl Service {
         let enclave_count = self.supervisor.count_running_enclaves()?;
         ensure!(enclave_count == 0, "{enclave_count} enclaves still run");
         self.check_slot_ports()?;
-        save_json(&self.get_drain_path(), &DrainFile { boot_id: read_boot_id()?, margins }, 0o600)?;
+        let file = DrainFile { boot_id: read_boot_id()?, margins };
+        self.get_drain_paths()?.iter().try_for_each(|path| save_json(path, &file, 0o600))?;
         *self.drain.lock() = Drain::Held;
         tracing::info!("host drained");
         Ok(())
@@ -98,13 +112,12 @@ impl Service {
         let (Some(layout), ip) = (self.get_layout(), self.config.resolve_address(None)?.ip()) else {
             return Ok(());
         };
-        for id in layout.get_host_slots(&self.config.name) {
-            let member_address = layout.get_member(id).address;
+        for member_address in layout.iter_host_addresses(&self.config.name) {
             let has_nat = self.config.resolve_advertised_ip()?.is_some();
             let address = if has_nat { SocketAddr::new(ip, member_address.port()) } else { member_address };
             ensure!(
                 TcpListener::bind(address).is_ok(),
-                "another process listens at {address}, and may be the member of {id}; start the daemon from the \
+                "another process listens at {address}, and may be a member; start the daemon from the \
                  directory of the one that started it"
             );
         }
@@ -128,7 +141,7 @@ impl Service {
     }
 
     pub(super) fn undrain_host(&self) -> Result<()> {
-        remove_path(&self.get_drain_path())?;
+        self.list_drain_files()?.iter().try_for_each(|path| remove_path(path))?;
         *self.drain.lock() = Drain::Inactive;
         self.supervisor.undrain();
         Ok(())

@@ -45,11 +45,11 @@ impl RelayListener {
 }
 
 impl Service {
-    /// Starts to listen once the members of `layout` have their ports, so that the relay takes none that they need.
+    /// Starts to listen once the members and standbys of `layout` have their ports, so that the relay takes none that they need.
     /// The port is saved, because the signers' `addresses.json` names it.
     pub(super) fn bind_relay(&self, layout: &Layout) {
-        let own_members = layout.iter_members().filter(|(_, member)| member.host == self.config.name);
-        let member_ports: Vec<_> = own_members.map(|(_, member)| member.address.port()).collect();
+        let member_ports: Vec<_> =
+            layout.iter_host_addresses(&self.config.name).map(|address| address.port()).collect();
         if self.deployment.local || member_ports.is_empty() || self.relay.listener.get().is_some() {
             return;
         }
@@ -100,7 +100,7 @@ impl Service {
             layout.iter_members().any(|(_, member)| {
                 member.address == address
                     || (member.host == self.config.name && member.address.port() == port)
-            })
+            }) || layout.iter_standbys().any(|(_, standby)| standby.address == address)
         };
         (self.get_layout().is_some_and(is_member) || self.supervisor.has_slot_at(port)).then_some(address)
     }

@@ -43,6 +43,7 @@ impl Service {
         let newest = self.fetch_newer_layout(saved.as_deref(), usize::MAX).or(saved);
         let guard = self.change_lock.lock();
         self.resume_drain()?;
+        self.load_activations();
         newest.into_iter().for_each(|layout| self.apply_layout(layout));
         drop(guard);
         self.recover_votes();
@@ -98,7 +99,7 @@ impl Service {
     fn apply_layout(&self, layout: Arc<Layout>) {
         self.acceptor.lock().advance_generation(layout.generation);
         *self.creation.lock() = Creation::default();
-        self.supervisor.apply_layout(&layout);
+        self.apply_activations(&layout);
         self.bind_relay(&layout);
         tracing::info!(generation = layout.generation, "layout applied");
         *self.layout.lock() = Some(layout);

@@ -1,0 +1,54 @@
+//! What `status`, `create` and `move` say about standbys. A local cluster has none, and gets no line.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ramvault_host::{ArrayStatus, ClusterStatus};
+
+use crate::output::format_count;
+
+pub fn print_standbys(status: &ClusterStatus) {
+    format_standby_summary(status).inspect(|summary| println!("{summary}"));
+    format_standby_warning(status).inspect(|warning| eprintln!("{warning}"));
+}
+
+pub(super) fn format_standby_summary(status: &ClusterStatus) -> Option<String> {
+    let counts = || status.arrays.iter().map(ArrayStatus::count_free_standbys);
+    let (min_count, max_count) = (counts().min()?, counts().max()?);
+    let range =
+        if min_count == max_count { min_count.to_string() } else { format!("{min_count} to {max_count}") };
+    let grace_seconds = status.standby_policy.grace_seconds;
+    (status.hosts.len() > 1)
+        .then(|| format!("free standbys per array: {range}; grace period: {grace_seconds} s"))
+}
+
+/// Returns one line for each host whose slots occupy standbys.
+pub(super) fn format_occupied_standbys(status: &ClusterStatus) -> Vec<String> {
+    let mut hosts = BTreeMap::<&str, (usize, BTreeSet<&str>)>::new();
+    for standby in status.arrays.iter().flat_map(|array| &array.standbys) {
+        let Some(layout_host) = &standby.layout_host else { continue };
+        let (slot_count, standby_hosts) = hosts.entry(layout_host).or_default();
+        *slot_count += 1;
+        standby_hosts.insert(&standby.host);
+    }
+    let format_line = |(host, (count, standby_hosts)): (&str, (usize, BTreeSet<&str>))| {
+        let (slots, standby_hosts) = (format_count(count, "slot"), Vec::from_iter(standby_hosts).join(", "));
+        format!(
+            "host {host} has {slots} on standbys of {standby_hosts}, until it returns or `move --dead` replaces it"
+        )
+    };
+    hosts.into_iter().map(format_line).collect()
+}
+
+pub fn format_standby_warning(status: &ClusterStatus) -> Option<String> {
+    let members = status.list_slots_without_standby();
+    let hosts = BTreeSet::from_iter(members.iter().map(|member| member.host.as_str()));
+    (status.hosts.len() > 1 && !members.is_empty()).then(|| {
+        format!(
+            "warning: no standby for {} of {} slots, which would stay down if their host died ({}); \
+             `ramvault assign-standbys` uses the domains, memory and ports that the hosts have left",
+            members.len(),
+            status.iter_members().count(),
+            Vec::from_iter(hosts).join(", ")
+        )
+    })
+}

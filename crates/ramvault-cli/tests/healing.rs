@@ -1,0 +1,260 @@
+//! A dead host's slots move to standbys, and back, with no command.
+
+mod support;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ramvault_host::{ArrayStatus, ClusterStatus};
+use support::deployment::{TestDeployment, TestHost};
+use support::updates::UpdateLoad;
+use support::{ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
+
+const DOMAINS: [&str; 13] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m"];
+const VOLUME: [&str; 6] = ["--arrays", "1", "--sectors", "1000", "--grace-seconds", "1"];
+/// Several grace periods, in which a standby would start if it were going to.
+const OBSERVATION_TIME: Duration = Duration::from_secs(4);
+
+fn start_deployment(host_count: usize) -> (TestCluster, Vec<TestHost>) {
+    TestDeployment::start(&DOMAINS[..host_count], "").create_volume(&VOLUME)
+}
+
+/// Waits for full redundancy with no member on `dead_hosts`, and checks the domain limit.
+#[track_caller]
+fn wait_until_healed(cluster: &TestCluster, dead_hosts: &[&str]) -> ClusterStatus {
+    let mut status = cluster.get_status();
+    wait_until("the arrays have healed", || {
+        status = cluster.get_status();
+        status.is_healthy() && status.iter_members().all(|member| !dead_hosts.contains(&member.host.as_str()))
+    });
+    for (array, host) in
+        status.arrays.iter().flat_map(|array| status.hosts.iter().map(move |host| (array, host)))
+    {
+        assert!(array.members.iter().filter(|member| member.host == host.name).count() <= 3);
+    }
+    status
+}
+
+#[track_caller]
+fn wait_until_returned(cluster: &TestCluster) {
+    wait_until("every slot runs on its own host", || {
+        let status = cluster.get_status();
+        status.is_healthy() && count_occupied_standbys(&status) == 0
+    });
+}
+
+fn count_occupied_standbys(status: &ClusterStatus) -> usize {
+    status.arrays.iter().map(ArrayStatus::count_occupied_standbys).sum()
+}
+
+fn list_pids(status: &ClusterStatus) -> Vec<Option<u32>> {
+    status.iter_members().map(|member| member.pid).collect()
+}
+
+fn get_status_text(cluster: &TestCluster) -> String {
+    String::from_utf8(cluster.run(&["status"]).stdout).unwrap()
+}
+
+/// Returns the host of array 0's slot 0, which `create` gives to h0.
+fn find_standby_host<'a>(status: &ClusterStatus, hosts: &'a mut [TestHost]) -> &'a mut TestHost {
+    hosts.iter_mut().find(|host| host.name == status.arrays[0].members[0].host).unwrap()
+}
+
+#[test]
+fn three_dead_hosts_and_then_a_fourth_heal_without_a_key() {
+    let (cluster, mut hosts) = start_deployment(13);
+    let (key_path, volume) = (cluster.directory().join("keys/control.key"), cluster.attach());
+    std::fs::rename(&key_path, key_path.with_extension("offline")).unwrap();
+    let load = UpdateLoad::start(volume.clone());
+    let generation = cluster.cluster().get_layout().generation;
+    // Two of them have standbys that the others' slots would have used first.
+    let standbys = &cluster.get_status().arrays[0].standbys;
+    let mut dead_hosts = vec![standbys[0].host.as_str(), &standbys[1].host, &standbys[5].host];
+    hosts.iter_mut().filter(|host| dead_hosts.contains(&host.name.as_str())).for_each(TestHost::kill);
+    let written = volume.read(999).wait().unwrap();
+    let version = volume.discard(999).wait().unwrap();
+    let status = wait_until_healed(&cluster, &dead_hosts);
+    volume.wait_erased(999, version).wait().unwrap();
+    volume.write(999, written.data().unwrap()).wait().unwrap();
+    assert_eq!(
+        (count_occupied_standbys(&status), cluster.cluster().get_layout().generation),
+        (6, generation)
+    );
+    assert_success(cluster.run(&["status"]));
+    assert!(
+        get_status_text(&cluster).contains(&format!("host {} has 2 slots on standbys of", dead_hosts[0]))
+    );
+
+    // With two hosts back, there is room again for the slots of a standby's host.
+    for name in dead_hosts.drain(..2) {
+        hosts.iter_mut().find(|host| host.name == name).unwrap().start();
+    }
+    wait_until("their slots have returned", || count_occupied_standbys(&cluster.get_status()) == 2);
+    let status = wait_until_healed(&cluster, &dead_hosts);
+    let standby = status.arrays[0].standbys.iter().find(|standby| standby.slot.is_some()).unwrap();
+    hosts.iter_mut().find(|host| host.name == standby.host).unwrap().kill();
+    dead_hosts.push(&standby.host);
+    wait_until_healed(&cluster, &dead_hosts);
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn a_healed_member_outlasts_its_daemon_its_crash_and_its_machines_reboot() {
+    let (cluster, mut hosts) = start_deployment(7);
+    let load = UpdateLoad::start(cluster.attach());
+    hosts[0].kill();
+    let status = wait_until_healed(&cluster, &["h0"]);
+    // From here on, a slot that had to wait for another grace period would not come back.
+    assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "86400"]));
+    let host = find_standby_host(&status, &mut hosts);
+    host.kill_daemon();
+    let path = host.directory().get_host_path(&host.name).join("standbys.json");
+    let saved = std::fs::read(&path).unwrap();
+    std::fs::remove_file(&path).unwrap();
+    host.start();
+    assert_success(cluster.run(&["restart-host", &host.name]));
+    assert_eq!(list_pids(&wait_until_healed(&cluster, &["h0"])), list_pids(&status));
+
+    cluster.kill_member(0, 0);
+    assert_eq!(wait_until_healed(&cluster, &["h0"]).arrays[0].members[0].host, host.name);
+    assert_eq!(std::fs::read(&path).unwrap(), saved);
+    host.kill();
+    host.start();
+    assert_eq!(wait_until_healed(&cluster, &["h0"]).arrays[0].members[0].host, host.name);
+
+    hosts[0].remove_state();
+    hosts[0].start();
+    wait_until_returned(&cluster);
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn a_host_that_resumes_with_replaced_members_takes_its_slots_back() {
+    let (cluster, hosts) = start_deployment(7);
+    let load = UpdateLoad::start(cluster.attach());
+    let status = cluster.get_status();
+    let members = status.iter_members().filter(|member| member.host == "h0");
+    let pids: Vec<_> = members.flat_map(|member| member.pid).chain([hosts[0].pid()]).collect();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    wait_until_healed(&cluster, &["h0"]);
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    wait_until_returned(&cluster);
+    assert!(list_pids(&cluster.get_status()).iter().flatten().all(|pid| !pids.contains(pid)));
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn neither_a_dead_daemon_nor_a_drained_host_loses_its_slots() {
+    let (cluster, mut hosts) = start_deployment(7);
+    assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "2"]));
+    let pids = list_pids(&cluster.get_status());
+    hosts[0].kill_daemon();
+    std::thread::sleep(OBSERVATION_TIME);
+    hosts[0].start();
+    wait_until_returned(&cluster);
+    assert_eq!(list_pids(&cluster.get_status()), pids);
+
+    assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "1"]));
+    hosts[0].kill();
+    std::thread::sleep(OBSERVATION_TIME);
+    assert_eq!(count_occupied_standbys(&cluster.get_status()), 0);
+}
+
+#[test]
+fn commands_work_while_slots_run_on_standbys() {
+    let (cluster, mut hosts) = start_deployment(8);
+    let load = UpdateLoad::start(cluster.attach());
+    hosts[0].kill();
+    let status = wait_until_healed(&cluster, &["h0"]);
+    let path = cluster.directory().join("second").to_str().unwrap().to_owned();
+    std::fs::write(&path, [std::fs::read(ENCLAVE).unwrap(), b"second".into()].concat()).unwrap();
+    assert_success(cluster.run(&["sign", &path, "--release", "2"]));
+    assert_success(cluster.run(&["upgrade", &path, "--margin", "2"]));
+    assert!(cluster.get_status().iter_members().all(|member| member.release == 2));
+
+    let host = find_standby_host(&status, &mut hosts);
+    assert_success(cluster.run(&["restart-host", &host.name, "--drain", "--margin", "0"]));
+    assert!(host.directory().find_enclaves(&host.name).unwrap().is_empty());
+    assert_success(cluster.run(&["restart-host", &host.name, "--undrain"]));
+    wait_until_healed(&cluster, &["h0"]);
+    assert_success(cluster.run(&["move", "--from", &host.name, "--margin", "2"]));
+    assert!(host.directory().find_enclaves(&host.name).unwrap().is_empty());
+
+    // The dead host's remaining slots stay where they run.
+    let (retired_host, pids) = (host.name.clone(), list_pids(&wait_until_healed(&cluster, &["h0"])));
+    assert!(cluster.cluster().get_layout().iter_standbys().all(|(_, standby)| standby.host != retired_host));
+    assert_success(cluster.run(&["move", "--from", "h0", "--dead"]));
+    wait_until_returned(&cluster);
+    assert_eq!(list_pids(&cluster.get_status()), pids);
+    assert_eq!(cluster.cluster().get_layout().get_host_slots("h0"), []);
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn a_dead_hosts_slots_move_from_their_standbys_to_a_named_target() {
+    let (cluster, mut hosts) = start_deployment(8);
+    let load = UpdateLoad::start(cluster.attach());
+    assert_success(cluster.run(&["move", "--from", "h7", "--margin", "2"]));
+    hosts[0].kill();
+    wait_until_healed(&cluster, &["h0", "h7"]);
+    assert_success(cluster.run(&["move", "--from", "h0", "--dead", "--to", "h7"]));
+    assert_eq!(cluster.get_status().arrays[0].members[0].host, "h7");
+    wait_until_returned(&cluster);
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn down_erases_the_members_on_standbys() {
+    let (cluster, mut hosts) = start_deployment(7);
+    hosts[0].kill();
+    wait_until_healed(&cluster, &["h0"]);
+    assert_refusal(cluster.run(&["down", "--yes"]), "host h0");
+    assert!(hosts.iter().all(|host| host.directory().find_enclaves(&host.name).unwrap().is_empty()));
+}
+
+#[test]
+fn slots_without_a_standby_are_named_and_a_spare_machine_covers_them() {
+    // Each host has room for its 3 or 2 members of 5 MiB, and no more. The last one is not listed yet.
+    let memory_mib = [15, 15, 15, 10, 10, 15];
+    let configure_host =
+        |index: usize| ([127, 0, 0, 1].into(), format!("memory_mib = {}", memory_mib[index]));
+    let deployment = TestDeployment::start_with(&DOMAINS[..6], configure_host);
+    let path = deployment.directory.path().join("hosts.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.rsplit_once("[[host]]").unwrap().0).unwrap();
+    let output = deployment.run_create(&[&VOLUME[..], &["--no-cache"]].concat());
+    let warning = "no standby for 13 of 13 slots";
+    assert!(String::from_utf8_lossy(&output.stderr).contains(warning), "{output:?}");
+    let (cluster, mut hosts) = (TestCluster::adopt(deployment.directory), deployment.hosts);
+    assert!(get_status_text(&cluster).contains(warning));
+
+    std::fs::write(&path, text).unwrap();
+    let output = assert_success(cluster.run(&["assign-standbys"]));
+    assert_eq!(String::from_utf8(output).unwrap(), "free standbys per array: 3; grace period: 1 s\n");
+    assert!(!get_status_text(&cluster).contains("no standby"));
+    let load = UpdateLoad::start(cluster.attach());
+    hosts[0].kill();
+    wait_until("the spare machine has the slots", || cluster.run(&["status"]).status.success());
+    let addresses = ramvault_host::Cluster::open(cluster.directory()).unwrap().get_addresses();
+    assert_eq!(BTreeSet::from_iter(addresses.relays.iter().map(|relay| relay.address)).len(), 6);
+    // A commit now needs the healed members.
+    hosts[1].kill();
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn invalid_settings_are_refused_and_standbys_can_be_turned_off() {
+    let (cluster, _hosts) = start_deployment(6);
+    for arguments in [["--grace-seconds", "0"], ["--grace-seconds", "86401"], ["--standbys", "7"]] {
+        assert_eq!(
+            cluster.command("assign-standbys").args(arguments).output().unwrap().status.code(),
+            Some(2)
+        );
+    }
+    let generation = cluster.cluster().get_layout().generation;
+    assert_success(cluster.run(&["assign-standbys"]));
+    assert_eq!(cluster.get_status().hosts[0].layout_generation, Some(generation));
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "0"]));
+    assert_eq!(cluster.get_status().list_slots_without_standby().len(), 26);
+    assert_refusal(TestCluster::start(1, 64).run(&["assign-standbys"]), "no standbys");
+}

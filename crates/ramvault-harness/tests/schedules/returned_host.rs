@@ -1,0 +1,55 @@
+//! A host that returns does not know that a standby has healed its slot.
+
+use ramvault_harness::simulator::NodeId;
+use ramvault_harness::simulator::ReadValue::Written;
+use ramvault_protocol::message::Body;
+use ramvault_protocol::{PrefillKind, Role};
+
+use crate::script::*;
+
+fn start_enclave(script: &mut Script, dead_members: &[NodeId]) -> NodeId {
+    let node = script.start_member(0, 0);
+    script.set_dead_members(node, dead_members, PrefillKind::Successor);
+    node
+}
+
+#[test]
+fn a_returned_hosts_enclave_replaces_only_a_member_that_its_host_saw_exit() {
+    let mut script = Script::start();
+    let (writer, founder) = (script.writer, script.founders[0]);
+    script.kill(founder);
+    let release = script.get_record(0).min_release;
+    let standby = script.start_candidate(0, 0, release, PrefillKind::Standby);
+    script.wait_until_role(standby, Role::Voter);
+
+    // The healed member is cut off, and the new enclave gets no shard. A `Join` would leave the slot with none.
+    script.drop_messages(move |envelope| envelope.from == standby || envelope.to == standby);
+    let returned = start_enclave(&mut script, &[founder]);
+    script.drop_messages(move |envelope| {
+        envelope.to == returned && matches!(envelope.message.body, Body::RefillReply { .. })
+    });
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_status(returned).role, Role::Prefilling);
+    assert_eq!(script.get_record(0).slots[0].member.unwrap().key, standby.get_key());
+
+    script.heal();
+    for _ in 0..8 {
+        script.request_handover(standby, 0);
+        script.run_for(SETTLING_TIME / 8);
+    }
+    assert_eq!(script.get_status(returned).role, Role::Voter);
+    script.write(writer, SECTOR, V2);
+    script.resume_service(Written(V2));
+}
+
+#[test]
+fn the_successor_of_a_member_that_its_host_saw_exit_joins_without_a_prefill() {
+    let mut script = Script::start();
+    // The second member is not in the genesis, from which the third starts.
+    let second = script.cycle_member(0);
+    script.kill(second);
+    let third = start_enclave(&mut script, &[second]);
+    assert_eq!(script.get_status(third).role, Role::Prefilling);
+    script.wait_until_role(third, Role::Refilling);
+    script.resume_service(Written(V1));
+}

@@ -1,0 +1,255 @@
+//! Names each array's standbys. They get only the room that members leave, and yield it to a `move`.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use ramvault_protocol::MemoryPlan;
+
+use super::capacity::{compute_member_bytes, describe_target};
+use super::{Cluster, is_drained, is_reachable};
+use crate::control::{ChangeRequest, Request};
+use crate::placement::{Candidate, Location, Planner};
+use crate::{ClusterStatus, Deployment, HostConfig, Layout, SlotStatus, StandbyLayout, StandbyPolicy};
+
+/// The settings that [`Cluster::assign_standbys`] changes. `None` keeps the layout's value.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StandbyOptions {
+    pub count: Option<u8>,
+    pub grace_seconds: Option<u32>,
+}
+
+impl StandbyOptions {
+    pub fn apply_to(self, policy: StandbyPolicy) -> StandbyPolicy {
+        StandbyPolicy {
+            count: self.count.unwrap_or(policy.count),
+            grace_seconds: self.grace_seconds.unwrap_or(policy.grace_seconds),
+        }
+    }
+}
+
+impl Cluster {
+    /// Chooses the standbys again, among the hosts that answer. Those that a slot occupies stay.
+    pub fn assign_standbys(&self, options: StandbyOptions) -> Result<()> {
+        let _lock = self.hosts.lock_directory()?;
+        ensure!(!self.deployment().local, "a local cluster has one host, and so no standbys");
+        let (status, base) = (self.settle_layout()?, self.get_layout());
+        let policy = options.apply_to(base.standby_policy);
+        policy.validate()?;
+        if let Some(obstacle) = find_obstacle(&base, &status).filter(|_| policy.count > 0) {
+            bail!("cannot assign standbys: {obstacle}");
+        }
+        let (layout, new_hosts) = self.plan_standbys(&base, &status, policy, None);
+        let mut port_counts = BTreeMap::new();
+        new_hosts.iter().for_each(|(_, host)| *port_counts.entry(host.clone()).or_default() += 1);
+        let peer_names = base.iter_members().map(|(_, member)| member.host.as_str());
+        self.hosts.check_reachability(&port_counts, &peer_names.collect())?;
+        self.commit_standbys(&base, layout, new_hosts, &status)
+    }
+
+    /// Like [`Self::assign_standbys`], at the end of a command that has placed members. It adds none where hosts
+    /// or enclaves are too old, and leaves `retired_host` without any.
+    pub(super) fn refresh_standbys(
+        &self,
+        policy: Option<StandbyPolicy>,
+        retired_host: Option<&str>,
+    ) -> Result<()> {
+        if self.deployment().local {
+            return Ok(());
+        }
+        let (status, base) = (self.get_status(), self.get_layout());
+        let policy = policy.unwrap_or(base.standby_policy);
+        let (layout, mut new_hosts) = self.plan_standbys(&base, &status, policy, retired_host);
+        if find_obstacle(&base, &status).is_some() {
+            new_hosts.clear();
+        }
+        self.commit_standbys(&base, layout, new_hosts, &status)
+            .context("the members are in place, but not their standbys; run `ramvault assign-standbys`")
+    }
+
+    /// Returns `base` with the standbys that must stay, and the array and host of each further one.
+    fn plan_standbys(
+        &self,
+        base: &Layout,
+        status: &ClusterStatus,
+        standby_policy: StandbyPolicy,
+        retired_host: Option<&str>,
+    ) -> (Layout, Vec<(usize, String)>) {
+        let mut layout = Layout { standby_policy, ..base.clone() };
+        for (array, array_status) in layout.arrays.iter_mut().zip(&status.arrays) {
+            let has_missing_member =
+                array_status.members.iter().any(|member| !member.has_answered() || member.report.is_blank);
+            array.standbys.retain(|standby| {
+                let may_be_occupied = has_missing_member && !is_reachable(status, &standby.host);
+                let will_return = standby_policy.count > 0 && is_drained(status, &standby.host);
+                (array_status.find_occupant(standby).is_some() || may_be_occupied || will_return)
+                    && Some(standby.host.as_str()) != retired_host
+            });
+        }
+        self.remove_excess_standbys(&mut layout, status);
+        let is_eligible = |host: &&HostConfig| {
+            let has_support =
+                status.hosts.iter().any(|other| other.name == host.name && other.supports_standbys);
+            has_support && !is_drained(status, &host.name) && Some(host.name.as_str()) != retired_host
+        };
+        let member_bytes = compute_member_bytes(&layout, MemoryPlan::get_total_bytes);
+        let create_candidate = |host| describe_standby_host(host, &member_bytes, &layout, status);
+        let candidates = self.deployment().hosts.iter().filter(is_eligible).map(create_candidate).collect();
+        let new_hosts = place_standbys(&layout, self.deployment(), candidates, &member_bytes);
+        (layout, new_hosts)
+    }
+
+    /// Gives each of `new_hosts` an address, and commits `layout` if it then differs from `base`.
+    fn commit_standbys(
+        &self,
+        base: &Arc<Layout>,
+        mut layout: Layout,
+        new_hosts: Vec<(usize, String)>,
+        status: &ClusterStatus,
+    ) -> Result<()> {
+        // An array's standby keeps its address. Other free ones are reused, so that a full port range is no obstacle.
+        let is_dropped =
+            |(array, standby): &(usize, &StandbyLayout)| !layout.arrays[*array].standbys.contains(standby);
+        let mut dropped: Vec<_> = base.iter_standbys().filter(is_dropped).collect();
+        let mut take_address = |array: Option<usize>, host: &str| {
+            let is_match = |(other, standby): &(usize, &StandbyLayout)| {
+                standby.host == host && array.is_none_or(|array| array == *other)
+            };
+            dropped.iter().position(is_match).map(|index| dropped.remove(index).1.address)
+        };
+        let mut addresses: Vec<_> =
+            new_hosts.iter().map(|(array, host)| take_address(Some(*array), host)).collect();
+        let mut missing_counts = BTreeMap::<String, usize>::new();
+        for (address, (_, host)) in addresses.iter_mut().zip(&new_hosts) {
+            *address = address.or_else(|| take_address(None, host));
+            *missing_counts.entry(host.clone()).or_default() += usize::from(address.is_none());
+        }
+        missing_counts.retain(|_, count| *count > 0);
+        let mut reserved = self.reserve_standby_addresses(&layout, status, missing_counts)?;
+        for (address, (array, host)) in addresses.into_iter().zip(new_hosts) {
+            let address = address.or_else(|| reserved.get_mut(&host)?.pop());
+            layout.arrays[array].standbys.extend(address.map(|address| StandbyLayout { host, address }));
+        }
+        if layout.has_same_plan(base) { Ok(()) } else { self.commit_layout(base, layout, status) }
+    }
+
+    /// Also uploads the builds, so that a standby starts without a download. A host may return fewer addresses.
+    fn reserve_standby_addresses(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        counts: BTreeMap<String, usize>,
+    ) -> Result<BTreeMap<String, Vec<SocketAddr>>> {
+        let names: BTreeSet<_> = counts.keys().cloned().collect();
+        let measurements = layout.iter_members().map(|(_, member)| member.certificate.measurement);
+        for measurement in HashSet::<_>::from_iter(measurements.filter(|_| !names.is_empty())) {
+            self.hosts.restore_build(measurement, |host| is_reachable(status, &host.name))?;
+            self.hosts.distribute_build(measurement, |host| names.contains(&host.name))?;
+        }
+        let reserved = self.hosts.run_on_hosts(
+            |host| names.contains(&host.name),
+            move |client| {
+                let request = ChangeRequest::ReserveStandbys { count: counts[&client.host.name] };
+                Ok((client.host.name.clone(), client.send_request(Request::Change(request))?))
+            },
+        );
+        Ok(reserved?.into_iter().collect())
+    }
+
+    /// Removes the standbys whose domain, memory or port the members of `layout` need. Occupied ones go last.
+    pub(super) fn remove_excess_standbys(&self, layout: &mut Layout, status: &ClusterStatus) {
+        let member_addresses: BTreeSet<_> = layout.iter_members().map(|(_, member)| member.address).collect();
+        for (array, array_status) in layout.arrays.iter_mut().zip(&status.arrays) {
+            let has_old_build = array_status.members.iter().any(has_old_build);
+            array.standbys.retain(|standby| {
+                !member_addresses.contains(&standby.address)
+                    && (!has_old_build || array_status.find_occupant(standby).is_some())
+            });
+        }
+        let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
+        // A host that does not answer has not got a new member.
+        let hosts = self.deployment().hosts.iter().filter(|host| is_reachable(status, &host.name));
+        let mut candidates: BTreeMap<_, _> =
+            hosts.map(|host| (&host.name, describe_target(host, &member_bytes, layout, status))).collect();
+        let get_domain = |host: &str| self.deployment().get_host(host).ok().map(|host| &host.domain);
+        for (index, (array, array_status)) in layout.arrays.iter_mut().zip(&status.arrays).enumerate().rev() {
+            let domain_limit = self.hosts.get_domain_limit(array.genesis.geometry);
+            let mut domains: Vec<_> =
+                array.members.iter().filter_map(|member| get_domain(&member.host)).collect();
+            let mut by_priority = array.standbys.clone();
+            by_priority.sort_by_key(|standby| array_status.find_occupant(standby).is_none());
+            by_priority.retain(|standby| {
+                let has_room =
+                    |domain: &&String| domains.iter().filter(|other| *other == domain).count() < domain_limit;
+                let Some(domain) = get_domain(&standby.host).filter(has_room) else { return false };
+                let is_uncharged = array_status.find_occupant(standby).is_none();
+                if let Some(candidate) = candidates.get_mut(&standby.host).filter(|_| is_uncharged) {
+                    if !candidate.has_room(member_bytes[index]) {
+                        return false;
+                    }
+                    candidate.charge_member(member_bytes[index]);
+                }
+                domains.push(domain);
+                true
+            });
+            array.standbys.retain(|standby| by_priority.contains(standby));
+        }
+    }
+}
+
+/// An older host would drop the standbys from its layout, and an older enclave would replace a silent member.
+fn find_obstacle(layout: &Layout, status: &ClusterStatus) -> Option<String> {
+    let mut hosts = status.hosts.iter().filter(|host| host.error.is_none() && !host.supports_standbys);
+    if let Some(host) = hosts.find(|host| layout.find_host_ip(&host.name).is_some()) {
+        return Some(format!(
+            "the daemon of host {} predates them; install this release there, and restart it",
+            host.name
+        ));
+    }
+    let member = status.iter_members().find(|member| has_old_build(member))?;
+    Some(format!("the build of {} predates them; run `ramvault upgrade` first", member.get_id()))
+}
+
+fn has_old_build(member: &SlotStatus) -> bool {
+    member.has_answered() && !member.report.supports_standbys
+}
+
+fn describe_standby_host(
+    host: &HostConfig,
+    member_bytes: &[u64],
+    layout: &Layout,
+    status: &ClusterStatus,
+) -> Candidate {
+    let mut candidate = describe_target(host, member_bytes, layout, status);
+    let has_relay = status.hosts.iter().any(|other| other.name == host.name && other.relay_port.is_some());
+    candidate.free_port_count = candidate.free_port_count.saturating_sub(usize::from(!has_relay));
+    candidate
+}
+
+/// Adds one standby per array and round, the cache array's first, so that no array gets a second before
+/// another has one.
+fn place_standbys(
+    layout: &Layout,
+    deployment: &Deployment,
+    candidates: Vec<Candidate>,
+    member_bytes: &[u64],
+) -> Vec<(usize, String)> {
+    let locate_host = |name: &str| {
+        let domain = deployment.get_host(name).map_or(name, |host| &host.domain);
+        Location { host: name.to_owned(), domain: domain.to_owned() }
+    };
+    let mut siblings: Vec<Vec<_>> =
+        layout.arrays.iter().map(|array| array.iter_hosts().map(locate_host).collect()).collect();
+    let (mut planner, mut new_hosts) = (Planner { candidates, domain_limit: 0 }, Vec::new());
+    for _ in 0..layout.standby_policy.count {
+        for (index, array) in layout.arrays.iter().enumerate().rev() {
+            planner.domain_limit = array.genesis.geometry.loss_tolerance();
+            if let Ok(location) = planner.place_member(&siblings[index], member_bytes[index]) {
+                new_hosts.push((index, location.host.clone()));
+                siblings[index].push(location);
+            }
+        }
+    }
+    new_hosts
+}

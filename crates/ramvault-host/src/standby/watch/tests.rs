@@ -1,0 +1,183 @@
+use std::path::Path;
+
+use super::ActivationState::{Active, Cancelled, Returning};
+use super::*;
+use crate::files::load_json;
+
+const GRACE_SECONDS: u64 = 30;
+
+/// Array 0, with slot `N` on host `N`, and standbys on hosts 3, 4, 5 and 6.
+struct Simulation {
+    layout: Layout,
+    heartbeats: BTreeMap<String, Heartbeat>,
+    hosts: BTreeMap<String, (Watch, Activations)>,
+    live_slots: BTreeSet<SlotId>,
+    now: Instant,
+}
+
+fn get_id(slot: u8) -> SlotId {
+    SlotId { array: 0, slot }
+}
+
+impl Simulation {
+    fn new() -> Self {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1/layout.json");
+        let mut layout: Layout = load_json(&path).unwrap();
+        layout.arrays.truncate(1);
+        let array = &mut layout.arrays[0];
+        let mut heartbeats = BTreeMap::new();
+        for (slot, member) in (0..).zip(&mut array.members) {
+            member.host = slot.to_string();
+            let slots = vec![SlotActivity { id: get_id(slot), port: 1, stage: Stage::Voter }];
+            heartbeats.insert(slot.to_string(), Heartbeat { is_drained: false, slots });
+        }
+        let create_standby =
+            |host: u8| StandbyLayout { host: host.to_string(), address: ([10, 0, 0, host], 2).into() };
+        array.standbys = (3..=6).map(create_standby).collect();
+        let hosts = array.standbys.iter().map(|standby| (standby.host.clone(), Default::default())).collect();
+        Self { layout, heartbeats, hosts, live_slots: BTreeSet::new(), now: Instant::now() }
+    }
+
+    /// Runs a round per second on each live standby host. An enclave starts at once, and exits at once if it is cancelled.
+    fn run_seconds(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.now += Duration::from_secs(1);
+            let heartbeats = self.heartbeats.clone();
+            for (host_name, (watch, activations)) in &mut self.hosts {
+                let Some(own) = self.heartbeats.get_mut(host_name) else { continue };
+                let round = Round { layout: &self.layout, host_name, heartbeats: &heartbeats };
+                watch.record_round(&round, self.now);
+                let surveyed = BTreeSet::from_iter(watch.list_uncertain_slots(&round, self.now));
+                watch.update_activations(&round, &(&surveyed & &self.live_slots), activations, self.now);
+                activations.retain(|&id, activation| {
+                    if own.find_slot(id).is_none() {
+                        own.slots.push(SlotActivity { id, port: 2, stage: Stage::Filling });
+                    }
+                    let is_kept = activation.state != Cancelled;
+                    own.slots.retain(|slot| is_kept || slot.id != id);
+                    is_kept
+                });
+            }
+        }
+    }
+
+    fn kill_host(&mut self, host: u8) {
+        self.heartbeats.remove(&host.to_string());
+    }
+
+    fn set_stage(&mut self, host: u8, slot: u8, stage: Stage) {
+        let slots = &mut self.heartbeats.entry(host.to_string()).or_default().slots;
+        slots.retain(|activity| activity.id.slot != slot);
+        slots.push(SlotActivity { id: get_id(slot), port: if host == slot { 1 } else { 2 }, stage });
+    }
+
+    /// Returns the host, slot and state of each activation on a live host.
+    fn list_activations(&self) -> Vec<(u8, u8, ActivationState)> {
+        let hosts = self.hosts.iter().filter(|(name, _)| self.heartbeats.contains_key(*name));
+        let list_host = |(name, (_, activations)): (&String, &(Watch, Activations))| {
+            let entries = activations.iter();
+            Vec::from_iter(entries.map(|(id, entry)| (name.parse().unwrap(), id.slot, entry.state)))
+        };
+        hosts.flat_map(list_host).collect()
+    }
+
+    /// Leaves slot 0 with a member on host 3.
+    fn heal_first_slot(&mut self) {
+        self.kill_host(0);
+        self.run_seconds(GRACE_SECONDS + 1);
+        self.set_stage(3, 0, Stage::Voter);
+    }
+}
+
+#[test]
+fn three_dead_hosts_get_three_different_standbys_after_the_grace_period() {
+    let mut simulation = Simulation::new();
+    [0, 4, 9].into_iter().for_each(|host| simulation.kill_host(host));
+    simulation.run_seconds(GRACE_SECONDS);
+    assert_eq!(simulation.list_activations(), []);
+    simulation.run_seconds(1);
+    assert_eq!(simulation.list_activations(), [(3, 0, Active), (5, 4, Active), (6, 9, Active)]);
+}
+
+#[test]
+fn a_dead_standby_host_is_replaced_like_any_other() {
+    let mut simulation = Simulation::new();
+    simulation.heal_first_slot();
+    simulation.kill_host(3);
+    simulation.run_seconds(GRACE_SECONDS + 1);
+    assert_eq!(simulation.list_activations(), [(4, 0, Active), (5, 3, Active)]);
+}
+
+#[test]
+fn a_member_that_answers_its_peers_gets_no_standby_and_ends_one_that_fills() {
+    let mut simulation = Simulation::new();
+    simulation.kill_host(0);
+    simulation.live_slots.insert(get_id(0));
+    simulation.run_seconds(5 * GRACE_SECONDS);
+    assert_eq!(simulation.list_activations(), []);
+    simulation.live_slots.clear();
+    simulation.run_seconds(GRACE_SECONDS + 1);
+    assert_eq!(simulation.list_activations(), [(3, 0, Active)]);
+    simulation.live_slots.insert(get_id(0));
+    simulation.run_seconds(1);
+    assert_eq!(simulation.list_activations(), []);
+}
+
+#[test]
+fn a_drained_host_is_dead_only_after_the_time_of_a_reboot() {
+    for is_announced in [false, true] {
+        let mut simulation = Simulation::new();
+        if is_announced {
+            simulation.hosts.values_mut().for_each(|(watch, _)| watch.expect_reboot([get_id(0)]));
+        } else {
+            simulation.set_stage(0, 0, Stage::Stalled);
+            simulation.heartbeats.get_mut("0").unwrap().is_drained = true;
+            simulation.run_seconds(30 * GRACE_SECONDS);
+        }
+        simulation.kill_host(0);
+        simulation.run_seconds(20 * GRACE_SECONDS);
+        assert_eq!(simulation.list_activations(), []);
+        simulation.run_seconds(1);
+        assert_eq!(simulation.list_activations(), [(3, 0, Active)]);
+    }
+}
+
+#[test]
+fn a_host_that_sees_no_majority_starts_nothing() {
+    let mut simulation = Simulation::new();
+    (6..13).for_each(|host| simulation.kill_host(host));
+    simulation.run_seconds(5 * GRACE_SECONDS);
+    assert_eq!(simulation.list_activations(), []);
+}
+
+#[test]
+fn a_standby_that_cannot_fill_gives_way_to_the_next() {
+    let mut simulation = Simulation::new();
+    simulation.kill_host(0);
+    simulation.run_seconds(GRACE_SECONDS + 1);
+    simulation.set_stage(3, 0, Stage::Stalled);
+    simulation.run_seconds(GRACE_SECONDS + 2);
+    assert_eq!(simulation.list_activations(), [(4, 0, Active)]);
+}
+
+#[test]
+fn other_hosts_start_if_the_first_does_not_and_one_of_them_continues() {
+    let mut simulation = Simulation::new();
+    simulation.hosts.remove("3");
+    simulation.kill_host(0);
+    simulation.run_seconds(2 * GRACE_SECONDS + MATCHING_WINDOW.as_secs() + 1);
+    assert_eq!(simulation.list_activations().len(), 3);
+    simulation.run_seconds(1);
+    assert_eq!(simulation.list_activations(), [(4, 0, Active)]);
+}
+
+#[test]
+fn a_slot_returns_only_while_its_host_has_a_filled_enclave() {
+    let mut simulation = Simulation::new();
+    simulation.heal_first_slot();
+    for (stage, state) in [(Stage::Filling, Active), (Stage::Ready, Returning), (Stage::Stalled, Active)] {
+        simulation.set_stage(0, 0, stage);
+        simulation.run_seconds(RETURN_DELAY.as_secs() + 1);
+        assert_eq!(simulation.list_activations(), [(3, 0, state)]);
+    }
+}

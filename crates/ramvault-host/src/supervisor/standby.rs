@@ -1,0 +1,142 @@
+//! The supervisor's part in healing: the ports of standbys, and what its enclaves are doing.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use ramvault_enclave::control::EnclaveStatus;
+use ramvault_protocol::{ArrayId, NodeKey, PrefillStage, Role};
+
+use super::Supervisor;
+use super::slot::SlotState;
+use crate::standby::{SlotActivity, Stage};
+use crate::system::check_descriptor_limit;
+use crate::{Layout, PortReservation, SlotId};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct StandbyPorts {
+    /// Those of the layout. A port cannot be reserved while an enclave listens on it.
+    assigned: BTreeMap<u16, Option<PortReservation>>,
+    /// Those of the last request for more.
+    pending: Vec<PortReservation>,
+}
+
+impl StandbyPorts {
+    pub fn contains(&self, port: u16) -> bool {
+        self.assigned.contains_key(&port)
+            || self.pending.iter().any(|pending| pending.address().port() == port)
+    }
+}
+
+fn get_stage(status: &EnclaveStatus, read_quorum: usize) -> Stage {
+    let connected_count = status.peers.as_ref().map_or(0, |peers| peers.connected.len());
+    match (status.member.role, status.member.prefill) {
+        (Role::Voter, _) => Stage::Voter,
+        (Role::Refilling, _) => Stage::Refilling,
+        _ if connected_count < read_quorum => Stage::Stalled,
+        (_, Some(prefill)) if prefill.stage >= PrefillStage::Ready => Stage::Ready,
+        _ => Stage::Filling,
+    }
+}
+
+/// Returns the occupant for which the slot's only enclave waits, unless a `move` has left that one behind.
+fn find_awaited_member(slot: &SlotState) -> Option<NodeKey> {
+    let ([enclave], (_, array)) = (&slot.enclaves[..], slot.get_target()?.array.as_ref()?) else {
+        return None;
+    };
+    let index = usize::from(slot.id.slot);
+    let occupancy = enclave.read_last_status(|status| {
+        status.member.prefill.filter(|prefill| prefill.stage == PrefillStage::Waiting)?;
+        status.member.record.slots.get(index).copied()
+    })??;
+    let is_abandoned = array.members[index].abandoned_join_segment >= Some(occupancy.join_segment.0);
+    occupancy.member.filter(|_| !is_abandoned).map(|member| member.key)
+}
+
+impl Supervisor {
+    /// Reserves the ports of this host's standbys in `layout`, and no others.
+    pub(super) fn reserve_standby_ports(&self, layout: &Layout) -> StandbyPorts {
+        let standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
+        let reserve_port =
+            |port| (port, PortReservation::reserve_address(SocketAddr::new(self.shared.ip, port)).ok());
+        StandbyPorts {
+            assigned: standbys.map(|(_, standby)| reserve_port(standby.address.port())).collect(),
+            pending: Vec::new(),
+        }
+    }
+
+    /// Returns up to `count` advertised addresses, whose ports are kept until the next layout or call.
+    pub(crate) fn reserve_standbys(&self, count: usize) -> Vec<SocketAddr> {
+        let mut table = self.shared.table.lock();
+        table.standby_ports.pending.clear();
+        let used_count = table.slots.len() + table.standby_ports.assigned.len();
+        while let index = table.standby_ports.pending.len()
+            && index < count
+            && check_descriptor_limit(used_count + index + 1).is_ok()
+            && let Ok(reservation) = self.reserve_port(&table)
+            && !table.standby_ports.contains(reservation.address().port())
+        {
+            table.standby_ports.pending.push(reservation);
+        }
+        let addresses = table.standby_ports.pending.iter().map(PortReservation::address);
+        addresses
+            .map(|address| SocketAddr::new(self.advertised_ip.unwrap_or(address.ip()), address.port()))
+            .collect()
+    }
+
+    /// Goes by each enclave's last status, and asks those that do not vote for a new one.
+    pub(crate) fn list_activities(&self) -> Vec<SlotActivity> {
+        let describe_slot = |slot: &SlotState| {
+            let array = slot.get_target().and_then(|target| target.array.as_ref());
+            let read_quorum = array.map_or(0, |(_, array)| array.genesis.geometry.read_quorum());
+            let stages = slot.enclaves.iter().map(|enclave| {
+                let stage = enclave.read_last_status(|status| get_stage(status, read_quorum));
+                if stage != Some(Stage::Voter) {
+                    enclave.request_status();
+                }
+                stage.unwrap_or(Stage::Stalled)
+            });
+            let stage = stages.max().or(array.map(|_| Stage::Stalled))?;
+            Some(SlotActivity { id: slot.id, port: slot.listen_address.port(), stage })
+        };
+        self.shared.table.lock().slots.values().filter_map(describe_slot).collect()
+    }
+
+    /// Returns once the enclaves of `slots` have sent a new status, or have had their time to.
+    pub(crate) fn refresh_statuses(&self, slots: impl Iterator<Item = SlotId>) {
+        let start = Instant::now();
+        for enclave in slots.filter_map(|id| self.get_enclave(id).ok()) {
+            enclave.wait_for_status(start, start + STATUS_TIMEOUT);
+        }
+    }
+
+    /// Returns each slot whose enclave waits for a member that this host has not seen exit, and that member's key.
+    pub(crate) fn list_awaited_members(&self) -> Vec<(SlotId, NodeKey)> {
+        let table = self.shared.table.lock();
+        table.slots.values().filter_map(|slot| Some((slot.id, find_awaited_member(slot)?))).collect()
+    }
+
+    pub(crate) fn record_dead_member(&self, id: SlotId, key: NodeKey) {
+        self.change_table(|table| {
+            table.slots.get_mut(&id).into_iter().for_each(|slot| slot.record_dead_member(key))
+        });
+    }
+
+    /// Fails if an enclave that may hold shards does not report one of `array_ids`.
+    pub(crate) fn check_array_ids(&self, array_ids: &[ArrayId]) -> Result<()> {
+        self.shared.adopt_enclaves()?;
+        let enclaves = self.shared.monitor.list_enclaves();
+        let others = enclaves.iter().filter(|enclave| {
+            enclave.may_hold_shards() && enclave.get_array_id().is_none_or(|id| !array_ids.contains(&id))
+        });
+        let count = others.count();
+        ensure!(
+            count == 0,
+            "the host has no layout, and runs {count} enclaves that may belong to another volume"
+        );
+        Ok(())
+    }
+}
