@@ -4,10 +4,10 @@ mod support;
 
 use std::net::Ipv4Addr;
 
-use ramvault::{Addresses, Relay};
+use ramvault::{Addresses, Options, Relay};
 use support::deployment::TestDeployment;
 use support::updates::UpdateLoad;
-use support::{Signal, TestCluster, assert_success, send_signal, wait_until};
+use support::{Signal, TIMEOUT, TestCluster, assert_success, send_signal, wait_until};
 
 const SMALL_VOLUME: [&str; 4] = ["--arrays", "2", "--sectors", "1000"];
 const DOMAINS: [&str; 5] = ["a", "b", "c", "d", "e"];
@@ -68,4 +68,21 @@ fn a_relay_keeps_the_port_that_the_kernel_picked_and_status_lists_it() {
     assert_success(cluster.run(&["status"]));
     assert_eq!(load_addresses(&cluster), expected);
     UpdateLoad::start(cluster.attach()).verify_with(|| cluster.attach());
+}
+
+#[test]
+fn a_signer_without_a_relay_interval_connects_to_no_relay() {
+    let (cluster, _hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    let relays = load_addresses(&cluster).relays;
+    assert_eq!(relays.len(), DOMAINS.len());
+    let options = Options { attach_timeout: TIMEOUT, operation_timeout: TIMEOUT, ..Options::default() };
+    let volume = cluster.attach_with_options(Options { relay_interval: None, ..options }).unwrap();
+    let load = UpdateLoad::start(volume);
+    load.wait_for_progress();
+    assert!(!relays.iter().any(has_connection));
+    load.verify_with(|| {
+        let volume = cluster.attach();
+        wait_until("the default options use a relay", || relays.iter().any(has_connection));
+        volume
+    });
 }

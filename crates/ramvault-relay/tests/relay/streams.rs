@@ -9,8 +9,9 @@ use std::time::Duration;
 use ramvault_transport::StreamDialer;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::support::{BlockingStream, TestRelay, bind_listener, read_to_end, wait_until};
+use crate::support::{BlockingStream, TIMEOUT, TestRelay, bind_listener, read_to_end, wait_until};
 
 fn start_relay() -> (TestRelay, TcpListener) {
     let (listener, address) = bind_listener();
@@ -127,6 +128,31 @@ fn a_client_dials_directly_beyond_4096_streams() {
     let address = listener.local_addr().unwrap().into();
     let streams = (0..5000).map_while(|_| relay.dialer.open_stream(&address, Waker::noop().clone()));
     assert_eq!(streams.collect::<Vec<_>>().len(), 4096);
+}
+
+#[test]
+fn a_relay_closes_a_connection_that_opens_more_than_4096_streams() {
+    // The relay has a socket for each stream.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let (relay, listener) = start_relay();
+    let (other_client, other_member) = open_stream(&relay, &listener);
+    let port = listener.local_addr().unwrap().port();
+    let (marker, expected) = (encode_chunk(u32::MAX, 1, b""), encode_chunk(u32::MAX, 0, b""));
+    let mut connection = TcpStream::connect(relay.address).unwrap();
+    connection.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let opens = Vec::from_iter((0..4096).flat_map(|id| encode_chunk(id, port, b"x")));
+    connection.write_all(&[opens, marker.clone()].concat()).unwrap();
+    // The close of a refused stream would precede the answer to the marker.
+    let mut actual = [0; 8];
+    connection.read_exact(&mut actual).unwrap();
+    assert_eq!(actual[..], expected);
+
+    connection.write_all(&[encode_chunk(4096, port, b"x"), marker].concat()).unwrap();
+    assert_eq!(connection.read(&mut actual).unwrap(), 0);
+    other_client.send_bytes(b"intact");
+    drop(other_client);
+    assert_eq!(read_to_end(other_member), b"intact");
 }
 
 #[test]
