@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::Address;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(4);
+/// A refused connection counts as this many attempts, which makes the backoff 512 ms.
+const REFUSED_ATTEMPT_COUNT: u32 = 7;
 const MAX_HINTS: usize = 4;
 
 /// The longest delay between dials. It can be long because a restarted member dials its peers, and
@@ -82,6 +84,12 @@ impl SlotDialer {
         self.last_attempt = now;
         self.has_traffic = false;
         self.requested_address.take().or(candidates.into_iter().nth(index))
+    }
+
+    /// Nothing listens at the address, so early retries would only cost a key pair each, on every link to a dead
+    /// machine (`journal/latency-during-faults.md`). An enclave that starts there dials its peers.
+    pub(crate) fn record_refused_connection(&mut self) {
+        self.attempt_count = self.attempt_count.max(REFUSED_ATTEMPT_COUNT);
     }
 
     pub(crate) fn reset_backoff(&mut self) {

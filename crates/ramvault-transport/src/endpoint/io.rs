@@ -124,6 +124,15 @@ impl Endpoint {
         self.remove_route(now, index, &link);
     }
 
+    fn close_failed_link(&mut self, now: Timestamp, index: usize, error: &io::Error) {
+        if error.kind() == io::ErrorKind::ConnectionRefused
+            && let Some((slot, _)) = self.get_link(index).dial_target
+        {
+            self.dialers[slot.index()].record_refused_connection();
+        }
+        self.close_link(now, index);
+    }
+
     pub(super) fn accept_links(&mut self, now: Timestamp) {
         for _ in 0..MAX_ACCEPTS_PER_ITERATION {
             let Some(listener) = &self.listener else { return };
@@ -236,7 +245,8 @@ impl Endpoint {
                 }
                 link.connection.refuse_peer(Refusal::MalformedFrame, &mut effects);
             }
-            Err(ReadError::Closed | ReadError::Io(_)) => effects.must_close = true,
+            Err(ReadError::Closed) => effects.must_close = true,
+            Err(ReadError::Io(error)) => return self.close_failed_link(now, index, &error),
         }
         self.apply_effects(now, index, effects);
     }
@@ -300,7 +310,7 @@ impl Endpoint {
         });
         match result {
             Ok(()) => self.schedule_write(index),
-            Err(_) => self.close_link(now, index),
+            Err(error) => self.close_failed_link(now, index, &error),
         }
     }
 }

@@ -159,6 +159,19 @@ fn a_restart_ends_the_backoff_of_peers_and_clients() {
 }
 
 #[test]
+fn a_refused_connection_is_not_retried_early() {
+    let mut network = Network::start();
+    network.advance_time(Duration::from_secs(2));
+    let count_dials = |network: &mut Network| network.get_node(0).endpoint.get_counters().dial_count;
+    let initial_count = count_dials(&mut network);
+    network.kill_node(2);
+    network.advance_time(Duration::from_millis(400));
+    assert_eq!(count_dials(&mut network), initial_count + 1);
+    network.advance_time(Duration::from_millis(400));
+    assert_eq!(count_dials(&mut network), initial_count + 2);
+}
+
+#[test]
 fn finds_members_from_one_address_and_after_a_move() {
     let mut network = Network::start();
     // The only address is listed under the wrong slot.
