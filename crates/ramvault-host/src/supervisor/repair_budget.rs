@@ -17,7 +17,7 @@ use crate::{ArrayLayout, ArrayRole, SlotId};
 /// The ranges of 128 sectors that a host's joiners may have open together. Each moves about 0.6 MB.
 const OPEN_RANGE_COUNT: u32 = 24;
 /// The second array covers the first one's start and end. More would only finish the first ones later.
-const MAX_ARRAY_COUNT: usize = 2;
+pub(super) const MAX_ARRAY_COUNT: usize = 2;
 /// How soon the host notices the end of a refill.
 pub(super) const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(4);
 /// Each status renews the joiner's limit, which expires after 3 s.

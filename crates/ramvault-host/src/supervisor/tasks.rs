@@ -1,6 +1,8 @@
 //! The supervisor's threads. One watches enclaves, one starts and adopts them, and one divides the repair budget.
 //! None needs another thread, so a task limit delays only the start of a process.
 
+mod start_order;
+
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use anyhow::{Context, Result};
 use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ramvault_channel::ReleaseCertificate;
 
+use self::start_order::{EmptySlot, StartOrder};
 use super::discovery::FoundEnclave;
 use super::enclave::Enclave;
 use super::launcher::Launcher;
@@ -24,6 +27,8 @@ use crate::SlotId;
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// Between searches for an enclave that could not be adopted when the host started.
 const ADOPTION_INTERVAL: Duration = Duration::from_secs(10);
+/// How soon a deferred start notices the end of a refill, which does not change the table.
+const START_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// A start takes about 5 ms, most of it waiting for the child.
 const PARALLEL_START_COUNT: usize = 4;
 
@@ -74,6 +79,7 @@ impl Shared {
 
     pub fn run_starter(&self) {
         let (mut update_time, mut adoption_time) = (Instant::now(), Instant::now() + ADOPTION_INTERVAL);
+        let mut order = StartOrder::default();
         while !self.is_stopping.load(Ordering::Relaxed) {
             if Instant::now() >= adoption_time {
                 self.adopt_enclaves().unwrap_or_else(|error| log_adoption_error(&error));
@@ -85,21 +91,24 @@ impl Shared {
                 self.table.lock().update_enclaves();
                 update_time = Instant::now() + UPDATE_INTERVAL;
             }
-            if let Some(id) = self.wait_for_empty_slot(update_time) {
+            if let Some(id) = self.wait_for_empty_slot(&mut order, update_time) {
                 self.start_slot(id);
             }
         }
     }
 
-    /// Returns a slot whose start is due, or else waits for any change. The cache array goes first.
-    fn wait_for_empty_slot(&self, deadline: Instant) -> Option<SlotId> {
+    /// Returns a slot whose start is due, or else waits for any change.
+    fn wait_for_empty_slot(&self, order: &mut StartOrder, deadline: Instant) -> Option<SlotId> {
         let (mut table, now) = (self.table.lock(), Instant::now());
-        let due_slots = table.iter_empty_slots().filter(|slot| slot.start_time <= now);
-        // The members of one array start together, so that they share a seal.
-        let slot = due_slots.min_by_key(|slot| (slot.get_target().is_some_and(Target::is_home), slot.id));
-        let id = slot.map(|slot| slot.id);
+        let due_slots: Vec<_> = (table.iter_empty_slots().filter(|slot| slot.start_time <= now))
+            .map(|slot| EmptySlot { id: slot.id, is_home: slot.get_target().is_some_and(Target::is_home) })
+            .collect();
+        let joining_arrays = table.iter_joiners().map(|joiner| joiner.enclave.label.id.array).collect();
+        let id = order.select_slot(&due_slots, &joining_arrays, now);
         if id.is_none() && !self.has_new_targets.load(Ordering::Relaxed) {
-            let deadline = table.iter_empty_slots().map(|slot| slot.start_time).fold(deadline, Instant::min);
+            let start_times =
+                table.iter_empty_slots().map(|slot| slot.start_time.max(now + START_RETRY_DELAY));
+            let deadline = start_times.fold(deadline, Instant::min);
             self.table_changed.wait_until(&mut table, deadline);
         }
         id

@@ -1,0 +1,100 @@
+//! Decides which empty slot gets its enclave next, and when (`journal/repair-budget.md`).
+//!
+//! A join costs every voter a handshake and a seal. All at once, they saturate the survivors' CPUs, although
+//! most joiners then wait for the repair budget.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use crate::SlotId;
+use crate::supervisor::repair_budget::MAX_ARRAY_COUNT;
+
+/// The arrays that refill, and as many that join meanwhile, so that the budget never waits for a start.
+const UNPACED_ARRAY_COUNT: usize = 2 * MAX_ARRAY_COUNT;
+/// Further homes join at this interval. They cannot wait for their refill, because a dead member blocks erasure,
+/// and only a joiner tells the budget how urgent its array is.
+const ARRAY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+pub(super) struct EmptySlot {
+    pub id: SlotId,
+    pub is_home: bool,
+}
+
+#[derive(Default)]
+pub(super) struct StartOrder {
+    /// When the next array may start beyond `UNPACED_ARRAY_COUNT`.
+    next_array_time: Option<Instant>,
+}
+
+impl StartOrder {
+    /// Returns the slot to start now, if any. `joining_arrays` are those with a joiner on this host.
+    pub fn select_slot(
+        &mut self,
+        slots: &[EmptySlot],
+        joining_arrays: &BTreeSet<usize>,
+        now: Instant,
+    ) -> Option<SlotId> {
+        let mut empty_counts = BTreeMap::<_, usize>::new();
+        slots.iter().for_each(|slot| *empty_counts.entry(slot.id.array).or_default() += 1);
+        // The members of one array start together, so that they share a seal.
+        let is_new_array = |id: SlotId| !joining_arrays.contains(&id.array);
+        let &EmptySlot { id, is_home } = slots.iter().min_by_key(|&&EmptySlot { id, is_home }| {
+            (is_home, is_new_array(id), Reverse(empty_counts[&id.array]), id)
+        })?;
+        if is_home && is_new_array(id) {
+            let is_early = self.next_array_time.is_some_and(|time| now < time);
+            if is_early && joining_arrays.len() >= UNPACED_ARRAY_COUNT {
+                return None;
+            }
+            self.next_array_time = Some(now + ARRAY_INTERVAL);
+        }
+        Some(id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CACHE: usize = 64;
+
+    /// Starts `(array, slot)` pairs until one must wait, and returns them in order.
+    fn start_slots(
+        order: &mut StartOrder,
+        empty_slots: &mut Vec<(usize, u8)>,
+        joining_arrays: &mut BTreeSet<usize>,
+        now: Instant,
+    ) -> Vec<(usize, u8)> {
+        let start_slot = || {
+            let slots = empty_slots.iter().map(|&(array, slot)| SlotId { array, slot });
+            let slots: Vec<_> = slots.map(|id| EmptySlot { id, is_home: id.array != CACHE }).collect();
+            let SlotId { array, slot } = order.select_slot(&slots, joining_arrays, now)?;
+            empty_slots.retain(|&other| other != (array, slot));
+            joining_arrays.insert(array);
+            Some((array, slot))
+        };
+        std::iter::from_fn(start_slot).collect()
+    }
+
+    #[test]
+    fn the_cache_array_starts_first_and_then_the_array_that_lost_most() {
+        let mut slots = vec![(0, 0), (0, 1), (1, 0), (1, 1), (1, 2), (CACHE, 0)];
+        let started =
+            start_slots(&mut StartOrder::default(), &mut slots, &mut BTreeSet::new(), Instant::now());
+        assert_eq!(started, [(CACHE, 0), (1, 0), (1, 1), (1, 2), (0, 0), (0, 1)]);
+    }
+
+    #[test]
+    fn a_further_home_starts_after_a_refill_or_the_interval() {
+        let (mut order, mut joining, now) = (StartOrder::default(), BTreeSet::new(), Instant::now());
+        let mut slots = Vec::from_iter((0..8).map(|array| (array, 0)));
+        assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now).len(), UNPACED_ARRAY_COUNT);
+        joining.remove(&0);
+        assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now), [(4, 0)]);
+        assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now + ARRAY_INTERVAL), [(5, 0)]);
+        slots.extend([(5, 1), (CACHE, 0)]);
+        assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now), [(CACHE, 0), (5, 1)]);
+    }
+}
