@@ -149,8 +149,9 @@ fn a_minority_of_hosts_cannot_change_the_layout() {
         .iter()
         .for_each(|path| std::fs::remove_file(path).and_then(|()| std::fs::create_dir(path)).unwrap());
     let move_slots = |cluster: &TestCluster| cluster.run(&["move", "--from", "h5", "--margin", "2"]);
+    let generation = cluster.cluster().get_layout().generation;
     assert_refusal(move_slots(&cluster), "more than half of array 0's slots must agree");
-    assert!(cluster.get_status().hosts.iter().all(|host| host.layout_generation == Some(1)));
+    assert!(cluster.get_status().hosts.iter().all(|host| host.layout_generation == Some(generation)));
 
     std::fs::remove_dir(&paths[0]).unwrap();
     assert_success(move_slots(&cluster));

@@ -214,10 +214,12 @@ fn neither_a_host_nor_a_command_adopts_a_layout_that_a_host_made() {
 #[test]
 fn a_rotation_keeps_a_layout_that_may_be_decided_but_not_one_of_a_single_host() {
     for (holder_count, is_endorsed) in [(1, false), (3, true)] {
+        // Without standbys, the move makes one generation.
         let (cluster, mut hosts) = TestDeployment::start(&["a", "b", "c", "d", "e", "f"], "")
-            .create_volume(&["--arrays", "1", "--sectors", "64"]);
+            .create_volume(&["--arrays", "1", "--sectors", "64", "--standbys", "0"]);
         let layout_path = cluster.directory().join("layout.json");
-        let first_layout = fs::read(&layout_path).unwrap();
+        let (first_layout, generation) =
+            (fs::read(&layout_path).unwrap(), cluster.cluster().get_layout().generation);
         hosts[5].kill();
         assert_success(cluster.run(&["move", "--from", "h5", "--dead"]));
         let proposal = read_json(&layout_path);
@@ -229,7 +231,7 @@ fn a_rotation_keeps_a_layout_that_may_be_decided_but_not_one_of_a_single_host() 
             let ballot = json!({"round": 1, "proposer_id": 1});
             let accepted = (index < holder_count).then(|| json!({"ballot": ballot, "layout": proposal}));
             let votes = json!({
-                "format_version": 1, "base_generation": 1, "promised": ballot, "accepted": accepted,
+                "format_version": 1, "base_generation": generation, "promised": ballot, "accepted": accepted,
                 "is_recovering": false,
             });
             let path = host.directory().get_host_path(&host.name);

@@ -37,7 +37,7 @@ impl Cluster {
         mut layout: Layout,
         status: &ClusterStatus,
     ) -> Result<()> {
-        self.remove_excess_standbys(&mut layout, status);
+        self.remove_excess_standbys(base, &mut layout, status);
         let mut addresses = BTreeSet::new();
         // Another command's generation makes a host drop the ports that it had reserved for this one.
         ensure!(layout.iter_members().all(|(_, member)| addresses.insert(member.address)), CONFLICT_MESSAGE);

@@ -87,7 +87,7 @@ impl Cluster {
                     && Some(standby.host.as_str()) != retired_host
             });
         }
-        self.remove_excess_standbys(&mut layout, status);
+        self.remove_excess_standbys(base, &mut layout, status);
         let is_eligible = |host: &&HostConfig| {
             let has_support =
                 status.hosts.iter().any(|other| other.name == host.name && other.supports_standbys);
@@ -158,7 +158,7 @@ impl Cluster {
     }
 
     /// Removes the standbys whose domain, memory or port the members of `layout` need. Occupied ones go last.
-    pub(super) fn remove_excess_standbys(&self, layout: &mut Layout, status: &ClusterStatus) {
+    pub(super) fn remove_excess_standbys(&self, base: &Layout, layout: &mut Layout, status: &ClusterStatus) {
         let member_addresses: BTreeSet<_> = layout.iter_members().map(|(_, member)| member.address).collect();
         for (array, array_status) in layout.arrays.iter_mut().zip(&status.arrays) {
             let has_old_build = array_status.members.iter().any(has_old_build);
@@ -168,8 +168,10 @@ impl Cluster {
             });
         }
         let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
-        // A host that does not answer has not got a new member.
-        let hosts = self.deployment().hosts.iter().filter(|host| is_reachable(status, &host.name));
+        // Other hosts keep their standbys, although their available memory varies, as during an upgrade.
+        let moved = layout.iter_members().filter(|(id, member)| member.host != base.get_member(*id).host);
+        let targets: BTreeSet<_> = moved.map(|(_, member)| member.host.clone()).collect();
+        let hosts = self.deployment().hosts.iter().filter(|host| targets.contains(&host.name));
         let mut candidates: BTreeMap<_, _> =
             hosts.map(|host| (&host.name, describe_target(host, &member_bytes, layout, status))).collect();
         let get_domain = |host: &str| self.deployment().get_host(host).ok().map(|host| &host.domain);
