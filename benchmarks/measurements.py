@@ -6,14 +6,14 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
 from generate_trace import TraceOptions, write_trace
-from valkey_cluster import Report, Servers, ValkeyCluster, start_valkey
+from valkey_cluster import Report, ValkeyCluster, start_valkey
 
 PEAK_RATE = 20_000
 HEALTH_TIMEOUT_S = 120
@@ -21,6 +21,7 @@ HEALTH_TIMEOUT_S = 120
 SETTLE_TIME_S = 1.5
 FAULT_TIME_S = 2
 STEAL_COLUMN = 8
+REPOSITORY = Path(__file__).resolve().parent.parent
 
 
 def get_stolen_cpu_s() -> float:
@@ -40,6 +41,7 @@ class Settings:
     binary_directory: Path
     array_count: int
     sector_count: int
+    large_sector_count: int
     valkey_key_count: int | None
     duration_s: int
     short_duration_s: int
@@ -81,10 +83,10 @@ class Measurements:
                 write_trace(output, pattern, options)
         return self.run_bench(f"trace {pattern}", f"--trace={path}")
 
-    def run_failover(self) -> Report:
-        """Kills a signer at peak load, and starts its successor at once."""
+    def run_failover(self, name: str, *arguments: str, successor_arguments: Sequence[str] = ()) -> Report:
+        """Kills a signer at peak load, and starts its successor at once. Both get `arguments`."""
         self._prepare_cluster()
-        command = self._build_bench_command("--seconds=600")
+        command = self._build_bench_command("--seconds=600", *arguments)
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as signer:
             try:
                 raise subprocess.CalledProcessError(signer.wait(timeout=5), command)
@@ -92,7 +94,20 @@ class Measurements:
                 pass
             finally:
                 signer.kill()
-        return self._record_report("failover", lambda: self._read_bench_report("--force", "--seconds=2"))
+        arguments = ("--force", "--seconds=2", *arguments, *successor_arguments)
+        return self._record_report(name, lambda: self._read_bench_report(*arguments))
+
+    def run_large_refill(self) -> Report:
+        """Returns the refills of `scripts/benchmark-refill`, which starts its own cluster."""
+        command = [str(REPOSITORY / "scripts/benchmark-refill"), str(self.settings.large_sector_count)]
+        command += ["--json", f"--binary={self.settings.binary_directory / 'ramvault'}"]
+        return self._record_command_report("large enclave", command)
+
+    def run_generator_floor(self) -> Report:
+        binary = self.settings.binary_directory / "generator-floor"
+        return self._record_command_report(
+            "generator floor", [str(binary), f"--seconds={self.settings.short_duration_s}"]
+        )
 
     def run_rolling_restart(self, duration_s: int) -> Report:
         """Upgrades every enclave during a run. `upgrade_s` is None if the run ended first."""
@@ -117,7 +132,7 @@ class Measurements:
             str(self.settings.binary_directory / "read-floor"),
             f"--arrays={self.settings.array_count}",
         ]
-        return self._record_report("read floor", lambda: json.loads(subprocess.check_output(command)))
+        return self._record_command_report("read floor", command)
 
     def run_valkey(self, variant: str, operation: str, rate: int) -> Report | None:
         """`variant` is "TLS" or "plain", optionally with " TCP_NODELAY". None if Valkey is omitted."""
@@ -126,20 +141,20 @@ class Measurements:
         name = f"Valkey {variant} {operation} at {rate}"
         if name not in self.reports:
             arguments = [f"--op={operation}", f"--rate={rate}", self._format_duration(operation, rate)]
-            arguments += [] if rate else ["--connections=8"]
+            arguments += [] if rate else ["--connections=8", "--workers=8"]
             report = self._record_report(name, lambda: self._run_valkey_load(cluster, *arguments))
             report.update(series=f"Valkey {operation}, {variant}", rate=rate)
         return self.reports[name]
 
-    def run_valkey_fault(self, variant: str, name: str, inject: Callable[[Servers], None]) -> Report | None:
+    def run_valkey_fault(
+        self, variant: str, name: str, duration_s: int, inject: Callable[[ValkeyCluster], None]
+    ) -> Report | None:
         if (cluster := self._get_valkey(variant)) is None:
             return None
         with ThreadPoolExecutor() as executor:
-            load = executor.submit(
-                self._run_valkey_load, cluster, f"--seconds={self.settings.short_duration_s}"
-            )
+            load = executor.submit(self._run_valkey_load, cluster, f"--seconds={duration_s}")
             time.sleep(FAULT_TIME_S)
-            inject(cluster.servers)
+            inject(cluster)
             return self._record_report(f"Valkey {name}", load.result)
 
     def _format_duration(self, operation: str, rate: int) -> str:
@@ -150,6 +165,9 @@ class Measurements:
         print(f"Measuring {name}", file=sys.stderr)
         self.reports[name] = measure_with_steal(measure)
         return self.reports[name]
+
+    def _record_command_report(self, name: str, command: list[str]) -> Report:
+        return self._record_report(name, lambda: json.loads(subprocess.check_output(command)))
 
     def _read_bench_report(self, *arguments: str) -> Report:
         report: Report = json.loads(subprocess.check_output(self._build_bench_command(*arguments)))

@@ -18,11 +18,9 @@ from pathlib import Path
 from typing import Any
 
 from generate_trace import parse_positive_integer
-from measurements import Measurements, Settings
+from measurements import REPOSITORY, Measurements, Settings
 from plot_latency import render_latency_plot
 from targets import DEFAULT_ROWS, ROWS, Check
-
-REPOSITORY = Path(__file__).resolve().parent.parent
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -33,6 +31,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("rows", nargs="*", metavar="ROW", help=f"default: {' '.join(DEFAULT_ROWS)}")
     parser.add_argument("--arrays", type=parse_positive_integer, default=64)
     parser.add_argument("--sectors", type=parse_positive_integer, default=3_000_000)
+    parser.add_argument(
+        "--large-sectors", type=parse_positive_integer, default=4_000_000, help="of one array"
+    )
     parser.add_argument("--valkey-keys", type=parse_positive_integer, default=300_000)
     parser.add_argument("--seconds", type=parse_positive_integer, default=60, help="for 20,000 updates/s")
     parser.add_argument("--short-seconds", type=parse_positive_integer, default=10, help="for other loads")
@@ -82,7 +83,7 @@ def format_checks(row: str, checks: list[Check]) -> str:
     values = " ".join(
         f"{'none' if check.value is None else format_number(check.value):>10}" for check in checks
     )
-    return f"{row:12}{checks[0].name:40}{values}  {target:12}{verdict}".rstrip()
+    return f"{row:14}{checks[0].name:40}{values}  {target:12}{verdict}".rstrip()
 
 
 def run_row(measurements: Measurements, row: str, round_results: dict[str, Any]) -> Iterator[Check]:
@@ -94,7 +95,7 @@ def run_row(measurements: Measurements, row: str, round_results: dict[str, Any])
             yield check
     except (subprocess.SubprocessError, OSError) as error:
         round_results["failed_rows"][row] = str(error)
-        print(f"{row:12}FAILED: {error}", flush=True)
+        print(f"{row:14}FAILED: {error}", flush=True)
 
 
 def main() -> None:
@@ -104,6 +105,7 @@ def main() -> None:
         binary_directory=arguments.binary_directory or build_binaries(),
         array_count=arguments.arrays,
         sector_count=arguments.sectors,
+        large_sector_count=arguments.large_sectors,
         valkey_key_count=None if arguments.no_valkey else arguments.valkey_keys,
         duration_s=arguments.seconds,
         short_duration_s=min(arguments.seconds, arguments.short_seconds),

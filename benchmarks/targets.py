@@ -1,11 +1,13 @@
 """The speed targets. Each row takes its measurements and yields one check per figure."""
 
+import statistics
+import tempfile
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from generate_trace import PATTERNS
 from measurements import FAULT_TIME_S, PEAK_RATE, Measurements
-from valkey_cluster import Report, Servers
+from valkey_cluster import Report, ValkeyCluster
 
 CURVE_RATES = (5_000, PEAK_RATE, 50_000, 100_000, 200_000, 400_000, 600_000)
 OVERLOAD_RATE = 2_000_000
@@ -53,11 +55,19 @@ def check_steady_ratio(measurements: Measurements, name: str, p99_us: int) -> It
     yield Check(f"{name} p99 / steady", p99_us / steady_p99_us, maximum=3)
 
 
+def get_fault_duration(measurements: Measurements) -> int:
+    """The load must last until full redundancy; bench reports null otherwise."""
+    return max(MIN_FAULT_DURATION_S, measurements.settings.short_duration_s)
+
+
 def check_valkey_fault(
-    measurements: Measurements, name: str, inject: Callable[[Servers], None]
+    measurements: Measurements, name: str, inject: Callable[[ValkeyCluster], None]
 ) -> Iterator[Check]:
-    if valkey := measurements.run_valkey_fault(VALKEY_VARIANT, name, inject):
+    if valkey := measurements.run_valkey_fault(
+        VALKEY_VARIANT, name, get_fault_duration(measurements), inject
+    ):
         yield Check("Valkey's worst second, us", valkey["worst_second_p99_us"])
+        yield Check("Valkey's slowest call, us", valkey["max_us"])
         yield Check("Valkey's errors", valkey["error_count"])
 
 
@@ -76,6 +86,7 @@ def measure_update(measurements: Measurements) -> Iterator[Check]:
         yield Check("Valkey's p50, us", valkey["p50_us"])
         yield Check("Valkey's worst second, us", valkey["worst_second_p99_us"])
         yield Check("Valkey's cores", valkey["cpu_cores"])
+        yield Check("stolen cores, the larger", max(report["stolen_cores"], valkey["stolen_cores"]))
 
 
 def measure_in_memory(measurements: Measurements) -> Iterator[Check]:
@@ -108,8 +119,7 @@ def measure_transfer(measurements: Measurements) -> Iterator[Check]:
 
 
 def run_fault(measurements: Measurements, fault: str, pause_s: int = 0) -> Report:
-    # The load must last until full redundancy; bench reports null otherwise.
-    duration_s = max(MIN_FAULT_DURATION_S, measurements.settings.short_duration_s)
+    duration_s = get_fault_duration(measurements)
     arguments = [f"--fault={fault}", f"--fault-at={FAULT_TIME_S}", f"--pause-seconds={pause_s}"]
     return measurements.run_bench(fault, *arguments, f"--seconds={duration_s}", "--verify")
 
@@ -122,7 +132,7 @@ def measure_kill(measurements: Measurements) -> Iterator[Check]:
     yield Check("longest gap, us", report["max_gap_us"], maximum=20_000)
     yield Check("full redundancy, s", report["recovery_s"], maximum=MAX_RECOVERY_S)
     yield check_failures("update", report)
-    yield from check_valkey_fault(measurements, "kill", Servers.kill_replicas)
+    yield from check_valkey_fault(measurements, "kill", lambda valkey: valkey.servers.kill_replicas())
 
 
 def check_pause(report: Report) -> Iterator[Check]:
@@ -137,12 +147,15 @@ def check_pause(report: Report) -> Iterator[Check]:
 def measure_pause(measurements: Measurements) -> Iterator[Check]:
     """The same while they are paused for 3 s, which the time to full redundancy includes."""
     yield from check_pause(run_fault(measurements, "pause", pause_s=3))
-    yield from check_valkey_fault(measurements, "pause", lambda servers: servers.pause_replicas(3))
+    yield from check_valkey_fault(measurements, "pause", lambda valkey: valkey.servers.pause_replicas(3))
 
 
 def measure_pause_kill(measurements: Measurements) -> Iterator[Check]:
     """The same while they resume after 1 s, and 3 others are killed."""
-    return check_pause(run_fault(measurements, "pause-then-kill", pause_s=1))
+    yield from check_pause(run_fault(measurements, "pause-then-kill", pause_s=1))
+    yield from check_valkey_fault(
+        measurements, "pause-kill", lambda valkey: valkey.pause_and_kill_replicas(1)
+    )
 
 
 def measure_rolling(measurements: Measurements) -> Iterator[Check]:
@@ -152,6 +165,37 @@ def measure_rolling(measurements: Measurements) -> Iterator[Check]:
     yield Check("slowest call, us", report["max_us"], maximum=MAX_FAULT_CALL_US)
     yield Check("upgrade, s", report["upgrade_s"], maximum=ROLLING_RESTART_DURATION_S - FAULT_TIME_S)
     yield check_failures("update", report)
+    yield from check_valkey_fault(measurements, "rolling", ValkeyCluster.restart_replicas_in_turn)
+
+
+def measure_history(measurements: Measurements) -> Iterator[Check]:
+    """A signer is killed, then 3 enclaves of every array; the history of both signers is checked."""
+    fault = ["--fault=kill", f"--seconds={get_fault_duration(measurements)}", "--verify"]
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        report = measurements.run_failover("history", f"--history={file.name}", successor_arguments=fault)
+    yield Check("operations", report["history"]["operation_count"])
+    yield Check("violations", report["history"]["violation_count"], maximum=0)
+    yield check_failures("successor", report)
+
+
+def measure_large_enclave(measurements: Measurements) -> Iterator[Check]:
+    """20,000 updates/s while 1 and then 3 members of one large array refill."""
+    for refill in measurements.run_large_refill()["loaded_refills"]:
+        name = f"{refill['joiner_count']} killed"
+        yield Check(f"{name}: GB/s", refill["table_gb_per_s"], minimum=0.8)
+        yield Check(
+            f"{name}: worst second / healthy p99",
+            max(refill["refilling_p99s_us"]) / statistics.median(refill["healthy_p99s_us"]),
+            maximum=2,
+        )
+        yield Check(f"{name}: errors", refill["error_count"], maximum=0)
+
+
+def measure_generator_floor(measurements: Measurements) -> Iterator[Check]:
+    """The generator's own latency at 20,000/s, which every other figure includes."""
+    report = measurements.run_generator_floor()
+    yield Check("p50, us", report["p50_us"])
+    yield Check("p99, us", report["p99_us"])
 
 
 def measure_write(measurements: Measurements) -> Iterator[Check]:
@@ -218,7 +262,7 @@ def measure_lone_read(measurements: Measurements) -> Iterator[Check]:
 
 def measure_failover(measurements: Measurements) -> Iterator[Check]:
     """Attach to first commit, after a signer is killed at 20,000 updates/s."""
-    report = measurements.run_failover()
+    report = measurements.run_failover("failover")
     yield Check("attach to first commit, ms", report["attach_to_first_commit_ms"], maximum=500)
     yield from check_steady_ratio(measurements, "first second", report["seconds"][0]["p99_us"])
     yield check_failures("successor", report)
@@ -270,6 +314,7 @@ def measure_curve(measurements: Measurements) -> Iterator[Check]:
 Row = Callable[[Measurements], Iterator[Check]]
 
 DEFAULT_ROWS: dict[str, Row] = {
+    "floor": measure_generator_floor,
     "update": measure_update,
     "in-memory": measure_in_memory,
     "uneven": measure_uneven,
@@ -279,7 +324,9 @@ DEFAULT_ROWS: dict[str, Row] = {
     "pause": measure_pause,
     "pause-kill": measure_pause_kill,
     "rolling": measure_rolling,
+    "history": measure_history,
     "peak": measure_peak,
+    "large-enclave": measure_large_enclave,
 }
 
 ROWS: dict[str, Row] = DEFAULT_ROWS | {

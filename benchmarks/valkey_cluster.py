@@ -21,7 +21,8 @@ from typing import Any, NamedTuple
 
 from generate_trace import parse_positive_integer
 
-LOCAL_SHARD_COUNT = 4
+# With 4, each primary is 73% busy at 20,000 writes/s (journal/load-generator.md).
+LOCAL_SHARD_COUNT = 8
 REPLICA_COUNT = 3
 COPY_COUNT = 1 + REPLICA_COUNT
 START_TIMEOUT_S = 30
@@ -65,11 +66,13 @@ class Servers:
             if process.poll() is not None:
                 self._processes[index] = self._start_process(self._commands[index])
 
-    def kill_replicas(self) -> None:
+    def kill_replicas(self, selection: slice = slice(None)) -> None:
         """They restart at once and empty, as killed enclaves do."""
-        self.signal_replicas(signal.SIGKILL)
-        for index in self._replica_indices:
-            self._processes[index].wait()
+        victims = [self._processes[index] for index in self._replica_indices[selection]]
+        for process in victims:
+            process.kill()
+        for process in victims:
+            process.wait()
         self.restart_exited_processes()
 
     def pause_replicas(self, duration_s: float) -> None:
@@ -110,6 +113,16 @@ class ValkeyCluster:
         server_cores = (self.servers.get_cpu_s() - initial_cpu_s) / report["duration_s"]
         report["cpu_cores"] = report["client_cpu_cores"] + server_cores
         return report
+
+    def pause_and_kill_replicas(self, pause_s: float) -> None:
+        self.servers.pause_replicas(pause_s)
+        self.servers.kill_replicas()
+
+    def restart_replicas_in_turn(self) -> None:
+        """Restarts one replica of every shard at a time. The primaries stay, which is Valkey's best case."""
+        for index in range(REPLICA_COUNT):
+            self.servers.kill_replicas(slice(index, None, REPLICA_COUNT))
+            self.wait_until_healthy()
 
 
 @contextmanager

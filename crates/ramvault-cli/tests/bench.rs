@@ -7,8 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use ramvault_harness::load::{
-    Distribution, HistoryRecorder, LoadOptions, OperationKind, Stamp, VolumeTarget, Workload, build_content,
-    run_load,
+    Distribution, LoadOptions, OperationKind, Stamp, VolumeTarget, Workload, build_content, run_load,
 };
 use serde_json::Value;
 use support::{Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
@@ -186,7 +185,7 @@ fn faults_reach_every_array_and_lose_nothing() {
 fn the_balance_sum_shows_half_of_a_transfer() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     let volume = cluster.attach();
-    let target = VolumeTarget::new(volume.clone(), HistoryRecorder::default());
+    let target = VolumeTarget::new(volume.clone());
     target.prepare().unwrap();
     let initial_payer = volume.read(1).wait().unwrap();
     let workload = Workload::Synthetic {
@@ -208,7 +207,7 @@ fn the_balance_sum_shows_half_of_a_transfer() {
 fn the_verifier_reports_rolled_back_and_misdirected_sectors() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     let volume = cluster.attach();
-    let target = VolumeTarget::new(volume.clone(), HistoryRecorder::default());
+    let target = VolumeTarget::new(volume.clone());
     target.prepare().unwrap();
     assert_eq!(target.verify_all(|_| ()).unwrap(), 0);
     volume.write(3, &build_content(3, Stamp { run_id: 0, sequence: 1, ..Stamp::default() })).wait().unwrap();

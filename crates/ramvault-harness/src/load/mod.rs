@@ -22,5 +22,6 @@ pub use report::{LoadReport, Outcome, SecondReport};
 pub use sweep::{Survey, SweepError};
 pub use trace::{Trace, TraceError};
 pub use traffic::{SentTraffic, TrafficMeter};
+pub use verifier::Verifier;
 pub use volume::VolumeTarget;
 pub use workload::{Distribution, OperationKind, Request, Workload};

@@ -62,7 +62,8 @@ pub(super) struct Snapshot {
     settled_sequence: u32,
 }
 
-pub(super) struct Verifier {
+/// Its size grows with the capacity, so create it before a timed attach.
+pub struct Verifier {
     run_id: u32,
     records: Vec<Mutex<SectorRecord>>,
 }
@@ -72,26 +73,26 @@ impl Verifier {
         Self { run_id, records: (0..capacity).map(|_| Mutex::default()).collect() }
     }
 
-    pub fn take_snapshot(&self, sector: u64) -> Snapshot {
+    pub(super) fn take_snapshot(&self, sector: u64) -> Snapshot {
         let record = self.records[sector as usize].lock();
         Snapshot { sector, newest: record.newest, settled_sequence: record.settled_sequence }
     }
 
     /// Every wallet starts a run with a balance of 0.
-    pub fn get_balance(&self, value: Value) -> i64 {
+    pub(super) fn get_balance(&self, value: Value) -> i64 {
         match value {
             Value::Written(stamp) if stamp.run_id == self.run_id => stamp.balance,
             _ => 0,
         }
     }
 
-    pub fn list_written_sectors(&self) -> Vec<u64> {
+    pub(super) fn list_written_sectors(&self) -> Vec<u64> {
         let records = (0..).zip(&self.records);
         records.filter_map(|(sector, record)| (record.lock().last_sequence > 0).then_some(sector)).collect()
     }
 
     /// Registers a write. Call this before submitting it.
-    pub fn begin_write(&self, sector: u64) -> Stamp {
+    pub(super) fn begin_write(&self, sector: u64) -> Stamp {
         let mut record = self.records[sector as usize].lock();
         record.last_sequence += 1;
         record.open_write_count += 1;
@@ -99,7 +100,7 @@ impl Verifier {
     }
 
     /// Registers a discard, which ends like a write.
-    pub fn begin_discard(&self, sector: u64) {
+    pub(super) fn begin_discard(&self, sector: u64) {
         let mut record = self.records[sector as usize].lock();
         record.last_sequence += 1;
         record.open_write_count += 1;
@@ -107,12 +108,12 @@ impl Verifier {
     }
 
     /// Ends a write that was refused without effect.
-    pub fn cancel_write(&self, sector: u64) {
+    pub(super) fn cancel_write(&self, sector: u64) {
         self.records[sector as usize].lock().close_write();
     }
 
     /// Ends an acknowledged write. `base` is the version that it was conditional on.
-    pub fn check_write(
+    pub(super) fn check_write(
         &self,
         snapshot: Snapshot,
         written: Observation,
@@ -136,7 +137,7 @@ impl Verifier {
         }
     }
 
-    pub fn check_read(&self, snapshot: Snapshot, read: Observation) -> Result<(), Mismatch> {
+    pub(super) fn check_read(&self, snapshot: Snapshot, read: Observation) -> Result<(), Mismatch> {
         let Observation { version, value } = read;
         let mut record = self.records[snapshot.sector as usize].lock();
         let is_possible = match (snapshot.newest, value) {

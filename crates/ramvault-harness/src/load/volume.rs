@@ -31,9 +31,9 @@ pub(super) enum Failure {
 }
 
 impl VolumeTarget {
-    pub fn new(volume: Volume, recorder: HistoryRecorder) -> Self {
+    pub fn new(volume: Volume) -> Self {
         let verifier = Arc::new(Verifier::new(volume.capacity(), rand::random()));
-        Self::with_verifier(volume, recorder, verifier)
+        Self::with_verifier(volume, HistoryRecorder::default(), verifier)
     }
 
     /// Continues on a later attachment of the same volume, and still expects what this target wrote.
@@ -42,7 +42,7 @@ impl VolumeTarget {
         Self::with_verifier(volume, recorder, Arc::clone(&self.0.verifier))
     }
 
-    fn with_verifier(volume: Volume, recorder: HistoryRecorder, verifier: Arc<Verifier>) -> Self {
+    pub fn with_verifier(volume: Volume, recorder: HistoryRecorder, verifier: Arc<Verifier>) -> Self {
         Self(Arc::new(Shared {
             verifier,
             recorder,

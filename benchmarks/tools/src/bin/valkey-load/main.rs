@@ -17,7 +17,7 @@ use ramvault_harness::load::{
     Completion, Distribution, LoadOptions, OperationKind, Outcome, Request, Target, Workload,
     get_process_cpu_time, run_load,
 };
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinSet;
 
 use crate::pool::Pool;
@@ -48,6 +48,9 @@ struct Arguments {
     /// Connections per shard for reads, and as many for writes, each with one batch in flight
     #[arg(long, default_value = "4")]
     connections: NonZero<usize>,
+    /// Tokio worker threads. One per core adds half to an update's latency (journal/load-generator.md)
+    #[arg(long, default_value = "4")]
+    workers: NonZero<usize>,
     /// The range of the distribution, which sets the size of the hot set
     #[arg(long, default_value = "3000000")]
     sectors: NonZero<u64>,
@@ -109,7 +112,8 @@ async fn fill_keys(store: Arc<Store>, key_count: u64) -> anyhow::Result<()> {
 
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
-    let (runtime, key_count) = (Runtime::new()?, arguments.keys.get());
+    let runtime = Builder::new_multi_thread().worker_threads(arguments.workers.get()).enable_all().build()?;
+    let key_count = arguments.keys.get();
     let store =
         Arc::new(Store::new(runtime.block_on(connect_shards(&arguments))?, key_count, rand::random()));
     if arguments.fill {

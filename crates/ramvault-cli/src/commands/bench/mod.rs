@@ -15,7 +15,7 @@ use anyhow::{Context, bail, ensure};
 use ramvault::{Volume, block_on};
 use ramvault_harness::history::HistoryFile;
 use ramvault_harness::load::{
-    HistoryRecorder, OperationKind, VolumeTarget, Workload, get_process_cpu_time, run_load,
+    HistoryRecorder, OperationKind, Verifier, VolumeTarget, Workload, get_process_cpu_time, run_load,
 };
 use ramvault_host::Cluster;
 
@@ -41,6 +41,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         block_on(Volume::attach_with_options(&credential, &addresses, options.clone()))
             .context("cannot attach")
     };
+    // Allocating it after the attach would let the signer warm up before the first second.
+    let verifier = Arc::new(Verifier::new(credential.capacity(), rand::random()));
     let attach_start = Instant::now();
     let volume = attach_volume()?;
     let recorder = HistoryRecorder::record_attach(history_file.clone(), volume.epoch());
@@ -49,7 +51,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let attach_to_first_commit = has_committed.then(|| attach_start.elapsed());
 
     let directory = &arguments.attach.cluster.directory;
-    let target = VolumeTarget::new(volume, recorder);
+    let target = VolumeTarget::with_verifier(volume, recorder, verifier);
     let target = preparation::prepare_volume(target, attach_volume, &credential, directory, &workload)?;
     let (mut report, fault_result) = measure_load(&arguments, &cluster, &target, &workload, fault)?;
     report.attach_to_first_commit_ms = attach_to_first_commit.map(|time| 1e3 * time.as_secs_f64());
