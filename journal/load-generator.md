@@ -98,6 +98,46 @@ one run of 8 s each, while `network-floor` had a p99 of 9 ms:
 | 3 shards | timeouts | 3,693 ms | | 434 ms | 2,055 ms | timeouts |
 | 13 shards | 42 ms | 43 ms | 48 ms | 49 ms | | |
 
-The Tokio client has not been timed beside the threaded one on an idle machine. Its one such run, of 5 s with 0.7 cores withheld by the hypervisor,
-had an update p50 of 1.2 ms and a p99 of 4.4 ms, and peaked at 199,000 writes/s without TLS, below the figures above. So it may understate Valkey.
-On a busy machine, 1 to 8 connections and 4 or 32 Tokio workers differed by less than the noise.
+## Why Valkey looked slower than before
+
+Valkey's blind write had a p99 of 1.9 ms and its update 3.4 to 4.1 ms, where an earlier run had seen 0.65 ms for the write. We guessed that the Tokio client had
+caused it. For writes it had not: on the same servers the two clients were alike. One run of 3 s each, at 20,000 writes/s with TLS and 4 shards:
+
+| Machine | Threaded client of 0.1.0: p50, p99 | Tokio client: p50, p99 |
+|---|--:|--:|
+| 16 vCPUs of a shared VM | 587, 2,127 us | 627, 2,261 us |
+| 32 vCPUs, with 0.6 to 1.0 cores withheld by the hypervisor | 707, 4,531 us | 788, 4,215 us |
+
+The whole setup of 0.1.0, on those 16 vCPUs while they were idle, had a p99 of 1.5 to 1.7 ms in three runs. We could not reproduce 0.65 ms with any client.
+Each primary was 73% busy, and a third of its samples were at the unlock that ends the wakeup of another CPU. So the figure depends on what a wakeup costs on that VM, and only runs on one machine compare.
+
+For updates the guess was half right, and the server layout mattered too. Two runs of 2 s each on 32 vCPUs, omitting the runs in which the hypervisor withheld over 0.15 cores:
+
+| Shards | Client | Update p50, us | Update p99, us | Write p99, us | Cores |
+|--:|---|--:|--:|--:|--:|
+| 4 | 32 Tokio workers, as before | 1,561 | 5,875 | 1,798 | 8.0 |
+| 4 | One runtime with one worker per shard | 1,035, 1,073 | 3,447, 4,247 | 1,848, 1,871 | 8.6 |
+| 4 | The same, with `io-threads 2` on the primaries | 1,094 | 2,907 | 2,279, 2,245 | 13.4 |
+| 8 | 32 workers | 1,364, 1,347 | 4,619, 4,455 | 2,361, 1,910 | 10.4 |
+| 8 | One runtime per shard | 1,003, 969 | 3,163, 2,865 | 1,767, 1,858 | 12.3 |
+| 8 | The same, with 2 connections instead of 4 | 942 | 2,443 | | 11.4 |
+| **8** | **4 workers** | **907, 867** | **2,633, 2,613** | | 11.3 |
+
+The last row is now the default: it has the lowest p50, and needs no second runtime. It costs Valkey 3 more cores. Why 32 workers are slower was not profiled.
+On 13 machines, 2, 4 or 8 workers and 1, 2 or 4 connections all had a p99 of 75 to 97 ms, in 9 runs of 4 s on a congested network, so nothing changed there.
+
+## The generator's own floor
+
+`generator-floor` spawns each operation as a task that finishes at once. In runs of 2 to 3 s at 20,000/s on 32 vCPUs, with at most 0.01 cores withheld:
+
+| Generator | p50, us | p99, us |
+|---|--:|--:|
+| Default | 59 | 188 |
+| 4 submitting threads | 64 | 179 |
+| 1 Tokio worker | 44 | 146 |
+| `--busy-wait` | 33 | 134 |
+
+The timer is about 30 us of the median, and the worker's wakeup the rest. Nothing that avoids either gains more than 60 us, so the generator is unchanged.
+With 0.13 to 0.33 cores withheld, the same empty store had a p99 of 1.2 to 2.3 ms. A p99 is therefore worthless without its `stolen_cores`.
+
+One thing did flatter ramvault: `bench` allocated its 3 million verifier records between the first commit and the load, while a successor was already loading its lines. It now allocates them before the attach.
