@@ -84,6 +84,7 @@ impl Genesis {
             owner: None,
             min_release: self.min_release,
             lifecycle: Lifecycle::Active,
+            swapped_slot: None,
         }
     }
 }
@@ -119,6 +120,9 @@ pub struct Record {
     pub min_release: Release,
     #[serde(default)]
     pub lifecycle: Lifecycle,
+    /// The slot that this record gives to a candidate. A member of protocol version 1 drops it.
+    #[serde(default)]
+    pub swapped_slot: Option<Slot>,
 }
 
 impl Record {

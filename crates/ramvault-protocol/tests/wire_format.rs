@@ -45,6 +45,7 @@ fn create_record() -> Arc<Record> {
         owner: Some(Owner { key: NodeKey([0x22; 32]), epoch: 9, is_version_2: false }),
         min_release: 10,
         lifecycle: Lifecycle::Active,
+        swapped_slot: None,
     })
 }
 
@@ -124,7 +125,12 @@ fn create_version_2_messages() -> Vec<Message> {
     let owner = Some(Owner { key: NodeKey([0x22; 32]), epoch: 9, is_version_2: true });
     let ballot = Ballot { round: 31, proposer: Slot(12) };
     let bodies = [
-        Body::Record(Arc::new(Record { owner, lifecycle: retirement, ..Record::clone(&create_record()) })),
+        Body::Record(Arc::new(Record {
+            owner,
+            lifecycle: retirement,
+            swapped_slot: Some(Slot(1)),
+            ..Record::clone(&create_record())
+        })),
         Body::Inquire { should_check_peers: true },
         Body::Presence(Presence {
             progress,

@@ -150,7 +150,7 @@ impl Scenario {
             .map(|&fault| (fault, fault.get_weight() * random.choose(&[0, 0, 1, 1, 4])))
             .collect();
         let mut max_outage = from_millis(random.choose(&[50, 500, 5000]));
-        let mut max_fault_probability = 1.0;
+        let (mut max_fault_probability, mut step_factor) = (1.0, 1);
         let mut network = draw_network_faults(random);
         let focus = match level {
             Level::Array => random.choose_weighted(&[
@@ -187,7 +187,8 @@ impl Scenario {
             Some(Focus::Swaps) => {
                 // Members refuse candidates under a small spare limit.
                 cluster.member.spare_limit = None;
-                cluster.member.vacancy_timeout /= random.choose(&[1, 10, 100]);
+                cluster.member.vacancy_timeout /= random.choose(&[1, 10, 100, 100]);
+                cluster.member.probe_timeout /= random.choose(&[1, 10]);
                 (cluster.member.max_refill_rate, max_outage) = (None, from_millis(5000));
                 fault_weights = vec![
                     (Fault::Successor, random.choose(&[0, 1, 4])),
@@ -199,7 +200,8 @@ impl Scenario {
                     (Fault::AdvanceClock, random.choose(&[0, 4])),
                     (Fault::BlockKinds, random.choose(&[0, 3])),
                 ];
-                max_fault_probability = random.choose(&[0.05, 0.3]);
+                // A swap takes several timeouts, and few faults leave it the time.
+                (max_fault_probability, step_factor) = (random.choose(&[0.05, 0.3]), 3);
             }
             Some(Focus::None) | None => {}
         }
@@ -214,7 +216,7 @@ impl Scenario {
             max_pause: from_millis(random.choose(&[4, 40, 40, 400])),
             max_outage,
             action_count: random.choose(&[30, 80, 200]),
-            step_count: 500 * (data_count + parity_count) as u64,
+            step_count: 500 * step_factor * (data_count + parity_count) as u64,
             has_lost_sector,
             // A seal does not give up on an undecodable write while a member is merely silent.
             has_final_outage: random.draw_bool(0.4) && !has_lost_sector,

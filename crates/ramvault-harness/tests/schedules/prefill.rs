@@ -85,7 +85,8 @@ fn a_handover_under_writes_takes_no_slot_down_and_decodes_nothing() {
         cluster.get_status(successor).role == Role::Voter
     });
     script.finish_swap(successor);
-    assert!(!script.is_alive(incumbent) && list_shards(&script, incumbent).is_empty());
+    script.wait_until_role(incumbent, Role::Retired);
+    assert!(list_shards(&script, incumbent).is_empty());
     assert!(script.get_status(incumbent).counters.copied_ranges >= SECTOR_COUNT.into());
     assert_eq!(script.sum_counter(|counters| counters.catch_up_writes + counters.repairs), 0);
 
@@ -390,5 +391,28 @@ fn a_standby_joins_a_vacant_slot_at_once() {
     script.request_leave(incumbent, 2, SlotSet::default());
     script.wait_until_role(standby, Role::Refilling);
     script.finish_swap(standby);
+    script.resume_service(Written(V1));
+}
+
+#[test]
+fn an_incumbent_stays_until_the_record_that_replaces_it_would_survive_three_crashes() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    let successor = script.add_candidate(0, Successor);
+    script.wait_until_stage(successor, PrefillStage::Ready);
+    let informed = founders[10..].to_vec();
+    let rule = script.drop_messages(move |envelope| {
+        envelope.get_kind() == MessageKind::Record
+            && envelope.to != founders[0]
+            && !informed.contains(&envelope.to)
+    });
+    let (incumbent, segment) = (script.founders[0], script.get_record(0).segment);
+    script.request_handover(incumbent, 2);
+    script.wait_until("the record is decided", |cluster| cluster.get_record(0).segment > segment);
+    script.run_for(Duration::from_millis(5));
+    script.kill_last_slots();
+    assert!(script.is_alive(incumbent));
+    script.remove_rule(rule);
+    script.finish_swap(successor);
     script.resume_service(Written(V1));
 }

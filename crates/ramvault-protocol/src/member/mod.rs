@@ -27,6 +27,7 @@ mod refill;
 mod refill_decoder;
 mod refill_window;
 mod repair;
+mod replacement;
 mod replication;
 mod scrub;
 mod sector_set;
@@ -115,6 +116,7 @@ pub struct Member {
     proposer: proposer::Proposer,
     reasons: proposal_reasons::Reasons,
     announcer: install::Announcer,
+    replacement: Option<replacement::Replacement>,
     /// See `set_incumbent`.
     incumbent: Option<(crate::Segment, u8)>,
     dead_members: Option<dead_members::DeadMembers>,
@@ -188,6 +190,7 @@ impl Member {
             proposer: proposer::Proposer::default(),
             reasons: proposal_reasons::Reasons::default(),
             announcer: install::Announcer::default(),
+            replacement: None,
             incumbent: None,
             dead_members: None,
             catch_up: catch_up::CatchUp::default(),
@@ -229,6 +232,7 @@ impl Member {
         self.now = now;
         self.handle_announcement_timeout();
         if self.is_listed() {
+            self.handle_replacement_timeout();
             self.handle_status_timeout();
             self.handle_recovery_timeouts();
             self.handle_scrub_timeout();
@@ -265,6 +269,7 @@ impl Member {
         }
         find_earliest([
             self.announcer.deadline,
+            self.replacement.as_ref().and_then(|replacement| replacement.deadline),
             self.peers.status_deadline,
             self.get_recovery_deadline(),
             self.scrub.deadline,
@@ -312,7 +317,7 @@ impl Member {
         let is_retired_build =
             matches!(from, Peer::Member(member) if member.release < self.record.min_release);
         match body {
-            Body::Record(record) if !is_retired_build => self.learn_record(record),
+            Body::Record(record) if !is_retired_build => self.handle_record(from.key(), record),
             Body::Record(_) => self.counters.refused_messages += 1,
             _ if segment < self.record.segment || is_retired_build => {
                 self.counters.refused_messages += 1;

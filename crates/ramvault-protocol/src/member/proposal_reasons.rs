@@ -194,15 +194,13 @@ impl Member {
         self.expire_leave_request();
         let segment = self.record.segment.next();
         let owner = self.reasons.owner.map(|request| request.owner).or(self.record.owner);
-        let mut record = Record { segment, start, owner, ..Record::clone(&self.record) };
+        let mut record = Record { segment, start, owner, swapped_slot: None, ..Record::clone(&self.record) };
         self.apply_lifecycle_request(&mut record);
         // Only one record follows this segment, so two members cannot both leave on the same promises.
         let may_leave = self.check_leave(undamaged_promises);
-        self.swap_one_slot(&mut record, probe, may_leave);
-        for index in 0..record.slots.len() {
-            if record.slots[index].join_segment == segment {
-                continue;
-            }
+        let swapped_slot = self.swap_one_slot(&mut record, probe, may_leave);
+        record.swapped_slot = swapped_slot;
+        for index in (0..record.slots.len()).filter(|&index| swapped_slot != Some(Slot(index as u8))) {
             let (slot, is_vacant) = (Slot(index as u8), record.slots[index].member.is_none());
             let Some(proof) = RemovalProof::find(self.geometry, probe.voters, probe.answered, slot) else {
                 continue;
@@ -218,7 +216,7 @@ impl Member {
                 proof.remove_member(&mut record, None);
             }
         }
-        if may_leave && self.may_vacate_slot() && record.find_slot(self.identity.key).is_some() {
+        if may_leave && self.may_vacate_slot() && swapped_slot != Some(self.slot) {
             self.counters.leaves += 1;
             record.replace_member(self.slot, None);
         }

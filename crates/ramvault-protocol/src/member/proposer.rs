@@ -328,6 +328,6 @@ impl Member {
         for destination in receivers {
             self.send(destination, Body::Record(record.clone()));
         }
-        self.learn_record(record);
+        self.handle_record(self.identity.key, record);
     }
 }

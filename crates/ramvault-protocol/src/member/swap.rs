@@ -54,18 +54,24 @@ impl Member {
 
     /// Swaps at most one slot in `record`, so that a machine that dies with several candidates costs one member.
     /// `may_leave` tells that the promises show the margin of this member's own request.
-    pub(super) fn swap_one_slot(&mut self, record: &mut Record, probe: &ProbeResult, may_leave: bool) {
+    pub(super) fn swap_one_slot(
+        &mut self,
+        record: &mut Record,
+        probe: &ProbeResult,
+        may_leave: bool,
+    ) -> Option<Slot> {
         if let Some(proof) = self.find_swap_proof(self.slot).filter(|_| may_leave) {
             self.counters.handovers += 1;
-            return record.replace_member(self.slot, Some(proof.candidate()));
+            record.replace_member(self.slot, Some(proof.candidate()));
+            return Some(self.slot);
         }
-        let swap = self.reasons.swap_slots.iter().filter(|_| probe.has_waited).find_map(|slot| {
-            let removal = RemovalProof::find(self.geometry, probe.voters, probe.answered, slot)?;
-            Some((removal, self.find_swap_proof(slot)?))
-        });
-        if let Some((removal, proof)) = swap {
-            self.counters.standby_swaps += 1;
-            removal.remove_member(record, Some(proof.candidate()));
-        }
+        let (slot, removal, proof) =
+            self.reasons.swap_slots.iter().filter(|_| probe.has_waited).find_map(|slot| {
+                let removal = RemovalProof::find(self.geometry, probe.voters, probe.answered, slot)?;
+                Some((slot, removal, self.find_swap_proof(slot)?))
+            })?;
+        self.counters.standby_swaps += 1;
+        removal.remove_member(record, Some(proof.candidate()));
+        Some(slot)
     }
 }

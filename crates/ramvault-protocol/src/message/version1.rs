@@ -153,7 +153,8 @@ type CurrentBody = super::Body;
 impl Record {
     /// Returns `None` if version 1 cannot express `record`.
     fn downgrade(record: &crate::Record) -> Option<Self> {
-        let crate::Record { segment, start, slots, owner, min_release, lifecycle } = record.clone();
+        let crate::Record { segment, start, slots, owner, min_release, lifecycle, swapped_slot: _ } =
+            record.clone();
         // Without `is_version_2` the owner looks like one of version 1, which only restricts its successor.
         let owner = owner.map(|owner| (owner.key, owner.epoch));
         (lifecycle == Lifecycle::Active).then_some(Self { segment, start, slots, owner, min_release })
@@ -162,7 +163,15 @@ impl Record {
     fn upgrade(self) -> Arc<crate::Record> {
         let Self { segment, start, slots, owner, min_release } = self;
         let owner = owner.map(|(key, epoch)| crate::Owner { key, epoch, is_version_2: false });
-        Arc::new(crate::Record { segment, start, slots, owner, min_release, lifecycle: Lifecycle::Active })
+        Arc::new(crate::Record {
+            segment,
+            start,
+            slots,
+            owner,
+            min_release,
+            lifecycle: Lifecycle::Active,
+            swapped_slot: None,
+        })
     }
 }
 

@@ -29,8 +29,12 @@ impl Adversary {
     pub(super) fn start_standbys(&mut self, cluster: &mut Cluster, array: usize) {
         let geometry = cluster.get_config().geometry;
         for _ in 0..self.random.draw_in_range(1..=geometry.loss_tolerance()) {
-            let slot = self.random.draw_index(geometry.slot_count());
-            let member = cluster.get_members(array)[slot];
+            // Mostly the same slots, because no standby can fill without a read quorum.
+            let slot_count =
+                if self.random.draw_bool(0.9) { geometry.loss_tolerance() } else { geometry.slot_count() };
+            let slot = self.random.draw_index(slot_count);
+            let Some(member) = cluster.get_record(array).slots[slot].member else { continue };
+            let member = NodeId::from_key(member.key);
             let kind =
                 self.random.choose(&[PrefillKind::Standby, PrefillKind::Standby, PrefillKind::Successor]);
             self.start_candidate(cluster, array, slot, kind);

@@ -352,9 +352,19 @@ impl ArrayOracle {
     }
 
     pub(super) fn update_down_slots(&mut self) {
-        // A listed candidate votes as soon as it gets the record.
-        let is_up =
-            |view: &&MemberView| (view.status.role == Role::Voter || view.has_prefilled) && !view.is_damaged;
+        // A listed candidate votes as soon as it gets the record, which a crashed incumbent cannot decide again.
+        let has_crashed_incumbent = |candidate: &MemberView| {
+            let incumbent =
+                candidate.status.record.slots[candidate.slot.index()].member.map(|member| member.key);
+            let mut views = self.views.iter();
+            views.any(|view| {
+                Some(view.key) == incumbent && !view.is_alive && view.status.role != Role::Retired
+            })
+        };
+        let is_up = |view: &&MemberView| {
+            (view.status.role == Role::Voter || (view.has_prefilled && !has_crashed_incumbent(view)))
+                && !view.is_damaged
+        };
         let up_slots: SlotSet = self.iter_listed_views().filter(is_up).map(|view| view.slot).collect();
         let all_slots: SlotSet = (0..self.geometry.slot_count() as u8).map(Slot).collect();
         // A live blank enclave will send a `Join`, even if it has not yet.
