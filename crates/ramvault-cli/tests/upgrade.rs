@@ -89,7 +89,7 @@ fn a_build_of_protocol_version_1_is_refused_for_a_cache_array_without_spares() {
 }
 
 #[test]
-fn a_build_that_does_not_start_costs_one_slot_per_array_and_is_reverted() {
+fn a_build_that_does_not_start_costs_no_slot_and_is_reverted() {
     let cluster = TestCluster::start(1, 64);
     assert_success(cluster.write_sector(1, b"value"));
     let (broken_path, first_path) = (cluster.directory().join("broken"), cluster.directory().join("first"));
@@ -103,7 +103,7 @@ fn a_build_that_does_not_start_costs_one_slot_per_array_and_is_reverted() {
     let VersionRange { min, max } = VersionRange::SUPPORTED;
     support::compile_fake_enclave(&broken_path, min, max);
     assert_refusal(cluster.run(&["upgrade", &sign_binary(&cluster, &broken_path, "2")]), "does not start");
-    assert!(cluster.get_status().arrays.iter().all(|array| array.loss_tolerance == 2));
+    assert!(cluster.get_status().arrays.iter().all(|array| array.loss_tolerance == 3));
 
     std::fs::copy(ENCLAVE, &first_path).unwrap();
     assert_success(cluster.run(&["upgrade", &sign_binary(&cluster, &first_path, "1")]));

@@ -94,6 +94,10 @@ pub struct Assignment {
     /// it replaces any later member as an ordinary joiner.
     #[serde(default)]
     pub prefill: Option<PrefillKind>,
+    /// Where the incumbent listens, if that is on this machine. The enclave dials it there, and moves its own
+    /// listener there once it is no longer a candidate.
+    #[serde(default)]
+    pub incumbent_address: Option<Address>,
     /// For a slot that a standby may have healed. The enclave replaces these members as an ordinary joiner, and
     /// any other only after its `prefill`, whatever `incumbent_join_segment` says.
     #[serde(default)]
@@ -115,6 +119,7 @@ impl Assignment {
             incumbent_margin: 0,
             refill_limit: None,
             prefill: None,
+            incumbent_address: None,
             dead_members: None,
         }
     }

@@ -5,6 +5,7 @@ mod available_memory;
 pub mod control;
 mod event_loop;
 mod listener;
+mod listener_takeover;
 mod log;
 mod memory;
 mod scheduling;

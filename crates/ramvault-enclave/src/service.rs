@@ -13,6 +13,7 @@ use ramvault_protocol::{
 use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
 use crate::control::{Assignment, EnclaveStatus, MAX_POLLING_TIME, MemoryLock, RequestError};
+use crate::listener_takeover::ListenerTakeover;
 use crate::memory::{TableRange, lock_memory, map_table, trim_heap};
 use crate::scheduling::Scheduling;
 use crate::survey::Survey;
@@ -101,6 +102,7 @@ pub(crate) struct Service {
     logged_state: (Role, Segment),
     survey: Survey,
     incumbent_join_segment: Option<u64>,
+    listener_takeover: Option<ListenerTakeover>,
 }
 
 impl Service {
@@ -113,6 +115,7 @@ impl Service {
             addresses,
             polling_time,
             incumbent_join_segment,
+            incumbent_address,
             ..
         }: Assignment,
         boot_key: BootKey,
@@ -125,7 +128,7 @@ impl Service {
         let (array_id, role) = (genesis.compute_id(), member.role());
         let table_bytes = plan.table_bytes;
         tracing::info!(%array_id, %slot, ?role, release = identity.release, table_bytes, %advertised_address, "assigned");
-        let endpoint = Endpoint::new(EndpointSetup {
+        let mut endpoint = Endpoint::new(EndpointSetup {
             node: Arc::new(LocalNode::member(boot_key, slot, evidence)),
             genesis: &genesis,
             addresses,
@@ -140,6 +143,7 @@ impl Service {
         Ok(Self {
             logged_state: (role, member.record().segment),
             member,
+            listener_takeover: incumbent_address.map(|address| ListenerTakeover::new(address, &mut endpoint)),
             endpoint,
             identity,
             array_id,
@@ -161,7 +165,11 @@ impl Service {
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Timestamp> {
-        [self.get_member_deadline(), self.endpoint.poll_timeout(), self.trim_at].into_iter().flatten().min()
+        let takeover_time = self.listener_takeover.as_ref().and_then(|takeover| takeover.retry_time);
+        [self.get_member_deadline(), self.endpoint.poll_timeout(), self.trim_at, takeover_time]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn get_member_deadline(&self) -> Option<Timestamp> {
@@ -190,6 +198,13 @@ impl Service {
         if self.get_member_deadline().is_some_and(|deadline| deadline <= now) {
             self.member.handle_timeout(now);
             self.flush_output(now);
+        }
+        if let Some(takeover) = &mut self.listener_takeover {
+            if self.member.role() == Role::Prefilling {
+                takeover.retry_time = None;
+            } else if takeover.try_listen(now, &mut self.endpoint) {
+                self.listener_takeover = None;
+            }
         }
         let counters = self.endpoint.get_counters();
         let traffic_bytes = counters.sent_bytes + counters.received_bytes;

@@ -43,7 +43,7 @@ pub struct HostConfig {
     pub relay_port: Option<u16>,
     /// `HOSTNAME:PORT` of the Prometheus endpoint, which is off if this is absent.
     pub metrics_address: Option<String>,
-    /// Caps the memory that placement may use, below what the host reports as available.
+    /// Caps the memory that placement and successors may use, below what the host reports as available.
     pub memory_mib: Option<u32>,
 }
 
@@ -108,6 +108,10 @@ impl Deployment {
 }
 
 impl HostConfig {
+    pub(crate) fn get_memory_limit_bytes(&self) -> Option<u64> {
+        self.memory_mib.map(|mib| u64::from(mib) << 20)
+    }
+
     pub fn get_port_range(&self) -> Option<RangeInclusive<u16>> {
         self.ports.map(|[first, last]| first..=last)
     }

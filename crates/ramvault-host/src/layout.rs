@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use anyhow::{Result, ensure};
 use ramvault::Addresses;
 use ramvault_channel::ReleaseCertificate;
-use ramvault_protocol::{ArrayId, Genesis, MemberConfig, PrefillKind};
+use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemoryPlan, PrefillKind};
 use ramvault_transport::Address;
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +97,12 @@ impl ArrayLayout {
     /// Returns the margin that remains when one member leaves and all others vote.
     pub(crate) fn get_max_leave_margin(&self) -> u8 {
         self.genesis.geometry.loss_tolerance().saturating_sub(1) as u8
+    }
+
+    /// Returns the memory of one member, with the part of its plan that `get_bytes` selects.
+    pub(crate) fn compute_member_bytes(&self, get_bytes: fn(MemoryPlan) -> u64) -> u64 {
+        let plan = MemoryPlan::new(self.genesis.geometry, self.genesis.sector_count, &self.member_config);
+        get_bytes(plan) + crate::cluster::MEMBER_OVERHEAD_BYTES
     }
 
     pub fn get_addresses(&self) -> Vec<Address> {

@@ -46,5 +46,5 @@ pub use status::{
     ArrayState, ArrayStatus, ClusterStatus, HostStatus, LifecycleState, LifecycleStatus, MemberReport,
     MemberState, SlotStatus, StandbyStatus,
 };
-pub use supervisor::{AddressTranslator, Enclave, LeaveCause, PendingLeave, Supervisor};
+pub use supervisor::{AddressTranslator, Enclave, LeaveCause, PendingLeave, SuccessorStatus, Supervisor};
 pub use system::{PortReservation, raise_descriptor_limit};

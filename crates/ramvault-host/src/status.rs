@@ -2,6 +2,7 @@
 
 mod array;
 mod collection;
+mod handover;
 mod lifecycle;
 mod standby;
 
@@ -14,12 +15,12 @@ use array::Observations;
 pub(crate) use collection::{OwnHost, STATUS_TIMEOUT, StatusSources};
 pub use lifecycle::{LifecycleState, LifecycleStatus};
 use ramvault_enclave::control::{EnclaveStatus, MemoryLock, PeerAnswer};
-use ramvault_protocol::{Epoch, Release, Role, Slot, VolumeId};
+use ramvault_protocol::{Epoch, MemberStatus, Release, Role, Slot, VolumeId};
 use serde::{Deserialize, Serialize};
 pub use standby::StandbyStatus;
 
 use crate::control::HostReport;
-use crate::{ArrayRole, HostConfig, Layout, PendingLeave, SlotId, StandbyPolicy};
+use crate::{ArrayRole, HostConfig, Layout, PendingLeave, SlotId, StandbyPolicy, SuccessorStatus};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -109,6 +110,9 @@ pub struct SlotStatus {
     pub is_legacy: bool,
     #[serde(default)]
     pub pending_leave: Option<PendingLeave>,
+    /// Why the host stopped the slot's last member before it started the successor.
+    #[serde(default)]
+    pub stop_first_cause: Option<String>,
     /// The hosts from whose voters the member is cut off, if that is why it is unreachable.
     #[serde(default)]
     pub disconnected_hosts: Vec<String>,
@@ -153,6 +157,10 @@ pub struct MemberReport {
     pub counters: BTreeMap<String, u64>,
 }
 
+pub(crate) fn compute_refill_progress(member: &MemberStatus) -> f64 {
+    f64::from(member.refilled_range_count) / f64::from(member.range_count.max(1))
+}
+
 impl From<EnclaveStatus> for MemberReport {
     fn from(status: EnclaveStatus) -> Self {
         let (member, record) = (&status.member, &status.member.record);
@@ -179,7 +187,7 @@ impl From<EnclaveStatus> for MemberReport {
             spare_limit: member.spare_limit,
             damaged_count: member.damaged_count,
             is_blank: matches!(member.role, Role::Blank | Role::Prefilling),
-            refill_progress: f64::from(member.refilled_range_count) / f64::from(member.range_count.max(1)),
+            refill_progress: compute_refill_progress(member),
             is_signer_connected: status.is_owner_connected,
             is_memory_locked: status.memory_lock == MemoryLock::Locked,
             segment: record.segment.0,
@@ -220,6 +228,7 @@ impl SlotStatus {
             resident_bytes: 0,
             is_legacy: false,
             pending_leave: None,
+            stop_first_cause: None,
             disconnected_hosts: Vec::new(),
             report: MemberReport::default(),
         }
@@ -228,6 +237,16 @@ impl SlotStatus {
     /// Returns whether `report` is the enclave's own answer to its host.
     pub fn has_answered(&self) -> bool {
         !self.report.join_segments.is_empty()
+    }
+
+    /// Returns the enclave for which the member waits before it leaves.
+    pub fn get_successor(&self) -> Option<&SuccessorStatus> {
+        self.pending_leave.as_ref()?.successor.as_ref()
+    }
+
+    /// Returns why the slot's enclave, or else its successor, keeps failing to start.
+    pub fn find_start_failure(&self) -> Option<&String> {
+        self.crash_loop_cause.as_ref().or_else(|| self.get_successor()?.crash_loop_cause.as_ref())
     }
 
     pub fn get_id(&self) -> SlotId {
@@ -272,7 +291,7 @@ impl HostStatus {
 
 impl ClusterStatus {
     /// Combines the hosts' reports. A member's answer counts only for a slot that `layout` gives its host,
-    /// or that occupies a standby.
+    /// that occupies a standby, or whose member waits for its successor.
     fn new(
         layout: &Layout,
         reports: Vec<(&HostConfig, Result<HostReport>)>,
@@ -294,7 +313,8 @@ impl ClusterStatus {
         let describe_standbys = |(index, array)| standby::describe_standbys(index, array, &hosts, &answers);
         let standbys: Vec<_> = layout.arrays.iter().enumerate().map(describe_standbys).collect();
         let take_answer = |(id, member): (SlotId, &crate::MemberLayout)| {
-            standby::take_answer(&mut answers, id, &member.host, &standbys[id.array]).unwrap_or_else(|| {
+            let answer = standby::take_answer(&mut answers, id, &member.host, &standbys[id.array]);
+            handover::prefer_incumbent(&mut answers, id, &member.host, answer).unwrap_or_else(|| {
                 SlotStatus::new_unanswered(id, &member.host, member.address, member.certificate.release)
             })
         };

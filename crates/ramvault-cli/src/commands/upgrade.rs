@@ -36,6 +36,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options =
         UpgradeOptions { keep_min_release: arguments.keep_min_release, margin: arguments.margin, timeout };
     let replaced_count = cluster.upgrade(&build, &options, &create_step_reporter())?;
+    let status = cluster.get_status();
+    let stopped: Vec<_> = status
+        .iter_members()
+        .filter_map(|member| Some((member, member.stop_first_cause.as_ref()?)))
+        .collect();
+    if let Some((member, cause)) = stopped.first().filter(|_| replaced_count > 0) {
+        eprintln!(
+            "note: {} stopped before the successor had filled, such as {} on host {}: {cause}",
+            format_count(stopped.len(), "member"),
+            member.get_id(),
+            member.host
+        );
+    }
     let older_releases =
         if options.keep_min_release { "min_release is unchanged" } else { "older releases are retired" };
     let release = build.certificate().release;

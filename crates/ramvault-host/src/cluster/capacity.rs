@@ -2,17 +2,13 @@
 
 use ramvault_protocol::MemoryPlan;
 
-use super::{MEMBER_OVERHEAD_BYTES, create_candidate};
+use super::create_candidate;
 use crate::placement::Candidate;
-use crate::{ArrayLayout, ClusterStatus, HostConfig, Layout};
+use crate::{ClusterStatus, HostConfig, Layout};
 
 /// Returns the memory of one member, by array.
 pub(super) fn compute_member_bytes(layout: &Layout, get_bytes: fn(MemoryPlan) -> u64) -> Vec<u64> {
-    let get_member_bytes = |array: &ArrayLayout| {
-        let plan = MemoryPlan::new(array.genesis.geometry, array.genesis.sector_count, &array.member_config);
-        get_bytes(plan) + MEMBER_OVERHEAD_BYTES
-    };
-    layout.arrays.iter().map(get_member_bytes).collect()
+    layout.arrays.iter().map(|array| array.compute_member_bytes(get_bytes)).collect()
 }
 
 /// Charges the host's members in `layout`, and its occupied standbys. Tables become resident as they are

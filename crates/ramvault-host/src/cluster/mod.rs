@@ -41,7 +41,7 @@ use crate::{ClusterDirectory, ClusterStatus, Deployment, HostConfig, Layout, Slo
 const CRASH_LOOP_TIMEOUT: Duration = Duration::from_secs(8);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// An enclave's memory besides its `MemoryPlan`: code and buffers.
-const MEMBER_OVERHEAD_BYTES: u64 = 4 << 20;
+pub(crate) const MEMBER_OVERHEAD_BYTES: u64 = 4 << 20;
 
 /// Receives the name of the current step, and its completed and total counts.
 pub type Progress<'a> = &'a dyn Fn(&str, u64, u64);
@@ -170,8 +170,7 @@ struct CrashLoopMonitor {
 
 impl CrashLoopMonitor {
     fn check_members<'a>(&mut self, mut members: impl Iterator<Item = &'a SlotStatus>) -> Result<()> {
-        let Some((member, cause)) =
-            members.find_map(|member| Some((member, member.crash_loop_cause.as_ref()?)))
+        let Some((member, cause)) = members.find_map(|member| Some((member, member.find_start_failure()?)))
         else {
             self.first_report = None;
             return Ok(());
@@ -214,7 +213,7 @@ fn create_candidate(host: &HostConfig, available_bytes: u64) -> Candidate {
     Candidate {
         name: host.name.clone(),
         domain: host.domain.clone(),
-        free_bytes: available_bytes.min(host.memory_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20)),
+        free_bytes: available_bytes.min(host.get_memory_limit_bytes().unwrap_or(u64::MAX)),
         free_port_count: host.get_port_range().map_or(usize::MAX, |ports| ports.len()),
         slot_count: 0,
     }

@@ -74,7 +74,7 @@ impl Cluster {
             for &id in &slots {
                 let margin = self.get_attainable_margin(&next_layout, id, options.margin)?;
                 let member = next_layout.get_member_mut(id);
-                (member.leave_margin, member.join_margin) = (Some(margin), None);
+                (member.leave_margin, member.join_margin, member.prefill) = (Some(margin), None, None);
             }
             if !slots.is_empty() {
                 self.commit_layout(&layout, next_layout, &status)?;

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use ramvault_protocol::PrefillKind;
 
 use super::commit::{CONFLICT_MESSAGE, is_legacy_host};
 use super::{Cluster, CrashLoopMonitor, POLL_INTERVAL, Progress, is_reachable};
@@ -59,6 +60,15 @@ pub(super) fn has_session(status: &ClusterStatus, member: &SlotStatus) -> bool {
 pub(super) fn is_down(status: &ClusterStatus, member: &SlotStatus) -> bool {
     let asks_permission = is_reachable(status, &member.host) && !is_legacy_host(status, &member.host);
     member.crash_loop_cause.is_some() || (!member.is_voter() && asks_permission && !member.is_legacy)
+}
+
+/// Returns how the successor of `member` fills before it joins. Hosts and enclaves of release 0.1.0 cannot take part.
+fn choose_prefill(status: &ClusterStatus, member: &SlotStatus, is_moved: bool) -> Option<PrefillKind> {
+    let has_legacy_member = status.arrays[member.array].members.iter().any(|peer| peer.is_legacy);
+    let has_legacy_host = status.hosts.iter().any(|host| is_legacy_host(status, &host.name));
+    // A paused member would keep its port from a successor on the same host.
+    let has_incumbent = member.is_voter() || (is_moved && !is_empty(status, member));
+    (has_incumbent && !has_legacy_member && !has_legacy_host).then_some(PrefillKind::Successor)
 }
 
 /// Returns the members of `array` beside which all others have settled.
@@ -116,9 +126,11 @@ impl Cluster {
                         Some(self.get_attainable_margin(&layout, id, margin)?);
                     let member = &status.arrays[id.array].members[usize::from(id.slot)];
                     let join_margin = self.plan_join_margin(&base, &status, member, margin);
-                    let member = layout.get_member_mut(id);
-                    member.join_margin = join_margin.ok().or(member.leave_margin);
                     change(&mut layout, id)?;
+                    let planned = layout.get_member_mut(id);
+                    planned.join_margin = join_margin.ok().or(planned.leave_margin);
+                    planned.prefill =
+                        choose_prefill(&status, member, planned.host != base.get_member(id).host);
                     pending.remove(&id);
                 }
                 self.commit_layout(&base, layout, &status)?;
@@ -185,10 +197,14 @@ impl Cluster {
 
     fn describe_blocker(&self, status: &ClusterStatus, member: &SlotStatus) -> String {
         let condition = match member {
-            SlotStatus { crash_loop_cause: Some(cause), .. } => &format!("does not start: {cause}"),
+            _ if let Some(cause) = member.find_start_failure() => &format!("does not start: {cause}"),
             _ if !is_reachable(status, &member.host) => "is not a voter that its host reports",
             _ if !member.is_voter() => "is not a voter",
             _ if !member.is_healthy() => "has damaged sectors, or its peers do not reach it",
+            _ if let Some(successor) = member.get_successor() => &format!(
+                "has not left for its successor, which has {:.0}%",
+                successor.refill_progress * 100.0
+            ),
             _ => "has not left",
         };
         let hosts = status.hosts.iter().filter(|host| host.error.is_none());
@@ -224,22 +240,28 @@ struct JoinerSample {
 impl JoinerMonitor {
     fn check_progress(&mut self, status: &ClusterStatus) -> Result<()> {
         let mut previous_samples = std::mem::take(&mut self.0);
-        for joiner in status.iter_members().filter(|member| member.report.state == MemberState::Refilling) {
+        for joiner in status.iter_members() {
+            let (pid, refill_progress) = match joiner.get_successor() {
+                Some(successor) => (successor.pid, successor.refill_progress),
+                None if joiner.report.state == MemberState::Refilling => {
+                    (joiner.pid, joiner.report.refill_progress)
+                }
+                None => continue,
+            };
             let members = status.arrays[joiner.array].members.iter();
             let malformed_count =
                 members.filter_map(|member| member.report.counters.get("malformed_count")).sum();
-            let (key, refill_progress) = ((joiner.get_id(), joiner.pid), joiner.report.refill_progress);
+            let key = (joiner.get_id(), pid);
             let sample =
                 previous_samples.remove(&key).filter(|sample| sample.refill_progress == refill_progress);
             let sample =
                 sample.unwrap_or(JoinerSample { refill_progress, malformed_count, time: Instant::now() });
             ensure!(
                 sample.time.elapsed() < INCOMPATIBILITY_TIMEOUT || malformed_count <= sample.malformed_count,
-                "{} on host {} cannot join: release {} and the other members cannot decode each other's messages ({} in \
+                "{} on host {} cannot join: its new enclave and the other members cannot decode each other's messages ({} in \
                  {INCOMPATIBILITY_TIMEOUT:?}); run `upgrade` with the previous build to restore the member",
                 joiner.get_id(),
                 joiner.host,
-                joiner.release,
                 malformed_count - sample.malformed_count
             );
             self.0.insert(key, sample);

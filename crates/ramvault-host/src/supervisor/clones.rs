@@ -41,7 +41,8 @@ impl Supervisor {
         let target = self.get_slot(&mut self.shared.table.lock(), id)?.get_target().cloned();
         let mut target = target.with_context(|| format!("{id} has no build"))?;
         if let Some((_, array)) = &mut target.array {
-            Arc::make_mut(array).members[usize::from(id.slot)].abandoned_join_segment = Some(u64::MAX);
+            let member = &mut Arc::make_mut(array).members[usize::from(id.slot)];
+            (member.abandoned_join_segment, member.prefill) = (Some(u64::MAX), None);
         }
         Ok(target)
     }

@@ -73,6 +73,8 @@ struct State {
     pending_requests: VecDeque<RequestKind>,
     is_legacy: bool,
     is_founder: bool,
+    /// Whether this host process started it beside an incumbent.
+    is_successor: bool,
     leave_request: Option<Request>,
     /// Why the enclave could not start serving.
     refusal: Option<String>,
@@ -105,12 +107,14 @@ impl Enclave {
     }
 
     /// Sends the first requests to a new process.
-    pub(super) fn boot(&self, certificate: &ReleaseCertificate) {
+    pub(super) fn boot(&self, certificate: &ReleaseCertificate, is_successor: bool) {
         let mut state = self.state.lock();
-        state.certificate = Some(certificate.clone());
+        (state.certificate, state.is_successor) = (Some(certificate.clone()), is_successor);
+        // A successor dials all its peers, so nobody needs its first port.
+        let port = if is_successor { 0 } else { self.listen_address.port() };
         let requests = [
             (RequestKind::Supervise, Request::Supervise { socket_name: self.socket_name.clone() }),
-            (RequestKind::Boot, Request::Listen(self.listen_address.into())),
+            (RequestKind::Boot, Request::Listen(SocketAddr::new(self.listen_address.ip(), port).into())),
             (RequestKind::Boot, Request::GetBootKey),
         ];
         if !requests.iter().all(|(kind, request)| self.send_request(&mut state, *kind, request, &[])) {
@@ -171,6 +175,15 @@ impl Enclave {
             self.process.send_kill_signal();
         }
         !state.is_assignment_sent
+    }
+
+    pub(super) fn is_successor(&self) -> bool {
+        self.state.lock().is_successor
+    }
+
+    /// Returns whether the enclave was killed. Its build would join at once, at a port that no signer knows.
+    pub(super) fn kill_if_legacy_successor(&self) -> bool {
+        self.is_successor() && self.is_legacy() && self.kill_if_unassigned()
     }
 
     pub(super) fn may_hold_shards(&self) -> bool {
@@ -358,25 +371,35 @@ impl Enclave {
 
     fn send_assignment(&self, state: &mut State) {
         let (Some((key, evidence)), Some(array)) = (&state.attestation, &state.array) else { return };
+        if state.is_successor && state.is_legacy {
+            return;
+        }
         let slot = self.label.id.slot;
+        let member = &array.members[usize::from(slot)];
+        let incumbent_join_segment =
+            member.abandoned_join_segment.filter(|_| state.dead_members.is_none() && !state.is_successor);
+        // After a crash the layout may still name the method of the slot's last replacement.
+        let prefill = match (&state.dead_members, incumbent_join_segment) {
+            _ if state.is_successor => Some(PrefillKind::Successor),
+            (Some(_), _) => Some(self.get_prefill_kind(array)),
+            (None, Some(_)) => member.prefill,
+            (None, None) => None,
+        };
         state.is_founder = array.genesis.create_first_record().find_slot(*key).is_some();
         let addresses =
             (0..array.members.len()).map(|index| Some(self.get_dial_address(array, index).into())).collect();
-        if let Some(affinity) = &array.members[usize::from(slot)].cpu_affinity {
+        if let Some(affinity) = &member.cpu_affinity {
             affinity.pin_process(self.pid());
         }
         let assignment = Assignment {
             member_config: array.member_config.clone(),
             // An enclave that is not in a slot, such as a clone, gets no other limit, and this one expires.
             refill_limit: array.member_config.max_refill_rate.is_none().then_some(0),
-            incumbent_margin: array.members[usize::from(slot)].join_margin.unwrap_or(0),
-            prefill: array.members[usize::from(slot)]
-                .prefill
-                .or(state.dead_members.as_ref().map(|_| self.get_prefill_kind(array))),
+            incumbent_margin: member.join_margin.unwrap_or(0),
+            prefill,
             dead_members: state.dead_members.clone(),
-            incumbent_join_segment: array.members[usize::from(slot)]
-                .abandoned_join_segment
-                .filter(|_| state.dead_members.is_none()),
+            incumbent_join_segment,
+            incumbent_address: state.is_successor.then(|| self.listen_address.into()),
             polling_time: Duration::from_micros(array.polling_us),
             ..Assignment::new(array.genesis.clone(), Slot(slot), evidence.clone(), addresses)
         };

@@ -72,12 +72,13 @@ impl Launcher {
         self.build_store.lock().prepare_build(measurement)
     }
 
-    /// Starts a blank enclave.
+    /// Starts a blank enclave. With `is_successor`, an incumbent still listens at `listen_address`.
     pub fn start_enclave(
         &self,
         id: SlotId,
         listen_address: SocketAddr,
         certificate: &ReleaseCertificate,
+        is_successor: bool,
     ) -> Result<Enclave> {
         let path = self.prepare_start(certificate.measurement)?;
         let context = || format!("cannot start {}", path.display());
@@ -103,7 +104,7 @@ impl Launcher {
         let label = EnclaveLabel::new(id, certificate, listen_address);
         let socket_name = self.socket_names.as_ref().map(|names| names.create_enclave_name(&label));
         let enclave = Enclave::new(label, listen_address, socket_name, process, (socket, log));
-        enclave.boot(certificate);
+        enclave.boot(certificate, is_successor);
         Ok(enclave)
     }
 

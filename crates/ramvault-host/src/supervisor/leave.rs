@@ -15,13 +15,26 @@ pub enum LeaveCause {
 }
 
 /// A leave that the host requests until the enclave exits.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PendingLeave {
     pub cause: LeaveCause,
     /// How many more voters the array must still be able to lose afterwards.
     pub margin: u8,
     /// Why the enclave has not left, if that is known.
     pub obstacle: Option<String>,
+    /// Set if the enclave stays until this one has filled its table.
+    #[serde(default)]
+    pub successor: Option<SuccessorStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SuccessorStatus {
+    /// Absent while it waits for memory, and while its host does not answer.
+    pub pid: Option<u32>,
+    /// From 0 to 1.
+    pub refill_progress: f64,
+    /// Why its last start failed, while starts keep failing.
+    pub crash_loop_cause: Option<String>,
 }
 
 impl fmt::Display for PendingLeave {
@@ -32,6 +45,15 @@ impl fmt::Display for PendingLeave {
             LeaveCause::Drain => "a drain",
         };
         write!(formatter, "waits to leave for {cause}, with margin {}", self.margin)?;
+        match &self.successor {
+            Some(SuccessorStatus { crash_loop_cause: Some(cause), .. }) => {
+                write!(formatter, ", but its successor does not start: {cause}")?
+            }
+            Some(SuccessorStatus { refill_progress, .. }) => {
+                write!(formatter, ", while its successor has {:.0}%", refill_progress * 100.0)?
+            }
+            None => {}
+        }
         self.obstacle.iter().try_for_each(|obstacle| write!(formatter, ": {obstacle}"))
     }
 }

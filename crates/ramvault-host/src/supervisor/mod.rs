@@ -17,6 +17,7 @@ mod repair_budget;
 mod slot;
 mod standby;
 mod status;
+mod successor;
 mod table;
 mod tasks;
 
@@ -31,7 +32,7 @@ use anyhow::{Context, Result, bail, ensure};
 pub(crate) use discovery::SocketNames;
 pub use enclave::Enclave;
 use launcher::Launcher;
-pub use leave::{LeaveCause, PendingLeave};
+pub use leave::{LeaveCause, PendingLeave, SuccessorStatus};
 use monitor::Monitor;
 use parking_lot::{Condvar, Mutex, RwLock};
 use process::kill_processes;
@@ -87,7 +88,10 @@ impl Supervisor {
             ip,
             launcher: Launcher::new(directory, &config.name, lifetime, requires_memory_lock)?,
             monitor: Monitor::new()?,
-            table: Mutex::default(),
+            table: Mutex::new(SlotTable {
+                memory_limit_bytes: config.get_memory_limit_bytes(),
+                ..SlotTable::default()
+            }),
             table_changed: Condvar::new(),
             start_lock: RwLock::default(),
             slot_locks: Mutex::default(),
@@ -110,7 +114,7 @@ impl Supervisor {
 
     /// Returns the slot's current process. It fails in the moment between an exit and the restart.
     pub fn get_enclave(&self, id: SlotId) -> Result<Arc<Enclave>> {
-        let enclave = self.get_slot(&mut self.shared.table.lock(), id)?.enclaves.first().cloned();
+        let enclave = self.get_slot(&mut self.shared.table.lock(), id)?.get_member_enclave().cloned();
         enclave.with_context(|| format!("{id} has no process at the moment"))
     }
 

@@ -12,6 +12,7 @@ use ramvault_protocol::{ArrayId, NodeKey};
 use super::discovery::EnclaveLabel;
 use super::enclave::Enclave;
 use super::leave::LeaveCause;
+use super::successor::ReplacementMethod;
 use crate::{ArrayLayout, ArrayRole, PortReservation, SlotId};
 
 /// An enclave that fails sooner than this after its start has crashed.
@@ -64,8 +65,9 @@ pub(super) struct SlotState {
     /// A port cannot be reserved while an adopted enclave listens on it.
     pub reservation: Option<PortReservation>,
     pub intent: Intent,
-    /// More than one only if an enclave was adopted after another had started.
+    /// More than one while a successor fills, or if an enclave was adopted after another had started.
     pub enclaves: Vec<Arc<Enclave>>,
+    pub replacement_method: ReplacementMethod,
     /// The earliest time of the next start.
     pub start_time: Instant,
     pub start_count: u64,
@@ -85,6 +87,7 @@ impl SlotState {
             reservation: None,
             intent: Intent::Keep,
             enclaves: Vec::new(),
+            replacement_method: ReplacementMethod::default(),
             start_time: Instant::now(),
             start_count: 0,
             dead_members: Vec::new(),
@@ -106,6 +109,7 @@ impl SlotState {
         let label = EnclaveLabel::new(self.id, certificate, self.listen_address);
         if self.get_target().is_none_or(|target| target.label != label) {
             (self.crash_count, self.start_time) = (0, Instant::now());
+            self.replacement_method = ReplacementMethod::default();
         }
         self.intent = Intent::Run(Target { certificate: certificate.clone(), label, array });
         self.reserve_port();
@@ -133,9 +137,9 @@ impl SlotState {
         }
     }
 
-    /// Returns why the last start failed, while starts keep failing.
-    pub fn get_crash_loop_cause(&self) -> Option<&str> {
-        let is_recovered = self.enclaves.iter().any(|enclave| enclave.get_uptime() >= MIN_HEALTHY_UPTIME);
+    /// Returns why the last start failed, while starts keep failing. `enclave` is the result of the last one.
+    pub fn get_start_failure_cause(&self, enclave: Option<&Arc<Enclave>>) -> Option<&str> {
+        let is_recovered = enclave.is_some_and(|enclave| enclave.get_uptime() >= MIN_HEALTHY_UPTIME);
         (self.crash_count > IMMEDIATE_RESTART_COUNT && !is_recovered).then_some(&self.crash_cause)
     }
 

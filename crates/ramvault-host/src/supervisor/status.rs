@@ -18,14 +18,8 @@ impl Supervisor {
     /// Asks all enclaves before it waits, so that any number of paused ones costs one timeout.
     pub(crate) fn get_statuses(&self) -> Vec<SlotStatus> {
         let start = Instant::now();
-        let enclaves: Vec<_> = self
-            .shared
-            .table
-            .lock()
-            .slots
-            .values()
-            .filter_map(|slot| slot.enclaves.first().cloned())
-            .collect();
+        let enclaves: Vec<_> =
+            self.shared.table.lock().slots.values().flat_map(|slot| slot.enclaves.iter().cloned()).collect();
         request_statuses(&enclaves, start);
         let wait_for_answer = |enclave: &Arc<Enclave>| {
             Some((Arc::as_ptr(enclave), enclave.wait_for_status(start, start + STATUS_TIMEOUT)?))
@@ -35,7 +29,7 @@ impl Supervisor {
         let table = self.shared.table.lock();
         let statuses = table.slots.values().filter_map(|slot| {
             // The answer of a process that has exited since is dropped.
-            let answer = slot.enclaves.first().and_then(|enclave| answers.remove(&Arc::as_ptr(enclave)));
+            let answer = slot.get_member_enclave().and_then(|enclave| answers.remove(&Arc::as_ptr(enclave)));
             table.get_status(slot, &self.config.name, answer)
         });
         let mut statuses: Vec<_> = statuses.collect();

@@ -14,6 +14,7 @@ use super::leave::{LeaveCause, PendingLeave};
 use super::repair_budget::Joiner;
 use super::slot::{Intent, SlotState};
 use super::standby::StandbyPorts;
+use super::successor::ReplacementMethod;
 use crate::{MemberReport, SlotId, SlotStatus};
 
 /// A build that is unusable for less time may be on its way from another host, and is no crash loop.
@@ -35,6 +36,8 @@ pub(super) struct SlotTable {
     /// That of the layout.
     pub generation: Option<u64>,
     pub standby_ports: StandbyPorts,
+    /// The host's `memory_mib`.
+    pub memory_limit_bytes: Option<u64>,
     /// By array, while the host drains.
     pub drain_margins: Option<BTreeMap<usize, u8>>,
     /// Whether each build that a slot needs could start when it was last checked, or else why not.
@@ -51,7 +54,7 @@ impl SlotTable {
             slot
         });
         slot.start_count += 1;
-        // Only an enclave that was adopted late has company, and it is the one that holds shards.
+        // Among equals the first counts as the member, and one that was adopted late holds the shards.
         slot.enclaves.insert(0, enclave);
         self.update_slot(&self.slots[&id]);
     }
@@ -73,20 +76,26 @@ impl SlotTable {
     pub fn get_crash_loop_cause<'a>(&'a self, slot: &'a SlotState) -> Option<&'a str> {
         match self.get_build_error(slot).filter(|_| slot.enclaves.is_empty()) {
             Some(error) => (error.first_seen_at.elapsed() >= BUILD_RECOVERY_TIMEOUT).then_some(&error.cause),
-            None => slot.get_crash_loop_cause(),
+            None => {
+                let enclave = slot.get_member_enclave();
+                // The failures of a successor say nothing about the incumbent.
+                let is_incumbent = enclave.is_some_and(|enclave| slot.get_leave_cause(enclave).is_some());
+                slot.get_start_failure_cause(enclave).filter(|_| !is_incumbent)
+            }
         }
     }
 
     /// Forgets the layout. A drain continues.
     pub fn clear_slots(&mut self) {
-        *self = Self { drain_margins: self.drain_margins.take(), ..Self::default() };
+        let (drain_margins, memory_limit_bytes) = (self.drain_margins.take(), self.memory_limit_bytes);
+        *self = Self { drain_margins, memory_limit_bytes, ..Self::default() };
     }
 
     /// Returns the leave that `enclave` of `slot` needs. It is not requested while it has an obstacle.
     pub fn get_pending_leave(&self, slot: &SlotState, enclave: &Enclave) -> Option<PendingLeave> {
         if let Some(margins) = &self.drain_margins {
             let margin = margins.get(&slot.id.array).copied().unwrap_or(u8::MAX);
-            return Some(PendingLeave { cause: LeaveCause::Drain, margin, obstacle: None });
+            return Some(PendingLeave { cause: LeaveCause::Drain, margin, obstacle: None, successor: None });
         }
         let cause = slot.get_leave_cause(enclave)?;
         let obstacle = slot.get_target().and_then(|target| {
@@ -97,12 +106,13 @@ impl SlotTable {
             }
         });
         let margin = self.leave_margins.get(&slot.id).copied().unwrap_or(u8::MAX);
-        Some(PendingLeave { cause, margin, obstacle })
+        Some(PendingLeave { cause, margin, obstacle, successor: self.describe_successor(slot, enclave) })
     }
 
     /// Sends every enclave what it lacks, and repeats the requests to leave.
     pub fn update_enclaves(&mut self) {
         self.slots.retain(|_, slot| !(matches!(slot.intent, Intent::Vacate) && slot.enclaves.is_empty()));
+        self.choose_replacement_methods();
         self.slots.values().for_each(|slot| self.update_slot(slot));
     }
 
@@ -118,10 +128,10 @@ impl SlotTable {
                 enclave.set_array(array, &slot.dead_members);
             }
             enclave.set_leave_request(leave.filter(|leave| leave.obstacle.is_none()).map(|leave| {
-                let is_drain = leave.cause == LeaveCause::Drain;
-                if !is_drain && self.handover_slots.contains(&slot.id) {
+                if leave.successor.is_some() {
                     return Request::HandOver { margin: leave.margin };
                 }
+                let is_drain = leave.cause == LeaveCause::Drain;
                 let companions = if is_drain { self.list_companions(slot.id) } else { SlotSet::default() };
                 Request::Leave { margin: leave.margin, companions }
             }));
@@ -139,14 +149,16 @@ impl SlotTable {
     pub fn iter_empty_slots(&self) -> impl Iterator<Item = &SlotState> {
         let slots = self.slots.values().filter(|_| self.drain_margins.is_none());
         slots.filter(|slot| {
-            slot.enclaves.is_empty() && slot.get_target().is_some() && self.get_build_error(slot).is_none()
+            (slot.enclaves.is_empty() || slot.should_start_successor())
+                && slot.get_target().is_some()
+                && self.get_build_error(slot).is_none()
         })
     }
 
     /// Returns the joiners that share the repair budget. An array with a fixed rate does not take part.
     pub fn iter_joiners(&self) -> impl Iterator<Item = Joiner> {
         self.slots.values().filter_map(|slot| {
-            let (enclave, (_, array)) = (slot.enclaves.first()?, slot.get_target()?.array.as_ref()?);
+            let (enclave, (_, array)) = (slot.get_target_enclave()?, slot.get_target()?.array.as_ref()?);
             let progress = enclave.get_refill_progress()?;
             let has_fixed_rate = array.member_config.max_refill_rate.is_some();
             (!has_fixed_rate).then(|| Joiner { enclave: enclave.clone(), array: array.clone(), progress })
@@ -177,7 +189,7 @@ impl SlotTable {
         host: &str,
         answer: Option<EnclaveStatus>,
     ) -> Option<SlotStatus> {
-        let enclave = slot.enclaves.first();
+        let enclave = slot.get_member_enclave();
         let label = enclave.map(|enclave| enclave.label).or(slot.get_target().map(|target| target.label))?;
         let is_legacy = enclave.is_some_and(|enclave| enclave.is_legacy());
         let mut pending_leave = enclave.and_then(|enclave| self.get_pending_leave(slot, enclave));
@@ -196,6 +208,10 @@ impl SlotTable {
             resident_bytes: 0,
             is_legacy,
             pending_leave,
+            stop_first_cause: match &slot.replacement_method {
+                ReplacementMethod::StopFirst { cause } => Some(cause.clone()),
+                ReplacementMethod::Undecided | ReplacementMethod::Prefill => None,
+            },
             disconnected_hosts: Vec::new(),
             report: answer.map(MemberReport::from).unwrap_or_default(),
         })

@@ -144,9 +144,9 @@ impl Shared {
         let _slot_guard = slot_lock.lock();
         let table = self.table.lock();
         let slot = table.iter_empty_slots().find(|slot| slot.id == id);
-        let Some((target, address)) =
-            slot.and_then(|slot| Some((slot.get_target()?.clone(), slot.listen_address)))
-        else {
+        let Some((target, address, is_successor)) = slot.and_then(|slot| {
+            Some((slot.get_target()?.clone(), slot.listen_address, !slot.enclaves.is_empty()))
+        }) else {
             return;
         };
         drop(table);
@@ -156,7 +156,7 @@ impl Shared {
         {
             ramvault::set_thread_cpus(&affinity.cpus);
         }
-        let result = self.launcher.start_enclave(id, address, &target.certificate);
+        let result = self.launcher.start_enclave(id, address, &target.certificate, is_successor);
 
         let mut table = self.table.lock();
         match result.and_then(|enclave| self.watch_new_enclave(enclave)) {
@@ -176,7 +176,7 @@ impl Shared {
         certificate: &ReleaseCertificate,
     ) -> Result<Arc<Enclave>> {
         let _guard = self.start_lock.read();
-        self.watch_new_enclave(self.launcher.start_enclave(id, address, certificate)?)
+        self.watch_new_enclave(self.launcher.start_enclave(id, address, certificate, false)?)
     }
 
     fn watch_new_enclave(&self, enclave: Enclave) -> Result<Arc<Enclave>> {

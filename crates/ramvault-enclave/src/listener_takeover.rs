@@ -1,0 +1,43 @@
+//! A successor on its incumbent's machine takes over the slot's port, so that no signer needs a new address.
+
+use std::time::Duration;
+
+use ramvault_protocol::Timestamp;
+use ramvault_transport::{Address, Endpoint};
+
+use crate::listener::bind_listener;
+
+/// The incumbent closes its listener within a millisecond of the swap, unless it is paused.
+const FIRST_RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct ListenerTakeover {
+    address: Address,
+    pub(crate) retry_time: Option<Timestamp>,
+    retry_delay: Duration,
+}
+
+impl ListenerTakeover {
+    pub(crate) fn new(address: Address, endpoint: &mut Endpoint) -> Self {
+        endpoint.set_incumbent_address(Some(address.clone()));
+        Self { address, retry_time: None, retry_delay: FIRST_RETRY_DELAY }
+    }
+
+    /// Returns true once `endpoint` listens at the slot's address.
+    pub(crate) fn try_listen(&mut self, now: Timestamp, endpoint: &mut Endpoint) -> bool {
+        if self.retry_time.is_some_and(|retry_time| now < retry_time) {
+            return false;
+        }
+        let Err(error) = bind_listener(&self.address).and_then(|listener| endpoint.set_listener(listener))
+        else {
+            endpoint.set_incumbent_address(None);
+            return true;
+        };
+        if self.retry_delay < MAX_RETRY_DELAY && self.retry_delay * 2 >= MAX_RETRY_DELAY {
+            tracing::warn!(address = %self.address, %error, "cannot take over the slot's address yet");
+        }
+        self.retry_time = Some(now + self.retry_delay);
+        self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
+        false
+    }
+}

@@ -1,0 +1,153 @@
+//! Replacement on one host: the slot's next enclave fills beside the incumbent, if the machine can hold both.
+
+use std::sync::Arc;
+
+use ramvault_protocol::{MemoryPlan, Role};
+
+use super::enclave::Enclave;
+use super::leave::SuccessorStatus;
+use super::slot::SlotState;
+use super::table::SlotTable;
+use crate::SlotId;
+use crate::system::get_available_memory;
+
+/// Successors leave this fraction of the available memory to the members' spares and buffers.
+const RESERVE_DIVISOR: u64 = 8;
+
+/// How a slot gets to its target while an older enclave runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) enum ReplacementMethod {
+    /// Also while other successors have the memory that this one needs.
+    #[default]
+    Undecided,
+    Prefill,
+    StopFirst {
+        cause: String,
+    },
+}
+
+/// An enclave that has not answered yet may be a voter.
+fn may_vote(enclave: &Enclave) -> bool {
+    enclave.read_last_status(|status| status.member.role == Role::Voter).unwrap_or(!enclave.is_successor())
+}
+
+impl SlotState {
+    /// Returns the enclave that is most likely the slot's member.
+    pub fn get_member_enclave(&self) -> Option<&Arc<Enclave>> {
+        let get_rank = |enclave: &Enclave| {
+            let join_segment = enclave.read_last_status(|status| {
+                let occupancy = status.member.record.slots.get(status.slot.index())?;
+                (occupancy.member?.key == status.key).then_some(occupancy.join_segment)
+            });
+            (join_segment.flatten(), may_vote(enclave))
+        };
+        match &self.enclaves[..] {
+            [enclave] => Some(enclave),
+            enclaves => enclaves.iter().rev().max_by_key(|enclave| get_rank(enclave)),
+        }
+    }
+
+    /// Returns the enclave that the layout describes.
+    pub fn get_target_enclave(&self) -> Option<&Arc<Enclave>> {
+        let target = self.get_target()?;
+        self.enclaves.iter().find(|enclave| target.is_served_by(enclave))
+    }
+
+    /// Returns whether `enclave` stays until the target's enclave has filled on this host.
+    fn awaits_local_successor(&self, enclave: &Enclave) -> bool {
+        let Some((target, (array_id, array))) =
+            self.get_target().and_then(|target| Some((target, target.array.as_ref()?)))
+        else {
+            return false;
+        };
+        array.members[usize::from(self.id.slot)].prefill.is_some()
+            && !matches!(self.replacement_method, ReplacementMethod::StopFirst { .. })
+            && !target.is_served_by(enclave)
+            && enclave.get_array_id().is_none_or(|actual| actual == *array_id)
+            && !enclave.is_legacy()
+            && may_vote(enclave)
+    }
+
+    fn lacks_successor(&self) -> bool {
+        matches!(&self.enclaves[..], [enclave] if self.awaits_local_successor(enclave))
+    }
+
+    pub fn should_start_successor(&self) -> bool {
+        self.replacement_method == ReplacementMethod::Prefill && self.lacks_successor()
+    }
+
+    /// Returns the memory of one enclave of this slot.
+    fn get_member_bytes(&self, get_bytes: fn(MemoryPlan) -> u64) -> u64 {
+        let array = self.get_target().and_then(|target| target.array.as_ref());
+        array.map_or(0, |(_, array)| array.compute_member_bytes(get_bytes))
+    }
+
+    fn stop_first(&mut self, cause: String) {
+        let SlotId { array, slot } = self.id;
+        tracing::warn!(array, slot, cause, "the member stops before its successor starts");
+        self.replacement_method = ReplacementMethod::StopFirst { cause };
+    }
+}
+
+impl SlotTable {
+    /// Returns `None` if `enclave` leaves without waiting for a successor.
+    pub fn describe_successor(&self, slot: &SlotState, enclave: &Enclave) -> Option<SuccessorStatus> {
+        if self.handover_slots.contains(&slot.id) {
+            // Only the successor's own host knows more.
+            return may_vote(enclave).then(SuccessorStatus::default);
+        }
+        slot.awaits_local_successor(enclave).then(|| {
+            let successor = slot.get_target_enclave();
+            let refill_progress = successor.and_then(|successor| {
+                successor.read_last_status(|status| crate::status::compute_refill_progress(&status.member))
+            });
+            SuccessorStatus {
+                pid: successor.map(|successor| successor.pid()),
+                refill_progress: refill_progress.unwrap_or(0.0),
+                crash_loop_cause: slot.get_start_failure_cause(successor).map(str::to_owned),
+            }
+        })
+    }
+
+    /// Decides for each slot that lacks a successor whether one starts beside the incumbent.
+    pub fn choose_replacement_methods(&mut self) {
+        for slot in self.slots.values_mut() {
+            if slot.enclaves.iter().any(|enclave| enclave.kill_if_legacy_successor()) {
+                slot.stop_first("the new build cannot fill before it joins".to_owned());
+            }
+        }
+        let is_undecided = |slot: &&SlotState| {
+            slot.replacement_method == ReplacementMethod::Undecided && slot.lacks_successor()
+        };
+        let undecided = Vec::from_iter(self.slots.values().filter(is_undecided).map(|slot| slot.id));
+        if undecided.is_empty() {
+            return;
+        }
+        // A successor's table becomes resident only when it fills, so each is charged its final size.
+        let has_two_tables = |slot: &&SlotState| slot.enclaves.len() > 1 || slot.should_start_successor();
+        let get_table_bytes = |slot: &SlotState| slot.get_member_bytes(MemoryPlan::get_resting_bytes);
+        let mut used_bytes: u64 = self.slots.values().filter(has_two_tables).map(get_table_bytes).sum();
+        let free_bytes = self.compute_free_bytes();
+        for id in undecided {
+            let slot = self.slots.get_mut(&id).expect("it was just listed");
+            let table_bytes = get_table_bytes(slot);
+            if used_bytes + table_bytes <= free_bytes {
+                (slot.replacement_method, used_bytes) =
+                    (ReplacementMethod::Prefill, used_bytes + table_bytes);
+            } else if used_bytes == 0 {
+                slot.stop_first(format!(
+                    "a second table needs {table_bytes} bytes, and the host has {free_bytes} free"
+                ));
+            }
+        }
+    }
+
+    fn compute_free_bytes(&self) -> u64 {
+        let available_bytes = get_available_memory();
+        let planned_bytes =
+            self.slots.values().map(|slot| slot.get_member_bytes(MemoryPlan::get_total_bytes)).sum();
+        let unplanned_bytes =
+            self.memory_limit_bytes.map_or(u64::MAX, |limit| limit.saturating_sub(planned_bytes));
+        unplanned_bytes.min(available_bytes - available_bytes / RESERVE_DIVISOR)
+    }
+}
