@@ -258,3 +258,18 @@ fn invalid_settings_are_refused_and_standbys_can_be_turned_off() {
     assert_eq!(cluster.get_status().list_slots_without_standby().len(), 26);
     assert_refusal(TestCluster::start(1, 64).run(&["assign-standbys"]), "no standbys");
 }
+
+#[test]
+fn the_successors_of_two_dead_incumbents_do_not_wait_for_each_other() {
+    let arguments = ["--arrays", "1", "--no-cache", "--sectors", "100", "--standbys", "0"];
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
+    assert_success(cluster.write_sector(7, b"marker"));
+    [0, 1].map(|slot| cluster.get_pid(0, slot)).into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
+    for (source, target) in [("h0", "h2"), ("h1", "h3")] {
+        // It may time out, after it has changed the layout.
+        cluster.run(&["move", "--from", source, "--to", target, "--margin", "2", "--timeout-seconds", "1"]);
+    }
+    hosts[..2].iter_mut().for_each(TestHost::kill);
+    wait_until_healed(&cluster, &["h0", "h1"]);
+    assert!(assert_success(cluster.read_sector(7)).starts_with(b"marker"));
+}

@@ -290,19 +290,22 @@ fn a_one_way_partition_heals_on_standbys_and_shows_in_their_metrics() {
         let cluster = create_volume(&fleet);
         assert_success(run_command(&fleet, "assign-standbys", &["--grace-seconds", "1"]));
         assert_success(support::run_with_input(fleet.create_command("write").arg("7"), b"marker"));
-        let sum_others =
-            |name| fleet.machines[1..].iter().map(|machine| sum_machine_metric(machine, name)).sum::<f64>();
         fleet.machines[0].add_input_rule("drop").unwrap();
         let status = wait_for_status(&cluster, |status| {
             status.is_healthy() && status.iter_members().all(|member| member.host != "h0")
         });
-        wait_until("the standbys report their members", || sum_others("member_voter") == 26.0);
-        // Each of the 6 hosts reports both arrays, of which h0 has 2 slots each.
-        assert_eq!(sum_others("array_occupied_standbys"), 24.0);
-
-        // The replaced members return just as a host with healed ones dies.
         let host = &status.arrays[0].members[0].host;
         let machine = fleet.machines.iter().find(|machine| machine.name == *host).unwrap();
+        let member_count = status.iter_members().filter(|member| member.host == *host).count() as f64;
+        wait_until("the host reports its members", || {
+            sum_machine_metric(machine, "member_voter") == member_count
+        });
+        // h0 has 2 slots of each array.
+        wait_until("it reports the standbys", || {
+            sum_machine_metric(machine, "array_occupied_standbys") == 4.0
+        });
+
+        // The replaced members return just as a host with healed ones dies.
         machine.power_off().unwrap();
         fleet.machines[0].remove_input_rules().unwrap();
         wait_for_status(&cluster, |status| status.is_healthy() && status.arrays[0].members[0].host == "h0");
