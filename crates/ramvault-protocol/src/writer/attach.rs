@@ -121,6 +121,7 @@ impl ArrayWriter {
             }
             self.restart_reads();
             self.raise_commit(self.record.start);
+            self.log.restore_parts();
         }
     }
 

@@ -16,6 +16,8 @@ const MAX_SAMPLE_LAG: Duration = Duration::from_millis(250);
 pub(super) struct Tally {
     /// Whether the member has answered `WrongLifecycle`.
     pub has_refused_attach: bool,
+    /// Whether the member has answered `Sealed`. It then ignores entries until the next record.
+    pub is_sealed: bool,
     pub last: Version,
     pub protected: Version,
     pub applied: Version,

@@ -109,6 +109,15 @@ impl Log {
         }
     }
 
+    /// Encodes the uncommitted entries again, once for all members instead of once for each.
+    pub fn restore_parts(&mut self) {
+        let uncommitted = self.tail.iter_mut().rev().take_while(|entry| entry.source.version > self.commit);
+        for entry in uncommitted.filter(|entry| entry.parts.is_empty()) {
+            entry.parts = entry.source.run().parts;
+        }
+        self.released = self.released.min(self.commit);
+    }
+
     fn get_last_created(&self) -> Version {
         Version(self.assigned.0 + self.encoding.len() as u64)
     }

@@ -42,7 +42,7 @@ impl ArrayWriter {
             self.log.find_index(tally.sent_through.next().max(self.log.get_tail_start())).is_some()
                 || self.find_resend_range(link).is_some()
                 || self.iter_missing_spares(slot).next().is_some();
-        if has_entries || self.needs_stable_notice(slot) {
+        if (has_entries && !tally.is_sealed) || self.needs_stable_notice(slot) {
             return Some(self.now);
         }
         // The other members are asked only if the `confirmers` are slow.
@@ -98,6 +98,9 @@ impl ArrayWriter {
             // It will ask for what it missed, at its own pace.
             let tally = &mut self.links[slot.index()].tally;
             tally.sent_through = tally.sent_through.max(self.log.commit);
+            self.send_message(slot, Vec::new());
+        } else if link.tally.is_sealed {
+            // Entries would only queue ahead of their own resend (`journal/join-seal.md`).
             self.send_message(slot, Vec::new());
         } else {
             if let Some((first, last)) = self.find_resend_range(link) {
