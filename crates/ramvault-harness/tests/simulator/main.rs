@@ -3,6 +3,7 @@
 
 mod fault_latency;
 mod host_inputs;
+mod join_seal;
 mod latency;
 mod limits;
 mod rare_schedules;

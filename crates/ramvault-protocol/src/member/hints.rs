@@ -134,7 +134,8 @@ impl Member {
             .select_slots(|hint| hint.awaiting_since.is_some_and(|since| since + timeout <= self.now))
     }
 
-    /// Decides only whether a candidate may fill for `slot`, and from whom. A swap also takes a `RemovalProof`.
+    /// Decides only whether a candidate may fill for `slot`, from whom, and how long a probe waits for its joiner.
+    /// A swap also takes a `RemovalProof`.
     pub(super) fn guess_is_silent(&self, slot: Slot) -> bool {
         self.find_silent_slots(self.config.vacancy_timeout).contains(slot)
     }

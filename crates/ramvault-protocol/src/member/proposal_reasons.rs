@@ -92,7 +92,19 @@ impl Member {
         let request = JoinRequest { joiner, replaces, required_count, last_received: self.now };
         if self.reasons.joins.insert(slot, request).is_none() {
             self.add_request();
+            self.restart_waiting_probe();
         }
+    }
+
+    /// Returns true if a join is pending, and another member has just stopped answering. Its joiner is likely to
+    /// follow, and would otherwise need its own seal, and the ranges that it has missed (`journal/join-seal.md`).
+    pub(super) fn expects_further_join(&self, probe: &ProbeResult) -> bool {
+        let Reasons { joins, owner, .. } = &self.reasons;
+        let mut unanswered = self.record.get_occupied_slots().difference(probe.answered).iter();
+        !joins.is_empty()
+            && owner.is_none()
+            && !self.is_sealed()
+            && unanswered.any(|slot| !joins.contains_key(&slot) && !self.guess_is_silent(slot))
     }
 
     /// Returns true if a leave or a join needs more than `undamaged_voters`.

@@ -169,6 +169,18 @@ impl Member {
         }
     }
 
+    /// Call after a new `Join`, which every voter gets at about the same time. If their probes all ended now, they
+    /// would compete, whereas new ones are staggered.
+    pub(super) fn restart_waiting_probe(&mut self) {
+        let has_waited = |proposal: &mut Proposal| match &proposal.phase {
+            Phase::Probe { result, .. } => result.has_waited,
+            _ => false,
+        };
+        if self.proposer.proposal.take_if(has_waited).is_some() {
+            self.proposer.hold_until = self.now;
+        }
+    }
+
     pub(super) fn handle_proposal_reply(&mut self, from: Slot, reply: Body) {
         let Some(proposal) =
             self.proposer.proposal.as_mut().filter(|proposal| !proposal.answered.contains(from))
@@ -295,6 +307,13 @@ impl Member {
                 false
             }
             Phase::Prepare { .. } if !proposal.has_waited_for_rest && self.awaits_swap_promise() => false,
+            Phase::Probe { result, .. }
+                if self.proposer.failure_count == 0
+                    && proposal.retry_count <= MAX_PHASE_RETRIES
+                    && self.expects_further_join(result) =>
+            {
+                false
+            }
             Phase::Probe { result, .. } => {
                 result.voters.len() >= self.geometry.read_quorum() && !self.must_wait_for_probe(result)
             }
