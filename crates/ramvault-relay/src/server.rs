@@ -14,8 +14,9 @@ use crate::socket::BufferedSocket;
 use crate::{MAX_STREAMS, READ_BUFFER_BYTES};
 
 /// The longest that output waits for the other members that the same packet went to. It does not wait once they
-/// have answered, nor for one that left its previous input unanswered.
-const REPLY_TIMEOUT: Duration = Duration::from_micros(250);
+/// have answered, nor for one that left its previous input unanswered. It is far above a member's usual time,
+/// because a second packet costs the client more than the wait (`journal/relay.md`).
+const REPLY_TIMEOUT: Duration = Duration::from_millis(1);
 /// What may wait for members whose socket buffers are full. Beyond it, the stream that adds to it closes.
 const MAX_MEMBER_BACKLOG_BYTES: usize = 4 << 20;
 /// A member's output is read only while the client takes it, so only a flood of markers reaches this.
