@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
 use mio::event::Event;
 use mio::unix::SourceFd;
@@ -21,9 +22,11 @@ pub(crate) fn discard_bytes(queue: &mut VecDeque<u8>, count: usize) {
     }
 }
 
-/// A registered socket that keeps what the kernel does not take.
+/// A registered socket that keeps what the kernel does not take. A clone shares the socket, so that one thread
+/// can receive while another sends.
+#[derive(Clone)]
 pub(crate) struct BufferedSocket {
-    socket: Socket,
+    socket: Arc<Socket>,
     backlog: VecDeque<u8>,
     /// Whether `receive_bytes` may return something without a further event.
     pub(crate) is_readable: bool,
@@ -35,7 +38,7 @@ impl BufferedSocket {
     pub(crate) fn register(socket: Socket, registry: &Registry, token: Token) -> io::Result<Self> {
         let interest = Interest::READABLE | Interest::WRITABLE;
         registry.register(&mut SourceFd(&socket.as_raw_fd()), token, interest)?;
-        Ok(Self { socket, backlog: VecDeque::new(), is_readable: false, is_closing: false })
+        Ok(Self { socket: socket.into(), backlog: VecDeque::new(), is_readable: false, is_closing: false })
     }
 
     /// Starts to connect. The first read or write reports a later failure.
@@ -54,7 +57,7 @@ impl BufferedSocket {
 
     /// Makes one system call. The end of the stream is an `UnexpectedEof` error.
     pub(crate) fn receive_bytes<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        let count = match self.socket.read(buffer) {
+        let count = match (&*self.socket).read(buffer) {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             result => result?,

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use mio::event::Event;
 use mio::{Registry, Token};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::outbox::{MARKER_BIT, Outbox};
 use super::stream::{Inbox, RelayStream};
@@ -25,17 +25,45 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The delay between connections, and the least time for which members stay on direct connections.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// The system calls hold these locks and not `Link::state`, so no thread waits for one to queue its bytes.
+struct Connection {
+    input: Mutex<BufferedSocket>,
+    /// A thread that holds `Link::state` must not wait for it.
+    output: Mutex<Output>,
+}
+
+struct Output {
+    socket: BufferedSocket,
+    packet: Vec<u8>,
+}
+
+impl Output {
+    /// Sends the socket's backlog first.
+    fn send_packet(&mut self) -> io::Result<()> {
+        let result = self.socket.send_bytes(&self.packet);
+        self.packet.clear();
+        result
+    }
+}
+
 #[derive(Default)]
 pub(super) struct LinkState {
     pub(super) outbox: Outbox,
     pub(super) inboxes: HashMap<u32, Arc<Inbox>>,
-    socket: Option<BufferedSocket>,
+    connection: Option<Arc<Connection>>,
     reader: ChunkReader,
-    packet: Vec<u8>,
+    /// Whether the socket has had an event since the last `send` call began.
+    may_be_writable: bool,
     /// Ids are not reused on the next connection, because handles of the previous one may remain.
     last_id: u32,
     /// When the relay last failed to answer. `None` while it is preferred.
     failed_at: Option<Instant>,
+}
+
+impl LinkState {
+    fn has_connection(&self, connection: &Arc<Connection>) -> bool {
+        self.connection.as_ref().is_some_and(|current| Arc::ptr_eq(current, connection))
+    }
 }
 
 /// Any thread sends on it. Only the dialer's thread receives.
@@ -55,7 +83,7 @@ impl Link {
 
     pub(super) fn open_stream(self: &Arc<Self>, port: u16, waker: Waker) -> Option<RelayStream> {
         let mut state = self.state.lock();
-        if state.socket.is_none() && state.failed_at.is_none() {
+        if state.connection.is_none() && state.failed_at.is_none() {
             self.connect(&mut state);
         }
         if state.failed_at.is_some() || state.outbox.get_stream_count() >= MAX_STREAMS {
@@ -72,7 +100,17 @@ impl Link {
 
     fn connect(&self, state: &mut LinkState) {
         match BufferedSocket::connect(self.relay.address, &self.registry, self.token) {
-            Ok(socket) => state.socket = Some(socket),
+            Ok(socket) => {
+                let mut output = Output { socket: socket.clone(), packet: Vec::new() };
+                if state.failed_at.is_some() {
+                    // Unless this empty packet is answered, `ANSWER_TIMEOUT` postpones the return to the relay.
+                    self.build_packet(state, &mut output);
+                    // The next read reports a failure too.
+                    let _ = output.send_packet();
+                }
+                let connection = Connection { input: socket.into(), output: output.into() };
+                state.connection = Some(connection.into());
+            }
             Err(error) => self.close_connection(state, &error),
         }
     }
@@ -84,46 +122,59 @@ impl Link {
         std::mem::replace(state, next).inboxes.values().for_each(|inbox| inbox.close());
     }
 
-    pub(super) fn send_due_packets(&self, state: &mut LinkState) {
-        while state.outbox.is_packet_due()
-            && state.socket.as_ref().is_some_and(|s| s.get_backlog_bytes() == 0)
-        {
-            self.send_packet(state);
+    fn get_connection(&self) -> Option<Arc<Connection>> {
+        self.state.lock().connection.clone()
+    }
+
+    /// Returns at once if another thread is sending, because that thread then sends these packets too.
+    pub(super) fn send_due_packets(&self, mut state: MutexGuard<'_, LinkState>) {
+        let Some(connection) = state.connection.clone() else { return };
+        // It is unlocked before `state`, so a thread that finds it locked has queued its bytes in time.
+        let Some(mut output) = connection.output.try_lock() else { return };
+        while state.has_connection(&connection) {
+            let may_be_writable = std::mem::take(&mut state.may_be_writable);
+            match output.socket.get_backlog_bytes() {
+                0 if state.outbox.is_packet_due() => self.build_packet(&mut state, &mut output),
+                1.. if may_be_writable => {}
+                _ => return,
+            }
+            if let Err(error) = MutexGuard::unlocked(&mut state, || output.send_packet())
+                && state.has_connection(&connection)
+            {
+                self.close_connection(&mut state, &error);
+            }
         }
     }
 
     /// Gives the kernel everything that is queued, because no answer will be read any more.
     pub(super) fn send_remaining_packets(&self) {
-        let mut state = self.state.lock();
+        let Some(connection) = self.get_connection() else { return };
+        let (mut output, mut state) = (connection.output.lock(), self.state.lock());
         while state.outbox.has_queued_streams() {
-            self.send_packet(&mut state);
+            self.build_packet(&mut state, &mut output);
         }
+        let _ = output.send_packet();
     }
 
-    fn send_packet(&self, state: &mut LinkState) {
-        state.outbox.build_packet(Instant::now(), self.relay.address.port(), &mut state.packet);
-        self.write_socket(state);
-    }
-
-    fn write_socket(&self, state: &mut LinkState) {
-        let result = state.socket.as_mut().map_or(Ok(()), |socket| socket.send_bytes(&state.packet));
-        state.packet.clear();
-        if let Err(error) = result {
-            self.close_connection(state, &error);
-        }
+    fn build_packet(&self, state: &mut LinkState, output: &mut Output) {
+        state.outbox.build_packet(Instant::now(), self.relay.address.port(), &mut output.packet);
     }
 
     pub(super) fn record_readiness(&self, event: &Event) {
-        if let Some(socket) = &mut self.state.lock().socket {
-            socket.record_readiness(event);
+        if let Some(connection) = self.get_connection() {
+            connection.input.lock().record_readiness(event);
         }
     }
 
     /// Reads once, and appends the inboxes that got bytes to `filled`. Returns whether input may remain.
     pub(super) fn receive_chunks(&self, buffer: &mut [u8], filled: &mut Vec<Arc<Inbox>>) -> bool {
+        let Some(connection) = self.get_connection() else { return false };
+        let mut socket = connection.input.lock();
+        let result = if socket.is_readable { socket.receive_bytes(buffer) } else { return false };
         let state = &mut *self.state.lock();
-        let Some(socket) = state.socket.as_mut().filter(|socket| socket.is_readable) else { return false };
-        let (result, is_readable) = (socket.receive_bytes(buffer), socket.is_readable);
+        if !state.has_connection(&connection) {
+            return false;
+        }
         let Ok(mut input) = result.inspect_err(|error| self.close_connection(state, error)) else {
             return false;
         };
@@ -138,14 +189,14 @@ impl Link {
                 _ => {}
             }
         }
-        is_readable
+        socket.is_readable
     }
 
     /// Call after an event, which may have made room in the socket or in the window.
     pub(super) fn resume_sending(&self) {
         let mut state = self.state.lock();
-        self.write_socket(&mut state);
-        self.send_due_packets(&mut state);
+        state.may_be_writable = true;
+        self.send_due_packets(state);
     }
 
     /// Returns whether `is_preferred` changed.
@@ -158,13 +209,11 @@ impl Link {
         } else if packet_age >= ANSWER_TIMEOUT {
             state.failed_at = Some(now);
         } else if get_age(state.failed_at) >= RETRY_DELAY {
-            if state.socket.is_some() {
+            if state.connection.is_some() {
                 state.failed_at = None;
             } else {
-                // Unless this empty packet is answered, `ANSWER_TIMEOUT` postpones the return to the relay.
                 state.failed_at = Some(now);
                 self.connect(state);
-                self.send_packet(state);
             }
         }
         let is_preferred = state.failed_at.is_none();

@@ -20,7 +20,7 @@ struct Input {
     is_closed: bool,
 }
 
-/// Has its own lock, so that a read does not wait for another thread's `send` call.
+/// Has its own lock, so that a read does not wait for the threads that queue bytes.
 pub(super) struct Inbox {
     input: Mutex<Input>,
     pub(super) waker: Waker,
@@ -61,7 +61,7 @@ impl Stream for RelayStream {
     }
 
     fn flush(&self) {
-        self.link.send_due_packets(&mut self.link.state.lock());
+        self.link.send_due_packets(self.link.state.lock());
     }
 
     fn read_vectored(&self, buffers: &mut [IoSliceMut<'_>]) -> io::Result<usize> {
@@ -84,6 +84,6 @@ impl Drop for RelayStream {
         let mut state = self.link.state.lock();
         state.inboxes.remove(&self.id);
         state.outbox.close_stream(self.id);
-        self.link.send_due_packets(&mut state);
+        self.link.send_due_packets(state);
     }
 }
