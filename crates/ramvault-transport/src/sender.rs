@@ -71,6 +71,10 @@ impl SendHalf {
         Arc::ptr_eq(&self.carrier, &other.carrier)
     }
 
+    pub(crate) fn is_stream(&self) -> bool {
+        self.carrier.as_socket().is_none()
+    }
+
     pub(crate) fn set_sealer(&mut self, sealer: Sealer, version: u16) {
         (self.sealer, self.version) = (Some(sealer), version);
     }
@@ -96,9 +100,7 @@ impl SendHalf {
         match &*self.carrier {
             Carrier::Socket(_) => self.filling.extend_from_slice(bytes),
             Carrier::Stream(stream, write_priority) => {
-                // On a stream of commits, a request may be all that a commit waits for.
-                let limit = if is_write { Priority::Background } else { Priority::Request };
-                stream.queue_bytes(bytes, limit.min(*write_priority));
+                stream.queue_bytes(bytes, if is_write { *write_priority } else { Priority::Request });
                 self.needs_flush = true;
             }
         }

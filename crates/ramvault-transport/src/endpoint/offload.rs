@@ -37,6 +37,11 @@ impl SendJob {
         self.messages.iter().map(count_message).sum()
     }
 
+    /// Returns whether the link is a stream, whose write wakes no member.
+    pub fn is_relayed(&self) -> bool {
+        self.sender.is_stream()
+    }
+
     /// Encrypts the messages and writes them.
     pub fn run(&mut self) {
         for message in self.messages.drain(..) {

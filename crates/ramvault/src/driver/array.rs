@@ -117,7 +117,8 @@ impl ArrayConnection {
     }
 
     /// Like `send`, for a thread that callers wait for. It leaves large jobs to `senders`, and writes to at most
-    /// one socket itself, because each write can take tens of microseconds to wake its member.
+    /// one member's socket itself, because each write can take tens of microseconds to wake that member. It writes
+    /// to all relays (`journal/relay.md`).
     pub fn send_in_steps(&mut self, now: Timestamp, senders: Option<&JobSender>, reports: &mut Reports) {
         // A send to the queue fails only after every sender thread has panicked, which stops the volume.
         self.writer.flush_with_encoder(now, |job| match senders {
@@ -137,16 +138,19 @@ impl ArrayConnection {
         }
     }
 
-    /// Visits the links in turn. Returns false if no job was left for this thread.
+    /// Visits the links in turn. Returns true after a write to a member's socket, and false if no job is left.
     fn run_next_job(&mut self, now: Timestamp, senders: Option<&JobSender>) -> bool {
         while let Some(mut job) = self.endpoint.take_send_job(self.next_link_index) {
             self.next_link_index = job.get_link_index() + 1;
             if let Some(senders) = senders.filter(|_| job.count_sectors() >= MIN_JOB_SECTORS) {
                 let _ = senders.send(Job::Send(job));
             } else {
+                let is_relayed = job.is_relayed();
                 job.run();
                 self.endpoint.finish_send_job(now, job);
-                return true;
+                if !is_relayed {
+                    return true;
+                }
             }
         }
         false
