@@ -46,13 +46,13 @@ The network was congested: the bare messages before each pair had a p99 of 9, 15
 
 | state | cache array | p50, ms | p99, ms | median second's p99, ms | bytes per update | attach to first commit, ms |
 |---|---|---|---|---|---|---|
-| healthy | (13, 7) | 21, 16, 20 | 77, 51, 110 | 54, 38, 51 | 8,652, 8,617, 8,634 | 528, 427, 492 |
+| healthy | (13, 7) | 21, 16, 20 | 77, 51, 110 | 54, 40, 51 | 8,652, 8,617, 8,634 | 528, 427, 492 |
 | healthy | (26, 10), margin 2 | 28, 16, 26 | 93, 72, 102 | 77, 46, 65 | 9,067, 9,110, 9,052 | 1,545, 1,271, 1,274 |
 | one slow | (13, 7) | 33, 21, 26 | 184, 158, 165 | 83, 54, 65 | 8,764, 8,791, 8,782 | 634, 565, 634 |
-| one slow | (26, 10), margin 2 | 67, 45, 33 | 179, 162, 106 | 121, 95, 94 | 10,502, 10,282, 10,229 | 2,261, 2,134, 2,125 |
+| one slow | (26, 10), margin 2 | 67, 45, 33 | 179, 162, 106 | 121, 95, 75 | 10,502, 10,282, 10,229 | 2,261, 2,134, 2,125 |
 
-The p99 of a whole run does not separate the codes. That of (13, 7) comes from its first seconds, in which it serves while it loads the lines; (26, 10) has no labels, and loads them before its first commit.
-The median second favors (13, 7) in all six pairs, by 1.2 to 1.8 times. A slow member costs it 2% more bytes, and the counted code 14%. A quiet network was not measured.
+The p99 of a whole run does not separate the codes. That of (13, 7) comes from its first seconds, probably because it serves while it loads the lines; (26, 10) has no labels, and loads them before its first commit.
+The median second favors (13, 7) in all six pairs, by 1.15 to 1.8 times. A slow member costs it 2% more bytes, and the counted code 14%. A quiet network was not measured.
 
 **Decision: (13, 7) for a new cache array.** It is the only one under 9 KB in every state, it tolerates the most late members, and nothing in it depends on a timer. Margin 1 is smaller while all is well, but a second late member then costs 10 ms and a round trip.
 The price is 13 MB more per member at 65,536 lines, and a commit waits for the tenth answer, which [cost a fifth of the p99](commit-path.md#commit-at-8-against-10) against the eighth on loopback.
