@@ -18,4 +18,4 @@ I had expected a gain on a healthy network too, and there is none. It costs up t
 
 On one machine, the first 10 s after a cold start have a p99 of 15 to 19 ms, against 3.2 to 3.7 ms in release 0.1.0. This rule was my first suspect, so I timed both rules alternately:
 15.8, 13.5 and 16.3 ms with all 13, and 10.7, 11.4 and 18.6 ms with 10. The ranges overlap, and the medians differ by about a third of the gap.
-The rest is not profiled. The suspects are the unpinned members, the home's threads and the eviction of the lines that the fill left.
+[A later profile](one-machine-limits.md) found the rest: the machine cannot wake that many unpinned members.

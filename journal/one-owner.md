@@ -56,10 +56,10 @@ The other figures of the final build include it. Prefaulting was not built.
 
 **Polling.** In the first version, turning it off changed nothing: p50 1.60-1.68 against 1.63-1.74 ms, because the thread was never idle. It was not measured again on a quiet host, and keeps its released default.
 
-## What limits the peak
+## What limited the peak
 
 The volume thread, at about 4.6 us per operation. Its profile is flat cache misses: the reply's slot, the sector table, and wiping and freeing bodies, part of which the old driver left to other threads.
-Going further needs the state sharded by sector, which makes a batch or a transfer span owners.
+Going further needs the state sharded by sector, which makes a batch or a transfer span owners. That was wrong: [moving the deliveries](one-machine-limits.md) to the sender threads regained most of it.
 
 ## `update_many`
 
