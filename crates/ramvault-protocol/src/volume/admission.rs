@@ -155,7 +155,11 @@ impl<C> VolumeState<C> {
     pub(super) fn open_operation(&mut self, targets: SmallVec<[Target; 1]>, step: Step) -> OperationId {
         let deadline = self.now.saturating_add(self.config.operation_timeout);
         self.expiry_deadline.get_or_insert(deadline);
+        let write_count =
+            if matches!(step, Step::Read | Step::CheckErasedVersion(_)) { 0 } else { targets.len() };
         let id = self.scheduler.insert(deadline, targets, step);
+        self.scheduler[id].write_count = write_count;
+        self.awaited_write_count += write_count;
         for index in 0..self.scheduler[id].targets.len() {
             let entry = self.scheduler[id].targets[index].entry;
             self.sectors.record_access(entry);

@@ -45,7 +45,7 @@ pub struct VolumeConfig {
     /// The sectors of an eviction batch while the homes keep up, at most 64.
     pub write_back_batch_sectors: usize,
     pub write_routing: WriteRouting,
-    /// `Automatic` writes directly while callers wait for this many written sectors.
+    /// `Automatic` writes directly while the open writes and updates have more sectors than this.
     pub direct_write_backlog: usize,
     /// Whether all arrays are behind the same relays. A backlog is then the link's, and a sector that has a line
     /// keeps it, because giving it up would send the sector twice (journal/relay.md).

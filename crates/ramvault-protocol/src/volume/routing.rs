@@ -42,10 +42,10 @@ impl<C> VolumeState<C> {
         Ok(Some(cache))
     }
 
-    /// Direct writes count too. A load that the cache array cannot carry then leaves it altogether, instead
-    /// of keeping it saturated with sectors that are written twice.
+    /// Direct writes and updates that wait for their read count too. A load that the cache array cannot carry then
+    /// leaves it altogether, instead of keeping it saturated with sectors that are written twice.
     pub(super) fn has_write_backlog(&self) -> bool {
-        Cap::DirectWriteBacklog.mark_if(self.awaited_write_count >= self.config.direct_write_backlog)
+        Cap::DirectWriteBacklog.mark_if(self.awaited_write_count > self.config.direct_write_backlog)
     }
 
     /// The routing rule. If the sector still has a line, the write goes there and then gives the line up.

@@ -54,6 +54,8 @@ pub(super) struct OpenOperation<C> {
     pub is_waiting_for_lines: bool,
     /// Once set, every failure is an unknown outcome.
     pub is_sent: bool,
+    /// The sectors that it may write.
+    pub write_count: usize,
     generation: u32,
     blocker_count: u32,
 }
@@ -92,6 +94,7 @@ impl<C> Scheduler<C> {
             has_locks: false,
             is_waiting_for_lines: false,
             is_sent: false,
+            write_count: 0,
             generation: self.generation,
             blocker_count: 0,
         });

@@ -77,7 +77,7 @@ pub struct VolumeState<C> {
     /// The arrays from which an operation needs a confirmation that has not been sent.
     pub(super) requested_confirmations: Vec<usize>,
     pub(super) open_load_count: usize,
-    /// The sectors of the open operations that have sent their write.
+    /// The sum of the open operations' `write_count`.
     pub(super) awaited_write_count: usize,
     /// When to look for expired operations next.
     pub(super) expiry_deadline: Option<Timestamp>,
@@ -199,7 +199,6 @@ impl<C> VolumeState<C> {
         }
         self.finish_survey_if_complete();
         self.run_woken_operations();
-        self.continue_preload();
     }
 
     pub fn poll_command(&mut self) -> Option<(usize, ArrayCommand)> {
@@ -229,6 +228,7 @@ impl<C> VolumeState<C> {
             }
             self.run_operation(id);
         }
+        self.continue_preload();
     }
 
     /// Runs steps until the operation is blocked or closed. A step that blocks without choosing a
@@ -273,7 +273,7 @@ impl<C> VolumeState<C> {
     pub(super) fn remove_operation(&mut self, id: OperationId) -> OpenOperation<C> {
         self.release_locks(id);
         let operation = self.scheduler.remove(id);
-        self.awaited_write_count -= if operation.is_sent { operation.targets.len() } else { 0 };
+        self.awaited_write_count -= operation.write_count;
         for target in &operation.targets {
             self.sectors.unpin(target.entry);
         }

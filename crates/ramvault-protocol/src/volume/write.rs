@@ -77,7 +77,6 @@ impl<C> VolumeState<C> {
         self.send_writes(array, writes);
 
         self.scheduler[id].is_sent = true;
-        self.awaited_write_count += sector_count;
         self.release_locks(id);
         self.wait_for_commit(position, id);
         // A commit on the deciding array is itself a confirmation.

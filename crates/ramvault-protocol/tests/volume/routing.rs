@@ -30,6 +30,18 @@ fn a_backlog_switches_to_direct_writes_until_it_ends() {
 }
 
 #[test]
+fn updates_that_wait_for_their_reads_are_a_backlog_and_reads_are_not() {
+    let mut world = create_world();
+    let signer = world.attach_signer();
+    (0..10).for_each(|sector| _ = world.read(signer, sector));
+    world.write(signer, 60);
+    assert_eq!(get_write_counts(&world, signer), (1, 0));
+    (10..19).for_each(|sector| _ = world.begin_update(signer, sector));
+    world.write(signer, 61);
+    assert_eq!(get_write_counts(&world, signer), (1, 1));
+}
+
+#[test]
 fn the_timed_out_writes_of_a_silent_home_are_no_backlog() {
     let mut world = create_world();
     let signer = world.attach_signer();
