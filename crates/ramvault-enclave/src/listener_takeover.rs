@@ -31,6 +31,7 @@ impl ListenerTakeover {
         let Err(error) = bind_listener(&self.address).and_then(|listener| endpoint.set_listener(listener))
         else {
             endpoint.set_incumbent_address(None);
+            tracing::info!(address = %self.address, "listening at the slot's address");
             return true;
         };
         if self.retry_delay < MAX_RETRY_DELAY && self.retry_delay * 2 >= MAX_RETRY_DELAY {
