@@ -3,9 +3,10 @@
 mod process;
 #[path = "../support/mod.rs"]
 mod support;
+mod transfers;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use process::SignerProcess;
@@ -18,7 +19,6 @@ const WALLET_COUNT: u64 = 3;
 const OPENING_BALANCE: u64 = 1_000_000;
 /// Two bursts are within the 32 receipts that a wallet keeps, so every retry finds its receipt.
 const BURST_LENGTH: usize = 12;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The callers' side: it retries requests, and checks every signature that any signer releases.
 struct Gateway<'a> {
@@ -49,20 +49,10 @@ impl<'a> Gateway<'a> {
         gateway
     }
 
-    /// Repeats `request`, at a standby if the active signer has exited, until the answer is final.
     fn call(&mut self, request: &Value) -> Value {
-        let start = Instant::now();
-        loop {
-            self.active.send_request(request);
-            let (_, answer) = self.active.receive_answer().unwrap();
-            self.record_answer(request, &answer);
-            if answer.is_null() {
-                self.active = SignerProcess::start(self.cluster);
-            } else if answer.get("retry").is_none() {
-                return answer;
-            }
-            assert!(start.elapsed() < RETRY_TIMEOUT, "{request} still gets {answer}");
-        }
+        let answer = self.active.call(self.cluster, request);
+        self.record_answer(request, &answer);
+        answer
     }
 
     fn record_answer(&mut self, request: &Value, answer: &Value) {

@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
-use std::process::{Child, ChildStdout, Command, Stdio};
+use std::process::{Child, ChildStdout, Command, Output, Stdio};
 use std::sync::LazyLock;
+use std::time::Instant;
 
 use serde_json::Value;
 
-use crate::support::{Signal, TestCluster, send_signal};
+use crate::support::{Signal, TIMEOUT, TestCluster, send_signal};
 
 /// Cargo builds another package's examples only on request, so the test makes that request.
 static EXECUTABLE: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -23,6 +24,18 @@ static EXECUTABLE: LazyLock<PathBuf> = LazyLock::new(|| {
     messages.find_map(|message| message.unwrap()["executable"].as_str().map(PathBuf::from)).unwrap()
 });
 
+fn list_volume_files(cluster: &TestCluster) -> [PathBuf; 2] {
+    ["credential", "addresses.json"].map(|name| cluster.directory().join(name))
+}
+
+pub fn link_volumes<'a>(clusters: impl IntoIterator<Item = &'a TestCluster>) -> Output {
+    Command::new(&*EXECUTABLE)
+        .arg("link")
+        .args(clusters.into_iter().flat_map(list_volume_files))
+        .output()
+        .unwrap()
+}
+
 pub struct SignerProcess {
     child: Child,
     answers: BufReader<ChildStdout>,
@@ -32,7 +45,7 @@ pub struct SignerProcess {
 impl SignerProcess {
     pub fn start(cluster: &TestCluster) -> Self {
         let mut child = Command::new(&*EXECUTABLE)
-            .args(["credential", "addresses.json"].map(|name| cluster.directory().join(name)))
+            .args(list_volume_files(cluster))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()
@@ -53,6 +66,21 @@ impl SignerProcess {
         let mut line = String::new();
         self.answers.read_line(&mut line).unwrap();
         Some((request, if line.ends_with('\n') { serde_json::from_str(&line).unwrap() } else { Value::Null }))
+    }
+
+    /// Repeats `request`, at a standby if this signer has exited, until the answer is final.
+    pub fn call(&mut self, cluster: &TestCluster, request: &Value) -> Value {
+        let start = Instant::now();
+        loop {
+            self.send_request(request);
+            let (_, answer) = self.receive_answer().unwrap();
+            if answer.is_null() {
+                *self = Self::start(cluster);
+            } else if answer.get("retry").is_none() {
+                return answer;
+            }
+            assert!(start.elapsed() < TIMEOUT, "{request} still gets {answer}");
+        }
     }
 
     pub fn send_signal(&self, signal: Signal) {

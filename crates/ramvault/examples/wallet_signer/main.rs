@@ -1,7 +1,11 @@
 //! A wallet signer that answers one JSON request per line. `docs/example-signer.md` is the guide.
 //!
 //! This file handles requests and failover, `signer.rs` the operations, and `wallet.rs` the sector's contents.
+//! Transfers between volumes add `channel.rs`, `message.rs` and `link.rs`.
 
+mod channel;
+mod link;
+mod message;
 mod signer;
 mod wallet;
 
@@ -12,8 +16,12 @@ use ramvault::{Addresses, Credential, Error, Volume};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use signer::Signer;
-use wallet::Payment;
+use message::Envelope;
+use signer::{PaymentResult, Signer};
+use wallet::{LimitReached, Payment};
+
+const USAGE: &str = "usage: wallet_signer CREDENTIAL_FILE ADDRESSES_FILE
+       wallet_signer link CREDENTIAL_FILE ADDRESSES_FILE CREDENTIAL_FILE ADDRESSES_FILE...";
 
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
@@ -22,24 +30,40 @@ enum Request {
     Show { wallet: u64 },
     Pay(Payment),
     Delete { wallet: u64 },
+    Deliver(String),
+    Resend { partition: u64 },
 }
 
 fn main() -> anyhow::Result<()> {
-    let [_, credential_path, addresses_path] = &std::env::args().collect::<Vec<_>>()[..] else {
-        bail!("usage: wallet_signer CREDENTIAL_FILE ADDRESSES_FILE");
-    };
+    match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
+        [command, paths @ ..] if command == "link" && paths.len() >= 4 && paths.len() % 2 == 0 => {
+            let volumes = paths.chunks(2).map(|pair| load_volume_files(&pair[0], &pair[1]));
+            ramvault::block_on(link::link_volumes(&volumes.collect::<Result<Vec<_>, _>>()?))
+        }
+        [credential_path, addresses_path] => {
+            let (credential, addresses) = load_volume_files(credential_path, addresses_path)?;
+            serve_requests(&credential, &addresses)
+        }
+        _ => bail!(USAGE),
+    }
+}
+
+fn load_volume_files(credential_path: &str, addresses_path: &str) -> anyhow::Result<(Credential, Addresses)> {
     let credential = Credential::load(credential_path)?;
     let addresses = std::fs::read(addresses_path).with_context(|| format!("cannot read {addresses_path}"))?;
-    let addresses = serde_json::from_slice(&addresses).context("the addresses are not valid")?;
+    Ok((credential, serde_json::from_slice(&addresses).context("the addresses are not valid")?))
+}
 
+fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Result<()> {
     // Every instance starts as a standby, and takes over when a request reaches it. Attaching fences the
     // previous signer, so a wrong failover decision costs time, never a counter.
     let mut signer = None;
     for line in std::io::stdin().lock().lines() {
-        let result = ramvault::block_on(handle_request(&line?, &mut signer, &credential, &addresses));
+        let result = ramvault::block_on(handle_request(&line?, &mut signer, credential, addresses));
         let volume_error = result.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
         let answer = match (&result, volume_error) {
-            (Ok(value), _) => json!({ "ok": value }),
+            (Ok(answer), _) => answer.clone(),
+            (Err(error), None) if error.is::<LimitReached>() => json!({ "retry": error.to_string() }),
             (
                 Err(error),
                 None | Some(Error::InvalidArgument(_) | Error::InvalidConfiguration(_) | Error::Lost { .. }),
@@ -71,9 +95,29 @@ async fn handle_request(
         None => signer.insert(Signer { volume: Volume::attach(credential, addresses).await? }),
     };
     Ok(match request {
-        Request::Create { wallet, balance } => json!(signer.create_wallet(wallet, balance).await?),
-        Request::Show { wallet } => json!(signer.show_wallet(wallet).await?),
-        Request::Pay(payment) => json!(signer.sign_payment(&payment).await?),
-        Request::Delete { wallet } => signer.delete_wallet(wallet).await.map(|()| json!("erased"))?,
+        Request::Create { wallet, balance } => json!({ "ok": signer.create_wallet(wallet, balance).await? }),
+        Request::Show { wallet } => json!({ "ok": signer.show_wallet(wallet).await? }),
+        Request::Pay(payment) => match signer.sign_payment(&payment).await? {
+            PaymentResult::Signed(signed) => json!({ "ok": signed }),
+            PaymentResult::Pending(request) => format_messages([request])?,
+            PaymentResult::Refunded => {
+                json!({ "refunded": "the payee does not exist, or its balance would overflow" })
+            }
+        },
+        Request::Delete { wallet } => {
+            signer.delete_wallet(wallet).await.map(|()| json!({ "ok": "erased" }))?
+        }
+        Request::Deliver(text) => format_messages(signer.deliver_message(Envelope::decode(&text)?).await?)?,
+        Request::Resend { partition } => format_messages(signer.repeat_requests(partition).await?)?,
     })
+}
+
+/// The host passes each `request` to the signer of its `partition`. It is trusted for progress only.
+fn format_messages(envelopes: impl IntoIterator<Item = Envelope>) -> anyhow::Result<Value> {
+    let format_message = |envelope: Envelope| {
+        Ok(
+            json!({ "partition": envelope.unverified.destination, "request": { "deliver": envelope.encode()? } }),
+        )
+    };
+    Ok(json!({ "forward": envelopes.into_iter().map(format_message).collect::<anyhow::Result<Vec<_>>>()? }))
 }

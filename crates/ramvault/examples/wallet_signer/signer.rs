@@ -3,7 +3,16 @@
 use anyhow::{Context, bail, ensure};
 use ramvault::{BatchWrite, Sector, SectorState, SectorUpdate, Volume};
 
-use crate::wallet::{Payee, Payment, SignedPayment, Summary, Wallet};
+use crate::channel::{Channel, get_wallet_index};
+use crate::message::Envelope;
+use crate::wallet::{Payee, Payment, PaymentState, SignedPayment, Summary, Wallet, encode_sector};
+
+pub enum PaymentResult {
+    Signed(SignedPayment),
+    /// The payer is debited, and the payee's signer must get this request.
+    Pending(Envelope),
+    Refunded,
+}
 
 pub struct Signer {
     pub volume: Volume,
@@ -12,7 +21,7 @@ pub struct Signer {
 impl Signer {
     /// Creates a wallet with a new key. If it exists, returns it unchanged.
     pub async fn create_wallet(&self, index: u64, balance: u64) -> anyhow::Result<Summary> {
-        let created = Wallet::generate(balance)?.encode()?;
+        let created = encode_sector(&Wallet::generate(balance)?)?;
         // A discarded sector differs from an unwritten one, so a deleted wallet's counter never restarts.
         let write_if_unwritten =
             move |sector: &Sector| (sector.state() == SectorState::Unwritten).then_some(created);
@@ -25,20 +34,43 @@ impl Signer {
     }
 
     /// Debits a wallet and signs the payment with its next counter. A repeat gets the same signature.
-    pub async fn sign_payment(&self, payment: &Payment) -> anyhow::Result<SignedPayment> {
+    pub async fn sign_payment(&self, payment: &Payment) -> anyhow::Result<PaymentResult> {
         let indexes = match payment.to {
             Payee::Address(_) => vec![payment.wallet],
             Payee::Wallet(payee_index) => {
                 ensure!(payee_index != payment.wallet, "wallet {payee_index} cannot pay itself");
                 vec![payment.wallet, payee_index]
             }
+            Payee::Remote { partition, .. } => vec![payment.wallet, partition],
         };
-        let request = payment.clone();
-        let update = self.volume.update_many(&indexes, move |sectors| apply_payment(&request, sectors));
+        let input = payment.clone();
+        let update = self.volume.update_many(&indexes, move |sectors| apply_payment(&input, sectors));
         // The result arrives with the commit, after which no signer can use this counter again. Signing here
         // also keeps that slow step off the volume's thread.
-        let (payer, counter) = update.await??.value;
-        payer.sign(payment, counter)
+        let (payer, request) = update.await??.value;
+        Ok(match (payer.find_state(payment)?, request) {
+            (Some(PaymentState::Paid { counter }), _) => PaymentResult::Signed(payer.sign(payment, counter)?),
+            (Some(PaymentState::Refunded), _) => PaymentResult::Refunded,
+            (_, request) => PaymentResult::Pending(request.expect("a pending transfer has a slot")),
+        })
+    }
+
+    /// Applies a message from another signer, and returns the reply to send, if any.
+    pub async fn deliver_message(&self, envelope: Envelope) -> anyhow::Result<Option<Envelope>> {
+        let (partition, wallet_index) = (envelope.unverified.source, get_wallet_index(&envelope.unverified));
+        let mut indexes = vec![partition];
+        // An index that cannot be a wallet must get a recorded rejection. An error would never end the transfer.
+        if wallet_index != partition && wallet_index < self.volume.capacity() {
+            indexes.push(wallet_index);
+        }
+        let update = self.volume.update_many(&indexes, move |sectors| apply_message(&envelope, sectors));
+        // As with a signature, the reply may leave only after the commit. A volume error is never a rejection.
+        Ok(update.await??.value)
+    }
+
+    /// Returns the request of each pending transfer to `partition`.
+    pub async fn repeat_requests(&self, partition: u64) -> anyhow::Result<Vec<Envelope>> {
+        decode_channel(partition, &self.volume.read(partition).await?)?.repeat_requests()
     }
 
     /// Deletes an empty wallet, and returns once no member holds a shard of its key.
@@ -46,7 +78,8 @@ impl Signer {
         let sector = self.volume.read(index).await?;
         let version = match sector.data() {
             Some(data) => {
-                let balance = Wallet::decode(data)?.summarize()?.balance;
+                let Summary { balance, pending_amount, .. } = Wallet::decode(data)?.summarize()?;
+                ensure!(pending_amount.is_none(), "wallet {index} has a pending transfer");
                 ensure!(balance == 0, "wallet {index} has balance {balance}, expected 0");
                 let discard = BatchWrite { sector: index, expected: Some(sector.version()), data: None };
                 self.volume.write_batch(&[discard]).await?
@@ -61,22 +94,50 @@ impl Signer {
     }
 }
 
-/// Returns the payer and the payment's counter. The debit and the credit commit together or not at all.
-fn apply_payment(payment: &Payment, sectors: &mut [SectorUpdate]) -> anyhow::Result<(Box<Wallet>, u64)> {
+/// Returns the payer, and the request to send if the payment is pending. Both sectors commit or neither does.
+fn apply_payment(
+    payment: &Payment,
+    sectors: &mut [SectorUpdate],
+) -> anyhow::Result<(Box<Wallet>, Option<Envelope>)> {
     // Boxed, so that the key is not copied with the result.
     let mut payer = Box::new(decode_wallet(payment.wallet, sectors[0].current())?);
-    // A receipt settles an earlier unknown outcome: this update succeeds only if that write has committed.
-    if let Some(counter) = payer.find_counter(payment)? {
-        return Ok((payer, counter));
+    let mut request = None;
+    match (payer.find_state(payment)?, &payment.to) {
+        // A receipt settles an earlier unknown outcome: this update succeeds only if that write has committed.
+        (Some(PaymentState::Paid { .. } | PaymentState::Refunded), _) => return Ok((payer, None)),
+        (_, &Payee::Remote { partition, wallet: payee_index }) => {
+            let mut channel = decode_channel(partition, sectors[1].current())?;
+            request = channel.start_transfer(&mut payer, payment, payee_index)?;
+            sectors[1].write(&encode_sector(&channel)?);
+        }
+        (_, local_payee) => {
+            payer.debit(payment)?;
+            payer.assign_counter(payment.idempotency_key);
+            if let &Payee::Wallet(payee_index) = local_payee {
+                let mut payee = decode_wallet(payee_index, sectors[1].current())?;
+                payee.credit(payment.amount)?;
+                sectors[1].write(&encode_sector(&payee)?);
+            }
+        }
     }
-    let counter = payer.debit(payment)?;
-    sectors[0].write(&payer.encode()?);
-    if let Payee::Wallet(payee_index) = payment.to {
-        let mut payee = decode_wallet(payee_index, sectors[1].current())?;
-        payee.credit(payment.amount)?;
-        sectors[1].write(&payee.encode()?);
+    sectors[0].write(&encode_sector(&payer)?);
+    Ok((payer, request))
+}
+
+fn apply_message(envelope: &Envelope, sectors: &mut [SectorUpdate]) -> anyhow::Result<Option<Envelope>> {
+    let mut channel = decode_channel(envelope.unverified.source, sectors[0].current())?;
+    let mut wallet = sectors.get(1).and_then(|sector| Wallet::decode(sector.current().data()?).ok());
+    let reply = channel.handle_message(wallet.as_mut(), envelope)?;
+    sectors[0].write(&encode_sector(&channel)?);
+    if let Some(wallet) = &wallet {
+        sectors[1].write(&encode_sector(wallet)?);
     }
-    Ok((payer, counter))
+    Ok(reply)
+}
+
+fn decode_channel(partition: u64, sector: &Sector) -> anyhow::Result<Channel> {
+    Channel::decode(sector.data().unwrap_or_default())
+        .with_context(|| format!("this volume has no channel to partition {partition}"))
 }
 
 fn decode_wallet(index: u64, sector: &Sector) -> anyhow::Result<Wallet> {

@@ -1,0 +1,83 @@
+//! Provisioning: gives each pair of volumes a channel. Sector `p` of a volume is its channel to partition `p`.
+//!
+//! The keys and the partition numbers are stored in the volumes, where the host cannot change them.
+
+use anyhow::{Context, bail, ensure};
+use ramvault::{Addresses, Credential, SectorState, Version, Volume, VolumeId};
+
+use crate::channel::Channel;
+use crate::wallet::{encode_sector, generate_key};
+
+struct Partition {
+    number: u64,
+    volume_id: VolumeId,
+    volume: Volume,
+}
+
+/// Makes the volume at index `p` partition `p`. A repeat finishes an interrupted call, or adds partitions.
+pub async fn link_volumes(volumes: &[(Credential, Addresses)]) -> anyhow::Result<()> {
+    let mut partitions: Vec<Partition> = Vec::new();
+    for (number, (credential, addresses)) in (0..).zip(volumes) {
+        ensure!(
+            credential.cache().is_some(),
+            "partition {number} has no cache array, which `update_many` needs"
+        );
+        let volume_id = credential.compute_volume_id();
+        ensure!(
+            partitions.iter().all(|other| other.volume_id != volume_id),
+            "volume {volume_id} is listed twice"
+        );
+        let partition = Partition { number, volume_id, volume: Volume::attach(credential, addresses).await? };
+        // A sector that is in use must fail the call before any volume has half of a channel.
+        for peer_number in 0..volumes.len() as u64 {
+            partition.read_channel(peer_number).await?;
+        }
+        partitions.push(partition);
+    }
+    for (index, second) in partitions.iter().enumerate() {
+        for first in &partitions[..index] {
+            link_pair(first, second).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn link_pair(first: &Partition, second: &Partition) -> anyhow::Result<()> {
+    match (first.read_channel(second.number).await?, second.read_channel(first.number).await?) {
+        (None, None) => {
+            let key = generate_key()?;
+            first.create_channel(&key, second).await?;
+            second.create_channel(&key, first).await
+        }
+        (Some(channel), None) if channel.peer_volume_id == second.volume_id => {
+            second.create_channel(&channel.key, first).await
+        }
+        // This compares the keys, because a migration changes a volume's id.
+        (Some(channel), Some(peer_channel)) if channel.key == peer_channel.key => Ok(()),
+        _ => bail!("partition {} or {} is already linked to another volume", first.number, second.number),
+    }
+}
+
+impl Partition {
+    async fn read_channel(&self, peer_number: u64) -> anyhow::Result<Option<Channel>> {
+        let number = self.number;
+        let sector = self.volume.read(peer_number).await?;
+        if sector.state() == SectorState::Unwritten {
+            return Ok(None);
+        }
+        let channel = Channel::decode(sector.data().unwrap_or_default())
+            .with_context(|| format!("sector {peer_number} of partition {number} is in use"))?;
+        ensure!(
+            channel.partition == number,
+            "the volume at index {number} is partition {}",
+            channel.partition
+        );
+        Ok(Some(channel))
+    }
+
+    async fn create_channel(&self, key: &[u8; 32], peer: &Partition) -> anyhow::Result<()> {
+        let channel = Channel::new((*key).into(), self.number, peer.number, peer.volume_id);
+        self.volume.write_if(peer.number, Version::UNWRITTEN, &encode_sector(&channel)?).await?;
+        Ok(())
+    }
+}
