@@ -7,9 +7,12 @@ use std::process::{Child, ChildStdout, Command, Output, Stdio};
 use std::sync::LazyLock;
 use std::time::Instant;
 
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde_json::Value;
 
 use crate::support::{Signal, TIMEOUT, TestCluster, send_signal};
+
+const PANIC_EXIT_STATUS: i32 = 101;
 
 /// Cargo builds another package's examples only on request, so the test makes that request.
 static EXECUTABLE: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -65,7 +68,18 @@ impl SignerProcess {
         let request = self.open_requests.pop_front()?;
         let mut line = String::new();
         self.answers.read_line(&mut line).unwrap();
-        Some((request, if line.ends_with('\n') { serde_json::from_str(&line).unwrap() } else { Value::Null }))
+        if line.ends_with('\n') {
+            return Some((request, serde_json::from_str(&line).unwrap()));
+        }
+        // This does not reap the process, so `send_signal` cannot reach another one under its pid.
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        let status = waitid(WaitId::Pid(Pid::from_child(&self.child)), options).unwrap().unwrap();
+        assert_ne!(
+            status.exit_status(),
+            Some(PANIC_EXIT_STATUS),
+            "the signer panicked before it answered {request}"
+        );
+        Some((request, Value::Null))
     }
 
     /// Repeats `request`, at a standby if this signer has exited, until the answer is final.

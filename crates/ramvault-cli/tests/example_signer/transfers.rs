@@ -311,6 +311,24 @@ fn an_unknown_outcome_or_a_fenced_signer_releases_no_message() {
 }
 
 #[test]
+fn a_pending_transfer_applies_once_across_a_migration() {
+    let mut partitions = start_partitions(2, &[]);
+    let payment = create_transfer(WALLETS[0], 0, 30, 1, WALLETS[0]);
+    let (_, request) = list_messages(&partitions[0].call(&payment)).remove(0);
+    partitions[1].call(&request);
+
+    let cluster = TestCluster::start(1, 512);
+    let mut migration = partitions[1].cluster.command("migrate");
+    assert_success(migration.args(["--force", "--to"]).arg(cluster.directory()).output().unwrap());
+    partitions[1] = Partition { signer: SignerProcess::start(&cluster).into(), cluster };
+    assert_success(link_volumes(partitions.iter().map(|partition| &partition.cluster)));
+
+    route_request(&partitions, 1, &request);
+    assert_eq!(partitions[0].call(&payment)["ok"]["counter"], 1);
+    assert_eq!(partitions[1].show_wallet(WALLETS[0])["balance"], OPENING_BALANCE + 30);
+}
+
+#[test]
 fn a_link_refuses_volumes_that_could_not_settle_a_transfer() {
     let [first, second] = [(); 2].map(|()| TestCluster::start(1, 64));
     let uncached = TestCluster::start_with(&["--arrays", "1", "--sectors", "64", "--no-cache"]);

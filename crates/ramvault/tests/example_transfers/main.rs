@@ -7,6 +7,7 @@ extern crate ramvault as library;
 extern crate self as ramvault;
 
 #[allow(dead_code, reason = "only the example's `main.rs` uses some items")]
+#[allow(clippy::needless_question_mark, reason = "the model has no error type of its own")]
 #[path = "../../examples/wallet_signer"]
 mod example {
     pub mod channel;
