@@ -34,6 +34,6 @@ Sharding the state by home lifts the first. Several cache arrays would lift the 
 A volume has one writer by design: the read cache, the version counter and one-round-trip updates all rely on it. Many signers therefore mean many volumes, each owning a range of wallets.
 They share hosts and nothing else, so they scale linearly until the hosts' packet rate or process count runs out. The costs:
 
-- A transfer between two volumes is not atomic. It needs a two-step protocol above the library, with the idempotency keys of the example signer.
+- A transfer between two volumes is not atomic. The example signer has a [protocol](cross-volume-transfers.md) for it, which costs four round trips instead of one.
 - Each volume has its own cache array, so 13 more busy processes.
 - Moving wallets between volumes is a copy and a delete, which the signers must order themselves.
