@@ -85,8 +85,9 @@ pub(crate) struct SlotActivity {
 /// How far a slot's enclave has come, by its last status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Stage {
-    /// No enclave runs, or one that is no member reaches too few members to fill.
+    /// No enclave can start, or one that is no member reaches too few members to fill.
     Stalled,
+    /// Also while the slot waits for its turn to start.
     Filling,
     /// Filled, and waits for the member of its slot to leave or fall silent.
     Ready,

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use super::{Heartbeat, SlotActivity, Stage, StandbyLayout};
+use crate::supervisor::RepairShare;
 use crate::{Layout, SlotId};
 
 /// Hosts notice a death at different times. Slots that are due this soon take part in the matching with
@@ -177,6 +178,34 @@ impl Watch {
         for array in round.list_arrays() {
             self.activate_standbys(round, array, activations, now);
         }
+    }
+
+    /// Returns this host's part of the arrays that are filling anywhere, or are about to.
+    pub fn compute_repair_share(
+        &self,
+        round: &Round,
+        activations: &Activations,
+        now: Instant,
+    ) -> RepairShare {
+        let list_filling_arrays = |heartbeat: &Heartbeat| {
+            let is_filling = |slot: &&SlotActivity| matches!(slot.stage, Stage::Filling | Stage::Refilling);
+            Vec::from_iter(heartbeat.slots.iter().filter(is_filling).map(|slot| slot.id.array))
+        };
+        let has_standby = |id: &&SlotId| {
+            round.layout.arrays[id.array].standbys.iter().any(|standby| round.is_free(standby))
+        };
+        let due_slots = self.timers.keys().filter(|&&id| self.is_due(round, id, now + MATCHING_WINDOW));
+        let mut arrays: BTreeSet<_> = due_slots.filter(has_standby).map(|id| id.array).collect();
+        arrays.extend(round.heartbeats.values().flat_map(list_filling_arrays));
+
+        // Its own slots count before their enclaves have started.
+        let own_slots = round.heartbeats.get(round.host_name).into_iter().flat_map(|own| &own.slots);
+        let own_ids = own_slots.map(|slot| slot.id).chain(activations.keys().copied());
+        let needs_ranges = |id: &SlotId| {
+            !matches!(round.find_stage(round.host_name, *id), Some(Stage::Ready | Stage::Voter))
+        };
+        let own_arrays: BTreeSet<_> = own_ids.filter(needs_ranges).map(|id| id.array).collect();
+        RepairShare { own_array_count: own_arrays.len(), array_count: arrays.union(&own_arrays).count() }
     }
 
     fn is_due(&self, round: &Round, id: SlotId, time: Instant) -> bool {

@@ -38,6 +38,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use process::kill_processes;
 use ramvault_channel::{Measurement, MinReleaseOrder, ReleaseCertificate};
 use ramvault_protocol::PrefillKind;
+pub(crate) use repair_budget::RepairShare;
 use slot::{Intent, SlotState};
 use table::SlotTable;
 use tasks::Shared;

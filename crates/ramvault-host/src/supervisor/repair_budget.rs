@@ -28,6 +28,25 @@ const MIN_WAITING_INTERVAL: Duration = Duration::from_millis(25);
 /// retransmission and a retry, because starting more refills behind a slow peer would only slow it further.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Hosts that refill the same arrays share their ranges. The standbys of a dead machine refill different ones, and
+/// a whole budget on each host would multiply the queues (`journal/bugs/standbys-multiplied-the-repair-budget.md`).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct RepairShare {
+    /// The arrays that need ranges on this host, and on any host.
+    pub own_array_count: usize,
+    pub array_count: usize,
+}
+
+impl RepairShare {
+    /// Returns this host's part of `OPEN_RANGE_COUNT`. A host that had no joiner in the last round gets all.
+    fn get_range_count(self) -> u32 {
+        match self.own_array_count {
+            0 => OPEN_RANGE_COUNT,
+            own_count => (OPEN_RANGE_COUNT as usize * own_count).div_ceil(self.array_count) as u32,
+        }
+    }
+}
+
 /// A member that is not known to vote.
 pub(super) struct Joiner {
     pub enclave: Arc<Enclave>,
@@ -137,8 +156,8 @@ impl RepairBudget {
         candidates.iter_mut().for_each(|candidate| candidate.margin = margins[&candidate.id.array]);
 
         let array_count = margins.len().clamp(1, MAX_ARRAY_COUNT);
-        let (selected, open_range_count) =
-            (select_joiners(candidates, array_count), OPEN_RANGE_COUNT / array_count as u32);
+        let selected = select_joiners(candidates, array_count);
+        let open_range_count = table.repair_share.get_range_count().div_ceil(array_count as u32);
         for (id, grant) in &mut self.grants {
             let range_limit = if selected.contains(id) { open_range_count } else { 0 };
             if grant.range_limit == 0 && range_limit > 0 {
@@ -181,6 +200,13 @@ mod tests {
         let joiners = [(0, 0, 2, false), (1, 0, 1, false), (9, 0, 0, false), (CACHE, 0, 1, false)];
         assert_eq!(select(&joiners), [(9, 0), (CACHE, 0)]);
         assert_eq!(select(&[(0, 0, 0, false), (1, 0, 0, false), (CACHE, 0, 2, false)]), [(0, 0), (1, 0)]);
+    }
+
+    #[test]
+    fn a_host_gets_its_part_of_the_budget_and_never_nothing() {
+        for (own_array_count, array_count, expected) in [(0, 65, 24), (65, 65, 24), (20, 65, 8), (1, 65, 1)] {
+            assert_eq!(RepairShare { own_array_count, array_count }.get_range_count(), expected);
+        }
     }
 
     #[test]

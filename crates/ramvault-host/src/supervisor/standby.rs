@@ -1,6 +1,6 @@
 //! The supervisor's part in healing: the ports of standbys, and what its enclaves are doing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use ramvault_enclave::control::EnclaveStatus;
 use ramvault_protocol::{ArrayId, NodeKey, PrefillStage, Role};
 
-use super::Supervisor;
 use super::slot::SlotState;
+use super::{RepairShare, Supervisor};
 use crate::standby::{SlotActivity, Stage};
 use crate::system::check_descriptor_limit;
 use crate::{Layout, PortReservation, SlotId};
@@ -89,6 +89,11 @@ impl Supervisor {
 
     /// Goes by each enclave's last status, and asks those that do not vote for a new one.
     pub(crate) fn list_activities(&self) -> Vec<SlotActivity> {
+        let table = self.shared.table.lock();
+        // In a mass restart, the wait for a start can exceed the grace period.
+        let startable_slots =
+            table.iter_empty_slots().filter(|slot| table.get_crash_loop_cause(slot).is_none());
+        let startable_ids: BTreeSet<_> = startable_slots.map(|slot| slot.id).collect();
         let describe_slot = |slot: &SlotState| {
             let array = slot.get_target().and_then(|target| target.array.as_ref());
             let read_quorum = array.map_or(0, |(_, array)| array.genesis.geometry.read_quorum());
@@ -99,10 +104,11 @@ impl Supervisor {
                 }
                 stage.unwrap_or(Stage::Stalled)
             });
-            let stage = stages.max().or(array.map(|_| Stage::Stalled))?;
+            let empty_stage = if startable_ids.contains(&slot.id) { Stage::Filling } else { Stage::Stalled };
+            let stage = stages.max().or(array.map(|_| empty_stage))?;
             Some(SlotActivity { id: slot.id, port: slot.listen_address.port(), stage })
         };
-        self.shared.table.lock().slots.values().filter_map(describe_slot).collect()
+        table.slots.values().filter_map(describe_slot).collect()
     }
 
     /// Returns once the enclaves of `slots` have sent a new status, or have had their time to.
@@ -117,6 +123,10 @@ impl Supervisor {
     pub(crate) fn list_awaited_members(&self) -> Vec<(SlotId, NodeKey)> {
         let table = self.shared.table.lock();
         table.slots.values().filter_map(|slot| Some((slot.id, find_awaited_member(slot)?))).collect()
+    }
+
+    pub(crate) fn set_repair_share(&self, share: RepairShare) {
+        self.shared.table.lock().repair_share = share;
     }
 
     pub(crate) fn record_dead_member(&self, id: SlotId, key: NodeKey) {

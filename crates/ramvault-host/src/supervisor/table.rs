@@ -11,7 +11,7 @@ use ramvault_protocol::{Slot, SlotSet};
 
 use super::enclave::Enclave;
 use super::leave::{LeaveCause, PendingLeave};
-use super::repair_budget::Joiner;
+use super::repair_budget::{Joiner, RepairShare};
 use super::slot::{Intent, SlotState};
 use super::standby::StandbyPorts;
 use super::successor::ReplacementMethod;
@@ -36,6 +36,7 @@ pub(super) struct SlotTable {
     /// That of the layout.
     pub generation: Option<u64>,
     pub standby_ports: StandbyPorts,
+    pub repair_share: RepairShare,
     /// The host's `memory_mib`.
     pub memory_limit_bytes: Option<u64>,
     /// By array, while the host drains.

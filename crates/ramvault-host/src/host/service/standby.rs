@@ -158,6 +158,7 @@ impl Service {
         let mut activations = self.reconcile_activations(layout);
         let round = Round { layout, host_name, heartbeats: &heartbeats };
         watch.update_activations(&round, &live_slots, &mut activations, Instant::now());
+        self.supervisor.set_repair_share(watch.compute_repair_share(&round, &activations, Instant::now()));
         if activations != previous {
             log_changes(layout, &previous, &activations);
             *self.standbys.activations.lock() = activations;

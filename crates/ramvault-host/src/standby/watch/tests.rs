@@ -181,3 +181,27 @@ fn a_slot_returns_only_while_its_host_has_a_filled_enclave() {
         assert_eq!(simulation.list_activations(), [(3, 0, state)]);
     }
 }
+
+#[test]
+fn a_host_shares_the_repair_budget_with_the_arrays_that_fill_elsewhere() {
+    let mut simulation = Simulation::new();
+    let get_counts = |simulation: &Simulation, host_name: &str| {
+        let round = Round { layout: &simulation.layout, host_name, heartbeats: &simulation.heartbeats };
+        let (watch, activations) = &simulation.hosts[host_name];
+        let share = watch.compute_repair_share(&round, activations, simulation.now);
+        (share.own_array_count, share.array_count)
+    };
+    simulation.kill_host(0);
+    simulation.run_seconds(GRACE_SECONDS / 2);
+    assert_eq!(get_counts(&simulation, "4"), (0, 0));
+    simulation.run_seconds(GRACE_SECONDS / 2);
+    assert_eq!(get_counts(&simulation, "4"), (0, 1));
+    simulation.run_seconds(1);
+    assert_eq!(get_counts(&simulation, "3"), (1, 1));
+    for (array, stage) in [(1, Stage::Refilling), (2, Stage::Filling), (3, Stage::Stalled), (4, Stage::Ready)]
+    {
+        let activity = SlotActivity { id: SlotId { array, slot: 0 }, port: 3, stage };
+        simulation.heartbeats.get_mut("9").unwrap().slots.push(activity);
+    }
+    assert_eq!(get_counts(&simulation, "3"), (1, 3));
+}
