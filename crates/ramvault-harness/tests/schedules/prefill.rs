@@ -416,3 +416,25 @@ fn an_incumbent_stays_until_the_record_that_replaces_it_would_survive_three_cras
     script.finish_swap(successor);
     script.resume_service(Written(V1));
 }
+
+/// Only the laggard keeps `stable` below the write, and it could catch up during the seal.
+#[test]
+fn a_successor_whose_hold_has_expired_is_not_listed_until_it_has_reached_the_new_one() {
+    let mut script = Script::start();
+    let (writer, laggard) = (script.writer, script.founders[12]);
+    let successor = script.add_candidate(0, Successor);
+    script.wait_until_stage(successor, PrefillStage::Ready);
+    script.isolate(&[laggard]);
+    let partition = script.isolate(&[successor]);
+    script.write(writer, SECTOR, V2);
+    script.run_for(SETTLING_TIME);
+    let lag = script.drop_messages(move |envelope| {
+        envelope.to == successor && envelope.get_kind() == MessageKind::CatchUpReply
+    });
+    script.remove_rule(partition);
+    assert!(!script.request_handovers(0, 0) && script.is_alive(successor));
+    script.remove_rule(lag);
+    assert!(script.request_handovers(0, 0));
+    script.finish_swap(successor);
+    script.resume_service(Written(V2));
+}
