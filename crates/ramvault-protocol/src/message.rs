@@ -182,7 +182,7 @@ pub enum Body {
         progress: Progress,
         /// The voter reports no `applied` above it. `None` is a refusal.
         hold: Option<Version>,
-        /// The voter is sealed, and could propose a record that lists the candidate.
+        /// The voter's probe has shown that it could propose a record that lists the candidate.
         needs_promise: bool,
     },
 }

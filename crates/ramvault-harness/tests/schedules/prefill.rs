@@ -358,9 +358,10 @@ fn the_delayed_offer_of_a_standby_that_has_wiped_itself_replaces_nobody() {
     script.wait_until_held("the standby is ready", |_| true);
     script.request_leave(standby, 0, SlotSet::default());
     let segment = script.get_record(0).segment;
+    let probes = script.copy_messages(match_kind(MessageKind::Probe));
     script.release(offers);
     script.run_for(SETTLING_TIME);
-    assert!(script.get_record(0).segment > segment, "the offer must have caused a seal");
+    assert!(!script.remove_rule(probes).is_empty() && script.get_record(0).segment == segment);
     script.remove_rule(partition);
     script.run_for(SETTLING_TIME);
     assert!(script.is_alive(incumbent) && script.get_down_slots(0).is_empty());
@@ -437,4 +438,50 @@ fn a_successor_whose_hold_has_expired_is_not_listed_until_it_has_reached_the_new
     assert!(script.request_handovers(0, 0));
     script.finish_swap(successor);
     script.resume_service(Written(V2));
+}
+
+#[test]
+fn a_distant_candidate_takes_one_seal_and_delays_no_commit() {
+    for kind in [Successor, Standby] {
+        let mut script = Script::start();
+        let (incumbent, segment) = (script.founders[0], script.get_record(0).segment);
+        if kind == Standby {
+            script.kill(incumbent);
+        }
+        let candidate = script.add_candidate(0, kind);
+        script.hold_messages(move |envelope| envelope.from == candidate);
+        let mut sealed_count = 0;
+        for _ in 0..100 {
+            script.request_handover(incumbent, 2);
+            script.run_for(Duration::from_millis(100));
+            sealed_count += usize::from(script.get_status(script.founders[1]).is_sealed);
+            script.deliver_held(|_| true);
+        }
+        assert_eq!((script.get_record(0).segment, sealed_count), (segment.next(), 0));
+        script.heal();
+        script.finish_swap(candidate);
+        script.resume_service(Written(V1));
+    }
+}
+
+#[test]
+fn a_candidate_that_its_earlier_join_has_listed_does_not_vote() {
+    let mut script = Script::start();
+    let incumbent = script.founders[0];
+    let joins = script.hold_messages(match_kind(MessageKind::Join));
+    let candidate = script.start_clone(0, 0, FIRST_RELEASE);
+    script.run_for(Duration::from_millis(1));
+    script.release(joins);
+    let joins = script.hold_messages(move |envelope| {
+        envelope.get_kind() == MessageKind::Join && envelope.message.segment.0 > 0
+    });
+    script.wait_until_held("it asks to join in the current segment", |_| true);
+    script.hold_messages(match_kind(MessageKind::RefillReply));
+    script.set_dead_members(candidate, &[], Successor);
+    script.wait_until_stage(candidate, PrefillStage::Filling);
+    script.kill(incumbent);
+    script.release(joins);
+    script.wait_until_role(candidate, Role::Retired);
+    assert!(script.get_record(0).find_slot(candidate.get_key()).is_some());
+    script.resume_service(Written(V1));
 }

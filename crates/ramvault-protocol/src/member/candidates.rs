@@ -195,7 +195,7 @@ impl Member {
         }
     }
 
-    /// Asks each ready candidate for `slot` to stay until the next record. This member must be sealed.
+    /// Asks each ready candidate for `slot` to stay until the next record.
     pub(super) fn request_swap_promise(&mut self, slot: Slot) {
         let ready = self.candidates.iter().filter(|candidate| candidate.slot == slot && candidate.is_ready());
         let requests: Vec<_> =

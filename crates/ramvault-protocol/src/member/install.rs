@@ -40,8 +40,9 @@ impl Member {
         self.candidates.install(&old_record, &self.record);
         match self.role {
             Role::Prefilling if new_slot.member == Some(self.identity) && self.refill.is_some() => {
-                // Otherwise a `Join` from before the prefill was granted, and nothing vouches for the table.
-                if !self.has_promised_swap() || new_slot.join_segment != old_record.segment.next() {
+                // A `Join` from before the prefill may have been granted, and then no hold vouches for the table.
+                let is_swap = self.record.swapped_slot == Some(self.slot);
+                if !is_swap && self.joined_segment == Some(old_slot.join_segment) {
                     return self.retire();
                 }
                 (self.role, self.prefill) = (Role::Voter, None);
@@ -146,6 +147,7 @@ impl Member {
         for slot in self.list_other_addresses().iter() {
             if self.should_join() {
                 let replaces = self.record.slots[own_slot.index()].join_segment;
+                self.joined_segment = Some(replaces);
                 let incumbent = self.incumbent.filter(|&(join_segment, _)| replaces <= join_segment);
                 let margin = incumbent.map_or(0, |(_, margin)| margin);
                 self.send(Destination::Address(slot), Body::Join { slot: own_slot, replaces, margin });

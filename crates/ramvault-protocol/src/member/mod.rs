@@ -117,6 +117,8 @@ pub struct Member {
     reasons: proposal_reasons::Reasons,
     announcer: install::Announcer,
     replacement: Option<replacement::Replacement>,
+    /// The occupancy that its last `Join` named.
+    joined_segment: Option<crate::Segment>,
     /// See `set_incumbent`.
     incumbent: Option<(crate::Segment, u8)>,
     dead_members: Option<dead_members::DeadMembers>,
@@ -191,6 +193,7 @@ impl Member {
             reasons: proposal_reasons::Reasons::default(),
             announcer: install::Announcer::default(),
             replacement: None,
+            joined_segment: None,
             incumbent: None,
             dead_members: None,
             catch_up: catch_up::CatchUp::default(),

@@ -173,7 +173,7 @@ impl Member {
                 && now < join.last_received + JOIN_LIFETIME
         });
         self.reasons.swap_slots =
-            self.reasons.swap_slots.intersection(self.list_ready_slots()).difference(probe.answered);
+            self.collect_swap_promises(self.reasons.swap_slots.difference(probe.answered));
         let record = &self.record;
         self.reasons
             .min_release
@@ -183,7 +183,7 @@ impl Member {
         }
         let has_orphans = self.storage.provisional_count() > 0
             && probe.writer_silent_voters.len() >= self.geometry.read_quorum();
-        (self.check_leave(probe.undamaged_voters) && self.has_leave_reason())
+        (self.check_leave(probe.undamaged_voters) && self.confirm_leave())
             || self.is_sealed()
             || has_orphans
             || self.reasons.has_request()

@@ -140,9 +140,6 @@ impl Member {
         };
         let unanswered = self.record.get_occupied_slots().difference(proposal.answered);
         self.send_request(unanswered, &request);
-        if matches!(request, Body::Prepare { .. }) {
-            self.request_swap_promises();
-        }
     }
 
     fn abandon_proposal(&mut self) {
@@ -234,7 +231,7 @@ impl Member {
     }
 
     /// Returns true if the phase had its quorum and has ended.
-    pub(super) fn advance_phase(&mut self) -> bool {
+    fn advance_phase(&mut self) -> bool {
         let Some(proposal) = self.proposer.proposal.take() else { return true };
         if !self.is_phase_complete(&proposal) {
             self.proposer.proposal = Some(proposal);
@@ -306,7 +303,6 @@ impl Member {
             {
                 false
             }
-            Phase::Prepare { .. } if !proposal.has_waited_for_rest && self.awaits_swap_promise() => false,
             Phase::Probe { result, .. }
                 if self.proposer.failure_count == 0
                     && proposal.retry_count <= MAX_PHASE_RETRIES

@@ -6,7 +6,7 @@ use super::proposal_reasons::ProbeResult;
 use crate::{Record, Slot, SlotSet};
 
 impl Member {
-    /// Takes a ready candidate's request. It is a reason to seal if the incumbent is silent, or asks to leave.
+    /// Takes a ready candidate's request. It is a reason to probe if the incumbent is silent, or asks to leave.
     pub(super) fn add_swap_reason(&mut self, slot: Slot, was_ready: bool) {
         if slot != self.slot && !self.reasons.swap_slots.contains(slot) {
             self.reasons.swap_slots.insert(slot);
@@ -16,12 +16,11 @@ impl Member {
         }
     }
 
-    /// Only the next record releases a candidate from its promise, and the voter that asked for it may have died.
+    /// A promise is a reason to seal by itself, because only the next record releases the candidate from it.
     pub(super) fn handle_swap_promise(&mut self) {
         if !std::mem::replace(&mut self.reasons.has_promised_candidate, true) {
             self.add_request();
         }
-        self.advance_phase();
     }
 
     pub(super) fn list_ready_slots(&self) -> SlotSet {
@@ -37,19 +36,21 @@ impl Member {
         candidates.find_map(|candidate| candidate.find_swap_proof())
     }
 
-    /// Returns the slots that the next record could swap, while no candidate for one of them has promised.
-    fn list_unpromised_slots(&self) -> SlotSet {
-        let own_slot = self.reasons.leave.iter().map(|_| self.slot).collect();
-        let slots = self.reasons.swap_slots.union(own_slot).intersection(self.list_ready_slots());
-        if slots.iter().any(|slot| self.find_swap_proof(slot).is_some()) { SlotSet::default() } else { slots }
+    /// Returns those of `slots` whose candidate has promised, and asks the other ready ones to. No member is
+    /// sealed meanwhile, so a slow or dead candidate delays no commit.
+    pub(super) fn collect_swap_promises(&mut self, slots: SlotSet) -> SlotSet {
+        let promised: SlotSet = slots.iter().filter(|&slot| self.find_swap_proof(slot).is_some()).collect();
+        slots.difference(promised).iter().for_each(|slot| self.request_swap_promise(slot));
+        promised
     }
 
-    pub(super) fn awaits_swap_promise(&self) -> bool {
-        !self.list_unpromised_slots().is_empty()
-    }
-
-    pub(super) fn request_swap_promises(&mut self) {
-        self.list_unpromised_slots().iter().for_each(|slot| self.request_swap_promise(slot));
+    /// Returns true if this member, which has the margin, should seal now to leave.
+    pub(super) fn confirm_leave(&mut self) -> bool {
+        if self.list_ready_slots().contains(self.slot) {
+            !self.collect_swap_promises([self.slot].into_iter().collect()).is_empty()
+        } else {
+            self.may_vacate_slot()
+        }
     }
 
     /// Swaps at most one slot in `record`, so that a machine that dies with several candidates costs one member.

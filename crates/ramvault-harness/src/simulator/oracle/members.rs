@@ -330,25 +330,15 @@ impl ArrayOracle {
         self.views.iter().any(|view| view.slot.index() == slot && !view.retagged.is_empty())
     }
 
-    /// Returns the slots that `record` gives to a candidate, and checks that it is one, which kept its promise.
-    pub(super) fn check_swaps(&self, record: &Record) -> SlotSet {
-        let is_new = |view: &&MemberView| {
-            view.has_prefilled
-                && record.find_slot(view.key).is_some()
-                && self.get_record().find_slot(view.key).is_none()
-        };
-        let check_candidate = |view: &MemberView| {
-            assert!(
-                view.get_prefill_stage() == Some(PrefillStage::Promised),
-                "durability: {record:?} lists {:?}, which has not promised: {:?}",
-                view.key,
-                view.status
-            );
-            view.slot
-        };
-        let slots: SlotSet = self.views.iter().filter(is_new).map(check_candidate).collect();
-        assert!(slots.len() <= 1, "durability: {record:?} swaps slots {slots:?} at once");
-        slots
+    /// Checks that the candidate that `record` swaps in has promised, and has kept its promise.
+    pub(super) fn check_swap(&self, record: &Record) {
+        let Some(slot) = record.swapped_slot else { return };
+        let view = self.views.iter().find(|view| record.find_slot(view.key) == Some(slot));
+        assert!(
+            view.and_then(MemberView::get_prefill_stage) == Some(PrefillStage::Promised),
+            "durability: {record:?} swaps in {:?}, which has not promised",
+            view.map(|view| &view.status)
+        );
     }
 
     pub(super) fn update_down_slots(&mut self) {
@@ -362,7 +352,8 @@ impl ArrayOracle {
             })
         };
         let is_up = |view: &&MemberView| {
-            (view.status.role == Role::Voter || (view.has_prefilled && !has_crashed_incumbent(view)))
+            (view.status.role == Role::Voter
+                || (view.get_prefill_stage() == Some(PrefillStage::Promised) && !has_crashed_incumbent(view)))
                 && !view.is_damaged
         };
         let up_slots: SlotSet = self.iter_listed_views().filter(is_up).map(|view| view.slot).collect();

@@ -183,9 +183,9 @@ impl ArrayOracle {
                 self.contest_slot(*slot);
             }
             Body::Accept { record, .. } if message.segment == self.get_record().segment => {
-                let swapped_slots = self.check_swaps(record);
+                self.check_swap(record);
                 for slot in
-                    (0..record.slots.len() as u8).map(Slot).filter(|&slot| !swapped_slots.contains(slot))
+                    (0..record.slots.len() as u8).map(Slot).filter(|&slot| record.swapped_slot != Some(slot))
                 {
                     if record.slots[slot.index()] != self.get_record().slots[slot.index()] {
                         self.contest_slot(slot);
