@@ -485,3 +485,24 @@ fn a_candidate_that_its_earlier_join_has_listed_does_not_vote() {
     assert!(script.get_record(0).find_slot(candidate.get_key()).is_some());
     script.resume_service(Written(V1));
 }
+
+/// The last voter alone knows that the write has committed, and the decoder of its range does not ask that one.
+#[test]
+fn a_standbys_ranges_are_as_new_as_its_base() {
+    let mut script = Script::start_with(|config| config.member.orphan_timeout = SETTLING_TIME);
+    let (writer, founders, version) = (script.writer, script.founders.clone(), script.get_next_version());
+    script.isolate(&founders[..1]);
+    let informed = founders[12];
+    script.drop_messages(move |envelope| match &envelope.message.body {
+        Body::Write(write) => write.commit >= version && envelope.to != informed,
+        Body::Prefill(_) => founders[2..4].contains(&envelope.to),
+        body => envelope.from == informed && !matches!(body, Body::Ack(_) | Body::PrefillReply { .. }),
+    });
+    script.write(writer, SECTOR, V2);
+    let standby = script.add_candidate(0, Standby);
+    script.wait_until("the standby has the first range", |cluster| !list_shards(cluster, standby).is_empty());
+    assert_eq!(script.list_versions(standby, SECTOR), [version; 2]);
+    script.heal();
+    script.run_for(SETTLING_TIME);
+    assert!(!script.is_alive(standby) || script.get_status(standby).role == Role::Voter);
+}
