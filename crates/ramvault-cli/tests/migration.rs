@@ -75,9 +75,7 @@ fn fill_volume(volume: &Volume, generation: u64) -> Result<Vec<Sector>, Error> {
 #[track_caller]
 fn assert_copy(volume: &Volume, expected: &[Sector]) {
     for (index, (actual, expected)) in read_sectors(volume).unwrap().iter().zip(expected).enumerate() {
-        assert_eq!((actual.state(), actual.data()), (expected.state(), expected.data()), "sector {index}");
-        let has_grown = actual.version() > expected.version();
-        assert_eq!(has_grown, expected.state() != SectorState::Unwritten, "sector {index}");
+        assert_eq!(actual, expected, "sector {index}");
     }
 }
 

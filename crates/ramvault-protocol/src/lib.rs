@@ -15,6 +15,7 @@ pub mod message;
 pub mod migration;
 mod prefetch;
 mod record;
+mod sector_set;
 mod shard_batch;
 pub mod volume;
 mod writer;

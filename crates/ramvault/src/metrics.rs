@@ -106,6 +106,7 @@ impl Metrics {
             Outcome::Erased
             | Outcome::UpdateReady(_)
             | Outcome::UpdateManyReady(_)
+            | Outcome::Export(_)
             | Outcome::LifecycleChanged => return,
         };
         *count += 1;

@@ -3,22 +3,20 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ramvault_protocol::Lifecycle;
 use ramvault_protocol::migration::{self, Environment, Migration, Side, VolumeDescription};
 use ramvault_protocol::volume::{
-    ArraySurvey, AttachCondition, Body, Operation as VolumeOperation, SectorValue, SectorWrite, VolumeError,
-    VolumeState, VolumeStatus,
+    ArraySurvey, AttachCondition, Operation as VolumeOperation, Outcome, VolumeError, VolumeState,
+    VolumeStatus,
 };
 
-use crate::operation::{extract_sector, extract_version};
 use crate::{
-    Addresses, Credential, Error, MigrationReport, MigrationStep, Operation, Options, Volume, WriteRouting,
-    block_on, volume,
+    Addresses, Credential, Error, MigrationReport, MigrationStep, Operation, Options, Volume, block_on,
+    volume,
 };
 
 /// Gives each of 64 homes one full read request. Reads and writes together stay within `max_open_operations`.
 const WINDOW: usize = 8192;
-const RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A whole window waits in the queues, so an operation takes much longer than a signer's.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -61,40 +59,45 @@ pub struct MigrationSpec<'a> {
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 pub fn migrate_volume(spec: &MigrationSpec<'_>) -> Result<MigrationReport, MigrationError> {
-    let describe_volume = |credential: &Credential| VolumeDescription {
-        id: credential.compute_volume_id(),
-        layout: credential.create_layout(),
-    };
     let migration = Migration {
-        source: describe_volume(spec.source.0),
-        target: describe_volume(spec.target.0),
+        source: spec.source.0.describe_volume(),
+        target: spec.target.0.describe_volume(),
         discarded_sectors: spec.discarded_sectors.clone(),
         window: WINDOW,
         retry_delay: RETRY_DELAY,
+        lifecycle_attempt_count: 1,
     };
-    block_on(migration.run(&Volumes(spec)))
+    let options = Options {
+        attach_timeout: spec.attach_timeout,
+        operation_timeout: OPERATION_TIMEOUT,
+        max_open_operations: 4 * WINDOW,
+        polling: false,
+        sender_thread_count: 0,
+        ..Options::default()
+    };
+    let MigrationSpec { source, target, report_progress, .. } = *spec;
+    block_on(migration.run(&Volumes { source: Some(source), target, options, report_progress }))
 }
 
-struct Volumes<'a>(&'a MigrationSpec<'a>);
+impl Credential {
+    pub(crate) fn describe_volume(&self) -> VolumeDescription {
+        VolumeDescription { id: self.compute_volume_id(), layout: self.create_layout() }
+    }
+}
 
-struct Attachment(Volume);
+pub(crate) struct Volumes<'a> {
+    /// An online migration has its source attached already.
+    pub source: Option<(&'a Credential, &'a Addresses)>,
+    pub target: (&'a Credential, &'a Addresses),
+    pub options: Options,
+    pub report_progress: &'a dyn Fn(MigrationStep, u64, u64),
+}
+
+pub(crate) struct Attachment(pub Volume);
 
 impl Volumes<'_> {
     fn get_volume(&self, side: Side) -> (&Credential, &Addresses) {
-        if side == Side::Source { self.0.source } else { self.0.target }
-    }
-
-    fn create_options(&self) -> Options {
-        Options {
-            attach_timeout: self.0.attach_timeout,
-            operation_timeout: OPERATION_TIMEOUT,
-            max_open_operations: 4 * WINDOW,
-            read_cache_sectors: 0,
-            write_routing: WriteRouting::AlwaysDirect,
-            polling: false,
-            sender_thread_count: 0,
-            ..Options::default()
-        }
+        if side == Side::Source { self.source.expect("an offline migration") } else { self.target }
     }
 }
 
@@ -104,8 +107,8 @@ impl Environment for Volumes<'_> {
 
     async fn probe(&self, side: Side) -> Result<Vec<Result<ArraySurvey, Error>>, Error> {
         let (credential, addresses) = self.get_volume(side);
-        let options = self.create_options();
-        match volume::Attachment::start(credential, addresses, &options, VolumeState::new_survey).await? {
+        match volume::Attachment::start(credential, addresses, &self.options, VolumeState::new_survey).await?
+        {
             (_, VolumeStatus::Surveyed(arrays)) => {
                 Ok(arrays.into_iter().map(|array| Ok(array.map_err(VolumeError::Unavailable)?)).collect())
             }
@@ -116,9 +119,7 @@ impl Environment for Volumes<'_> {
     async fn attach(&self, side: Side, condition: AttachCondition) -> Result<Attachment, Error> {
         let (credential, addresses) = self.get_volume(side);
         let create_state = |layout, config, now| VolumeState::with_condition(layout, config, condition, now);
-        Volume::attach_with_state(credential, addresses, &self.create_options(), create_state)
-            .await
-            .map(Attachment)
+        Volume::attach_with_state(credential, addresses, &self.options, create_state).await.map(Attachment)
     }
 
     async fn sleep(&self, duration: Duration) {
@@ -126,28 +127,18 @@ impl Environment for Volumes<'_> {
     }
 
     fn report_progress(&self, step: MigrationStep, completed_count: u64, total_count: u64) {
-        (self.0.report_progress)(step, completed_count, total_count);
+        (self.report_progress)(step, completed_count, total_count);
     }
 
     fn is_permanent(error: &Error) -> bool {
-        error.is_fenced() || matches!(error, Error::InvalidArgument(_))
+        error.is_fenced() || matches!(error, Error::InvalidArgument(_) | Error::Closed)
     }
 }
 
 impl migration::Attachment for Attachment {
     type Error = Error;
 
-    fn read(&self, sector: u64) -> impl Future<Output = Result<SectorValue, Error>> {
-        let receiver = self.0.submit(Ok(VolumeOperation::Read { sector }));
-        Operation::new(receiver, |outcome| Some(extract_sector(outcome)?.0))
-    }
-
-    fn write(&self, sector: u64, body: Option<Body>) -> impl Future<Output = Result<(), Error>> {
-        let write = VolumeOperation::Write(SectorWrite { sector, body, expected_version: None });
-        Operation::new(self.0.submit(Ok(write)), |outcome| extract_version(outcome).map(drop))
-    }
-
-    fn change_lifecycle(&self, lifecycle: Lifecycle) -> impl Future<Output = Result<(), Error>> {
-        self.0.change_lifecycle(lifecycle)
+    fn submit(&self, operation: VolumeOperation) -> impl Future<Output = Result<Outcome, Error>> {
+        Operation::new(self.0.get_attachment().driver.submit_for_migration(operation), Some)
     }
 }

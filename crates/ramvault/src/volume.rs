@@ -1,10 +1,11 @@
 //! The handle through which a signer uses an attached volume.
 
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use prometheus_client::registry::Registry;
+use ramvault_protocol::migration::VolumeDescription;
 use ramvault_protocol::volume::{
     Operation as VolumeOperation, Outcome, UpdateDecision, VolumeState, VolumeStatus,
 };
@@ -31,7 +32,13 @@ pub struct Volume {
     deadline: Option<Instant>,
 }
 
-pub(crate) struct Attachment(Arc<Driver>);
+pub(crate) struct Attachment {
+    pub driver: Arc<Driver>,
+    pub description: VolumeDescription,
+    pub options: Options,
+    /// The volume that an online migration has activated.
+    successor: OnceLock<Volume>,
+}
 
 impl Attachment {
     /// Starts the I/O threads, and waits for the state that follows `VolumeStatus::Attaching`.
@@ -44,14 +51,19 @@ impl Attachment {
         options.validate()?;
         addresses.validate(credential)?;
         let (driver, status) = Driver::start(credential, addresses, options, create_state)?;
-        let attachment = Self(driver);
+        let (description, options) = (credential.describe_volume(), options.clone());
+        let attachment = Self { driver, description, options, successor: OnceLock::new() };
         Ok((attachment, status.await.unwrap_or_else(|_| Err(Error::from_thread_failure()))?))
+    }
+
+    pub async fn hand_over(&self, successor: Volume) {
+        self.driver.hand_over(Arc::clone(self.successor.get_or_init(|| successor).get_driver())).await;
     }
 }
 
 impl Drop for Attachment {
     fn drop(&mut self) {
-        drop(self.0.start_close());
+        drop(self.driver.start_close());
     }
 }
 
@@ -128,22 +140,32 @@ impl Volume {
         Self { deadline: Some(deadline), ..self.clone() }
     }
 
+    /// Calls always go to the first driver, which keeps them in order across a migration.
     fn get_driver(&self) -> &Arc<Driver> {
-        &self.attachment.0
+        &self.attachment.driver
     }
 
-    pub(crate) fn submit(&self, operation: Result<VolumeOperation, Error>) -> OutcomeReceiver {
+    pub(crate) fn get_attachment(&self) -> &Attachment {
+        &self.attachment
+    }
+
+    /// Returns the last target of an online migration, or else this volume.
+    pub(crate) fn get_current(&self) -> &Self {
+        self.attachment.successor.get().map_or(self, Self::get_current)
+    }
+
+    fn submit(&self, operation: Result<VolumeOperation, Error>) -> OutcomeReceiver {
         self.get_driver().submit(operation, self.deadline)
     }
 
     /// Returns the number of sectors.
     pub fn capacity(&self) -> u64 {
-        self.get_driver().capacity()
+        self.get_current().attachment.description.layout.capacity()
     }
 
     /// Returns this writer's epoch, which is greater than that of every earlier writer of the arrays that it has attached.
     pub fn epoch(&self) -> u32 {
-        self.epoch
+        self.get_current().epoch
     }
 
     /// Returns the latest acknowledged write of `sector`, or a newer one.
@@ -329,12 +351,9 @@ impl Volume {
     /// # Ok::<(), Error>(()) }).unwrap();
     /// ```
     pub async fn retire(&self) -> Result<(), Error> {
-        self.change_lifecycle(Lifecycle::Retired { successor: None }).await
-    }
-
-    pub(crate) fn change_lifecycle(&self, lifecycle: Lifecycle) -> Operation<()> {
-        let receiver = self.submit(Ok(VolumeOperation::ChangeLifecycle(lifecycle)));
-        Operation::new(receiver, |outcome| (outcome == Outcome::LifecycleChanged).then_some(()))
+        let receiver =
+            self.submit(Ok(VolumeOperation::ChangeLifecycle(Lifecycle::Retired { successor: None })));
+        Operation::new(receiver, |outcome| (outcome == Outcome::LifecycleChanged).then_some(())).await
     }
 
     /// Refuses new operations with [`Error::Closed`], waits for the open ones, and disconnects.
@@ -375,7 +394,7 @@ impl fmt::Debug for Volume {
         formatter
             .debug_struct("Volume")
             .field("capacity", &self.capacity())
-            .field("epoch", &self.epoch)
+            .field("epoch", &self.epoch())
             .finish()
     }
 }

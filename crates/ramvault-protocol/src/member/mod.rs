@@ -30,7 +30,6 @@ mod repair;
 mod replacement;
 mod replication;
 mod scrub;
-mod sector_set;
 mod sequence;
 mod spares;
 mod status;

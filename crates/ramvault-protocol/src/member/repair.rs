@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Member;
 use super::evidence::{LossProof, Shortage};
 use super::fetch::Purpose;
-use super::sector_set::SectorSet;
 use super::storage::{Origin, Outcome};
 use crate::backoff::{compute_backoff, is_due};
 use crate::gather::{Gather, Resolution, encode_resolution};
+use crate::sector_set::SectorSet;
 use crate::{Cap, Content, SectorIndex, SectorShards, ShardBatch, Timestamp, Version};
 
 /// Versions above `stable` that were stored without shards. The member reports `applied` below them, so

@@ -3,7 +3,7 @@
 //! A sector is done only when a read of both volumes finds it equal. So the pass after a write verifies
 //! it, a failed operation is retried by the next pass, and an interrupted copy needs no checkpoint.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::{Attachment, Environment, Migration, MigrationError, MigrationReport, Result, Step};
 use crate::Epoch;
@@ -16,7 +16,7 @@ const SECTORS_PER_PROGRESS_REPORT: usize = 1024;
 
 pub(super) struct Source<'a, A> {
     pub attachment: &'a A,
-    /// Above the epoch of every version in the source.
+    /// Above the epoch of every version in the source, unless `discarded_sectors` is empty.
     pub epoch: Epoch,
 }
 
@@ -28,6 +28,9 @@ pub(super) struct Comparison<'a, E: Environment> {
     target: &'a E::Attachment,
     step: Step,
     report: MigrationReport,
+    /// For a batch of an online migration, the first value that was read of each unfinished sector. Reading
+    /// the source again would never finish a sector that the signer keeps writing.
+    snapshot: Option<BTreeMap<u64, SectorValue>>,
 }
 
 /// What one pass leaves to the next.
@@ -46,12 +49,34 @@ impl<'a, E: Environment> Comparison<'a, E> {
         target: &'a E::Attachment,
     ) -> Self {
         let step = if source.is_some() { Step::Copy } else { Step::CheckTarget };
-        Self { migration, environment, source, target, step, report: MigrationReport::default() }
+        Self {
+            migration,
+            environment,
+            source,
+            target,
+            step,
+            report: MigrationReport::default(),
+            snapshot: None,
+        }
     }
 
-    pub async fn run(mut self) -> Result<MigrationReport, E> {
+    /// Reads each sector of the source once, and reports no progress.
+    pub fn for_batch(
+        migration: &'a Migration,
+        environment: &'a E,
+        source: Option<Source<'a, E::Attachment>>,
+        target: &'a E::Attachment,
+    ) -> Self {
+        Self { snapshot: Some(BTreeMap::new()), ..Self::new(migration, environment, source, target) }
+    }
+
+    pub async fn run(self) -> Result<MigrationReport, E> {
         let volume = if self.source.is_some() { &self.migration.source } else { &self.migration.target };
-        let mut sectors: Vec<_> = (0..volume.layout.capacity()).collect();
+        let sectors = (0..volume.layout.capacity()).collect();
+        self.compare_sectors(sectors).await
+    }
+
+    pub async fn compare_sectors(mut self, mut sectors: Vec<u64>) -> Result<MigrationReport, E> {
         let mut stalled_count = 0;
         while !sectors.is_empty() {
             let remainder = self.run_pass(&sectors).await?;
@@ -73,9 +98,11 @@ impl<'a, E: Environment> Comparison<'a, E> {
     async fn run_pass(&mut self, sectors: &[u64]) -> Result<Remainder<E::Error>, E> {
         let (target, migration) = (self.target, self.migration);
         let source = self.source.as_ref().map(|source| source.attachment);
+        let mut snapshot = self.snapshot.as_mut().map(std::mem::take).unwrap_or_default();
         let mut new_reads = sectors.iter().map(|&sector| {
-            let source = source.filter(|_| !migration.discarded_sectors.contains(&sector));
-            (sector, source.map(|source| source.read(sector)), target.read(sector))
+            let known = snapshot.remove(&sector);
+            let source = source.filter(|_| known.is_none() && !migration.discarded_sectors.contains(&sector));
+            (sector, known, source.map(|source| source.read(sector)), target.read(sector))
         });
         let mut reads: VecDeque<_> = new_reads.by_ref().take(migration.window.max(1)).collect();
         let mut writes = VecDeque::new();
@@ -86,31 +113,33 @@ impl<'a, E: Environment> Comparison<'a, E> {
             target_failure: None,
         };
         for index in 0.. {
-            if index % SECTORS_PER_PROGRESS_REPORT == 0 {
+            if index % SECTORS_PER_PROGRESS_REPORT == 0 && self.snapshot.is_none() {
                 self.environment.report_progress(self.step, index as u64, sectors.len() as u64);
             }
-            let Some((sector, source_read, target_read)) = reads.pop_front() else { break };
+            let Some((sector, known, source_read, target_read)) = reads.pop_front() else { break };
             let expected = match source_read {
                 Some(read) => self.check_result(read.await, &mut remainder.source_failure)?,
-                None => Some(self.get_value_without_source()),
+                None => known.or(Some(self.get_value_without_source())),
             };
             let actual = self.check_result(target_read.await, &mut remainder.target_failure)?;
             reads.extend(new_reads.next());
-            match (expected, actual) {
-                (Some(expected), Some(actual)) if is_copy_of(&actual, &expected) => {
+            match (&expected, actual) {
+                (Some(expected), Some(actual)) if actual == *expected => {
                     self.count_sector(&expected.content);
                     continue;
                 }
                 (Some(_), Some(_)) if source.is_none() => return Err(MigrationError::TargetNotEmpty),
-                (Some(SectorValue { content, .. }), Some(_)) if content != SectorContent::Unwritten => {
-                    let body = if let SectorContent::Written(body) = content { Some(body) } else { None };
-                    writes.push_back(target.write(sector, body));
+                (Some(value), Some(_)) if value.content != SectorContent::Unwritten => {
+                    writes.push_back(target.import(sector, value.clone()));
                     self.report.copied_count += 1;
                 }
                 (Some(_), _) => {}
                 (None, _) => remainder.unreadable_sectors.push(sector),
             }
             remainder.sectors.push(sector);
+            if let Some(snapshot) = &mut self.snapshot {
+                snapshot.extend(expected.map(|value| (sector, value)));
+            }
             if writes.len() >= migration.window
                 && let Some(write) = writes.pop_front()
             {
@@ -125,7 +154,7 @@ impl<'a, E: Environment> Comparison<'a, E> {
 
     fn get_value_without_source(&self) -> SectorValue {
         self.source.as_ref().map_or(SectorValue::UNWRITTEN, |source| SectorValue {
-            version: VolumeVersion { epoch: source.epoch, counter: 0 },
+            version: VolumeVersion { epoch: source.epoch, counter: 1 },
             content: SectorContent::Discarded,
         })
     }
@@ -165,10 +194,4 @@ impl<'a, E: Environment> Comparison<'a, E> {
             (None, None) => MigrationError::DifferentSectors { sectors: remainder.sectors },
         }
     }
-}
-
-/// An interrupted migration's copy can have the same content, and a version that the source has since passed.
-fn is_copy_of(actual: &SectorValue, expected: &SectorValue) -> bool {
-    actual.content == expected.content
-        && (actual.version > expected.version || expected.content == SectorContent::Unwritten)
 }

@@ -1,6 +1,7 @@
 //! Why a migration stopped.
 
 use std::fmt;
+use std::time::Duration;
 
 use super::Step;
 use crate::volume::ArrayName;
@@ -54,6 +55,20 @@ pub enum MigrationError<E> {
     /// request of a migration that crashed. Another call continues, and can fence whoever made the change.
     #[error("the {side} changed after the probe: {cause}")]
     OutdatedProbe { side: Side, cause: E },
+    #[error(
+        "the target has several homes and no cache array, so it would refuse batches that the source accepts"
+    )]
+    TargetWithoutCacheArray,
+    #[error(
+        "the signer writes faster than the copy: {pending_count} sectors are pending, expected at most {limit} \
+         for a cutover"
+    )]
+    WritesOutpaceCopy { pending_count: u64, limit: u64 },
+    #[error(
+        "in each of {attempt_count} cutovers, the open operations and the last sectors did not finish within \
+         {timeout:?}"
+    )]
+    CutoverTimeout { attempt_count: usize, timeout: Duration },
     /// Another call continues.
     #[error("{step} failed: {cause}")]
     Interrupted { step: Step, cause: E },

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use super::Side;
 use crate::Lifecycle;
-use crate::volume::{ArraySurvey, AttachCondition, Body, SectorValue};
+use crate::volume::{
+    ArraySurvey, AttachCondition, ExportCommand, ExportStatus, Operation, Outcome, SectorValue, VolumeVersion,
+};
 
 pub trait Environment {
     type Error;
@@ -17,7 +19,7 @@ pub trait Environment {
         side: Side,
     ) -> impl Future<Output = Result<Vec<Result<ArraySurvey, Self::Error>>, Self::Error>>;
 
-    /// The attachment must keep no read cache, or it would verify the copy against its own memory.
+    /// Attaches with `VolumeState::with_condition`.
     fn attach(
         &self,
         side: Side,
@@ -36,12 +38,38 @@ pub trait Environment {
 pub trait Attachment {
     type Error;
 
-    fn read(&self, sector: u64) -> impl Future<Output = Result<SectorValue, Self::Error>>;
+    /// The operation must not wait while `VolumeState::is_holding_calls`.
+    fn submit(&self, operation: Operation) -> impl Future<Output = Result<Outcome, Self::Error>>;
 
-    /// `None` writes a tombstone.
-    fn write(&self, sector: u64, body: Option<Body>) -> impl Future<Output = Result<(), Self::Error>>;
+    fn read(&self, sector: u64) -> impl Future<Output = Result<SectorValue, Self::Error>> {
+        let result = self.submit(Operation::Read { sector });
+        async {
+            let Outcome::Read(value) = result.await? else { unreachable!("a read has a value") };
+            Ok(value)
+        }
+    }
 
-    fn change_lifecycle(&self, lifecycle: Lifecycle) -> impl Future<Output = Result<(), Self::Error>>;
+    fn import(&self, sector: u64, value: SectorValue) -> impl Future<Output = Result<Outcome, Self::Error>> {
+        self.submit(Operation::Import { sector, value })
+    }
+
+    /// Waits until no member has a value of `sector` that is older than its current one.
+    fn wait_erased(&self, sector: u64) -> impl Future<Output = Result<Outcome, Self::Error>> {
+        self.submit(Operation::WaitErased { sector, version: VolumeVersion::UNWRITTEN })
+    }
+
+    fn change_lifecycle(&self, lifecycle: Lifecycle) -> impl Future<Output = Result<(), Self::Error>> {
+        let result = self.submit(Operation::ChangeLifecycle(lifecycle));
+        async { result.await.map(drop) }
+    }
+
+    fn export(&self, command: ExportCommand) -> impl Future<Output = Result<ExportStatus, Self::Error>> {
+        let result = self.submit(Operation::Export(command));
+        async {
+            let Outcome::Export(status) = result.await? else { unreachable!("an export has a status") };
+            Ok(*status)
+        }
+    }
 }
 
 /// The steps of a migration.
@@ -59,6 +87,10 @@ pub enum Step {
     Copy,
     /// Reads the written sectors back, and retries those that failed.
     Verify,
+    /// Online only: copies the sectors that the signer has written since their copy.
+    CatchUp,
+    /// Online only: holds the signer's calls, and copies the last sectors.
+    Cutover,
     /// Makes the source refuse signers permanently.
     Retire,
     /// Makes the target serve.
@@ -74,6 +106,8 @@ impl fmt::Display for Step {
             Self::BeginImport => formatter.write_str("reserving the target"),
             Self::Copy => formatter.write_str("copying"),
             Self::Verify => formatter.write_str("verifying"),
+            Self::CatchUp => formatter.write_str("catching up"),
+            Self::Cutover => formatter.write_str("cutting over"),
             Self::Retire => formatter.write_str("retiring the source"),
             Self::Activate => formatter.write_str("activating the target"),
         }

@@ -10,6 +10,7 @@
 mod copy;
 mod error;
 mod interface;
+mod online;
 mod plan;
 
 use std::collections::BTreeSet;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use self::copy::{Comparison, Source};
 pub use self::error::{MigrationError, Side};
 pub use self::interface::{Attachment, Environment, Step};
+pub use self::online::OnlineMigration;
 use self::plan::Plan;
 use crate::volume::{AttachCondition, VolumeLayout};
 use crate::{Lifecycle, VolumeId};
@@ -39,6 +41,8 @@ pub struct Migration {
     pub window: usize,
     /// The pause before sectors that failed are tried again.
     pub retry_delay: Duration,
+    /// How often a change of a lifecycle may time out.
+    pub lifecycle_attempt_count: usize,
 }
 
 /// What one call did. The counts are 0 if an earlier call had activated the target.
@@ -65,7 +69,7 @@ impl Migration {
             Plan::Copy { source, target } => return self.copy_and_switch(environment, source, target).await,
             Plan::ActivateHomes { target } => {
                 let target = attach(environment, Side::Target, target).await?;
-                change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active).await?;
+                self.change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active).await?;
             }
             Plan::Complete => {}
         }
@@ -84,18 +88,49 @@ impl Migration {
         if may_have_served {
             Comparison::new(self, environment, None, &target).run().await?;
         }
-        let importing = Lifecycle::Importing { source: self.source.id };
-        change_lifecycle(environment, &target, Step::BeginImport, importing).await?;
+        self.begin_import(environment, &target).await?;
 
         let epoch = source_condition.epoch;
         let source = attach(environment, Side::Source, source_condition).await?;
         let reader = Source { attachment: &source, epoch };
         let report = Comparison::new(self, environment, Some(reader), &target).run().await?;
 
-        let retired = Lifecycle::Retired { successor: Some(self.target.id) };
-        change_lifecycle(environment, &source, Step::Retire, retired).await?;
-        change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active).await?;
+        self.switch_volumes(environment, &source, &target).await?;
         Ok(report)
+    }
+
+    async fn begin_import<E: Environment>(&self, environment: &E, target: &E::Attachment) -> Result<(), E> {
+        let importing = Lifecycle::Importing { source: self.source.id };
+        self.change_lifecycle(environment, target, Step::BeginImport, importing).await
+    }
+
+    async fn switch_volumes<E: Environment>(
+        &self,
+        environment: &E,
+        source: &E::Attachment,
+        target: &E::Attachment,
+    ) -> Result<(), E> {
+        let retired = Lifecycle::Retired { successor: Some(self.target.id) };
+        self.change_lifecycle(environment, source, Step::Retire, retired).await?;
+        self.change_lifecycle(environment, target, Step::Activate, Lifecycle::Active).await
+    }
+
+    async fn change_lifecycle<E: Environment>(
+        &self,
+        environment: &E,
+        attachment: &E::Attachment,
+        step: Step,
+        lifecycle: Lifecycle,
+    ) -> Result<(), E> {
+        environment.report_progress(step, 0, 1);
+        let mut result = attachment.change_lifecycle(lifecycle).await;
+        for _ in 1..self.lifecycle_attempt_count {
+            if result.as_ref().err().is_none_or(E::is_permanent) {
+                break;
+            }
+            result = attachment.change_lifecycle(lifecycle).await;
+        }
+        result.map_err(|cause| MigrationError::Interrupted { step, cause })
     }
 }
 
@@ -110,14 +145,4 @@ async fn attach<E: Environment>(
         true => MigrationError::OutdatedProbe { side, cause },
         false => MigrationError::Interrupted { step, cause },
     })
-}
-
-async fn change_lifecycle<E: Environment>(
-    environment: &E,
-    attachment: &E::Attachment,
-    step: Step,
-    lifecycle: Lifecycle,
-) -> Result<(), E> {
-    environment.report_progress(step, 0, 1);
-    attachment.change_lifecycle(lifecycle).await.map_err(|cause| MigrationError::Interrupted { step, cause })
 }

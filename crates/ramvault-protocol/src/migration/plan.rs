@@ -56,17 +56,8 @@ impl Migration {
         // In this order, a retired source proves that the target's probe sees the import or its end.
         let mut source = probe_volume(environment, Side::Source, &self.source).await?;
         source.check_lifecycles(Side::Source, Lifecycle::Retired { successor: Some(self.target.id) })?;
-        let mut target = probe_volume(environment, Side::Target, &self.target).await?;
-        if let Some(cause) = target.failure.take() {
-            return Err(MigrationError::Interrupted { step: Step::Probe(Side::Target), cause });
-        }
-
-        let arrays = source.iter_arrays().chain(target.iter_arrays());
-        let epoch = arrays.map(|array| array.epoch).max().unwrap_or(0);
-        // The source's reader, the importer and the target's first signer each need one.
-        if epoch.checked_add(3).is_none() {
-            return Err(MigrationError::EpochExhausted { epoch });
-        }
+        let source_epoch = source.iter_arrays().map(|array| array.epoch).max().unwrap_or(0);
+        let (target, epoch) = self.probe_target(environment, source_epoch).await?;
         let (source_epoch, target_epoch) = (epoch + 1, epoch + 2);
 
         let importing = Lifecycle::Importing { source: self.source.id };
@@ -77,11 +68,7 @@ impl Migration {
                 false => Plan::Complete,
             });
         }
-        target.check_lifecycles(Side::Target, importing)?;
-        if target.iter_arrays().any(|array| array.lifecycle == Lifecycle::Active && array.has_committed_entry)
-        {
-            return Err(MigrationError::TargetNotEmpty);
-        }
+        self.check_target(&target)?;
         self.check_source_homes(&mut source)?;
         Ok(Plan::Copy {
             source: source.create_condition(source_epoch),
@@ -89,7 +76,45 @@ impl Migration {
         })
     }
 
-    fn check_arguments<E>(&self) -> std::result::Result<(), MigrationError<E>> {
+    /// Returns the condition for the target's attach. The source's signer has `source_epoch`.
+    pub(super) async fn plan_online_import<E: Environment>(
+        &self,
+        environment: &E,
+        source_epoch: Epoch,
+    ) -> Result<AttachCondition, E> {
+        let (target, epoch) = self.probe_target(environment, source_epoch).await?;
+        self.check_target(&target)?;
+        Ok(target.create_condition(epoch + 1))
+    }
+
+    /// Also returns the highest epoch of both volumes.
+    async fn probe_target<E: Environment>(
+        &self,
+        environment: &E,
+        source_epoch: Epoch,
+    ) -> Result<(Survey<E::Error>, Epoch), E> {
+        let mut target = probe_volume(environment, Side::Target, &self.target).await?;
+        if let Some(cause) = target.failure.take() {
+            return Err(MigrationError::Interrupted { step: Step::Probe(Side::Target), cause });
+        }
+        let epoch = target.iter_arrays().map(|array| array.epoch).fold(source_epoch, Epoch::max);
+        // The source's reader, the importer and the target's first signer each need one.
+        if epoch.checked_add(3).is_none() {
+            return Err(MigrationError::EpochExhausted { epoch });
+        }
+        Ok((target, epoch))
+    }
+
+    fn check_target<E>(&self, target: &Survey<E>) -> std::result::Result<(), MigrationError<E>> {
+        target.check_lifecycles(Side::Target, Lifecycle::Importing { source: self.source.id })?;
+        if target.iter_arrays().any(|array| array.lifecycle == Lifecycle::Active && array.has_committed_entry)
+        {
+            return Err(MigrationError::TargetNotEmpty);
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_arguments<E>(&self) -> std::result::Result<(), MigrationError<E>> {
         let (capacity, target_capacity) = (self.source.layout.capacity(), self.target.layout.capacity());
         if self.source.id == self.target.id {
             return Err(MigrationError::SameVolume);

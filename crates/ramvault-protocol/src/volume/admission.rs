@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 
 use super::scheduler::{Step, Target};
 use super::{
-    Body, HomeLocation, InvalidArgument, MAX_BATCH_SECTORS, Operation, OperationId, Overload, SectorWrite,
-    UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus,
+    Body, HomeLocation, InvalidArgument, MAX_BATCH_SECTORS, Operation, OperationId, Overload, SectorContent,
+    SectorValue, SectorWrite, UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus,
 };
 use crate::{Cap, Timestamp};
 
@@ -31,8 +31,19 @@ impl<C> VolumeState<C> {
         self.advance_clock(now);
         let result = match operation {
             Operation::Read { sector } => self.open_without_body(sector, Step::Read),
-            Operation::Write(mut write) => self.open_writes(slice::from_mut(&mut write)),
-            Operation::WriteBatch(mut writes) => self.open_writes(&mut writes),
+            Operation::Write(mut write) => self.open_writes(slice::from_mut(&mut write), Step::LockForWrite),
+            Operation::WriteBatch(mut writes) => self.open_writes(&mut writes, Step::LockForWrite),
+            Operation::Import { sector, value: SectorValue { version, content } } => {
+                let body = if let SectorContent::Written(body) = content { Some(body) } else { None };
+                self.open_writes(
+                    &mut [SectorWrite { sector, body, expected_version: None }],
+                    Step::Import(version),
+                )
+            }
+            Operation::Export(command) => {
+                let result = self.run_export_command(command);
+                return self.push_completion(context, result);
+            }
             Operation::ChangeLifecycle(lifecycle) => {
                 return self.start_lifecycle_change(lifecycle, deadline, context);
             }
@@ -136,7 +147,7 @@ impl<C> VolumeState<C> {
         Ok(self.open_operation(SmallVec::from_buf([target]), step))
     }
 
-    fn open_writes(&mut self, writes: &mut [SectorWrite]) -> Result<OperationId, VolumeError> {
+    fn open_writes(&mut self, writes: &mut [SectorWrite], step: Step) -> Result<OperationId, VolumeError> {
         let locations = self.check_batch(writes.iter().map(|write| write.sector))?;
         writes.iter().filter_map(|write| write.body.as_ref()).try_for_each(|body| self.check_body(body))?;
         self.check_admission(&locations)?;
@@ -149,7 +160,7 @@ impl<C> VolumeState<C> {
                 expected_version: write.expected_version,
             });
         }
-        Ok(self.open_operation(targets, Step::LockForWrite))
+        Ok(self.open_operation(targets, step))
     }
 
     pub(super) fn open_operation(&mut self, targets: SmallVec<[Target; 1]>, step: Step) -> OperationId {

@@ -73,7 +73,7 @@ pub enum Overload {
     OpenWrites { array: ArrayName, limit: usize },
     #[error("no cache line became free within {timeout:?}")]
     CacheLines { timeout: Duration },
-    #[error("a retirement is already in progress")]
+    #[error("a retirement or a migration is already in progress")]
     LifecycleChange,
 }
 
@@ -109,6 +109,8 @@ pub enum InvalidArgument {
         Vec::from_iter(slots.iter().map(Slot::index))
     )]
     OutdatedMembers { array: ArrayName, slots: SlotSet },
+    #[error("a migration failed during its cutover, and may have retired the volume; run `ramvault migrate`")]
+    UnfinishedCutover,
 }
 
 fn get_advice(lifecycle: Lifecycle) -> &'static str {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use super::{
     InvalidArgument, Outcome, Overload, UnknownCause, VolumeConfig, VolumeError, VolumeLayout, VolumeState,
-    VolumeStatus,
+    VolumeStatus, WriteRouting,
 };
 use crate::{ArrayCommand, Epoch, Lifecycle, Timestamp};
 
@@ -37,6 +37,8 @@ pub(super) struct LifecycleChange<C> {
 
 impl<C> VolumeState<C> {
     /// Starts an attach that always begins with the leading array, so that it orders all migrations.
+    ///
+    /// Until it activates the volume, it writes directly and caches nothing, so that a read verifies the members.
     pub fn with_condition(
         layout: VolumeLayout,
         config: VolumeConfig,
@@ -44,10 +46,24 @@ impl<C> VolumeState<C> {
         now: Timestamp,
     ) -> Self {
         let array = layout.get_leading_array();
-        let mut state = Self::new(layout, config, now);
+        let mut state = Self::new(layout, config.clone(), now);
+        state.apply_config(VolumeConfig {
+            read_cache_sectors: 0,
+            keep_volume_in_memory: false,
+            write_routing: WriteRouting::AlwaysDirect,
+            ..config.clone()
+        });
+        state.serving_config = Some(config);
         state.commands = [(array, condition.create_command(array))].into();
         (state.attach.first_array, state.attach.condition) = (Some(array), Some(condition));
         state
+    }
+
+    /// The read cache must be empty.
+    fn apply_config(&mut self, config: VolumeConfig) {
+        self.sectors.create_read_cache(&config);
+        self.preload.reset_cursors(&self.layout, &config);
+        self.config = config;
     }
 
     /// Returns an array that has yet to confirm the attach's condition.
@@ -91,6 +107,10 @@ impl<C> VolumeState<C> {
             let is_repetition = change.lifecycle == lifecycle && change.caller.is_none();
             return is_repetition.then_some(()).ok_or(VolumeError::Overloaded(Overload::LifecycleChange));
         }
+        self.check_member_versions()
+    }
+
+    pub(super) fn check_member_versions(&self) -> Result<(), VolumeError> {
         match self.arrays.iter().position(|array| !array.members.version_1.is_empty()) {
             Some(index) => {
                 let (array, slots) =
@@ -116,10 +136,11 @@ impl<C> VolumeState<C> {
 
     fn finish_lifecycle_change(&mut self) {
         self.complete_lifecycle_call(Ok(Outcome::LifecycleChanged));
-        if let Some(LifecycleChange { lifecycle, .. }) = self.lifecycle_change.take()
-            && lifecycle.is_retired()
-        {
+        let Some(LifecycleChange { lifecycle, .. }) = self.lifecycle_change.take() else { return };
+        if lifecycle.is_retired() {
             self.fail_volume(InvalidArgument::InactiveVolume { lifecycle }.into());
+        } else if let Some(config) = self.serving_config.take_if(|_| lifecycle == Lifecycle::Active) {
+            self.apply_config(config);
         }
     }
 

@@ -18,6 +18,7 @@ mod config;
 mod deadline;
 mod erase;
 mod error;
+mod export;
 mod header;
 mod layout;
 mod lifecycle;
@@ -43,6 +44,7 @@ mod write_back;
 
 pub use config::{VolumeConfig, WriteRouting};
 pub use error::{Corruption, InvalidArgument, Overload, UnavailableCause, UnknownCause, VolumeError};
+pub use export::{ExportCommand, ExportPhase, ExportStatus};
 pub use layout::{
     ArrayName, HomeLocation, LayoutError, MAX_HOME_COUNT, VolumeLayout, compute_default_line_count,
     compute_home_sector_count,

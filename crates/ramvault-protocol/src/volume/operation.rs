@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ramvault_codec::SecretBytes;
 use serde::{Deserialize, Serialize};
 
-use super::VolumeError;
+use super::{ExportCommand, ExportStatus, VolumeError};
 use crate::{Epoch, Lifecycle};
 
 /// The most sectors in one batch: one array entry, which commits as a whole.
@@ -80,6 +80,11 @@ pub enum Operation {
     WaitErased { sector: u64, version: VolumeVersion },
     /// Completes with `Outcome::LifecycleChanged`. After `Retired`, every operation fails.
     ChangeLifecycle(Lifecycle),
+    /// Writes a migration's copy under its version in the source, which must be of an earlier epoch. Only for a
+    /// state of `VolumeState::with_condition` that has not activated. Completes with `Outcome::Written`.
+    Import { sector: u64, value: SectorValue },
+    /// A step of an online migration from this volume.
+    Export(ExportCommand),
 }
 
 /// Names an open operation. It is never valid for a later one.
@@ -118,6 +123,7 @@ pub enum Outcome {
     Written(VolumeVersion),
     Erased,
     LifecycleChanged,
+    Export(Box<ExportStatus>),
     /// See `UpdateStart::value`. The sector stays locked until `finish_update`, `cancel_update` or the timeout.
     UpdateReady(SectorValue),
     /// The same for `begin_update_many`, in the order of its sectors.

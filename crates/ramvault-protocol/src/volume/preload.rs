@@ -20,9 +20,14 @@ pub(super) struct Preload {
 
 impl Preload {
     pub fn new(layout: &VolumeLayout, config: &VolumeConfig) -> Self {
+        let mut preload = Self::default();
+        preload.reset_cursors(layout, config);
+        preload
+    }
+
+    pub fn reset_cursors(&mut self, layout: &VolumeLayout, config: &VolumeConfig) {
         let home_count = if config.keep_volume_in_memory { layout.home_count() } else { 0 };
-        let cursors = (0..home_count).map(|home| HomeLocation { home, index: SectorIndex(0) }).collect();
-        Self { lines: Vec::new(), cursors, open_count: 0 }
+        self.cursors = (0..home_count).map(|home| HomeLocation { home, index: SectorIndex(0) }).collect();
     }
 
     pub fn add_line(&mut self, version: VolumeVersion, sector: u32) {

@@ -15,6 +15,8 @@ pub(super) enum Step {
     Read,
     LockForWrite,
     Write,
+    /// Takes no lock, because an importer has one open operation per sector.
+    Import(VolumeVersion),
     LockForUpdate,
     ReadForUpdate,
     /// Runs before and after the locks are acquired.

@@ -69,14 +69,20 @@ impl SectorTable {
         // A sixteenth more covers the variation between shards.
         let shard_capacity = (expected_count + expected_count / 16) / INDEX_SHARD_COUNT;
         let create_shard = |_| HashMap::with_capacity_and_hasher(shard_capacity, FixedState::default());
-        Self {
+        let mut table = Self {
             entries: Pool::with_capacity(expected_count),
             index: (0..INDEX_SHARD_COUNT).map(create_shard).collect(),
-            read_cache: (!config.keep_volume_in_memory)
-                .then(|| ReadCache::new(config.read_cache_sectors, config.limits.second_chances)),
+            read_cache: None,
             released_bodies: Vec::new(),
             max_released_count: config.limits.released_bodies,
-        }
+        };
+        table.create_read_cache(config);
+        table
+    }
+
+    pub fn create_read_cache(&mut self, config: &VolumeConfig) {
+        self.read_cache = (!config.keep_volume_in_memory)
+            .then(|| ReadCache::new(config.read_cache_sectors, config.limits.second_chances));
     }
 
     pub fn get_entry_count(&self) -> usize {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::array::ArrayState;
 use super::attach::{AttachProgress, Purpose};
+use super::export::Export;
 use super::lifecycle::LifecycleChange;
 use super::lines::LinePool;
 use super::prefetch::PREFETCH_DISTANCE;
@@ -68,6 +69,9 @@ pub struct VolumeState<C> {
     pub(super) next_version: VolumeVersion,
     pub(super) attach: AttachProgress,
     pub(super) lifecycle_change: Option<LifecycleChange<C>>,
+    pub(super) export: Option<Box<Export>>,
+    /// Replaces `config` when a migration activates the volume.
+    pub(super) serving_config: Option<VolumeConfig>,
     pub(super) arrays: Vec<ArrayState>,
     pub(super) sectors: SectorTable,
     pub(super) lines: LinePool,
@@ -101,6 +105,8 @@ impl<C> VolumeState<C> {
             next_version: VolumeVersion { epoch: 0, counter: 1 },
             attach: AttachProgress::new(&layout, now.saturating_add(config.attach_timeout)),
             lifecycle_change: None,
+            export: None,
+            serving_config: None,
             arrays: (0..layout.array_count()).map(|_| ArrayState::default()).collect(),
             sectors: SectorTable::new(expected_entry_count, &config),
             lines: LinePool::new(&layout),
@@ -134,6 +140,10 @@ impl<C> VolumeState<C> {
 
     pub fn get_layout(&self) -> &VolumeLayout {
         &self.layout
+    }
+
+    pub fn get_config(&self) -> &VolumeConfig {
+        &self.config
     }
 
     pub fn get_counters(&self) -> VolumeCounters {
@@ -246,6 +256,7 @@ impl<C> VolumeState<C> {
             Step::Read => self.run_read(id),
             Step::LockForWrite => self.acquire_locks(id, Step::Write),
             Step::Write => self.run_write(id)?,
+            Step::Import(version) => self.run_import(id, version)?,
             Step::LockForUpdate => self.acquire_locks(id, Step::ReadForUpdate),
             Step::ReadForUpdate => self.run_read_for_update(id),
             Step::LoadForUpdateMany => self.run_update_many(id),

@@ -18,7 +18,13 @@ impl<C> VolumeState<C> {
     pub fn poll_timeout(&self) -> Option<Timestamp> {
         let attach_deadline = matches!(self.status, VolumeStatus::Attaching).then_some(self.attach.deadline);
         let call_deadline = self.scheduler.get_first_deadline().map(|(deadline, _)| deadline);
-        find_earliest([attach_deadline, self.get_lifecycle_deadline(), self.expiry_deadline, call_deadline])
+        find_earliest([
+            attach_deadline,
+            self.get_lifecycle_deadline(),
+            self.get_pause_deadline(),
+            self.expiry_deadline,
+            call_deadline,
+        ])
     }
 
     /// May be called at any time.
@@ -27,6 +33,7 @@ impl<C> VolumeState<C> {
         self.finish_survey_if_complete();
         self.expire_attach();
         self.expire_lifecycle_change();
+        self.expire_pause();
         self.expire_deadlines();
         if is_due(self.expiry_deadline, self.now) {
             self.expire_operations();

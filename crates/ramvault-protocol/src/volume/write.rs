@@ -4,7 +4,7 @@ use super::array::{ArrayWrites, WriteKind};
 use super::header::encode_value;
 use super::scheduler::Step;
 use super::sectors::EntryKey;
-use super::{OperationId, Outcome, SectorContent, SectorValue, VolumeError, VolumeState};
+use super::{OperationId, Outcome, SectorContent, SectorValue, VolumeError, VolumeState, VolumeVersion};
 
 impl<C> VolumeState<C> {
     /// Runs with the lock of every target, so a version that matched cannot change before the send.
@@ -14,7 +14,15 @@ impl<C> VolumeState<C> {
         } else if !self.scheduler.is_blocked(id)
             && let Some(array) = self.choose_array(id)?
         {
-            self.send_operation(id, array);
+            self.send_operation(id, array, self.next_version);
+            self.next_version.counter += 1;
+        }
+        Ok(())
+    }
+
+    pub(super) fn run_import(&mut self, id: OperationId, version: VolumeVersion) -> Result<(), VolumeError> {
+        if let Some(array) = self.choose_array(id)? {
+            self.send_operation(id, array, version);
         }
         Ok(())
     }
@@ -35,15 +43,13 @@ impl<C> VolumeState<C> {
         None
     }
 
-    fn send_operation(&mut self, id: OperationId, array: usize) {
+    fn send_operation(&mut self, id: OperationId, array: usize, version: VolumeVersion) {
         let is_cached = Some(array) == self.layout.cache_array();
         let should_bypass_cache = self.should_bypass_cache(id);
         if is_cached {
             self.allocate_lines(id);
         }
         let position = self.get_next_position(array);
-        let version = self.next_version;
-        self.next_version.counter += 1;
 
         let sector_count = self.scheduler[id].targets.len();
         let mut writes = ArrayWrites::with_capacity(sector_count);
@@ -70,6 +76,9 @@ impl<C> VolumeState<C> {
                 writes.push((self.sectors[key].location.index, Some(plaintext)));
                 self.add_open_write(array, key, WriteKind::Direct);
                 self.counters.direct_write_count += 1;
+            }
+            if let Some(export) = &mut self.export {
+                export.record_write(self.sectors[key].sector);
             }
             self.sectors[key].last_write = position;
             self.set_value(key, value);

@@ -294,7 +294,7 @@ fn classify_result(result: Option<&OperationResult>) -> &'static str {
         Some(Err(VolumeError::Overloaded(Overload::OpenWrites { .. }))) => "overloaded: writes",
         Some(Err(VolumeError::Unavailable(_))) => "unavailable",
         Some(
-            Ok(Outcome::LifecycleChanged)
+            Ok(Outcome::LifecycleChanged | Outcome::Export(_))
             | Err(VolumeError::Overloaded(Overload::LifecycleChange))
             | Err(VolumeError::OutcomeUnknown(UnknownCause::InactiveVolume { .. })),
         ) => panic!("the model has no lifecycle, and gave {result:?}"),

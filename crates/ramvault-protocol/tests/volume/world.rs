@@ -100,7 +100,9 @@ impl World {
 
     pub fn submit(&mut self, signer: usize, operation: Operation) -> usize {
         let record = self.add_record(match operation.clone() {
-            Operation::ChangeLifecycle(_) => panic!("the model has no lifecycle"),
+            Operation::ChangeLifecycle(_) | Operation::Import { .. } | Operation::Export(_) => {
+                panic!("the model does not migrate")
+            }
             Operation::Read { sector } => Request::Read(sector),
             Operation::Write(write) => Request::Write(vec![write]),
             Operation::WriteBatch(writes) => Request::Write(writes),

@@ -6,6 +6,7 @@ use ramvault_protocol::volume::{Operation, OperationId, Outcome, SectorValue, Up
 use smallvec::SmallVec;
 
 use super::UpdateLock;
+use super::cutover::MigrationInput;
 use crate::Error;
 use crate::operation::OutcomeSender;
 
@@ -20,6 +21,7 @@ pub(super) enum Input {
     FinishUpdate { id: OperationId, decision: UpdateDecision, sender: OutcomeSender, submit_time: Timestamp },
     CancelUpdate(OperationId),
     Close(oneshot::Sender<()>),
+    Migration(MigrationInput),
 }
 
 impl Input {
@@ -59,6 +61,7 @@ pub(crate) enum Request {
     Outcome { sender: OutcomeSender, submit_time: Timestamp },
     UpdateInput { id: OperationId, sender: UpdateInputSender },
     UpdateMany { id: OperationId, function: UpdateFunction, sender: OutcomeSender, submit_time: Timestamp },
+    Migration(OutcomeSender),
 }
 
 pub(super) enum Answer {

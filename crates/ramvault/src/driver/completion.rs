@@ -20,6 +20,10 @@ impl Owner {
                     self.metrics.record_success(&outcome, now.saturating_sub(submit_time));
                     self.deliveries.next.answers.push(Answer::Outcome(sender, Ok(outcome)));
                 }
+                (Request::Migration(sender), result) => {
+                    let result = result.map_err(|error| self.explain_error(error.into()));
+                    self.deliveries.next.answers.push(Answer::Outcome(sender, result));
+                }
                 (Request::Outcome { sender, .. } | Request::UpdateMany { sender, .. }, Err(error)) => {
                     let error = self.report_error(error.into());
                     self.deliveries.next.answers.push(Answer::Outcome(sender, Err(error)));
@@ -61,8 +65,14 @@ impl Owner {
         self.deliveries.next.answers.push(Answer::UpdateInput(sender, input));
     }
 
-    /// Counts `error`, and adds what the transport knows about its cause.
-    pub fn report_error(&mut self, mut error: Error) -> Error {
+    /// Counts and explains `error`.
+    pub fn report_error(&mut self, error: Error) -> Error {
+        self.metrics.record_error(&error);
+        self.explain_error(error)
+    }
+
+    /// Adds what the transport knows about the cause of `error`.
+    fn explain_error(&self, mut error: Error) -> Error {
         if let Error::Unavailable { cause, connection_failures } = &mut error {
             let index = match cause.get_array() {
                 ArrayName::Home(index) => index,
@@ -70,7 +80,6 @@ impl Owner {
             };
             *connection_failures = self.links[index].failures.clone();
         }
-        self.metrics.record_error(&error);
         error
     }
 
@@ -101,7 +110,8 @@ impl Owner {
         snapshot.open_operation_count = open_count as u64;
         snapshot.dirty_line_count = self.volume.get_dirty_count() as u64;
         snapshot.unloaded_sector_count = self.volume.get_unloaded_count();
-        snapshot.is_fenced = matches!(self.volume.get_status(), VolumeStatus::Failed(_));
+        snapshot.is_fenced =
+            matches!(self.volume.get_status(), VolumeStatus::Failed(_)) && !self.volume.is_holding_calls();
         self.driver.metrics.lock().unwrap_or_else(PoisonError::into_inner).clone_from(&self.metrics);
     }
 }

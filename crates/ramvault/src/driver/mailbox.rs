@@ -72,6 +72,11 @@ impl<T> Receiver<T> {
         }
     }
 
+    /// Refuses later messages, unless one is pending. Returns whether it did.
+    pub fn close_if_empty(&self) -> bool {
+        self.state.compare_exchange(0, CLOSED, SeqCst, SeqCst).is_ok()
+    }
+
     /// Refuses later messages, and returns the pending ones.
     pub fn close(&self) -> Vec<T> {
         let pending_count = self.state.swap(CLOSED, SeqCst) / MESSAGE;

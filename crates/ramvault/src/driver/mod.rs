@@ -13,6 +13,7 @@ mod array;
 mod batches;
 mod call;
 mod completion;
+mod cutover;
 mod delivery;
 mod descriptors;
 mod group;
@@ -29,7 +30,7 @@ use std::fmt;
 use std::sync::atomic::Ordering::SeqCst;
 #[cfg(not(test))]
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Instant;
 
 use futures_channel::oneshot;
@@ -49,7 +50,6 @@ use crate::{Error, Overload};
 /// The callers' side of an attached volume. Only `get_metrics` takes a lock.
 pub(crate) struct Driver {
     clock_origin: Instant,
-    capacity: u64,
     inputs: mailbox::Sender<Input>,
     /// The calls in `inputs` plus the open operations.
     admitted_count: AtomicUsize,
@@ -60,28 +60,26 @@ pub(crate) struct Driver {
     has_thread_failed: AtomicBool,
     /// The volume thread's last copy.
     metrics: Mutex<Metrics>,
+    /// After an online migration, it gets every input that `inputs` refuses.
+    successor: OnceLock<Arc<Self>>,
 }
 
 impl Driver {
-    fn new(capacity: u64, max_open_operations: usize, inputs: mailbox::Sender<Input>) -> Self {
+    fn new(max_open_operations: usize, inputs: mailbox::Sender<Input>) -> Self {
         Self {
             clock_origin: Instant::now(),
-            capacity,
             inputs,
             admitted_count: AtomicUsize::new(0),
             max_open_operations,
             refusal_count: AtomicU64::new(0),
             has_thread_failed: AtomicBool::new(false),
             metrics: Mutex::default(),
+            successor: OnceLock::new(),
         }
     }
 
     fn get_time(&self) -> Timestamp {
         self.clock_origin.elapsed()
-    }
-
-    pub fn capacity(&self) -> u64 {
-        self.capacity
     }
 
     /// Submits `operation`, or completes it with the error that its validation returned.
@@ -110,7 +108,9 @@ impl Driver {
     }
 
     fn send_call(&self, call: Call, deadline: Option<Instant>) {
-        if let Err(error) = self.admit_call() {
+        if !self.inputs.is_closed()
+            && let Err(error) = self.admit_call()
+        {
             return call.create_refusal(error).send();
         }
         let deadline = deadline.map(|deadline| deadline.saturating_duration_since(self.clock_origin));
@@ -119,9 +119,6 @@ impl Driver {
 
     /// Refuses on the caller's thread, because the volume thread's time is what an overloaded volume lacks.
     fn admit_call(&self) -> Result<(), Error> {
-        if self.inputs.is_closed() {
-            return Err(self.create_closed_error());
-        }
         let limit = self.max_open_operations;
         if self
             .admitted_count
@@ -141,10 +138,14 @@ impl Driver {
     }
 
     fn answer_after_exit(&self, input: Input) {
+        if let Some(successor) = self.successor.get() {
+            return self.forward_input(input, successor);
+        }
         match input {
             Input::Call { call, .. } => call.create_refusal(self.create_closed_error()).send(),
             Input::FinishUpdate { sender, .. } => drop(sender.send(Err(self.create_closed_error()))),
             Input::Close(sender) if !self.has_thread_failed.load(SeqCst) => _ = sender.send(()),
+            Input::Migration(input) => input.refuse(self.create_closed_error()),
             Input::Close(_) | Input::CancelUpdate(_) => {}
         }
     }
@@ -161,6 +162,9 @@ impl Driver {
     }
 
     pub fn get_metrics(&self) -> Metrics {
+        if let Some(successor) = self.successor.get() {
+            return successor.get_metrics();
+        }
         let mut metrics = self.metrics.lock().unwrap_or_else(PoisonError::into_inner).clone();
         metrics.0.overloaded_count += self.refusal_count.load(SeqCst);
         metrics

@@ -12,6 +12,7 @@ use ramvault_protocol::{ArrayCommand, Timestamp};
 
 use super::array::{ArrayLinks, Reports};
 use super::call::{Call, Input, Request};
+use super::cutover::Cutover;
 use super::delivery::{Delivery, DeliveryQueue};
 use super::{Driver, mailbox};
 use crate::Error;
@@ -47,6 +48,7 @@ pub(super) struct Owner {
     pub links: Vec<ArrayLinks>,
     pub attach_sender: Option<oneshot::Sender<AttachResult>>,
     pub deliveries: DeliveryQueue,
+    pub cutover: Cutover,
     /// This thread's share of `Driver::admitted_count`.
     pub admitted_count: usize,
     /// Not empty once the volume is closing.
@@ -71,6 +73,7 @@ impl Owner {
             metrics: Metrics::default(),
             attach_sender: Some(attach_sender),
             deliveries: DeliveryQueue::default(),
+            cutover: Cutover::default(),
             admitted_count: 0,
             close_senders: Vec::new(),
             close_deadline: None,
@@ -115,16 +118,18 @@ impl Owner {
                 if deadline <= now {
                     self.volume.handle_timeout(now);
                 }
+                self.release_held_inputs(now);
                 self.apply_inputs(now, &mut inputs);
                 self.collect_completions(now);
                 while let Some((array, command)) = self.volume.poll_command() {
                     arrays.queue_command(now, array, command);
                 }
                 self.deliver_answers(arrays);
-                if self.advance_close(now) {
+                if self.advance_close(now) || self.finish_hand_over(mailbox) {
                     return;
                 }
-                let deadlines = [self.volume.poll_timeout(), self.close_deadline];
+                let deadlines =
+                    [self.volume.poll_timeout(), self.close_deadline, self.cutover.get_deadline()];
                 deadline = deadlines.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
             }
             arrays.send(now, self.volume.get_open_operation_count(), &mut reports);
@@ -153,15 +158,20 @@ impl Owner {
         while inputs.len() > 0 {
             let chunk = inputs.as_slice().iter().take(PREFETCH_CHUNK_LENGTH);
             chunk.for_each(|input| input.prefetch_state(&self.volume));
-            inputs.by_ref().take(PREFETCH_CHUNK_LENGTH).for_each(|input| self.apply_input(now, input));
+            for input in inputs.by_ref().take(PREFETCH_CHUNK_LENGTH) {
+                match self.volume.is_holding_calls() {
+                    false => self.apply_input(now, input),
+                    true => self.hold_or_apply_input(now, input),
+                }
+            }
         }
     }
 
-    fn apply_input(&mut self, now: Timestamp, input: Input) {
+    pub fn apply_input(&mut self, now: Timestamp, input: Input) {
         match input {
             Input::Call { call, submit_time, deadline } => {
                 self.admitted_count += 1;
-                if !self.close_senders.is_empty() {
+                if self.is_closing() {
                     self.deliveries.next.answers.push(call.create_refusal(Error::Closed));
                 } else if let Err(error) = self.volume.check_deadline(now, deadline) {
                     self.refuse_call(call, error.into());
@@ -173,6 +183,7 @@ impl Owner {
                 self.volume.finish_update(now, id, decision, Request::Outcome { sender, submit_time });
             }
             Input::CancelUpdate(id) => self.volume.cancel_update(now, id),
+            Input::Migration(input) => self.apply_migration_input(now, input),
             Input::Close(sender) => {
                 self.close_senders.retain(|sender| !sender.is_canceled());
                 self.close_senders.push(sender);
@@ -230,10 +241,14 @@ impl Owner {
         self.deliveries.next.answers.push(call.create_refusal(error));
     }
 
+    pub fn is_closing(&self) -> bool {
+        !self.close_senders.is_empty()
+    }
+
     /// Returns whether the volume has finished closing.
     fn advance_close(&mut self, now: Timestamp) -> bool {
         let open_count = self.volume.get_open_operation_count() + self.deliveries.open_job_count;
-        if self.close_senders.is_empty() || open_count > 0 {
+        if !self.is_closing() || open_count > 0 {
             return false;
         }
         let deadline = *self.close_deadline.get_or_insert(now + CLOSE_IDLE_TIMEOUT);

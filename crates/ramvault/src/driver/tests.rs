@@ -127,7 +127,7 @@ fn check_schedules(max_open_operations: usize, should_fail_on_write: bool, test:
     let run_schedule = move || {
         let event = Arc::new(Event::default());
         let (sender, inputs) = create_mailbox(event.create_wake_function());
-        let driver = Arc::new(Driver::new(4, max_open_operations, sender));
+        let driver = Arc::new(Driver::new(max_open_operations, sender));
         let layout = VolumeLayout::new(4, 1, None, BODY_BYTES, [0; 16]).unwrap();
         let config =
             VolumeConfig { attach_timeout: NO_TIMEOUT, operation_timeout: NO_TIMEOUT, ..Default::default() };

@@ -6,23 +6,38 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ramvault_protocol::Lifecycle;
-use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
+use ramvault_protocol::migration::{MigrationError, Side, Step};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::testbed::{DISCARDED_SECTOR, RunningMigration, SOURCE, Testbed, spend_all};
-use super::{OTHER_TARGET, TARGET, start_testbed};
+use super::signer::spend_all;
+use super::testbed::{DISCARDED_SECTOR, RunningMigration, SOURCE, Testbed};
+use super::{OTHER_TARGET, TARGET, online, start_testbed};
 use crate::script::SETTLING_TIME;
 
 const STEP_COUNT: usize = 10;
 
 /// Calls `interrupt` once for each message that a migration sends or gets, each time on a new cluster.
-fn interrupt_at_each_message(target_count: usize, mut interrupt: impl FnMut(&mut Testbed, RunningMigration)) {
-    for has_cache in [true, false] {
+fn interrupt_at_each_message(target_count: usize, interrupt: impl FnMut(&mut Testbed, RunningMigration)) {
+    for steps in
+        interrupt_at_messages(target_count, 1, |testbed| testbed.start_migration(TARGET, &[]), interrupt)
+    {
+        assert_eq!(steps.len(), STEP_COUNT, "{steps:?}");
+    }
+}
+
+/// Interrupts after every `stride` messages. Returns the interrupted steps, with a cache array and without.
+pub fn interrupt_at_messages<T>(
+    target_count: usize,
+    stride: usize,
+    start_migration: impl Fn(&mut Testbed) -> RunningMigration<T>,
+    mut interrupt: impl FnMut(&mut Testbed, RunningMigration<T>),
+) -> [BTreeSet<String>; 2] {
+    [true, false].map(|has_cache| {
         let mut steps = BTreeSet::new();
-        for message_count in 1.. {
+        for message_count in (1..).step_by(stride) {
             let mut testbed = start_testbed(has_cache, target_count, 0);
-            let (migration, count) = (testbed.start_migration(TARGET, &[]), Rc::new(Cell::new(0)));
+            let (migration, count) = (start_migration(&mut testbed), Rc::new(Cell::new(0)));
             let (writers, rule_count) = (testbed.world.borrow().writer_processes.clone(), count.clone());
             testbed.world.borrow_mut().cluster.drop_messages(move |envelope| {
                 let is_counted =
@@ -30,20 +45,20 @@ fn interrupt_at_each_message(target_count: usize, mut interrupt: impl FnMut(&mut
                 rule_count.set(rule_count.get() + u64::from(is_counted));
                 false
             });
-            let has_ended = |migration: &RunningMigration| migration.result.borrow().is_some();
+            let has_ended = |migration: &RunningMigration<T>| migration.result.borrow().is_some();
             testbed.wait_until("the interruption", |_| count.get() >= message_count || has_ended(&migration));
             if has_ended(&migration) {
                 break;
             }
-            steps.insert(format!("{:?}", migration.step.borrow().unwrap()));
+            steps.insert(format!("{:?}", migration.step.borrow()));
             interrupt(&mut testbed, migration);
         }
-        assert_eq!(steps.len(), STEP_COUNT, "{steps:?}");
-    }
+        steps
+    })
 }
 
 /// Lets signers try the source, and each target that has begun to import. Until then it is a volume of its own.
-fn spend_everywhere(testbed: &mut Testbed) -> Vec<bool> {
+pub fn spend_everywhere(testbed: &mut Testbed) -> Vec<bool> {
     let volume_count = testbed.world.borrow().volumes.len();
     (0..volume_count).map(|volume| is_in_use(testbed, volume) && testbed.spend_all(volume).is_ok()).collect()
 }
@@ -155,7 +170,7 @@ fn a_sector_that_was_rewritten_with_the_same_content_is_copied_again() {
     testbed.kill(migration.process);
     testbed.run_signer(SOURCE, async |_| Ok(())).unwrap();
     let rewrite =
-        testbed.run_signer(SOURCE, async |signer| signer.connection.write(DISCARDED_SECTOR, None).await);
+        testbed.run_signer(SOURCE, async |signer| signer.connection.discard(DISCARDED_SECTOR).await);
     rewrite.unwrap();
     assert_eq!(testbed.migrate(TARGET).unwrap().copied_count, 1);
     testbed.assert_migrated(TARGET);
@@ -177,17 +192,32 @@ fn a_replay_of_every_message_of_a_migration_changes_nothing() {
 /// `RAMVAULT_MIGRATION_SEEDS` sets the number of seeds.
 #[test]
 fn competing_migrations_and_signers_under_a_random_host_leave_one_serving_volume() {
+    run_random_schedules(|testbed, target, _| testbed.start_migration(target, &[]).process);
+}
+
+#[test]
+fn online_and_offline_migrations_under_a_random_host_leave_one_serving_volume() {
+    run_random_schedules(|testbed, target, random| match random.random_bool(0.75) {
+        true => online::start_migration(testbed, target).process,
+        false => testbed.start_migration(target, &[]).process,
+    });
+}
+
+/// Starts a migration to the given target, and returns its process.
+type MigrationStarter = fn(&mut Testbed, usize, &mut ChaCha8Rng) -> usize;
+
+fn run_random_schedules(start_migration: MigrationStarter) {
     let seed_count = std::env::var("RAMVAULT_MIGRATION_SEEDS").map_or(300, |count| count.parse().unwrap());
     let mut retired_count = 0;
     for seed in 0..seed_count {
-        let result = std::panic::catch_unwind(|| run_random_schedule(seed));
+        let result = std::panic::catch_unwind(|| run_random_schedule(seed, start_migration));
         retired_count += u64::from(result.unwrap_or_else(|_| panic!("seed {seed} failed")));
     }
     assert!(retired_count * 4 > seed_count, "only {retired_count} sources retired under faults");
 }
 
 /// Returns whether the source retired before the faults ended.
-fn run_random_schedule(seed: u64) -> bool {
+fn run_random_schedule(seed: u64, start_migration: MigrationStarter) -> bool {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut testbed = start_testbed(random.random(), 2, seed);
     let mut create_predicate = || {
@@ -200,7 +230,7 @@ fn run_random_schedule(seed: u64) -> bool {
     testbed.world.borrow_mut().cluster.copy_messages(create_predicate());
     let mut processes = Vec::new();
     for _ in 0..24 {
-        run_random_action(&mut testbed, &mut random, &mut processes);
+        run_random_action(&mut testbed, &mut random, &mut processes, start_migration);
     }
     let find_successor = |testbed: &Testbed| {
         let is_named = |&target: &usize| {
@@ -220,19 +250,24 @@ fn run_random_schedule(seed: u64) -> bool {
     has_retired
 }
 
-fn run_random_action(testbed: &mut Testbed, random: &mut ChaCha8Rng, processes: &mut Vec<usize>) {
+fn run_random_action(
+    testbed: &mut Testbed,
+    random: &mut ChaCha8Rng,
+    processes: &mut Vec<usize>,
+    start_migration: MigrationStarter,
+) {
     let volume = random.random_range(SOURCE..=OTHER_TARGET);
     let array = random.random_range(0..testbed.world.borrow().cluster.get_array_count());
     let process = (!processes.is_empty())
         .then(|| processes[processes.len() - 1 - random.random_range(0..processes.len().min(3))]);
     match (random.random_range(0..8), process) {
-        (0 | 1, _) => processes.push(testbed.start_migration(volume.max(TARGET), &[]).process),
+        (0 | 1, _) => processes.push(start_migration(testbed, volume.max(TARGET), random)),
         (2 | 3, _) if is_in_use(testbed, volume) => processes.push(testbed.start_signer(volume, spend_all).0),
         (4, Some(process)) => testbed.kill(process),
         (5, Some(process)) => {
             testbed.pause_during(process, |testbed| {
                 let target = random.random_range(TARGET..=OTHER_TARGET);
-                processes.push(testbed.start_migration(target, &[]).process);
+                processes.push(start_migration(testbed, target, random));
                 run_random_steps(testbed, random);
             });
         }

@@ -1,7 +1,9 @@
 //! At no time do a volume and its copy both serve, and the copy has every acknowledged write.
 
 mod interruptions;
+mod online;
 mod refusals;
+mod signer;
 mod testbed;
 mod world;
 

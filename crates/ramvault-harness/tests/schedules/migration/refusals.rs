@@ -12,7 +12,8 @@ use ramvault_protocol::volume::{
 };
 use ramvault_protocol::{Lifecycle, Message, Slot};
 
-use super::testbed::{CAPACITY, SOURCE, Testbed, spend_all};
+use super::signer::spend_all;
+use super::testbed::{CAPACITY, SOURCE, Testbed};
 use super::world::VolumeShape;
 use super::{TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
@@ -71,7 +72,7 @@ fn an_unsuitable_target_is_refused_before_any_signer_is_fenced() {
         2,
         MigrationError::TargetTooSmall { expected: CAPACITY, actual: CAPACITY - 1 },
     );
-    testbed.run_signer(TARGET, async |signer| signer.connection.write(0, None).await).unwrap();
+    testbed.run_signer(TARGET, async |signer| signer.connection.discard(0).await).unwrap();
     testbed.run_for(SETTLING_TIME);
     assert_refusal(&mut testbed, TARGET, MigrationError::TargetNotEmpty);
 }
@@ -81,7 +82,7 @@ fn a_write_to_the_target_after_the_probe_is_not_overwritten() {
     let mut testbed = start_testbed(true, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Attach(Side::Target));
     testbed.pause_during(migration.process, |testbed| {
-        testbed.run_signer(TARGET, async |signer| signer.connection.write(CAPACITY, None).await).unwrap();
+        testbed.run_signer(TARGET, async |signer| signer.connection.discard(CAPACITY).await).unwrap();
     });
     assert_eq!(testbed.wait_for_result(&migration.result), Err(MigrationError::TargetNotEmpty));
     assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 2]);

@@ -4,22 +4,20 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
-use ramvault_codec::SecretBytes;
 use ramvault_harness::simulator::{ClusterConfig, Envelope};
 use ramvault_protocol::migration::{
     Attachment, Environment, Migration, MigrationError, MigrationReport, Side, Step,
 };
 use ramvault_protocol::volume::{
-    ArraySurvey, AttachCondition, Body, InvalidArgument, Operation, Outcome, SectorContent, SectorValue,
-    SectorWrite, UnknownCause, VolumeConfig, VolumeError, VolumeState, VolumeStatus, VolumeVersion,
-    WriteRouting,
+    ArraySurvey, AttachCondition, InvalidArgument, Operation, Outcome, UnknownCause, VolumeConfig,
+    VolumeError, VolumeState, VolumeStatus, WriteRouting,
 };
 use ramvault_protocol::{Lifecycle, Message, Timestamp};
 
-use super::world::{Connection, Executor, Process, ProcessId, ResultCell, VolumeShape};
+use super::signer::{Ledger, Signer, spend_all};
+use super::world::{Connection, Executor, Process, ProcessId, ResultCell, VolumeShape, World};
 
 pub const SOURCE: usize = 0;
 pub const CAPACITY: u64 = 8;
@@ -29,19 +27,10 @@ const TIMEOUT: Duration = Duration::from_secs(600);
 
 pub type MigrationResult = Result<MigrationReport, MigrationError<VolumeError>>;
 
-pub struct RunningMigration {
+pub struct RunningMigration<T = MigrationResult> {
     pub process: ProcessId,
-    pub result: ResultCell<MigrationResult>,
+    pub result: ResultCell<T>,
     pub step: Rc<RefCell<Option<Step>>>,
-}
-
-/// What signers were told, by any volume.
-#[derive(Default)]
-struct Ledger {
-    /// For each sector, the highest acknowledged counter and its version.
-    counters: [(u32, VolumeVersion); CAPACITY as usize],
-    /// The target that has acknowledged an operation.
-    serving_target: Option<usize>,
 }
 
 pub struct Testbed {
@@ -69,10 +58,10 @@ impl DerefMut for Testbed {
     }
 }
 
-struct SimulatedEnvironment {
-    process: Process,
-    target: usize,
-    step: Rc<RefCell<Option<Step>>>,
+pub struct SimulatedEnvironment {
+    pub process: Process,
+    pub target: usize,
+    pub step: Rc<RefCell<Option<Step>>>,
 }
 
 impl SimulatedEnvironment {
@@ -96,12 +85,8 @@ impl Environment for SimulatedEnvironment {
     }
 
     async fn attach(&self, side: Side, condition: AttachCondition) -> Result<Connection, VolumeError> {
-        let config = VolumeConfig {
-            read_cache_sectors: 0,
-            write_routing: WriteRouting::AlwaysDirect,
-            ..Default::default()
-        };
-        let create_state = |layout, now| VolumeState::with_condition(layout, config, condition, now);
+        let create_state =
+            |layout, now| VolumeState::with_condition(layout, VolumeConfig::default(), condition, now);
         self.process.connect(self.get_volume(side), create_state).wait_until_serving().await
     }
 
@@ -126,94 +111,20 @@ impl Environment for SimulatedEnvironment {
 impl Attachment for Connection {
     type Error = VolumeError;
 
-    fn read(&self, sector: u64) -> impl Future<Output = Result<SectorValue, VolumeError>> {
-        let result = self.submit(Operation::Read { sector });
-        async {
-            let Outcome::Read(value) = result.await? else { panic!("a read gave no value") };
-            Ok(value)
-        }
-    }
-
-    fn write(&self, sector: u64, body: Option<Body>) -> impl Future<Output = Result<(), VolumeError>> {
-        let result = self.submit(Operation::Write(SectorWrite { sector, body, expected_version: None }));
-        async { result.await.map(drop) }
-    }
-
-    fn change_lifecycle(&self, lifecycle: Lifecycle) -> impl Future<Output = Result<(), VolumeError>> {
-        let result = self.submit(Operation::ChangeLifecycle(lifecycle));
-        async { result.await.map(drop) }
+    fn submit(&self, operation: Operation) -> impl Future<Output = Result<Outcome, VolumeError>> {
+        Connection::submit(self, operation)
     }
 }
 
-/// A signer with production settings, which checks every answer against the ledger.
-pub struct Signer {
-    pub connection: Connection,
-    volume: usize,
-    body_bytes: usize,
-    ledger: Rc<RefCell<Ledger>>,
-}
-
-impl Signer {
-    pub async fn sleep(&self, duration: Duration) {
-        self.connection.process.sleep(duration).await;
-    }
-
-    fn record_service(&self, serving_target_at_start: Option<usize>) {
-        let ledger = &mut *self.ledger.borrow_mut();
-        if self.volume == SOURCE {
-            assert_eq!(serving_target_at_start, None, "exclusion: the source served after a target did");
-        } else {
-            assert_eq!(
-                *ledger.serving_target.get_or_insert(self.volume),
-                self.volume,
-                "exclusion: two targets"
-            );
-        }
-    }
-
-    /// Reads the sector, and increments it if it is a counter.
-    pub async fn spend(&self, sector: u64) -> Result<(), VolumeError> {
-        let (floor, serving_target) = {
-            let ledger = self.ledger.borrow();
-            (ledger.counters[sector as usize], ledger.serving_target)
-        };
-        let SectorValue { version, content } = self.connection.read(sector).await?;
-        self.record_service(serving_target);
-        assert!(version >= floor.1, "freshness: sector {sector} went from version {} to {version}", floor.1);
-        let counter = match content {
-            SectorContent::Written(body) if sector < DISCARDED_SECTOR => {
-                u32::from_le_bytes(*body.first_chunk().unwrap())
-            }
-            SectorContent::Unwritten if sector < DISCARDED_SECTOR => 0,
-            SectorContent::Discarded if sector == DISCARDED_SECTOR => return Ok(()),
-            SectorContent::Unwritten if sector > DISCARDED_SECTOR => return Ok(()),
-            content => panic!("freshness: sector {sector} is {content:?}"),
-        };
-        assert!(counter >= floor.0, "freshness: sector {sector} went from counter {} to {counter}", floor.0);
-        self.write_counter(sector, version, counter + 1).await
-    }
-
-    pub async fn write_counter(
-        &self,
-        sector: u64,
-        expected: VolumeVersion,
-        counter: u32,
-    ) -> Result<(), VolumeError> {
-        let mut body = SecretBytes::zeroed(self.body_bytes);
-        body[..4].copy_from_slice(&counter.to_le_bytes());
-        let write = SectorWrite { sector, body: Some(Arc::new(body)), expected_version: Some(expected) };
-        let Outcome::Written(version) = self.connection.submit(Operation::Write(write)).await? else {
-            panic!("a write gave no version")
-        };
-        // A paused signer can get its acknowledgment after later ones.
-        let newest = &mut self.ledger.borrow_mut().counters[sector as usize];
-        assert_eq!(
-            counter.cmp(&newest.0),
-            version.cmp(&newest.1),
-            "freshness: sector {sector} was spent twice"
-        );
-        *newest = (counter, version).max(*newest);
-        Ok(())
+pub fn create_migration(world: &World, target: usize) -> Migration {
+    Migration {
+        source: world.volumes[SOURCE].clone(),
+        target: world.volumes[target].clone(),
+        discarded_sectors: BTreeSet::new(),
+        // Below the capacity, so that the window fills.
+        window: 3,
+        retry_delay: Duration::from_secs(1),
+        lifecycle_attempt_count: 1,
     }
 }
 
@@ -229,8 +140,8 @@ impl Testbed {
             convert_held_message: None,
         };
         let result =
-            testbed.run_signer(SOURCE, async |signer| signer.connection.write(DISCARDED_SECTOR, None).await);
-        result.and_then(|()| testbed.spend_all(SOURCE)).unwrap();
+            testbed.run_signer(SOURCE, async |signer| signer.connection.discard(DISCARDED_SECTOR).await);
+        result.and_then(|_| testbed.spend_all(SOURCE)).unwrap();
         testbed
     }
 
@@ -305,11 +216,10 @@ impl Testbed {
     ) -> (ProcessId, ResultCell<Result<T, VolumeError>>) {
         let ledger = self.ledger.clone();
         let config = VolumeConfig { write_routing: self.write_routing, ..VolumeConfig::default() };
-        let body_bytes = self.world.borrow().volumes[volume].layout.body_bytes();
         self.spawn(async move |process| {
             let create_state = |layout, now| VolumeState::new(layout, config, now);
             let connection = process.connect(volume, create_state).wait_until_serving().await?;
-            run_signer(&Signer { connection, volume, body_bytes, ledger }).await
+            run_signer(&Signer::new(connection, volume, ledger)).await
         })
     }
 
@@ -330,16 +240,8 @@ impl Testbed {
     }
 
     pub fn start_migration(&mut self, target: usize, discarded_sectors: &[u64]) -> RunningMigration {
-        let [source, target_description] =
-            [SOURCE, target].map(|volume| self.world.borrow().volumes[volume].clone());
-        let migration = Migration {
-            source,
-            target: target_description,
-            discarded_sectors: discarded_sectors.iter().copied().collect(),
-            // Below the capacity, so that the window fills.
-            window: 3,
-            retry_delay: Duration::from_secs(1),
-        };
+        let discarded_sectors = discarded_sectors.iter().copied().collect();
+        let migration = Migration { discarded_sectors, ..create_migration(&self.world.borrow(), target) };
         let step = Rc::new(RefCell::new(None));
         let environment_step = step.clone();
         let (process, result) = self.spawn(async move |process| {
@@ -369,12 +271,4 @@ impl Testbed {
         assert_eq!(self.spend_all(target), Ok(()));
         assert_eq!(self.spend_all(SOURCE), Err(InvalidArgument::InactiveVolume { lifecycle }.into()));
     }
-}
-
-pub async fn spend_all(signer: &Signer) -> Result<(), VolumeError> {
-    let mut result = Ok(());
-    for sector in 0..CAPACITY {
-        result = result.and(signer.spend(sector).await);
-    }
-    result
 }

@@ -10,7 +10,8 @@ use std::time::Duration;
 use ramvault_harness::simulator::{Cluster, ClusterConfig, NodeId, RuleId};
 use ramvault_protocol::migration::VolumeDescription;
 use ramvault_protocol::volume::{
-    Operation, Outcome, VolumeError, VolumeLayout, VolumeState, VolumeStatus, compute_home_sector_count,
+    Operation, Outcome, SectorWrite, VolumeError, VolumeLayout, VolumeState, VolumeStatus,
+    compute_home_sector_count,
 };
 use ramvault_protocol::{ArrayId, Lifecycle, Timestamp, VolumeId};
 
@@ -135,6 +136,10 @@ impl Connection {
             _ => None,
         });
         result.await.map(|()| self)
+    }
+
+    pub async fn discard(&self, sector: u64) -> Result<Outcome, VolumeError> {
+        self.submit(Operation::Write(SectorWrite { sector, body: None, expected_version: None })).await
     }
 
     pub fn submit(&self, operation: Operation) -> impl Future<Output = Result<Outcome, VolumeError>> + use<> {

@@ -100,7 +100,9 @@ impl VolumeWorkload {
 
     fn submit(&mut self, cluster: &mut Cluster, index: usize, operation: Operation, request: Request) {
         let sector = match &operation {
-            Operation::ChangeLifecycle(_) => unreachable!("this workload changes no lifecycle"),
+            Operation::ChangeLifecycle(_) | Operation::Import { .. } | Operation::Export(_) => {
+                unreachable!("this workload does not migrate")
+            }
             &Operation::Read { sector } | &Operation::WaitErased { sector, .. } => sector,
             Operation::Write(write) => write.sector,
             Operation::WriteBatch(writes) => writes.first().map_or(0, |write| write.sector),

@@ -1,13 +1,13 @@
-//! A set of sectors that can hold a whole array, so that no damage is ever forgotten for lack of capacity.
+//! A set of sectors that can hold a whole array or volume, so that none is ever forgotten for lack of capacity.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use crate::SectorIndex;
 
-/// A sparse bitmap. It takes no memory while empty, and less than half a byte per sector of the array.
+/// A sparse bitmap. It takes no memory while empty, and less than half a byte per possible sector.
 #[derive(Default)]
-pub(super) struct SectorSet {
+pub(crate) struct SectorSet {
     /// No word is 0.
     words: BTreeMap<u32, u64>,
     count: usize,

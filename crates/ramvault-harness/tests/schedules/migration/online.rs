@@ -1,0 +1,358 @@
+//! A signer that migrates its own volume while its callers spend.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use ramvault_harness::simulator::{ClusterConfig, MessageKind, NodeId};
+use ramvault_protocol::Lifecycle;
+use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
+use ramvault_protocol::volume::{
+    ExportCommand, InvalidArgument, Operation, Outcome, Overload, SectorContent, VolumeError, WriteRouting,
+};
+
+use super::signer::{OnlineSettings, Signer, spend_all};
+use super::testbed::{CAPACITY, DISCARDED_SECTOR, RunningMigration, SOURCE, Testbed};
+use super::world::VolumeShape;
+use super::{TARGET, interruptions, start_testbed};
+use crate::script::SETTLING_TIME;
+
+/// The migration's result, and the errors of the callers.
+pub type OnlineResult = Result<(Result<u64, MigrationError<VolumeError>>, Vec<VolumeError>), VolumeError>;
+
+const SETTINGS: OnlineSettings =
+    OnlineSettings { target: TARGET, window: 2, batch_delay: Duration::from_millis(20) };
+/// Leaves time for a test's calls between two batches.
+const SLOW_SETTINGS: OnlineSettings = OnlineSettings { batch_delay: Duration::from_secs(1), ..SETTINGS };
+
+async fn join_futures(mut futures: Vec<Pin<Box<dyn Future<Output = ()> + '_>>>) {
+    std::future::poll_fn(|context| {
+        futures.retain_mut(|future| future.as_mut().poll(context).is_pending());
+        if futures.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+}
+
+/// Runs a migration, and `run_caller` beside it.
+fn start_with_caller(
+    testbed: &mut Testbed,
+    settings: OnlineSettings,
+    run_caller: impl AsyncFnOnce(&Signer, &Cell<bool>) -> Vec<VolumeError> + 'static,
+) -> RunningMigration<OnlineResult> {
+    let step = Rc::new(RefCell::new(None));
+    let signer_step = step.clone();
+    let (process, result) = testbed.start_signer(SOURCE, async move |signer| {
+        let (has_ended, mut result, mut errors) = (Cell::new(false), None, Vec::new());
+        let migration = async {
+            result = Some(signer.migrate_online(settings, signer_step).await);
+            has_ended.set(true);
+        };
+        join_futures(vec![
+            Box::pin(migration),
+            Box::pin(async { errors = run_caller(signer, &has_ended).await }),
+        ])
+        .await;
+        Ok((result.unwrap(), errors))
+    });
+    RunningMigration { process, result, step }
+}
+
+/// One caller per counter spends until after the migration's end. That of sector `s` waits `s * interval` in between.
+pub fn start_under_load(
+    testbed: &mut Testbed,
+    settings: OnlineSettings,
+    interval: Duration,
+) -> RunningMigration<OnlineResult> {
+    start_with_caller(testbed, settings, async move |signer, has_ended| {
+        let errors = RefCell::new(Vec::new());
+        let run_caller = async |sector: u64| {
+            let mut is_last = false;
+            while !is_last {
+                is_last = has_ended.get();
+                let error = signer.spend(sector).await.err();
+                signer
+                    .sleep(if error.is_some() { Duration::from_secs(1) } else { interval * sector as u32 })
+                    .await;
+                errors.borrow_mut().extend(error);
+            }
+        };
+        join_futures((0..DISCARDED_SECTOR).map(|sector| Box::pin(run_caller(sector)) as _).collect()).await;
+        errors.take()
+    })
+}
+
+pub fn start_migration(testbed: &mut Testbed, target: usize) -> RunningMigration<OnlineResult> {
+    start_under_load(testbed, OnlineSettings { target, ..SETTINGS }, Duration::from_millis(15))
+}
+
+fn wait_for_step(testbed: &mut Testbed, migration: &RunningMigration<OnlineResult>, step: Step) {
+    testbed.wait_until("the migration reaches the step", |_| *migration.step.borrow() == Some(step));
+}
+
+fn list_home_members(testbed: &Testbed, volume: usize, sector: u64) -> Vec<NodeId> {
+    let world = testbed.world.borrow();
+    let home = world.volumes[volume].layout.locate_sector(sector).unwrap().home;
+    world.cluster.get_members(world.arrays[volume][home])
+}
+
+/// Returns once the target has the sector's copy, and the migration sleeps.
+async fn wait_for_copy(signer: &Signer, sector: u64) -> Vec<Vec<u8>> {
+    let process = &signer.connection.process;
+    let copy_cells = || {
+        let world = &mut *process.world.borrow_mut();
+        let location = world.volumes[TARGET].layout.locate_sector(sector).unwrap();
+        let members = world.cluster.get_members(world.arrays[TARGET][location.home]);
+        Vec::from_iter(members.into_iter().map(|member| world.cluster.copy_cell(member, location.index.0)))
+    };
+    let initial_cells = copy_cells();
+    while copy_cells().iter().zip(&initial_cells).any(|(cell, initial)| cell == initial) {
+        signer.sleep(Duration::from_millis(20)).await;
+    }
+    signer.sleep(Duration::from_millis(200)).await;
+    copy_cells()
+}
+
+/// Each `spend` is a read and a conditional write, so a changed version would be a `Conflict`.
+#[test]
+fn callers_get_no_error_from_an_online_migration() {
+    for seed in 0..40 {
+        let mut testbed = start_testbed(seed % 2 == 0, 1, seed);
+        testbed.write_routing = [WriteRouting::Automatic, WriteRouting::AlwaysDirect][seed as usize / 2 % 2];
+        let migration = start_under_load(&mut testbed, SETTINGS, Duration::from_millis(seed));
+        let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
+        assert!(result.unwrap() > DISCARDED_SECTOR + 1, "no sector was written during the copy");
+        assert_eq!(errors, []);
+        testbed.assert_migrated(TARGET);
+    }
+}
+
+/// Calls `interrupt` on a new cluster after every `STRIDE` messages of the signer.
+fn interrupt_throughout(mut interrupt: impl FnMut(&mut Testbed, RunningMigration<OnlineResult>)) {
+    const STRIDE: usize = 23;
+    let steps = interruptions::interrupt_at_messages(
+        1,
+        STRIDE,
+        |testbed| start_migration(testbed, TARGET),
+        &mut interrupt,
+    );
+    for step in [
+        Step::CheckTarget,
+        Step::BeginImport,
+        Step::Copy,
+        Step::CatchUp,
+        Step::Cutover,
+        Step::Retire,
+        Step::Activate,
+    ] {
+        assert!(steps.iter().all(|steps| steps.contains(&format!("{:?}", Some(step)))), "{step}: {steps:?}");
+    }
+}
+
+#[test]
+fn the_offline_migration_finishes_an_online_one_that_crashed() {
+    let mut outcomes = BTreeSet::new();
+    interrupt_throughout(|testbed, migration| {
+        testbed.kill(migration.process);
+        outcomes.insert(interruptions::spend_everywhere(testbed));
+        testbed.migrate(TARGET).unwrap();
+        testbed.assert_migrated(TARGET);
+    });
+    assert_eq!(outcomes, BTreeSet::from([vec![true, false], vec![false, false], vec![false, true]]));
+}
+
+#[test]
+fn a_successor_on_the_source_either_stops_an_online_migration_or_is_refused() {
+    let mut outcomes = BTreeSet::new();
+    interrupt_throughout(|testbed, migration| {
+        let has_spent = testbed.pause_during(migration.process, |testbed| testbed.spend_all(SOURCE).is_ok());
+        let result = testbed.wait_for_result(&migration.result);
+        let has_migrated = result.is_ok_and(|(result, _)| result.is_ok());
+        outcomes.insert((has_spent, has_migrated));
+        if !has_migrated
+            && !testbed.get_lifecycles(SOURCE).iter().any(|lifecycle| *lifecycle != Lifecycle::Active)
+        {
+            let migration = start_migration(testbed, TARGET);
+            testbed.wait_for_result(&migration.result).unwrap().0.unwrap();
+        } else {
+            testbed.migrate(TARGET).unwrap();
+        }
+        testbed.assert_migrated(TARGET);
+    });
+    assert!(outcomes.contains(&(true, false)) && outcomes.contains(&(false, true)), "{outcomes:?}");
+}
+
+#[test]
+fn a_hidden_retirement_stops_the_signer_and_activates_nothing() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = start_migration(&mut testbed, TARGET);
+    wait_for_step(&mut testbed, &migration, Step::Copy);
+    let requests = testbed
+        .world
+        .borrow_mut()
+        .cluster
+        .hold_messages(|envelope| envelope.get_kind() == MessageKind::ChangeLifecycle);
+    let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
+    assert!(matches!(result, Err(MigrationError::Interrupted { step: Step::Retire, .. })), "{result:?}");
+    assert!(
+        !errors.is_empty() && errors.iter().all(|error| *error == InvalidArgument::UnfinishedCutover.into())
+    );
+    assert_eq!(interruptions::spend_everywhere(&mut testbed), [true, false]);
+    testbed.world.borrow_mut().cluster.release(requests);
+    testbed.run_for(SETTLING_TIME);
+    testbed.migrate(TARGET).unwrap();
+    testbed.assert_migrated(TARGET);
+}
+
+#[test]
+fn a_retirement_that_outlasts_one_timeout_is_repeated() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = start_migration(&mut testbed, TARGET);
+    wait_for_step(&mut testbed, &migration, Step::Retire);
+    let requests = testbed
+        .world
+        .borrow_mut()
+        .cluster
+        .hold_messages(|envelope| envelope.get_kind() == MessageKind::ChangeLifecycle);
+    testbed.run_for(Duration::from_secs(7));
+    testbed.world.borrow_mut().cluster.release(requests);
+    testbed.wait_for_result(&migration.result).unwrap().0.unwrap();
+    testbed.assert_migrated(TARGET);
+}
+
+#[test]
+fn a_timed_out_write_holds_the_cutover_back_and_is_copied() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async |signer, has_ended| {
+        wait_for_copy(signer, DISCARDED_SECTOR).await;
+        let world = &signer.connection.process.world;
+        let members = world.borrow().cluster.get_members(2);
+        let writes = world.borrow_mut().cluster.drop_messages(move |envelope| {
+            envelope.get_kind() == MessageKind::Write && members.contains(&envelope.to)
+        });
+        let expected = signer.connection.read(0).await.unwrap().version;
+        let result = signer.write_counter(0, expected, 100).await;
+        assert!(matches!(result, Err(VolumeError::OutcomeUnknown(_))), "{result:?}");
+        signer.sleep(Duration::from_secs(5)).await;
+        assert_eq!(world.borrow().get_lifecycles(SOURCE), [Lifecycle::Active; 3]);
+        world.borrow_mut().cluster.remove_rule(writes);
+        signer.connection.wait_for(|_| has_ended.get().then_some(())).await;
+        let Ok(Outcome::Read(value)) = signer.call(Operation::Read { sector: 0 }).await else { panic!() };
+        assert!(matches!(value.content, SectorContent::Written(body) if body[0] == 100));
+        Vec::new()
+    });
+    testbed.wait_for_result(&migration.result).unwrap().0.unwrap();
+    testbed.assert_migrated(TARGET);
+}
+
+#[test]
+fn wait_erased_covers_the_copy_in_the_target() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let member = list_home_members(&testbed, TARGET, 0)[0];
+    let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async move |signer, has_ended| {
+        let secret_cells = wait_for_copy(signer, 0).await;
+        let world = &signer.connection.process.world;
+        let partition = world.borrow_mut().cluster.isolate(&[member]);
+        let Ok(Outcome::Written(version)) = signer.connection.discard(0).await else { panic!() };
+        let wait_erased = || signer.connection.submit(Operation::WaitErased { sector: 0, version });
+        let result = wait_erased().await;
+        assert!(matches!(result, Err(VolumeError::Unavailable(_))), "a member has the secret: {result:?}");
+        world.borrow_mut().cluster.remove_rule(partition);
+        assert_eq!(wait_erased().await, Ok(Outcome::Erased));
+        assert!(!has_ended.get());
+        let world = &mut *world.borrow_mut();
+        let index = world.volumes[TARGET].layout.locate_sector(0).unwrap().index.0;
+        for member in world.cluster.get_members(world.arrays[TARGET][0]) {
+            assert!(!secret_cells.contains(&world.cluster.copy_cell(member, index)));
+        }
+        Vec::new()
+    });
+    testbed.wait_for_result(&migration.result).unwrap().0.unwrap();
+    let value = testbed.run_signer(TARGET, async |signer| signer.connection.read(0).await);
+    assert_eq!(value.unwrap().content, SectorContent::Discarded);
+}
+
+#[test]
+fn a_home_that_the_target_loses_after_its_copy_leaves_the_source_serving() {
+    let mut testbed = start_testbed(true, 1, 0);
+    // Only the check before the cutover follows the last batch of an idle volume.
+    let migration = start_with_caller(&mut testbed, SETTINGS, async |signer, has_ended| {
+        signer.connection.wait_for(|_| has_ended.get().then_some(())).await;
+        Vec::from_iter(spend_all(signer).await.err())
+    });
+    wait_for_step(&mut testbed, &migration, Step::Verify);
+    let members = list_home_members(&testbed, TARGET, 0);
+    members.into_iter().for_each(|member| testbed.world.borrow_mut().cluster.kill(member));
+    let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
+    assert!(matches!(result, Err(MigrationError::Interrupted { step: Step::Verify, .. })), "{result:?}");
+    assert_eq!(errors, []);
+}
+
+#[test]
+fn an_operation_that_outlasts_every_pause_leaves_the_source_serving() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let member = list_home_members(&testbed, SOURCE, 0)[0];
+    testbed.world.borrow_mut().cluster.isolate(&[member]);
+    let migration = start_with_caller(&mut testbed, SETTINGS, async |signer, has_ended| {
+        let mut errors = Vec::new();
+        while !has_ended.get() {
+            signer.wait_until_admitted().await;
+            if !has_ended.get() {
+                drop(signer.connection.wait_erased(0));
+            }
+            errors.extend(signer.spend(1).await.err());
+            signer.sleep(Duration::from_millis(100)).await;
+        }
+        errors
+    });
+    let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
+    assert!(matches!(result, Err(MigrationError::CutoverTimeout { .. })), "{result:?}");
+    assert_eq!((errors, testbed.spend_all(SOURCE)), (Vec::new(), Ok(())));
+}
+
+#[test]
+fn writes_that_outpace_the_copy_leave_the_source_serving() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = start_under_load(&mut testbed, OnlineSettings { window: 1, ..SETTINGS }, Duration::ZERO);
+    let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
+    assert_eq!(
+        (result, errors),
+        (Err(MigrationError::WritesOutpaceCopy { pending_count: 5, limit: 4 }), Vec::new())
+    );
+}
+
+#[test]
+fn an_online_migration_refuses_an_unsuitable_target_and_a_second_call() {
+    let create_shape = |home_count, has_cache| VolumeShape { capacity: CAPACITY, home_count, has_cache };
+    let shapes = [create_shape(1, true), create_shape(1, true), create_shape(2, false)];
+    let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
+    let migration = start_migration(&mut testbed, 2);
+    let result = testbed.wait_for_result(&migration.result);
+    assert_eq!(result, Ok((Err(MigrationError::TargetWithoutCacheArray), Vec::new())));
+
+    let migration = start_with_caller(&mut testbed, SETTINGS, async |signer, _| {
+        Vec::from_iter(signer.connection.export(ExportCommand::Start).await.err())
+    });
+    wait_for_step(&mut testbed, &migration, Step::Attach(Side::Target));
+    testbed.pause_during(migration.process, |testbed| {
+        testbed.run_signer(TARGET, async |signer| signer.connection.discard(CAPACITY - 1).await).unwrap();
+    });
+    let refusal = VolumeError::Overloaded(Overload::LifecycleChange);
+    assert_eq!(
+        testbed.wait_for_result(&migration.result),
+        Ok((Err(MigrationError::TargetNotEmpty), vec![refusal]))
+    );
+}
+
+/// The target of a volume without data looks unused also after its activation.
+#[test]
+fn a_fenced_signer_does_not_attach_the_target() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = start_with_caller(&mut testbed, SETTINGS, async |_, _| Vec::new());
+    wait_for_step(&mut testbed, &migration, Step::Probe(Side::Target));
+    testbed.pause_during(migration.process, |testbed| testbed.spend_all(SOURCE)).unwrap();
+    assert!(testbed.wait_for_result(&migration.result).unwrap().0.is_err());
+    assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 2]);
+}

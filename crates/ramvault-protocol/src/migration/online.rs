@@ -1,0 +1,244 @@
+//! Migrates the volume of a running signer, through that signer's own attachment.
+//!
+//! The rules of the offline migration hold unchanged. Rule 2 needs one more condition, because this
+//! attachment also writes: it retires the source only once `ExportCommand::Freeze` has succeeded.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use super::copy::{Comparison, Source};
+use super::{Attachment, Environment, Migration, MigrationError, Result, Side, Step, attach};
+use crate::volume::{ExportCommand, ExportPhase, ExportStatus, HomeLocation, OperationId, VolumeLayout};
+use crate::{Epoch, Lifecycle, SectorIndex};
+
+/// Calls wait at most this long for the last sectors. Then the source serves them, and a later cutover is tried.
+const PAUSE_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_CUTOVER_ATTEMPTS: usize = 10;
+/// A cutover starts with at most this many windows of pending sectors.
+const MAX_CUTOVER_WINDOWS: u64 = 4;
+/// The copy fails after this many rounds that leave no fewer sectors pending than an earlier one.
+const MAX_STALLED_ROUNDS: usize = 16;
+/// A read of an unwritten sector costs about a quarter of a sector's copy.
+const WINDOWS_PER_TARGET_CHECK: usize = 4;
+/// How often a cutover checks whether the open operations have finished.
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A migration from an attachment that keeps serving.
+pub struct OnlineMigration {
+    /// Its `window` is the size of a batch. `discarded_sectors` must be empty.
+    pub migration: Migration,
+    /// The signer's epoch.
+    pub source_epoch: Epoch,
+    /// The pause after each batch, in which the arrays serve only callers. It shrinks if the copy falls behind.
+    pub batch_delay: Duration,
+}
+
+type OpenErasure<'a> = (OperationId, Pin<Box<dyn Future<Output = bool> + 'a>>);
+
+struct OnlineCopy<'a, E: Environment> {
+    settings: &'a OnlineMigration,
+    environment: &'a E,
+    source: &'a E::Attachment,
+    target: &'a E::Attachment,
+    batch_delay: Duration,
+    /// They wait for every member of the target's arrays, so the copy does not wait for them.
+    erasures: Vec<OpenErasure<'a>>,
+    copied_count: u64,
+}
+
+/// Ends the export after an error or a panic, or when the future is dropped.
+struct ExportGuard<'a, A: Attachment>(&'a A);
+
+impl<A: Attachment> Drop for ExportGuard<'_, A> {
+    fn drop(&mut self) {
+        drop(self.0.export(ExportCommand::End));
+    }
+}
+
+impl OnlineMigration {
+    /// Returns the active target and the number of sector writes. `source` is then retired and still holds its
+    /// calls, which the caller must pass to the target.
+    pub async fn run<E: Environment>(
+        &self,
+        environment: &E,
+        source: &E::Attachment,
+    ) -> Result<(E::Attachment, u64), E> {
+        let migration = &self.migration;
+        migration.check_arguments()?;
+        if can_batch_any_sectors(&migration.source.layout) && !can_batch_any_sectors(&migration.target.layout)
+        {
+            return Err(MigrationError::TargetWithoutCacheArray);
+        }
+        let create_error = |cause| MigrationError::Interrupted { step: Step::Probe(Side::Source), cause };
+        source.export(ExportCommand::Start).await.map_err(create_error)?;
+        let guard = ExportGuard(source);
+
+        let condition = migration.plan_online_import(environment, self.source_epoch).await?;
+        // A signer that is still the owner proves that the probe saw no target that another migration activated.
+        source.read(0).await.map_err(create_error)?;
+        let may_have_served = condition.lifecycles.contains(&Some(Lifecycle::Active));
+        let target = attach(environment, Side::Target, condition).await?;
+        let mut copy = OnlineCopy {
+            settings: self,
+            environment,
+            source,
+            target: &target,
+            batch_delay: self.batch_delay,
+            erasures: Vec::new(),
+            copied_count: 0,
+        };
+        if may_have_served {
+            copy.check_target().await?;
+        }
+        migration.begin_import(environment, &target).await?;
+        copy.copy_until_frozen().await?;
+        let copied_count = copy.copied_count;
+        drop(copy);
+        migration.switch_volumes(environment, source, &target).await?;
+        std::mem::forget(guard);
+        Ok((target, copied_count))
+    }
+}
+
+fn can_batch_any_sectors(layout: &VolumeLayout) -> bool {
+    layout.cache_array().is_some() || layout.home_count() == 1
+}
+
+impl<'a, E: Environment> OnlineCopy<'a, E> {
+    async fn check_target(&self) -> Result<(), E> {
+        let migration = &self.settings.migration;
+        let (capacity, length) =
+            (migration.target.layout.capacity(), WINDOWS_PER_TARGET_CHECK * migration.window);
+        for first in (0..capacity).step_by(length) {
+            self.environment.report_progress(Step::CheckTarget, first, capacity);
+            let sectors = (first..capacity).take(length).collect();
+            Comparison::for_batch(migration, self.environment, None, self.target)
+                .compare_sectors(sectors)
+                .await?;
+            self.environment.sleep(self.batch_delay).await;
+        }
+        Ok(())
+    }
+
+    async fn copy_until_frozen(&mut self) -> Result<(), E> {
+        let mut pending_count = self.copy_all_sectors().await?;
+        for _ in 0..MAX_CUTOVER_ATTEMPTS {
+            self.catch_up(pending_count).await?;
+            self.check_target_homes().await?;
+            if self.try_cutover().await? {
+                return Ok(());
+            }
+            // The calls that waited are served before the next pause.
+            self.environment.sleep(self.settings.migration.retry_delay).await;
+            pending_count = self.copy_round(1).await?;
+        }
+        Err(MigrationError::CutoverTimeout { attempt_count: MAX_CUTOVER_ATTEMPTS, timeout: PAUSE_TIMEOUT })
+    }
+
+    /// Copies in rounds, until few sectors are pending and another round would not halve them.
+    async fn catch_up(&mut self, mut pending_count: u64) -> Result<(), E> {
+        let limit = MAX_CUTOVER_WINDOWS * self.settings.migration.window as u64;
+        let (mut min_count, mut stalled_count) = (pending_count, 0);
+        while pending_count > 0 {
+            let previous_count = pending_count;
+            pending_count = self.copy_round(previous_count).await?;
+            if 2 * pending_count > previous_count {
+                if pending_count <= limit {
+                    break;
+                }
+                self.batch_delay /= 2;
+            }
+            stalled_count += usize::from(pending_count >= min_count);
+            min_count = min_count.min(pending_count);
+            if stalled_count == MAX_STALLED_ROUNDS {
+                return Err(MigrationError::WritesOutpaceCopy { pending_count, limit });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the number of sectors that are pending again.
+    async fn copy_all_sectors(&mut self) -> Result<u64, E> {
+        let capacity = self.settings.migration.source.layout.capacity();
+        let mut batch = ExportStatus { untaken_count: capacity, ..ExportStatus::default() };
+        while batch.untaken_count > 0 {
+            self.environment.report_progress(Step::Copy, capacity - batch.untaken_count, capacity);
+            self.environment.sleep(self.batch_delay).await;
+            batch = self.copy_batch(Step::Copy).await?;
+        }
+        Ok(batch.pending_count)
+    }
+
+    /// Copies as many batches as `sector_count` sectors need. Returns the number of sectors that are pending then.
+    async fn copy_round(&mut self, sector_count: u64) -> Result<u64, E> {
+        let mut pending_count = sector_count;
+        for completed_count in (0..sector_count).step_by(self.settings.migration.window) {
+            self.environment.report_progress(Step::CatchUp, completed_count, sector_count);
+            self.environment.sleep(self.batch_delay).await;
+            pending_count = self.copy_batch(Step::CatchUp).await?.pending_count;
+        }
+        Ok(pending_count)
+    }
+
+    /// A retired source cannot go back, so a home that the target has lost since its copy must stop the cutover.
+    async fn check_target_homes(&self) -> Result<(), E> {
+        self.environment.report_progress(Step::Verify, 0, 1);
+        let layout = &self.settings.migration.target.layout;
+        let sectors = (0..layout.home_count())
+            .filter_map(|home| layout.find_sector(HomeLocation { home, index: SectorIndex(0) }));
+        for read in Vec::from_iter(sectors.map(|sector| self.target.read(sector.into()))) {
+            read.await.map_err(|cause| MigrationError::Interrupted { step: Step::Verify, cause })?;
+        }
+        Ok(())
+    }
+
+    /// Returns false if the pause has expired, and the source serves again.
+    async fn try_cutover(&mut self) -> Result<bool, E> {
+        let step = Step::Cutover;
+        self.environment.report_progress(step, 0, 1);
+        self.run_command(step, ExportCommand::Pause { timeout: PAUSE_TIMEOUT }).await?;
+        loop {
+            if self.copy_batch(step).await?.sectors.is_empty() {
+                self.environment.sleep(DRAIN_POLL_INTERVAL).await;
+            }
+            match self.run_command(step, ExportCommand::Freeze).await?.phase {
+                ExportPhase::Paused { .. } => {}
+                phase => return Ok(phase == ExportPhase::Frozen),
+            }
+        }
+    }
+
+    /// Returns once the target has been read back with the values that the source had after `TakeSectors`.
+    async fn copy_batch(&mut self, step: Step) -> Result<ExportStatus, E> {
+        let (migration, target) = (&self.settings.migration, self.target);
+        let batch = self.run_command(step, ExportCommand::TakeSectors { limit: migration.window }).await?;
+        let source = Source { attachment: self.source, epoch: self.settings.source_epoch };
+        let comparison = Comparison::for_batch(migration, self.environment, Some(source), target);
+        self.copied_count += comparison.compare_sectors(batch.sectors.clone()).await?.copied_count;
+        for &(id, sector) in &batch.erasures {
+            let erasure = target.wait_erased(sector);
+            self.erasures.push((id, Box::pin(async { erasure.await.is_ok() })));
+        }
+        self.finish_erasures(step).await?;
+        Ok(batch)
+    }
+
+    /// If the target fails an erasure, the caller's operation times out.
+    async fn finish_erasures(&mut self, step: Step) -> Result<(), E> {
+        let mut erased_ids = Vec::new();
+        self.erasures.retain_mut(|(id, erasure)| {
+            let result = erasure.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+            erased_ids.extend((result == Poll::Ready(true)).then_some(*id));
+            result.is_pending()
+        });
+        if !erased_ids.is_empty() {
+            self.run_command(step, ExportCommand::FinishErasures(erased_ids)).await?;
+        }
+        Ok(())
+    }
+
+    async fn run_command(&self, step: Step, command: ExportCommand) -> Result<ExportStatus, E> {
+        self.source.export(command).await.map_err(|cause| MigrationError::Interrupted { step, cause })
+    }
+}

@@ -1,0 +1,163 @@
+//! The source's part of an online migration: which sectors the copy lacks, and when calls wait.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{InvalidArgument, OperationId, Outcome, Overload, VolumeError, VolumeState, VolumeStatus};
+use crate::sector_set::SectorSet;
+use crate::{SectorIndex, Timestamp};
+
+/// Completes at once, with `Outcome::Export`.
+#[derive(Clone, Debug)]
+pub enum ExportCommand {
+    /// Makes every sector pending. A volume has one export at a time.
+    Start,
+    /// Returns up to `limit` sectors, which the caller must read and copy before its next command.
+    TakeSectors { limit: usize },
+    /// Lets the `WaitErased` operations complete, because the target has erased their sectors too.
+    FinishErasures(Vec<OperationId>),
+    /// Holds calls for at most `timeout`.
+    Pause { timeout: Duration },
+    /// Holds calls for good, if the export is paused, no operation is open and no sector is pending.
+    Freeze,
+    /// Stops holding calls. A frozen volume fails instead, because its retirement may still commit.
+    End,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ExportPhase {
+    #[default]
+    Serving,
+    Paused {
+        deadline: Timestamp,
+    },
+    Frozen,
+}
+
+/// The state after an `ExportCommand`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ExportStatus {
+    pub phase: ExportPhase,
+    /// The sectors that were not taken since their last write.
+    pub pending_count: u64,
+    /// Those of them that were never taken.
+    pub untaken_count: u64,
+    /// The result of `TakeSectors`, without duplicates.
+    pub sectors: Vec<u64>,
+    /// Operations that wait for `FinishErasures`. Their sectors are among `sectors`.
+    pub erasures: Vec<(OperationId, u64)>,
+}
+
+#[derive(Default)]
+pub(super) struct Export {
+    phase: ExportPhase,
+    /// This sector and all later ones were never taken.
+    first_untaken_sector: u64,
+    /// The earlier sectors with a write that was sent after they were taken.
+    written_sectors: SectorSet,
+    /// Where the search in `written_sectors` continues, so that hot sectors do not starve the others.
+    next_written_sector: u32,
+    erasures: VecDeque<(OperationId, u64)>,
+}
+
+impl Export {
+    /// Call when a write is sent, not when it commits: a timed-out write can still commit.
+    pub fn record_write(&mut self, sector: u32) {
+        assert!(self.phase != ExportPhase::Frozen, "sector {sector} was written after the cutover");
+        if u64::from(sector) < self.first_untaken_sector {
+            self.written_sectors.insert(SectorIndex(sector));
+        }
+    }
+
+    fn count_pending_sectors(&self, capacity: u64) -> u64 {
+        capacity - self.first_untaken_sector + self.written_sectors.len() as u64
+    }
+
+    fn take_sectors(&mut self, limit: usize, capacity: u64, status: &mut ExportStatus) {
+        status.erasures = self.erasures.drain(..self.erasures.len().min(limit.div_ceil(2))).collect();
+        let limit = limit - status.erasures.len();
+        status.sectors = (self.first_untaken_sector..capacity).take(limit).collect();
+        self.first_untaken_sector += status.sectors.len() as u64;
+        if status.sectors.is_empty() {
+            let written = self.written_sectors.iter_from(SectorIndex(self.next_written_sector));
+            status.sectors = written.take(limit).map(|sector| sector.0.into()).collect();
+            self.next_written_sector = status.sectors.last().map_or(0, |&sector| sector as u32);
+        }
+        status.sectors.extend(status.erasures.iter().map(|&(_, sector)| sector));
+        status.sectors.sort_unstable();
+        status.sectors.dedup();
+        status.sectors.iter().for_each(|&sector| self.written_sectors.remove(SectorIndex(sector as u32)));
+    }
+}
+
+impl<C> VolumeState<C> {
+    /// While this is true, submit only the migration's operations, and the decisions of open updates.
+    pub fn is_holding_calls(&self) -> bool {
+        self.export.as_ref().is_some_and(|export| export.phase != ExportPhase::Serving)
+    }
+
+    pub(super) fn run_export_command(&mut self, command: ExportCommand) -> Result<Outcome, VolumeError> {
+        match (&command, &self.status) {
+            (ExportCommand::End, _) => self.end_export(),
+            (_, VolumeStatus::Failed(error)) => return Err(error.clone()),
+            (ExportCommand::Start, _) => self.start_export()?,
+            _ => {}
+        }
+        let is_drained = self.scheduler.get_open_count() == 0 && self.lifecycle_change.is_none();
+        let (capacity, mut status) = (self.layout.capacity(), ExportStatus::default());
+        let Some(export) = &mut self.export else { return Ok(Outcome::Export(status.into())) };
+        match (command, export.phase) {
+            (ExportCommand::TakeSectors { limit }, _) => export.take_sectors(limit, capacity, &mut status),
+            (ExportCommand::FinishErasures(ids), _) => ids.into_iter().for_each(|id| self.scheduler.wake(id)),
+            (ExportCommand::Pause { timeout }, ExportPhase::Serving) => {
+                export.phase = ExportPhase::Paused { deadline: self.now.saturating_add(timeout) };
+            }
+            (ExportCommand::Freeze, ExportPhase::Paused { .. })
+                if is_drained && export.count_pending_sectors(capacity) == 0 =>
+            {
+                export.phase = ExportPhase::Frozen;
+            }
+            _ => {}
+        }
+        (status.phase, status.pending_count) = (export.phase, export.count_pending_sectors(capacity));
+        status.untaken_count = capacity - export.first_untaken_sector;
+        self.run_woken_operations();
+        Ok(Outcome::Export(status.into()))
+    }
+
+    fn start_export(&mut self) -> Result<(), VolumeError> {
+        if self.export.is_some() || self.lifecycle_change.is_some() {
+            return Err(VolumeError::Overloaded(Overload::LifecycleChange));
+        }
+        self.check_member_versions()?;
+        self.export = Some(Box::default());
+        Ok(())
+    }
+
+    /// An open `WaitErased` then times out, because the target may still have the old value.
+    fn end_export(&mut self) {
+        let is_fenced = matches!(self.status, VolumeStatus::Failed(VolumeError::Fenced { .. }));
+        if self.export.take().is_some_and(|export| export.phase == ExportPhase::Frozen) && !is_fenced {
+            self.fail_volume(InvalidArgument::UnfinishedCutover.into());
+        }
+    }
+
+    /// Blocks a `WaitErased` until the target has no older value of `sector` either.
+    pub(super) fn wait_for_target_erasure(&mut self, id: OperationId, sector: u32) {
+        if let Some(export) = self.export.as_mut().filter(|export| export.first_untaken_sector > 0) {
+            export.erasures.push_back((id, sector.into()));
+            self.scheduler.block(id);
+        }
+    }
+
+    pub(super) fn get_pause_deadline(&self) -> Option<Timestamp> {
+        let ExportPhase::Paused { deadline } = self.export.as_ref()?.phase else { return None };
+        Some(deadline)
+    }
+
+    pub(super) fn expire_pause(&mut self) {
+        if self.get_pause_deadline().is_some_and(|deadline| deadline <= self.now) {
+            self.export.iter_mut().for_each(|export| export.phase = ExportPhase::Serving);
+        }
+    }
+}

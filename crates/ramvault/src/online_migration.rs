@@ -1,0 +1,111 @@
+//! Runs the protocol's online migration on a signer's volume.
+
+use std::cell::Cell;
+use std::num::NonZero;
+use std::time::{Duration, Instant};
+
+use ramvault_protocol::migration::{Migration, OnlineMigration};
+
+use crate::migration::{Attachment, RETRY_DELAY, Volumes};
+use crate::{Addresses, Credential, MigrationError, MigrationStep, Volume, block_on};
+
+/// The sectors of one batch: 16 for each of 64 homes (`journal/online-migration.md`).
+const MAX_WINDOW: usize = 1024;
+/// A batch takes at most 1 / this of `max_open_operations` from the callers.
+const OPEN_OPERATIONS_DIVISOR: usize = 16;
+/// How long the retirement, and then the activation, is repeated. Giving up stops the signer.
+const LIFECYCLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The arguments of [`Volume::migrate_to`].
+pub struct OnlineMigrationSpec<'a> {
+    /// A volume that was never written, with at least this volume's capacity.
+    pub target: (&'a Credential, &'a Addresses),
+    /// Limits the copy, which exceeds it only to catch up with the signer's writes.
+    pub max_sectors_per_second: NonZero<u32>,
+    /// Receives the current step, and its completed and total counts. Calls wait from `Cutover` on, so it must not block.
+    pub report_progress: &'a dyn Fn(MigrationStep, u64, u64),
+}
+
+impl<'a> OnlineMigrationSpec<'a> {
+    /// Copies at most 100,000 sectors per second, and reports no progress.
+    pub fn new(credential: &'a Credential, addresses: &'a Addresses) -> Self {
+        Self {
+            target: (credential, addresses),
+            max_sectors_per_second: const { NonZero::new(100_000).unwrap() },
+            report_progress: &|_, _, _| (),
+        }
+    }
+}
+
+/// The result of [`Volume::migrate_to`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct OnlineMigrationReport {
+    /// The writes to the target. A sector counts again whenever the signer has overwritten its copy.
+    pub copied_count: u64,
+    /// How long calls waited in the cutover that succeeded.
+    pub cutover_duration: Duration,
+}
+
+impl Volume {
+    /// Copies this volume to an empty one while it serves, retires it, and continues on the new one. It blocks,
+    /// so give it a thread of its own. [`close`](Self::close) cancels it.
+    ///
+    /// Every handle and every [`Version`](crate::Version) stays valid. Calls wait during the cutover, and at no time
+    /// can both volumes serve. The new volume gets this attachment's [`Options`](crate::Options).
+    ///
+    /// After an error in a step before [`MigrationStep::Retire`], this volume still serves, and the same call
+    /// continues. After a later one, or a crash, [`migrate_volume`](crate::migrate_volume) does.
+    ///
+    /// ```
+    /// use ramvault::{OnlineMigrationSpec, testing::TestVolume};
+    ///
+    /// let (old, new) = (TestVolume::start(100), TestVolume::start(200));
+    /// let volume = old.attach();
+    /// let version = volume.write(7, b"before").wait()?;
+    /// volume.migrate_to(&OnlineMigrationSpec::new(&new.credential, &new.addresses))?;
+    /// volume.write_if(7, version, b"after").wait()?;
+    /// assert_eq!(volume.capacity(), 200);
+    /// # Ok::<(), Box<dyn std::error::Error>>(())
+    /// ```
+    pub fn migrate_to(
+        &self,
+        spec: &OnlineMigrationSpec<'_>,
+    ) -> Result<OnlineMigrationReport, MigrationError> {
+        let source = Attachment(self.get_current().clone());
+        let (attachment, rate) = (source.0.get_attachment(), spec.max_sectors_per_second.get());
+        let options = &attachment.options;
+        let window =
+            (options.max_open_operations / OPEN_OPERATIONS_DIVISOR).clamp(1, MAX_WINDOW.min(rate as usize));
+        let migration = OnlineMigration {
+            migration: Migration {
+                source: attachment.description.clone(),
+                target: spec.target.0.describe_volume(),
+                discarded_sectors: Default::default(),
+                window,
+                retry_delay: RETRY_DELAY,
+                lifecycle_attempt_count: LIFECYCLE_TIMEOUT.div_duration_f64(options.operation_timeout).ceil()
+                    as usize,
+            },
+            source_epoch: source.0.epoch(),
+            batch_delay: Duration::from_secs(window as u64) / rate,
+        };
+        let cutover_start = Cell::new(Instant::now());
+        let report_progress = |step, completed_count, total_count| {
+            if step == MigrationStep::Cutover {
+                cutover_start.set(Instant::now());
+            }
+            (spec.report_progress)(step, completed_count, total_count);
+        };
+        let volumes = Volumes {
+            source: None,
+            target: spec.target,
+            options: options.clone(),
+            report_progress: &report_progress,
+        };
+        let (Attachment(target), copied_count) = block_on(migration.run(&volumes, &source))?;
+        let cutover_duration = cutover_start.get().elapsed();
+        block_on(attachment.hand_over(target));
+        Ok(OnlineMigrationReport { copied_count, cutover_duration })
+    }
+}
