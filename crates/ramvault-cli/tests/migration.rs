@@ -1,4 +1,4 @@
-//! `ramvault migrate` and `Volume::retire` on real processes. The simulator's schedules cover every step.
+//! `ramvault migrate`, online migration and `Volume::retire` on real processes. The simulator's schedules cover every step.
 
 mod support;
 
@@ -7,7 +7,10 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use ramvault::{Error, InvalidArgument, Lifecycle, Options, Sector, SectorState, Volume, block_on};
+use ramvault::{
+    Error, InvalidArgument, Lifecycle, OnlineMigrationSpec, Options, Sector, SectorState, Volume, block_on,
+};
+use support::updates::UpdateLoad;
 use support::{
     HOSTILE_RATES, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command,
     get_ramvault_path, send_signal, wait_until,
@@ -273,5 +276,69 @@ fn down_does_not_erase_the_source_of_an_unfinished_migration() {
     assert_refusal(source.run(&["down", "--yes"]), "the migration may be unfinished");
     assert_success(create_migration(&source, &target).output().unwrap());
     assert_success(source.run(&["down", "--yes"]));
+    assert_copy(&target.attach(), &expected);
+}
+
+#[test]
+fn updates_continue_through_an_online_migration_under_a_hostile_host() {
+    let start_cluster = |sector_count| {
+        TestCluster::start_with(&["--arrays", "2", "--sectors", sector_count, "--hostile", HOSTILE_RATES])
+    };
+    let (source, target) = (start_cluster("600"), start_cluster("1200"));
+    let signer = try_attach(&source).unwrap();
+    let load = UpdateLoad::start(signer.clone());
+    load.wait_for_progress();
+    let (credential, addresses) =
+        (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
+    let report = signer.migrate_to(&OnlineMigrationSpec::new(&credential, &addresses)).unwrap();
+    assert!(report.copied_count >= CAPACITY && signer.capacity() == 2 * CAPACITY, "{report:?}");
+    assert_eq!(get_refusing_lifecycle(&try_attach(&source).unwrap_err()), get_retirement(&target));
+    load.verify_with(|| target.attach());
+}
+
+fn create_bench(source: &TestCluster, target: &TestCluster, arguments: &[&str]) -> Command {
+    let mut command = source.command("bench");
+    command
+        .args(["--json", "--rate=500", "--migrate-at=0", "--migrate-to"])
+        .arg(target.directory())
+        .args(arguments);
+    command
+}
+
+#[test]
+fn bench_verifies_every_answer_across_an_online_migration() {
+    let (source, target) = (TestCluster::start(2, CAPACITY), TestCluster::start(1, 2 * CAPACITY));
+    assert_refusal(
+        create_bench(&source, &target, &["--history=file"]).output().unwrap(),
+        "cannot be used with",
+    );
+    let output = create_bench(&source, &source, &["--seconds=0.5"]).output().unwrap();
+    assert!(
+        !output.status.success() && String::from_utf8(output.stderr).unwrap().contains("the same volume")
+    );
+
+    let output =
+        create_bench(&source, &target, &["--seconds=3", "--op=transfer", "--verify"]).output().unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&assert_success(output)).unwrap();
+    assert!(
+        report["error_count"] == 0 && report["mismatch_count"] == 0 && report["balance_sum"] == 0,
+        "{report}"
+    );
+    assert!(report["migration"]["copied_sector_count"].as_u64().unwrap() >= CAPACITY, "{report}");
+    assert_eq!(report["verified_sector_count"], CAPACITY);
+    assert_success(source.run(&["down", "--yes"]));
+}
+
+#[test]
+fn migrate_finishes_the_online_migration_of_a_killed_signer() {
+    let (source, target) = (TestCluster::start(1, CAPACITY), TestCluster::start(1, CAPACITY));
+    let mut bench = create_bench(&source, &target, &["--seconds=600", "--migrate-rate=20"]).spawn().unwrap();
+    wait_until("the target imports", || {
+        String::from_utf8(target.run(&["status"]).stdout).unwrap().contains("importing")
+    });
+    bench.kill().unwrap();
+    bench.wait().unwrap();
+    let expected = run_signer(&source, read_sectors).unwrap();
+    assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
     assert_copy(&target.attach(), &expected);
 }

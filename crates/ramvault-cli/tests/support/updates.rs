@@ -24,7 +24,6 @@ fn assert_counter(actual: &Sector, sector: u64, counter: u64) {
 /// Fills the volume, then increments a counter in each sector of its first half, round after round.
 /// Only a refill can carry the second half to a new member. Any error or wrong answer fails the test.
 pub struct UpdateLoad {
-    volume: Volume,
     counters: Arc<Vec<AtomicU64>>,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
@@ -56,7 +55,7 @@ impl UpdateLoad {
             })
         };
         let threads = (0..THREAD_COUNT).map(start_thread).collect();
-        Self { volume, counters, is_stopping, threads }
+        Self { counters, is_stopping, threads }
     }
 
     /// Returns once more updates have committed.
@@ -75,7 +74,7 @@ impl UpdateLoad {
         self.is_stopping.store(true, Relaxed);
         self.threads.drain(..).for_each(|thread| thread.join().unwrap());
         let volume = attach_volume();
-        let reads: Vec<_> = (0..self.volume.capacity()).map(|sector| volume.read(sector)).collect();
+        let reads: Vec<_> = (0..self.counters.len() as u64).map(|sector| volume.read(sector)).collect();
         for (sector, read) in (0..).zip(reads) {
             assert_counter(&read.wait().unwrap(), sector, self.counters[sector as usize].load(Relaxed));
         }

@@ -126,8 +126,13 @@ impl VolumeTarget {
                 Ok(())
             }
         };
-        run_sweep(self.volume().capacity(), verify_sector, on_progress)?;
+        run_sweep(self.get_sector_count(), verify_sector, on_progress)?;
         Ok(mismatch_count.load(Ordering::Relaxed))
+    }
+
+    /// The volume's capacity before any migration.
+    pub fn get_sector_count(&self) -> u64 {
+        self.0.verifier.get_capacity()
     }
 }
 

@@ -73,6 +73,10 @@ impl Verifier {
         Self { run_id, records: (0..capacity).map(|_| Mutex::default()).collect() }
     }
 
+    pub(super) fn get_capacity(&self) -> u64 {
+        self.records.len() as u64
+    }
+
     pub(super) fn take_snapshot(&self, sector: u64) -> Snapshot {
         let record = self.records[sector as usize].lock();
         Snapshot { sector, newest: record.newest, settled_sequence: record.settled_sequence }

@@ -199,43 +199,39 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         self.environment.report_progress(step, 0, 1);
         self.run_command(step, ExportCommand::Pause { timeout: PAUSE_TIMEOUT }).await?;
         loop {
-            if self.copy_batch(step).await?.sectors.is_empty() {
-                self.environment.sleep(DRAIN_POLL_INTERVAL).await;
-            }
-            match self.run_command(step, ExportCommand::Freeze).await?.phase {
-                ExportPhase::Paused { .. } => {}
+            self.copy_batch(step).await?;
+            let status = self.run_command(step, ExportCommand::Freeze).await?;
+            match status.phase {
+                ExportPhase::Paused { .. } if status.pending_count > 0 => {}
+                ExportPhase::Paused { .. } => self.environment.sleep(DRAIN_POLL_INTERVAL).await,
                 phase => return Ok(phase == ExportPhase::Frozen),
             }
         }
     }
 
-    /// Returns once the target has been read back with the values that the source had after `TakeSectors`.
+    /// Returns the export's status once the target has verified the values that the source had after `TakeSectors`.
     async fn copy_batch(&mut self, step: Step) -> Result<ExportStatus, E> {
         let (migration, target) = (&self.settings.migration, self.target);
         let batch = self.run_command(step, ExportCommand::TakeSectors { limit: migration.window }).await?;
         let source = Source { attachment: self.source, epoch: self.settings.source_epoch };
         let comparison = Comparison::for_batch(migration, self.environment, Some(source), target);
-        self.copied_count += comparison.compare_sectors(batch.sectors.clone()).await?.copied_count;
+        self.copied_count += comparison.compare_sectors(batch.sectors).await?.copied_count;
         for &(id, sector) in &batch.erasures {
             let erasure = target.wait_erased(sector);
             self.erasures.push((id, Box::pin(async { erasure.await.is_ok() })));
         }
-        self.finish_erasures(step).await?;
-        Ok(batch)
+        self.finish_erasures(step).await
     }
 
     /// If the target fails an erasure, the caller's operation times out.
-    async fn finish_erasures(&mut self, step: Step) -> Result<(), E> {
+    async fn finish_erasures(&mut self, step: Step) -> Result<ExportStatus, E> {
         let mut erased_ids = Vec::new();
         self.erasures.retain_mut(|(id, erasure)| {
             let result = erasure.as_mut().poll(&mut Context::from_waker(Waker::noop()));
             erased_ids.extend((result == Poll::Ready(true)).then_some(*id));
             result.is_pending()
         });
-        if !erased_ids.is_empty() {
-            self.run_command(step, ExportCommand::FinishErasures(erased_ids)).await?;
-        }
-        Ok(())
+        self.run_command(step, ExportCommand::FinishErasures(erased_ids)).await
     }
 
     async fn run_command(&self, step: Step, command: ExportCommand) -> Result<ExportStatus, E> {

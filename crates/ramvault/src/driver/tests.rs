@@ -7,7 +7,8 @@ use std::time::Duration;
 use futures_channel::oneshot::Canceled;
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::volume::{
-    Operation, Outcome, SectorWrite, UpdateDecision, VolumeConfig, VolumeLayout, VolumeState,
+    ExportCommand, ExportPhase, Operation, Outcome, SectorWrite, UpdateDecision, VolumeConfig, VolumeLayout,
+    VolumeState,
 };
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayProbe, StoredValue, Timestamp};
 use shuttle::future::block_on;
@@ -122,20 +123,25 @@ impl Arrays for ModelArrays {
     }
 }
 
+fn start_driver(max_open_operations: usize, should_fail_on_write: bool) -> (Arc<Driver>, JoinHandle<()>) {
+    let event = Arc::new(Event::default());
+    let (sender, inputs) = create_mailbox(event.create_wake_function());
+    let driver = Arc::new(Driver::new(max_open_operations, sender));
+    let layout = VolumeLayout::new(4, 1, None, BODY_BYTES, [0; 16]).unwrap();
+    let config =
+        VolumeConfig { attach_timeout: NO_TIMEOUT, operation_timeout: NO_TIMEOUT, ..Default::default() };
+    let volume = VolumeState::new(layout, config, Timestamp::ZERO);
+    let (owner, attach) = Owner::new(Arc::clone(&driver), volume, Duration::ZERO);
+    let arrays = ModelArrays::start(event, should_fail_on_write);
+    let thread = thread::spawn(move || owner.run(inputs, arrays));
+    block_on(attach).unwrap().unwrap();
+    (driver, thread)
+}
+
 /// Runs `test` on an attached driver in many schedules, and requires that a close then ends every thread.
 fn check_schedules(max_open_operations: usize, should_fail_on_write: bool, test: fn(&Arc<Driver>)) {
     let run_schedule = move || {
-        let event = Arc::new(Event::default());
-        let (sender, inputs) = create_mailbox(event.create_wake_function());
-        let driver = Arc::new(Driver::new(max_open_operations, sender));
-        let layout = VolumeLayout::new(4, 1, None, BODY_BYTES, [0; 16]).unwrap();
-        let config =
-            VolumeConfig { attach_timeout: NO_TIMEOUT, operation_timeout: NO_TIMEOUT, ..Default::default() };
-        let volume = VolumeState::new(layout, config, Timestamp::ZERO);
-        let (owner, attach) = Owner::new(Arc::clone(&driver), volume, Duration::ZERO);
-        let arrays = ModelArrays::start(event, should_fail_on_write);
-        let thread = thread::spawn(move || owner.run(inputs, arrays));
-        block_on(attach).unwrap().unwrap();
+        let (driver, thread) = start_driver(max_open_operations, should_fail_on_write);
         test(&driver);
         assert_eq!(block_on(driver.start_close()).is_err(), should_fail_on_write);
         thread.join().unwrap();
@@ -239,5 +245,29 @@ fn excess_calls_are_refused_and_every_answer_frees_a_slot() {
         let (_, lock) = block_on(driver.begin_update(0, None)).unwrap();
         assert_eq!(block_on(submit_write(driver, 1)), Ok(refusal));
         assert!(matches!(block_on(lock.finish_update(UpdateDecision::Keep)), Ok(Ok(_))));
+    });
+}
+
+#[test]
+fn calls_reach_the_successor_in_order_during_a_hand_over() {
+    check_schedules(3, false, |driver| {
+        let (successor, _) = start_driver(3, false);
+        let commands = [
+            ExportCommand::Start,
+            ExportCommand::TakeSectors { limit: 4 },
+            ExportCommand::Pause { timeout: NO_TIMEOUT },
+            ExportCommand::Freeze,
+        ];
+        let [.., result] =
+            commands.map(|command| block_on(driver.submit_for_migration(Operation::Export(command))));
+        assert!(matches!(result, Ok(Ok(Outcome::Export(status))) if status.phase == ExportPhase::Frozen));
+        let caller_driver = Arc::clone(driver);
+        let caller = thread::spawn(move || [0; 3].map(|sector| submit_write(&caller_driver, sector)));
+        block_on(driver.hand_over(Arc::clone(&successor)));
+        let versions = caller.join().unwrap().map(|write| match block_on(write) {
+            Ok(Ok(Outcome::Written(version))) => version.counter,
+            result => panic!("a write ended as {result:?}"),
+        });
+        assert_eq!((versions, successor.get_metrics().0.commit_count), ([1, 2, 3], 3));
     });
 }

@@ -12,6 +12,7 @@ use ramvault_harness::load::{Distribution, LoadOptions, OperationKind, Trace, Wo
 use ramvault_host::Layout;
 
 use super::fault::FaultArguments;
+use super::migration::MigrationArguments;
 use crate::arguments::AttachArguments;
 
 const DEFAULT_RATE: u64 = 20_000;
@@ -100,6 +101,9 @@ pub struct Arguments {
 
     #[command(flatten, next_help_heading = "Fault injection")]
     pub(super) fault: FaultArguments,
+
+    #[command(flatten, next_help_heading = "Online migration")]
+    pub(super) migration: MigrationArguments,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]

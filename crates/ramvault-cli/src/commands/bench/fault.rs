@@ -186,7 +186,7 @@ fn has_caught_up(status: &ClusterStatus, earlier: &ClusterStatus) -> bool {
 }
 
 /// Returns false if `is_finished` is set first.
-fn sleep_until(deadline: Instant, is_finished: &AtomicBool) -> bool {
+pub fn sleep_until(deadline: Instant, is_finished: &AtomicBool) -> bool {
     while !is_finished.load(Ordering::Relaxed) {
         let Some(remaining) = deadline.checked_duration_since(Instant::now()) else { return true };
         thread::sleep(remaining.min(SLEEP_INTERVAL));

@@ -3,6 +3,7 @@
 mod arguments;
 mod fault;
 mod interruption;
+mod migration;
 mod preparation;
 mod report;
 
@@ -21,6 +22,7 @@ use ramvault_host::Cluster;
 
 pub use self::arguments::Arguments;
 use self::fault::Fault;
+use self::migration::Migration;
 use self::report::BenchReport;
 use crate::progress::create_progress_bar;
 
@@ -32,6 +34,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let credential = cluster.load_credential()?;
     let workload = arguments.create_workload(credential.capacity())?;
     let fault = arguments.fault.create_fault(&cluster, &workload)?;
+    let migration = arguments.migration.create_migration(arguments.attach.force)?;
     arguments.attach.check_signer(&cluster)?;
     let history_file = arguments.history.as_deref().map(HistoryFile::open).transpose()?.map(Arc::new);
 
@@ -53,7 +56,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let directory = &arguments.attach.cluster.directory;
     let target = VolumeTarget::with_verifier(volume, recorder, verifier);
     let target = preparation::prepare_volume(target, attach_volume, &credential, directory, &workload)?;
-    let (mut report, fault_result) = measure_load(&arguments, &cluster, &target, &workload, fault)?;
+    let (mut report, fault_result) =
+        measure_load(&arguments, &cluster, &target, &workload, fault, migration)?;
     report.attach_to_first_commit_ms = attach_to_first_commit.map(|time| 1e3 * time.as_secs_f64());
     let verification_result = if arguments.verify { verify_volume(&target, &mut report) } else { Ok(()) };
     let balance_result = if workload.has_kind(OperationKind::Transfer) {
@@ -91,6 +95,7 @@ fn measure_load(
     target: &VolumeTarget,
     workload: &Workload,
     fault: Option<Fault>,
+    migration: Option<Migration>,
 ) -> anyhow::Result<(BenchReport, anyhow::Result<()>)> {
     let is_interrupted = interruption::register_handlers()?;
     let is_finished = &AtomicBool::new(false);
@@ -107,6 +112,9 @@ fn measure_load(
     thread::scope(|scope| {
         let fault_thread =
             fault.map(|fault| scope.spawn(move || fault.inject_fault(cluster, start, is_finished)));
+        let migration_thread = migration.map(|migration| {
+            scope.spawn(move || migration.migrate_volume(target.volume(), cluster, start, is_finished))
+        });
         scope.spawn(move || show_progress(workload.get_duration(), start, is_finished));
         let mut load = run_load(target, workload, &options, &is_interrupted);
         load.mismatch_count += warm_up.map_or(0, |warm_up| warm_up.mismatch_count);
@@ -119,6 +127,14 @@ fn measure_load(
 
         let recovery_time =
             fault_thread.map_or(Ok(None), |thread| thread.join().expect("the fault thread panicked"));
+        // From here on, one signal exits.
+        let was_interrupted = is_interrupted.swap(true, Ordering::Relaxed);
+        if was_interrupted && migration_thread.is_some() {
+            block_on(target.volume().close())?;
+        }
+        ensure!(!was_interrupted, "interrupted after {elapsed_s:.1} s");
+        let migration =
+            migration_thread.map(|thread| thread.join().expect("the migration thread panicked")).transpose();
         let report = BenchReport {
             load,
             cpu_cores: signer_cpu_cores + enclave_cpu_cores,
@@ -126,15 +142,13 @@ fn measure_load(
             enclave_cpu_cores,
             attach_to_first_commit_ms: None,
             recovery_s: recovery_time.as_ref().ok().copied().flatten().map(|time| time.as_secs_f64()),
+            migration: migration.as_ref().ok().copied().flatten(),
             verified_sector_count: 0,
             balance_sum: None,
             history: None,
             tuning: arguments.list_tuning(&cluster.get_layout()),
         };
-        // From here on, one signal exits.
-        let was_interrupted = is_interrupted.swap(true, Ordering::Relaxed);
-        ensure!(!was_interrupted, "interrupted after {elapsed_s:.1} s");
-        Ok((report, recovery_time.map(drop)))
+        Ok((report, recovery_time.and(migration).map(drop)))
     })
 }
 
@@ -166,7 +180,7 @@ fn check_history(file: &HistoryFile, capacity: u64, report: &mut BenchReport) ->
 }
 
 fn verify_volume(target: &VolumeTarget, report: &mut BenchReport) -> anyhow::Result<()> {
-    let capacity = target.volume().capacity();
+    let capacity = target.get_sector_count();
     let bar = create_progress_bar("Verifying sectors", capacity);
     report.load.mismatch_count +=
         target.verify_all(|count| bar.inc(count)).context("cannot verify the volume")?;

@@ -6,6 +6,8 @@ use indicatif::HumanCount;
 use ramvault_harness::history::HistoryReport;
 use ramvault_harness::load::LoadReport;
 
+use super::migration::MigrationSummary;
+
 #[derive(serde::Serialize)]
 pub struct BenchReport {
     /// The sum of the next two.
@@ -18,6 +20,8 @@ pub struct BenchReport {
     pub attach_to_first_commit_ms: Option<f64>,
     /// From `--fault` to full redundancy. Absent if the run ended first.
     pub recovery_s: Option<f64>,
+    /// The result of `--migrate-to`.
+    pub migration: Option<MigrationSummary>,
     pub verified_sector_count: u64,
     /// The sum of all balances after `--op transfer`, which must be 0.
     pub balance_sum: Option<i64>,
@@ -68,6 +72,14 @@ impl fmt::Display for BenchReport {
         }
         if let Some(seconds) = self.recovery_s {
             writeln!(formatter, "recovery       full redundancy {seconds:.1} s after the fault")?;
+        }
+        if let Some(MigrationSummary { start_s, end_s, cutover_ms, copied_sector_count, .. }) = self.migration
+        {
+            let (count, seconds) = (HumanCount(copied_sector_count), end_s - start_s);
+            writeln!(
+                formatter,
+                "migration      {count} sectors in {seconds:.1} s, cutover {cutover_ms:.0} ms"
+            )?;
         }
         if let Some(sum) = self.balance_sum {
             writeln!(formatter, "balance sum    {sum}")?;

@@ -11,7 +11,8 @@ use ramvault_harness::simulator::{ClusterConfig, MessageKind, NodeId};
 use ramvault_protocol::Lifecycle;
 use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
 use ramvault_protocol::volume::{
-    ExportCommand, InvalidArgument, Operation, Outcome, Overload, SectorContent, VolumeError, WriteRouting,
+    ExportCommand, InvalidArgument, Operation, Outcome, Overload, SectorContent, SectorWrite, VolumeError,
+    WriteRouting,
 };
 
 use super::signer::{OnlineSettings, Signer, spend_all};
@@ -225,22 +226,23 @@ fn a_retirement_that_outlasts_one_timeout_is_repeated() {
 #[test]
 fn a_timed_out_write_holds_the_cutover_back_and_is_copied() {
     let mut testbed = start_testbed(true, 1, 0);
-    let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async |signer, has_ended| {
-        wait_for_copy(signer, DISCARDED_SECTOR).await;
-        let world = &signer.connection.process.world;
-        let members = world.borrow().cluster.get_members(2);
+    let members = list_home_members(&testbed, SOURCE, DISCARDED_SECTOR);
+    let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async move |signer, has_ended| {
+        let (sector, world) = (DISCARDED_SECTOR, &signer.connection.process.world);
+        wait_for_copy(signer, sector).await;
+        let previous = signer.connection.read(sector).await.unwrap();
         let writes = world.borrow_mut().cluster.drop_messages(move |envelope| {
             envelope.get_kind() == MessageKind::Write && members.contains(&envelope.to)
         });
-        let expected = signer.connection.read(0).await.unwrap().version;
-        let result = signer.write_counter(0, expected, 100).await;
+        let discard = Operation::Write(SectorWrite { sector, body: None, expected_version: None });
+        let result = signer.connection.submit_with_timeout(discard, Some(Duration::from_millis(100))).await;
         assert!(matches!(result, Err(VolumeError::OutcomeUnknown(_))), "{result:?}");
-        signer.sleep(Duration::from_secs(5)).await;
+        signer.sleep(Duration::from_secs(3)).await;
         assert_eq!(world.borrow().get_lifecycles(SOURCE), [Lifecycle::Active; 3]);
         world.borrow_mut().cluster.remove_rule(writes);
         signer.connection.wait_for(|_| has_ended.get().then_some(())).await;
-        let Ok(Outcome::Read(value)) = signer.call(Operation::Read { sector: 0 }).await else { panic!() };
-        assert!(matches!(value.content, SectorContent::Written(body) if body[0] == 100));
+        let result = signer.call(Operation::Read { sector }).await;
+        assert!(matches!(result, Ok(Outcome::Read(value)) if value.version > previous.version));
         Vec::new()
     });
     testbed.wait_for_result(&migration.result).unwrap().0.unwrap();
@@ -314,7 +316,7 @@ fn an_operation_that_outlasts_every_pause_leaves_the_source_serving() {
 
 #[test]
 fn writes_that_outpace_the_copy_leave_the_source_serving() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(false, 1, 0);
     let migration = start_under_load(&mut testbed, OnlineSettings { window: 1, ..SETTINGS }, Duration::ZERO);
     let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
     assert_eq!(
@@ -346,7 +348,7 @@ fn an_online_migration_refuses_an_unsuitable_target_and_a_second_call() {
     );
 }
 
-/// The target of a volume without data looks unused also after its activation.
+/// The target of a volume without data looks unused also after another migration has activated it.
 #[test]
 fn a_fenced_signer_does_not_attach_the_target() {
     let mut testbed = start_testbed(true, 1, 0);

@@ -143,8 +143,18 @@ impl Connection {
     }
 
     pub fn submit(&self, operation: Operation) -> impl Future<Output = Result<Outcome, VolumeError>> + use<> {
+        self.submit_with_timeout(operation, None)
+    }
+
+    pub fn submit_with_timeout(
+        &self,
+        operation: Operation,
+        timeout: Option<Duration>,
+    ) -> impl Future<Output = Result<Outcome, VolumeError>> + use<> {
         let (world, slot) = (&mut *self.process.world.borrow_mut(), ResultSlot::default());
-        world.clients[self.client].state.submit(world.cluster.get_time(), operation, slot.clone());
+        let now = world.cluster.get_time();
+        let deadline = timeout.map(|timeout| now + timeout);
+        world.clients[self.client].state.submit_with_deadline(now, operation, deadline, slot.clone());
         std::future::poll_fn(move |_| slot.take().map_or(Poll::Pending, Poll::Ready))
     }
 }

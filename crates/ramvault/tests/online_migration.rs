@@ -1,0 +1,160 @@
+//! What the handles of a volume see during `Volume::migrate_to`. The simulator's schedules cover the protocol.
+
+use std::cell::{Cell, RefCell};
+use std::time::{Duration, Instant};
+
+use ramvault::testing::TestVolume;
+use ramvault::{
+    Error, MigrationError, MigrationStep, OnlineMigrationReport, OnlineMigrationSpec, Options, Overload,
+    Sector, SectorState, Volume, block_on,
+};
+
+const CAPACITY: u64 = 100;
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+fn attach(source: &TestVolume, max_open_operations: usize) -> Volume {
+    let options = Options {
+        attach_timeout: TIMEOUT,
+        operation_timeout: TIMEOUT,
+        max_open_operations,
+        ..Options::default()
+    };
+    block_on(Volume::attach_with_options(&source.credential, &source.addresses, options)).unwrap()
+}
+
+/// Calls `interrupt` when `step` first begins. From `MigrationStep::Retire` on, the volume holds calls.
+fn migrate_with_interruption<T>(
+    volume: &Volume,
+    target: &TestVolume,
+    step: MigrationStep,
+    interrupt: impl FnOnce() -> T,
+) -> (Result<OnlineMigrationReport, MigrationError>, T) {
+    let (interrupt, value) = (Cell::new(Some(interrupt)), RefCell::new(None));
+    let report_progress = |current_step, _, _| {
+        if current_step == step
+            && let Some(interrupt) = interrupt.take()
+        {
+            value.replace(Some(interrupt()));
+        }
+    };
+    let defaults = OnlineMigrationSpec::new(&target.credential, &target.addresses);
+    let result = volume.migrate_to(&OnlineMigrationSpec { report_progress: &report_progress, ..defaults });
+    (result, value.take().expect("the migration reaches the step"))
+}
+
+#[test]
+fn handles_and_versions_continue_through_two_migrations() {
+    let volumes = [1, 2, 3].map(|factor| TestVolume::start(factor * CAPACITY));
+    let volume = attach(&volumes[0], 1000);
+    let (clone, tombstone) = (volume.clone(), volume.discard(2).wait().unwrap());
+    let mut version = volume.write(1, b"first").wait().unwrap();
+    for target in &volumes[1..] {
+        let (epoch, expected) = (clone.epoch(), clone.read(1).wait().unwrap());
+        let (result, write) = migrate_with_interruption(&volume, target, MigrationStep::Retire, || {
+            clone.write_if(1, version, b"next")
+        });
+        assert_eq!(result.unwrap().copied_count, 2);
+        version = write.wait().unwrap();
+        assert!(version > expected.version() && version.epoch == clone.epoch() && clone.epoch() > epoch);
+        assert_eq!(clone.capacity(), target.credential.capacity());
+        assert_eq!(clone.read(clone.capacity() - 1).wait().unwrap().state(), SectorState::Unwritten);
+        clone.wait_erased(2, tombstone).wait().unwrap();
+        // The target no longer writes directly, as it did for the copy.
+        let metrics = clone.get_metrics();
+        assert_eq!((metrics.commit_count, metrics.cache_write_count, metrics.is_fenced), (1, 1, false));
+    }
+    block_on(clone.close()).unwrap();
+    assert_eq!(volume.read(1).wait(), Err(Error::Closed));
+    assert_eq!(volumes[2].attach().read(1).wait().unwrap().version(), version);
+}
+
+#[test]
+fn held_calls_keep_their_limit_their_deadline_and_their_order() {
+    const LIMIT: usize = 16;
+    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let volume = attach(&source, LIMIT);
+    let (result, (writes, close)) =
+        migrate_with_interruption(&volume, &target, MigrationStep::Activate, || {
+            let late_write =
+                volume.with_deadline(Instant::now() + Duration::from_millis(20)).write(2, b"late");
+            assert!(matches!(late_write.wait(), Err(Error::Unavailable { .. })));
+            let writes: Vec<_> = (0..LIMIT).map(|index| volume.write(1, &[index as u8])).collect();
+            let refusal = Error::Overloaded { cause: Overload::OpenOperations { limit: LIMIT } };
+            assert_eq!(volume.write(2, b"excess").wait(), Err(refusal));
+            let volume = volume.clone();
+            (writes, std::thread::spawn(move || block_on(volume.close())))
+        });
+    result.unwrap();
+    close.join().unwrap().unwrap();
+    assert!(writes.into_iter().map(|write| write.wait().unwrap()).is_sorted());
+    let successor = target.attach();
+    assert_eq!(successor.read(1).wait().unwrap().data().unwrap()[0], LIMIT as u8 - 1);
+    assert_eq!(successor.read(2).wait().unwrap().state(), SectorState::Unwritten);
+}
+
+/// The function's own read is held, and the pause waits for the function.
+#[test]
+fn an_update_that_calls_the_volume_only_postpones_the_cutover() {
+    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let (volume, (locked_sender, locked)) = (attach(&source, 1000), std::sync::mpsc::channel());
+    let (result, update) = migrate_with_interruption(&volume, &target, MigrationStep::Cutover, || {
+        let volume = volume.clone();
+        let update = std::thread::spawn(move || {
+            block_on(volume.update(1, |_: &Sector| {
+                locked_sender.send(()).unwrap();
+                std::thread::sleep(Duration::from_millis(100));
+                volume.read(2).wait().ok().map(|_| b"updated")
+            }))
+        });
+        locked.recv().unwrap();
+        update
+    });
+    result.unwrap();
+    assert_eq!(update.join().unwrap().unwrap(), Some(volume.read(1).wait().unwrap().version()));
+}
+
+#[test]
+fn an_update_that_timed_out_before_the_cutover_has_no_effect() {
+    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let volume = attach(&source, 1000);
+    volume.read(1).wait().unwrap();
+    let migrate = |_: &Sector| {
+        std::thread::sleep(Duration::from_secs(1));
+        volume.migrate_to(&OnlineMigrationSpec::new(&target.credential, &target.addresses)).unwrap();
+        Some(b"late")
+    };
+    let result = block_on(volume.with_deadline(Instant::now() + Duration::from_secs(1)).update(1, migrate));
+    assert!(matches!(result, Err(Error::Unavailable { .. })), "{result:?}");
+    assert_eq!(volume.read(1).wait().unwrap().state(), SectorState::Unwritten);
+}
+
+#[test]
+fn close_cancels_a_migration_and_the_next_signer_continues_it() {
+    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let (volume, spec) =
+        (attach(&source, 1000), OnlineMigrationSpec::new(&target.credential, &target.addresses));
+    volume.write(1, b"copied once").wait().unwrap();
+    let (result, ()) = migrate_with_interruption(&volume, &target, MigrationStep::Cutover, || {
+        let error = volume.migrate_to(&spec).unwrap_err();
+        assert!(error.to_string().contains("already in progress"), "{error}");
+        block_on(volume.close()).unwrap();
+    });
+    assert!(matches!(result, Err(MigrationError::Interrupted { cause: Error::Closed, .. })), "{result:?}");
+    assert_eq!(attach(&source, 1000).migrate_to(&spec).unwrap().copied_count, 0);
+}
+
+#[test]
+fn a_successor_during_the_cutover_fences_the_held_calls() {
+    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let volume = attach(&source, 1000);
+    let (result, (write, successor)) =
+        migrate_with_interruption(&volume, &target, MigrationStep::Retire, || {
+            (volume.write(1, b"held"), source.attach())
+        });
+    assert!(
+        matches!(result, Err(MigrationError::Interrupted { step: MigrationStep::Retire, .. })),
+        "{result:?}"
+    );
+    assert!(matches!(write.wait(), Err(Error::Fenced { .. })));
+    assert_eq!(successor.read(1).wait().unwrap().state(), SectorState::Unwritten);
+}
