@@ -308,10 +308,7 @@ fn create_bench(source: &TestCluster, target: &TestCluster, arguments: &[&str]) 
 #[test]
 fn bench_verifies_every_answer_across_an_online_migration() {
     let (source, target) = (TestCluster::start(2, CAPACITY), TestCluster::start(1, 2 * CAPACITY));
-    assert_refusal(
-        create_bench(&source, &target, &["--history=file"]).output().unwrap(),
-        "cannot be used with",
-    );
+    assert_eq!(create_bench(&source, &target, &["--history=file"]).output().unwrap().status.code(), Some(2));
     let output = create_bench(&source, &source, &["--seconds=0.5"]).output().unwrap();
     assert!(
         !output.status.success() && String::from_utf8(output.stderr).unwrap().contains("the same volume")
