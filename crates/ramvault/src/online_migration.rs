@@ -9,10 +9,12 @@ use ramvault_protocol::migration::{Migration, OnlineMigration};
 use crate::migration::{Attachment, RETRY_DELAY, Volumes};
 use crate::{Addresses, Credential, MigrationError, MigrationStep, Volume, block_on};
 
-/// The sectors of one batch: 16 for each of 64 homes (`journal/online-migration.md`).
-const MAX_WINDOW: usize = 1024;
-/// A batch takes at most 1 / this of `max_open_operations` from the callers.
-const OPEN_OPERATIONS_DIVISOR: usize = 16;
+/// Gives each of 64 homes 16 sectors (`journal/online-migration.md`).
+const MAX_BATCH_SIZE: usize = 1024;
+/// A copy that falls behind takes this many batches at once.
+const BATCHES_PER_WINDOW: usize = 4;
+/// A window takes at most 1 / this of `max_open_operations` from the callers.
+const OPEN_OPERATIONS_DIVISOR: usize = 4;
 /// How long the retirement, and then the activation, is repeated. Giving up stops the signer.
 const LIFECYCLE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -75,8 +77,9 @@ impl Volume {
         let source = Attachment(self.get_current().clone());
         let (attachment, rate) = (source.0.get_attachment(), spec.max_sectors_per_second.get());
         let options = &attachment.options;
-        let window =
-            (options.max_open_operations / OPEN_OPERATIONS_DIVISOR).clamp(1, MAX_WINDOW.min(rate as usize));
+        let window = (options.max_open_operations / OPEN_OPERATIONS_DIVISOR)
+            .clamp(1, BATCHES_PER_WINDOW * MAX_BATCH_SIZE);
+        let batch_size = window.div_ceil(BATCHES_PER_WINDOW).min(rate as usize);
         let migration = OnlineMigration {
             migration: Migration {
                 source: attachment.description.clone(),
@@ -88,7 +91,8 @@ impl Volume {
                     as usize,
             },
             source_epoch: source.0.epoch(),
-            batch_delay: Duration::from_secs(window as u64) / rate,
+            batch_size,
+            batch_delay: Duration::from_secs(batch_size as u64) / rate,
         };
         let cutover_start = Cell::new(Instant::now());
         let report_progress = |step, completed_count, total_count| {

@@ -15,21 +15,20 @@ use crate::{Epoch, Lifecycle, SectorIndex};
 /// Calls wait at most this long for the last sectors. Then the source serves them, and a later cutover is tried.
 const PAUSE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_CUTOVER_ATTEMPTS: usize = 10;
-/// A cutover starts with at most this many windows of pending sectors.
-const MAX_CUTOVER_WINDOWS: u64 = 4;
 /// The copy fails after this many rounds that leave no fewer sectors pending than an earlier one.
 const MAX_STALLED_ROUNDS: usize = 16;
-/// A read of an unwritten sector costs about a quarter of a sector's copy.
-const WINDOWS_PER_TARGET_CHECK: usize = 4;
 /// How often a cutover checks whether the open operations have finished.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A migration from an attachment that keeps serving.
 pub struct OnlineMigration {
-    /// Its `window` is the size of a batch. `discarded_sectors` must be empty.
+    /// Its `window` is the largest batch, and the most pending sectors with which a cutover starts.
+    /// `discarded_sectors` must be empty.
     pub migration: Migration,
     /// The signer's epoch.
     pub source_epoch: Epoch,
+    /// The sectors of a batch. It grows to `window` if the copy falls behind.
+    pub batch_size: usize,
     /// The pause after each batch, in which the arrays serve only callers. It shrinks if the copy falls behind.
     pub batch_delay: Duration,
 }
@@ -41,6 +40,7 @@ struct OnlineCopy<'a, E: Environment> {
     environment: &'a E,
     source: &'a E::Attachment,
     target: &'a E::Attachment,
+    batch_size: usize,
     batch_delay: Duration,
     /// They wait for every member of the target's arrays, so the copy does not wait for them.
     erasures: Vec<OpenErasure<'a>>,
@@ -84,6 +84,7 @@ impl OnlineMigration {
             environment,
             source,
             target: &target,
+            batch_size: self.batch_size,
             batch_delay: self.batch_delay,
             erasures: Vec::new(),
             copied_count: 0,
@@ -106,10 +107,10 @@ fn can_batch_any_sectors(layout: &VolumeLayout) -> bool {
 }
 
 impl<'a, E: Environment> OnlineCopy<'a, E> {
+    /// Reads whole windows, because an unwritten sector costs only a fraction of a copy.
     async fn check_target(&self) -> Result<(), E> {
         let migration = &self.settings.migration;
-        let (capacity, length) =
-            (migration.target.layout.capacity(), WINDOWS_PER_TARGET_CHECK * migration.window);
+        let (capacity, length) = (migration.target.layout.capacity(), migration.window);
         for first in (0..capacity).step_by(length) {
             self.environment.report_progress(Step::CheckTarget, first, capacity);
             let sectors = (first..capacity).take(length).collect();
@@ -138,7 +139,8 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
 
     /// Copies in rounds, until few sectors are pending and another round would not halve them.
     async fn catch_up(&mut self, mut pending_count: u64) -> Result<(), E> {
-        let limit = MAX_CUTOVER_WINDOWS * self.settings.migration.window as u64;
+        let window = self.settings.migration.window;
+        let limit = window as u64;
         let (mut min_count, mut stalled_count) = (pending_count, 0);
         while pending_count > 0 {
             let previous_count = pending_count;
@@ -147,7 +149,7 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
                 if pending_count <= limit {
                     break;
                 }
-                self.batch_delay /= 2;
+                (self.batch_size, self.batch_delay) = (window.min(2 * self.batch_size), self.batch_delay / 2);
             }
             stalled_count += usize::from(pending_count >= min_count);
             min_count = min_count.min(pending_count);
@@ -173,7 +175,7 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
     /// Copies as many batches as `sector_count` sectors need. Returns the number of sectors that are pending then.
     async fn copy_round(&mut self, sector_count: u64) -> Result<u64, E> {
         let mut pending_count = sector_count;
-        for completed_count in (0..sector_count).step_by(self.settings.migration.window) {
+        for completed_count in (0..sector_count).step_by(self.batch_size) {
             self.environment.report_progress(Step::CatchUp, completed_count, sector_count);
             self.environment.sleep(self.batch_delay).await;
             pending_count = self.copy_batch(Step::CatchUp).await?.pending_count;
@@ -212,7 +214,8 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
     /// Returns the export's status once the target has verified the values that the source had after `TakeSectors`.
     async fn copy_batch(&mut self, step: Step) -> Result<ExportStatus, E> {
         let (migration, target) = (&self.settings.migration, self.target);
-        let batch = self.run_command(step, ExportCommand::TakeSectors { limit: migration.window }).await?;
+        let limit = if step == Step::Cutover { migration.window } else { self.batch_size };
+        let batch = self.run_command(step, ExportCommand::TakeSectors { limit }).await?;
         let source = Source { attachment: self.source, epoch: self.settings.source_epoch };
         let comparison = Comparison::for_batch(migration, self.environment, Some(source), target);
         self.copied_count += comparison.compare_sectors(batch.sectors).await?.copied_count;

@@ -25,9 +25,10 @@ use crate::script::SETTLING_TIME;
 pub type OnlineResult = Result<(Result<u64, MigrationError<VolumeError>>, Vec<VolumeError>), VolumeError>;
 
 const SETTINGS: OnlineSettings =
-    OnlineSettings { target: TARGET, window: 2, batch_delay: Duration::from_millis(20) };
+    OnlineSettings { target: TARGET, batch_size: 3, batch_delay: Duration::from_millis(20) };
 /// Leaves time for a test's calls between two batches.
-const SLOW_SETTINGS: OnlineSettings = OnlineSettings { batch_delay: Duration::from_secs(1), ..SETTINGS };
+const SLOW_SETTINGS: OnlineSettings =
+    OnlineSettings { batch_size: 2, batch_delay: Duration::from_secs(1), ..SETTINGS };
 
 async fn join_futures(mut futures: Vec<Pin<Box<dyn Future<Output = ()> + '_>>>) {
     std::future::poll_fn(|context| {
@@ -317,11 +318,12 @@ fn an_operation_that_outlasts_every_pause_leaves_the_source_serving() {
 #[test]
 fn writes_that_outpace_the_copy_leave_the_source_serving() {
     let mut testbed = start_testbed(false, 1, 0);
-    let migration = start_under_load(&mut testbed, OnlineSettings { window: 1, ..SETTINGS }, Duration::ZERO);
+    let migration =
+        start_under_load(&mut testbed, OnlineSettings { batch_size: 1, ..SETTINGS }, Duration::ZERO);
     let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
     assert_eq!(
         (result, errors),
-        (Err(MigrationError::WritesOutpaceCopy { pending_count: 5, limit: 4 }), Vec::new())
+        (Err(MigrationError::WritesOutpaceCopy { pending_count: 5, limit: 2 }), Vec::new())
     );
 }
 

@@ -26,7 +26,7 @@ pub struct Ledger {
 #[derive(Clone, Copy)]
 pub struct OnlineSettings {
     pub target: usize,
-    pub window: usize,
+    pub batch_size: usize,
     pub batch_delay: Duration,
 }
 
@@ -47,12 +47,12 @@ impl Signer {
     /// Returns the number of sector writes.
     pub async fn migrate_online(
         &self,
-        OnlineSettings { target, window, batch_delay }: OnlineSettings,
+        OnlineSettings { target, batch_size, batch_delay }: OnlineSettings,
         step: Rc<RefCell<Option<Step>>>,
     ) -> Result<u64, MigrationError<VolumeError>> {
         let process = self.connection.process.clone();
         let migration = Migration {
-            window,
+            window: 2 * batch_size,
             lifecycle_attempt_count: 3,
             ..create_migration(&process.world.borrow(), target)
         };
@@ -61,7 +61,7 @@ impl Signer {
             panic!("the signer is {status:?}")
         };
         let environment = SimulatedEnvironment { process, target, step };
-        let migration = OnlineMigration { migration, source_epoch, batch_delay };
+        let migration = OnlineMigration { migration, source_epoch, batch_size, batch_delay };
         let (connection, copied_count) = migration.run(&environment, &self.connection).await?;
         self.successor.get_or_init(|| (connection, target));
         Ok(copied_count)
