@@ -42,6 +42,8 @@ The probe's "has committed an entry" only refuses early. A signer could write be
 Keeping the source's version numbers would spare a signer one `Conflict` per cached version, but needs a second write path. The copy instead gets the importer's epoch, which is above all of them.
 Equal content is therefore not enough to skip a sector on a second run: the source may have written the same bytes again, under a higher version than the first copy's.
 
+[Online migration](online-migration.md#versions) later needed that second write path, and now both kinds keep the source's versions.
+
 ## Unreadable sectors
 
 A flag such as "discard whatever is unreadable" would let a timeout decide: a five-second outage would turn a home into tombstones. The operator passes a list instead, which a failed run writes.

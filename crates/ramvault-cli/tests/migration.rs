@@ -293,6 +293,8 @@ fn updates_continue_through_an_online_migration_under_a_hostile_host() {
     let report = signer.migrate_to(&OnlineMigrationSpec::new(&credential, &addresses)).unwrap();
     assert!(report.copied_count >= CAPACITY && signer.capacity() == 2 * CAPACITY, "{report:?}");
     assert_eq!(get_refusing_lifecycle(&try_attach(&source).unwrap_err()), get_retirement(&target));
+    assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
+    assert_success(source.run(&["down", "--yes"]));
     load.verify_with(|| target.attach());
 }
 
