@@ -1,0 +1,65 @@
+# Migrating a volume while its signer serves
+
+## Problem
+
+[`ramvault migrate`](migration.md) needs the signer stopped for 36 s at 3 million sectors, and longer in proportion. That is the only way to grow a volume or to change its keys.
+The goal was the same guarantee, that both volumes never serve, with a pause of under 1 s and no error for callers.
+
+## Following the signer's writes
+
+The options were compared by reasoning, and only the last was built.
+
+| option | verdict |
+|---|---|
+| Write to both volumes | Every caller would wait for the slower one, and a failure of the target would become the signer's. Each unknown outcome would have two. |
+| A log of the writes, replayed on the target | 20,000 updates/s are 80 MB/s, for as long as the first pass takes. |
+| Compare versions in a last pass | The pause would be a scan of the whole volume. |
+| A set of pending sectors | Chosen. It is at most half a byte per sector, and a hot sector is in it once. Without a migration, a write tests one null pointer. |
+
+A sector enters the set when its write is sent. Entering it at the acknowledgment would miss a write that times out and commits later.
+The copy uses ordinary reads, which wait for that commit, so an open write needs no rule of its own.
+
+The offline comparison reads the source again to verify. That never finishes a sector that is written all the time, so an online batch remembers what it read.
+
+## Versions
+
+The offline copy gave each sector a new version. Online, every caller between a `read` and its `write_if` would then get a `Conflict`, and so would every version in a caller's cache.
+Translating versions in the library would need a table of all sectors. So a copy now keeps its version, offline too. The second write path that this had seemed to need is one step that passes a version in.
+It also made the comparison a plain equality, and let `bench` check answers across a migration with an unchanged verifier.
+
+## Continuing on the target
+
+| option | verdict |
+|---|---|
+| Return a new handle | Every caller would need code for the switch, and the calls in between would fail. |
+| Attach the target again after the activation | A failover takes 220 to 330 ms, and this one could fence a standby. |
+| Swap a pointer in the handle | A call to the new driver could overtake the same thread's earlier call, which still waits in the old one. |
+| Forward from the old driver | Chosen. Its thread passes calls on until it can close its mailbox while that is empty. Callers already test for a closed mailbox, and only then go to the successor. |
+
+The importer is attached with the signer's options from the start. It writes directly and caches nothing until its activation commits.
+
+## The pause
+
+The pause waits for the open operations, and one of those can wait for the pause: an `update` whose function reads another sector. So the pause expires, on the volume's own thread.
+No timeout decides the retirement, though. `Freeze` checks the pause, the open operations and the pending sectors in one step, and only its success allows the request.
+
+After a retirement with an unknown outcome, resuming on the source would be safe, because the target never activates. But the retirement could then commit under any later write, at a time when nobody watches.
+The signer repeats the request for 60 s, and then stops.
+
+Offline, a target's home is verified seconds before the retirement. Online it can be minutes, and a retired source can only go to that target. So each home must answer just before the pause.
+
+## Erasure
+
+A discard during the copy leaves the secret in the target, under the new data key. `wait_erased` therefore puts its sector into the next batch, and then waits for the target's members too.
+The copy does not wait for that, or one dead member of the target would cost it a timeout per batch.
+
+The retired volume cannot be covered: it accepts no write.
+
+## Found by the tests
+
+The test for writes that outpace the copy succeeded in migrating. The count of pending sectors was taken when a batch began, so it omitted everything written during that batch, and was 0 whenever the rest fit into one.
+
+## Not built
+
+Splitting a range of sectors off for a new signer. The source would have to keep serving the other sectors, and refuse that range to every later signer, one of release 0.1.0 included.
+A lifecycle covers a whole array, and the members know no volume sectors, so that needs a new record format. Tombstones in the range are no substitute: a signer can overwrite them.
