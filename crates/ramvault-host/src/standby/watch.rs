@@ -49,6 +49,8 @@ struct SlotTimer {
     down_since: Option<Instant>,
     /// Only a drained host had the slot when it was last seen.
     is_rebooting: bool,
+    /// How many hosts had the slot on a standby in the last round.
+    standby_count: usize,
     /// The first round in which its own host had a filled enclave.
     ready_since: Option<Instant>,
 }
@@ -130,7 +132,11 @@ impl Watch {
             let is_working = |(_, heartbeat, slot): (_, &Heartbeat, &SlotActivity)| {
                 !heartbeat.is_drained && slot.stage > Stage::Stalled
             };
-            if round.iter_holders(id).any(is_working) {
+            // A new enclave needs a moment to reach its peers, so it gets a grace period of its own.
+            let standby_count =
+                round.iter_holders(id).filter(|(host, ..)| *host != round.layout.get_member(id).host).count();
+            let has_new_standby = std::mem::replace(&mut timer.standby_count, standby_count) < standby_count;
+            if has_new_standby || round.iter_holders(id).any(is_working) {
                 (timer.down_since, timer.is_rebooting) = (None, false);
             } else if round.iter_holders(id).any(|(_, heartbeat, _)| heartbeat.is_drained) {
                 (timer.down_since, timer.is_rebooting) = (None, true);

@@ -151,12 +151,14 @@ fn a_host_that_sees_no_majority_starts_nothing() {
 }
 
 #[test]
-fn a_standby_that_cannot_fill_gives_way_to_the_next() {
+fn a_standby_that_cannot_fill_gives_way_to_the_next_after_a_grace_period() {
     let mut simulation = Simulation::new();
     simulation.kill_host(0);
     simulation.run_seconds(GRACE_SECONDS + 1);
     simulation.set_stage(3, 0, Stage::Stalled);
-    simulation.run_seconds(GRACE_SECONDS + 2);
+    simulation.run_seconds(GRACE_SECONDS);
+    assert_eq!(simulation.list_activations(), [(3, 0, Active)]);
+    simulation.run_seconds(3);
     assert_eq!(simulation.list_activations(), [(4, 0, Active)]);
 }
 
