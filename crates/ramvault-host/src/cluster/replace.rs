@@ -11,7 +11,7 @@ use ramvault_protocol::PrefillKind;
 use super::commit::{CONFLICT_MESSAGE, is_legacy_host};
 use super::{Cluster, CrashLoopMonitor, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostReport, Request};
-use crate::{ArrayStatus, ClusterStatus, Layout, MemberState, SlotId, SlotStatus};
+use crate::{ArrayStatus, ClusterStatus, HostStatus, Layout, MemberState, SlotId, SlotStatus};
 
 /// How long a successor may make no progress while its array receives messages that it cannot decode.
 const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,13 +62,14 @@ pub(super) fn is_down(status: &ClusterStatus, member: &SlotStatus) -> bool {
     member.crash_loop_cause.is_some() || (!member.is_voter() && asks_permission && !member.is_legacy)
 }
 
-/// Returns how the successor of `member` fills before it joins. Hosts and enclaves of release 0.1.0 cannot take part.
+/// Returns how the successor of `member` fills before it joins. Hosts and enclaves from before standbys cannot
+/// take part.
 fn choose_prefill(status: &ClusterStatus, member: &SlotStatus, is_moved: bool) -> Option<PrefillKind> {
-    let has_legacy_member = status.arrays[member.array].members.iter().any(|peer| peer.is_legacy);
-    let has_legacy_host = status.hosts.iter().any(|host| is_legacy_host(status, &host.name));
+    let has_old_member = status.arrays[member.array].members.iter().any(SlotStatus::has_old_build);
+    let has_old_host = status.hosts.iter().any(HostStatus::has_old_build);
     // A paused member would keep its port from a successor on the same host.
     let has_incumbent = member.is_voter() || (is_moved && !is_empty(status, member));
-    (has_incumbent && !has_legacy_member && !has_legacy_host).then_some(PrefillKind::Successor)
+    (has_incumbent && !has_old_member && !has_old_host).then_some(PrefillKind::Successor)
 }
 
 /// Returns the members of `array` beside which all others have settled.

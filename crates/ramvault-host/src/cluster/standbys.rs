@@ -161,7 +161,7 @@ impl Cluster {
     pub(super) fn remove_excess_standbys(&self, base: &Layout, layout: &mut Layout, status: &ClusterStatus) {
         let member_addresses: BTreeSet<_> = layout.iter_members().map(|(_, member)| member.address).collect();
         for (array, array_status) in layout.arrays.iter_mut().zip(&status.arrays) {
-            let has_old_build = array_status.members.iter().any(has_old_build);
+            let has_old_build = array_status.members.iter().any(SlotStatus::has_old_build);
             array.standbys.retain(|standby| {
                 !member_addresses.contains(&standby.address)
                     && (!has_old_build || array_status.find_occupant(standby).is_some())
@@ -202,19 +202,15 @@ impl Cluster {
 
 /// An older host would drop the standbys from its layout, and an older enclave would replace a silent member.
 fn find_obstacle(layout: &Layout, status: &ClusterStatus) -> Option<String> {
-    let mut hosts = status.hosts.iter().filter(|host| host.error.is_none() && !host.supports_standbys);
+    let mut hosts = status.hosts.iter().filter(|host| host.has_old_build());
     if let Some(host) = hosts.find(|host| layout.find_host_ip(&host.name).is_some()) {
         return Some(format!(
             "the daemon of host {} predates them; install this release there, and restart it",
             host.name
         ));
     }
-    let member = status.iter_members().find(|member| has_old_build(member))?;
+    let member = status.iter_members().find(|member| member.has_old_build())?;
     Some(format!("the build of {} predates them; run `ramvault upgrade` first", member.get_id()))
-}
-
-fn has_old_build(member: &SlotStatus) -> bool {
-    member.has_answered() && !member.report.supports_standbys
 }
 
 fn describe_standby_host(
