@@ -186,6 +186,7 @@ fn invalid_payments_change_nothing_and_a_deleted_wallet_stays_deleted() {
         (create_payment(u64::MAX, 1, json!({ "wallet": 9 })), "does not exist"),
         (json!({ "delete": { "wallet": 0 } }), "has balance"),
         (json!({ "show": { "wallet": 64 } }), "invalid argument"),
+        (json!({ "deliver": "0".repeat(100_000) }), "exceeds 4096 bytes"),
         (json!({ "mint": {} }), "unknown variant"),
     ];
     for (request, expected) in invalid_requests {

@@ -9,9 +9,9 @@ mod message;
 mod signer;
 mod wallet;
 
-use std::io::{BufRead, Write};
+use std::io::{BufRead, Read, Write};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use ramvault::{Addresses, Credential, Error, Volume};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -20,6 +20,7 @@ use message::Envelope;
 use signer::{PaymentResult, Signer};
 use wallet::{LimitReached, Payment};
 
+const MAX_REQUEST_BYTES: usize = 4096;
 const USAGE: &str = "usage: wallet_signer CREDENTIAL_FILE ADDRESSES_FILE
        wallet_signer link CREDENTIAL_FILE ADDRESSES_FILE CREDENTIAL_FILE ADDRESSES_FILE...";
 
@@ -58,8 +59,8 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
     // Every instance starts as a standby, and takes over when a request reaches it. Attaching fences the
     // previous signer, so a wrong failover decision costs time, never a counter.
     let mut signer = None;
-    for line in std::io::stdin().lock().lines() {
-        let result = ramvault::block_on(handle_request(&line?, &mut signer, credential, addresses));
+    while let Some(line) = read_line(&mut std::io::stdin().lock())? {
+        let result = ramvault::block_on(handle_request(&line, &mut signer, credential, addresses));
         let volume_error = result.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
         let answer = match (&result, volume_error) {
             (Ok(answer), _) => answer.clone(),
@@ -83,13 +84,26 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
     Ok(())
 }
 
+/// Keeps at most one byte more than `MAX_REQUEST_BYTES` of a line. Returns `None` at the end of `input`.
+fn read_line(input: &mut impl BufRead) -> std::io::Result<Option<Vec<u8>>> {
+    let mut line = Vec::new();
+    if input.take(MAX_REQUEST_BYTES as u64 + 1).read_until(b'\n', &mut line)? == 0 {
+        return Ok(None);
+    }
+    if line.pop_if(|byte| *byte == b'\n').is_none() {
+        input.skip_until(b'\n')?;
+    }
+    Ok(Some(line))
+}
+
 async fn handle_request(
-    line: &str,
+    line: &[u8],
     signer: &mut Option<Signer>,
     credential: &Credential,
     addresses: &Addresses,
 ) -> anyhow::Result<Value> {
-    let request = serde_json::from_str(line)?;
+    ensure!(line.len() <= MAX_REQUEST_BYTES, "the request exceeds {MAX_REQUEST_BYTES} bytes");
+    let request = serde_json::from_slice(line)?;
     let signer = match signer {
         Some(signer) => signer,
         None => signer.insert(Signer { volume: Volume::attach(credential, addresses).await? }),
