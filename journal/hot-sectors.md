@@ -72,4 +72,10 @@ That second rule was not measured by itself. Its price is known from the earlier
 
 `keep_volume_in_memory` reuses the background load: after the lines, the homes take turns with 32 sectors each. Nothing is evicted from memory, and the index is allocated at its full size, so it does not rehash.
 One 15 s run on the 13 VMs at 2 Gbit/s, all of it during the load, had a p99 of 40 ms, against 46 to 47 ms in 6 s runs without it. So the load did no visible harm there.
-Neither the time to load 3 million sectors nor the latency afterwards was measured with this change.
+
+The batch is now 128 sectors, a full request, which asks only 10 members. Three alternating runs on one machine, with 1 million sectors and 20,000 updates/s, while the hypervisor withheld 2 to 5 cores:
+
+| sectors per batch | the load ends after | p99 of 32 s, ms | cores |
+|---|---|---|---|
+| 32 | over 32 s, three times | 6.4, 7.1, 8.7 | 7.6, 7.6, 7.6 |
+| **128** | 31, 23 and 21 s, judged by the latency | 7.7, 7.0, 5.8 | 6.5, 6.1, 6.3 |

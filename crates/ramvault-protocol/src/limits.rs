@@ -55,7 +55,7 @@ impl Default for Limits {
             read_batches: 16,
             released_bodies: 8192,
             second_chances: 128,
-            preload_sectors: 32,
+            preload_sectors: 128,
         }
     }
 }
