@@ -219,3 +219,41 @@ impl SendHalf {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+    use crate::Stream;
+
+    struct RecordingStream(mpsc::Sender<Priority>);
+
+    impl Stream for RecordingStream {
+        fn queue_bytes(&self, _: &[u8], priority: Priority) {
+            self.0.send(priority).unwrap();
+        }
+
+        fn get_queued_bytes(&self) -> usize {
+            0
+        }
+
+        fn flush(&self) {}
+
+        fn read_vectored(&self, _: &mut [io::IoSliceMut<'_>]) -> io::Result<usize> {
+            Err(io::ErrorKind::WouldBlock.into())
+        }
+    }
+
+    #[test]
+    fn only_a_write_has_the_priority_of_its_stream() {
+        for write_priority in [Priority::Commit, Priority::Background] {
+            let (sender, priorities) = mpsc::channel();
+            let carrier = Carrier::Stream(Arc::new(RecordingStream(sender)), write_priority);
+            let mut send_half = SendHalf::new(carrier.into());
+            send_half.append_bytes(b"write", true);
+            send_half.append_bytes(b"fetch", false);
+            assert_eq!(Vec::from_iter(priorities.try_iter()), [write_priority, Priority::Request]);
+        }
+    }
+}

@@ -129,6 +129,6 @@ fn a_stream_whose_relay_is_paused_drops_messages_beyond_4_mib() {
     let _stream = relay.dial_address(pair.member_address);
     let body = Body::RepairHint { sectors: vec![SectorIndex(u32::MAX); (128 << 10) / 5] };
     let accepted_count = (0..100).filter(|_| pair.send_message(body.clone())).count();
-    // The window can take four packets of 256 KiB.
-    assert!((32..=41).contains(&accepted_count), "{accepted_count}");
+    // The window can take three packets of 128 KiB.
+    assert!((32..=36).contains(&accepted_count), "{accepted_count}");
 }
