@@ -15,7 +15,7 @@ Each row is a single run, timed from attach, so differences under about 30% of a
 | What clocks the link? | A marker at the end of each packet, which the relay answers | A timer delays an idle link. Nagle's algorithm waits for delayed ACKs, has no priorities, and a proxy acknowledges on the relay's behalf |
 | How does an old relay answer? | The marker opens and closes a stream to a port without a member, which 0.1.0 answers with a close | A new chunk type would need a negotiation, and two clocks in the client |
 | Can a read pass a write on one stream? | No: it raises the priority of the bytes ahead of it | Frames may be reordered, but a write can be half sent |
-| How do replies share a packet? | The relay sends once every member that got a frame has replied, after 250 us at most | A window in that direction would need packets that only acknowledge |
+| How do replies share a packet? | The relay sends once every member that got a frame has replied, after 1 ms at most ([250 us at first](#the-slowest-1)) | A window in that direction would need packets that only acknowledge |
 | Which port? | The last free one of `ports`, taken after the members have theirs, and reported in the host's status | In the layout it would need a signed generation for each upgraded host. The control port is closed to signers |
 | What if the relay is silent? | Dial directly after 500 ms, and keep the old session until the new one is established | Closing first would turn a slow link into an outage |
 
@@ -108,6 +108,69 @@ One run of 72 s without an error. Healthy seconds had a p99 of 12 to 20 ms, with
 | one machine 30 ms slower, with 3% loss, for 7 s | 16 ms |
 | 3 machines paused for 7 s, and the recovery | 32 ms |
 | 3 machines partitioned for 6 s, and the recovery | 40 ms |
+
+## The slowest 1%
+
+The p99 of 60 s from an attach was 18 to 25 ms, against a floor of 4 to 9 ms. Those are 12,000 updates, and the first second alone has 20,000.
+So the start decides the figure: a successor reads 15,000 lines in that second, besides its 2,000 reads from homes.
+
+### Method
+
+A throwaway build logged about 20 kinds of timestamp in the signer and the relays, and a script joined them into stages for each update.
+These VMs were noisier than the earlier ones. The hypervisor withheld a fifth of the signer's CPU time in both samples, and the floor's p50 moved between 3.3 and 11 ms within minutes. Eight consecutive runs with one switch changed in each had a p50 of 5.5 to 13 ms, and showed nothing.
+Replacing the signer's VM did not help. So steady-state switches changed every 190 or 250 ms **within one run** of 15 to 20 s, and each update counts for the setting at its start. Starts were compared in alternating runs of 2 to 5 s.
+
+Wrong turn: four settings of 250 ms have a period of 1 s, and the fourth was the slowest in four of five such runs. Probably something on the machine repeats every second. Rows marked * are from those runs.
+
+### Where the time went
+
+Means in ms, of updates that read their home. Before and after are different runs, with a marker's round trip of 2.6 and 2.7 ms in the steady state.
+
+| stage | steady, before | after | seconds 1 to 3, before | first second, after |
+|---|---|---|---|---|
+| the call reaches the volume thread | 0.14 | 0.24 | 0.37 | 0.45 |
+| the home's thread sends the read | 0.18 | 0.23 | 0.61 | 0.33 |
+| it waits for a packet | 1.20 | 1.07 | 1.83 | 1.34 |
+| the 10th reply | 3.38 | 3.66 | 3.96 | 3.90 |
+| back to the volume thread, and to the caller's function | 0.48 | 0.68 | 0.98 | 1.15 |
+| the write waits for an entry | 1.02 | 0.84 | 2.31 | 1.63 |
+| encoding, until the 10th relay's packet | 0.93 | 0.49 | 1.53 | 0.59 |
+| the 10th acknowledgment | 3.47 | 3.53 | 5.38 | 3.95 |
+| the caller runs | 0.39 | 0.32 | 0.74 | 0.60 |
+| **p50** | 10.7 | 10.6 | 16.1 | 13.1 |
+| **p50 of those that read a line** | | | 20.4 | 12.9 |
+
+- The hosts are not the cause. A member answers its relay in 0.20 to 0.24 ms at the median and 0.6 to 1.6 ms at the p99, and a storage machine is 80% idle.
+- In the steady state, two round trips are two thirds of a cold update, and the two waits for a packet a fifth. Those waits are the price of 15,000 packets/s.
+- The volume thread is 60% busy in the steady state and 70 to 98% in the first second. An update then waits for it five times.
+- The signer's tunnel has one thread, which was 53 to 61% busy at 200 MB/s. The first second has 300 MB/s.
+
+### Kept
+
+| change | why | without, with |
+|---|---|---|
+| An entry goes to all relays in one step | The volume thread wrote one link per iteration, which suits sockets that wake a member. With 0.3 ms of other work in each, an entry needed 4 ms to leave | steady p50 10.8, 9.0 ms; p99 32, 24 ms. First second's p50, median of 4 runs: 29, 20 ms, and in a noisier period 68, 23 ms |
+| A read of a line has the priority of a request | It had a commit's, started 13 packets of its own, and used up the commits' window | steady p50 9.0, 8.0 ms; p99 24, 22 ms; 7,750, 6,930 packets/s. No difference in 8 starts |
+| The relay waits 1 ms for its members, not 250 us | Members take about that long, so 623 packets got 1,054 answers per second. A second answer also draws a bare TCP acknowledgment | p50 14.4, 13.4 (600 us), 13.0 ms (1.5 ms); p99 45, 34, 36 ms. TCP segments per packet sent: 1.4, 1.2 |
+| `send` and `recv` run outside the link's lock | In a noisy run, the home threads waited for it 0.13 to 0.28 s per second to queue their reads | p50 6.4, 6.1 ms; p99 of cold updates 37, 27 ms. The median p99 of a slice did not change |
+
+### Dropped
+
+| attempt | without, with |
+|---|---|
+| A thread of its own for the cache array, which leaves the volume thread 20 to 35% busy | p99 of 5 s from attach, median of 12 alternating runs: 23, 30 ms; p50 7.0, 9.4 ms. A prototype had shown 38, 31 ms in 7 runs, so I nearly kept it. It adds two handoffs to every commit |
+| A thread for the `send` calls * | p50 10.8, 11.9 ms |
+| 6 open entries, each at least a third of the uncommitted writes | p50 8.0, 7.7 ms; the same p99; 22% more packets |
+| 8 or 10 open entries * | p50 9.8, 9.5 ms; 7.7, 9.1 ms |
+| A read window of 3 packets * | p50 9.8, 11.8 ms; 50% more packets |
+| Reads of lines ask 10 members | first second's p50, median of 7 runs: 20.7, 20.6 ms |
+| All reads ask 11 members * | p50 7.8, 7.3 ms; the same p90. A slow machine would delay reads again (`cold-reads.md`) |
+| 12 open read requests for the cache array instead of 4 | first second's p50, median of 4 runs: 20, 20 ms |
+| Home threads that poll; a receiving thread that polls * | p50 6.8, 7.9; 6.8, 7.9 ms |
+| One home thread instead of two; no polling at all | p99 of 4 s from attach, median of 7 runs: 38, 41; 38, 44 ms |
+| Stream queues that keep 4 MB of capacity *; CUBIC | one measurement each, both worse, both within the noise |
+
+Not tried: reading 7 shards of a line and only the versions from the other members, which would cut the first second's traffic by about a fifth. Asking 10 members saves half of that, and showed nothing.
 
 ## Costs
 
