@@ -502,7 +502,6 @@ fn a_standbys_ranges_are_as_new_as_its_base() {
     let standby = script.add_candidate(0, Standby);
     script.wait_until("the standby has the first range", |cluster| !list_shards(cluster, standby).is_empty());
     assert_eq!(script.list_versions(standby, SECTOR), [version; 2]);
-    script.heal();
-    script.run_for(SETTLING_TIME);
-    assert!(!script.is_alive(standby) || script.get_status(standby).role == Role::Voter);
+    script.finish_swap(standby);
+    script.resume_service(Written(V2));
 }
