@@ -228,7 +228,7 @@ pub struct PrefillRequest {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefillPosition {
-    /// The candidate takes the versions through it from ranges, and later ones from the log.
+    /// Each range must have every version through it, or a newer one.
     pub base: Version,
     pub applied: Version,
     /// It needs the log after this.

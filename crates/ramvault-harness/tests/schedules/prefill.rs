@@ -505,3 +505,54 @@ fn a_standbys_ranges_are_as_new_as_its_base() {
     script.finish_swap(standby);
     script.resume_service(Written(V2));
 }
+
+/// Each reply has one entry, and the writer commits five in a candidate's round trip.
+fn write_faster_than_candidate_follows(script: &mut Script, candidate: NodeId) -> bool {
+    let (writer, incumbent) = (script.writer, script.founders[0]);
+    let delay = script.hold_messages(move |envelope| envelope.from == candidate);
+    let has_ended = (0..3000).any(|round| {
+        for sector in round * 5..round * 5 + 5 {
+            script.begin_write(writer, sector % SECTOR_COUNT, V1);
+            script.run_for(Duration::from_millis(1));
+        }
+        script.request_handover(incumbent, 0);
+        script.deliver_held(|_| true);
+        script.get_prefill_status(candidate).is_none()
+    });
+    script.release(delay);
+    has_ended
+}
+
+#[test]
+fn a_candidate_votes_although_the_writer_outruns_it() {
+    for kind in [Successor, Standby] {
+        let mut script = Script::start_with(|config| config.member.limits.message_bytes = 1);
+        let founders = script.founders.clone();
+        if kind == Standby {
+            founders[..3].iter().for_each(|&member| script.kill(member));
+        }
+        let candidate = script.add_candidate(0, kind);
+        assert!(write_faster_than_candidate_follows(&mut script, candidate), "{kind:?} starves");
+        script.finish_swap(candidate);
+        script.resume_service(Written(V1));
+    }
+}
+
+#[test]
+fn a_standby_that_cannot_reach_any_hold_exits_so_that_its_host_starts_another() {
+    let mut script = Script::start();
+    let (writer, incumbent) = (script.writer, script.founders[0]);
+    script.kill(incumbent);
+    let (standby, rule) = script.pause_prefill(0, Standby);
+    let partition = script.isolate(&[standby]);
+    script.write(writer, SECTOR, V2);
+    script.run_for(SETTLING_TIME);
+    script.drop_messages(move |envelope| {
+        envelope.to == standby && envelope.get_kind() == MessageKind::CatchUpReply
+    });
+    script.remove_rule(partition);
+    script.release(rule);
+    script.wait_until_stage(standby, PrefillStage::Ready);
+    script.wait_until_role(standby, Role::Retired);
+    script.resume_service(Written(V2));
+}

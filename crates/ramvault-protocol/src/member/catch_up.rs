@@ -296,7 +296,8 @@ impl Member {
         // The progress that came with a reply may have changed what is needed.
         self.schedule_catch_up();
         let Some(request) = self.catch_up.request.take() else { return false };
-        let is_for_spares = self.catch_up.after < self.sequence.frontier();
+        let frontier = self.sequence.frontier();
+        let is_for_spares = self.catch_up.after < frontier;
         let through = self.store_entries(&request.replies);
         if through <= self.catch_up.after {
             self.catch_up.request = Some(request);
@@ -304,11 +305,12 @@ impl Member {
         }
         // A write that no reply lists is skipped too, so the barrier applies whether or not a skip was seen.
         let skip_barrier = request.replies.iter().map(|reply| reply.commit).max().unwrap_or_default();
+        if is_for_spares {
+            // A candidate's replies go beyond its request, where a version that it has copied gets no spare.
+            self.sequence.mark_protected(through.min(frontier));
+        }
         if through > self.sequence.frontier() {
             self.sequence.advance(through, skip_barrier);
-        }
-        if is_for_spares {
-            self.sequence.mark_protected(through);
         }
         let suppliers = request.replies.iter().filter(|reply| reply.through >= through);
         self.catch_up.suppliers = suppliers.map(|reply| reply.from).collect();

@@ -3,6 +3,8 @@
 //! It copies from the incumbent, or decodes from the voters as a joiner does. Its sources hold `stable` back for
 //! it, so at the swap it is like any voter that lags.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::candidates::COPY_REQUEST_ID;
@@ -11,6 +13,9 @@ use super::{Member, Role};
 use crate::backoff::{compute_backoff, find_earliest};
 use crate::message::{Body, PrefillPosition, PrefillRequest, Progress};
 use crate::{Destination, Peer, Record, ShardBatch, Slot, SlotSet, Timestamp, Version};
+
+/// How long a ready candidate tries to reach a voter's hold by catch-up. A new one starts at the holds.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -49,6 +54,8 @@ pub(super) struct Prefill {
     holders: SlotSet,
     /// The highest of their holds.
     highest_hold: Version,
+    /// Since when it has been ready, and below every hold that a voter has reported.
+    behind_since: Option<Timestamp>,
     request_time: Timestamp,
     /// The requests since the stage or the record changed.
     request_count: u32,
@@ -78,6 +85,7 @@ impl Member {
             status: PrefillStatus { kind, stage: PrefillStage::Waiting, is_copying, refusing_voters },
             holders: SlotSet::default(),
             highest_hold: Version(0),
+            behind_since: None,
             request_time: self.now,
             request_count: 0,
             has_contact: false,
@@ -147,7 +155,9 @@ impl Member {
     }
 
     fn handle_prefill_reply(&mut self, from: Slot, hold: Option<Version>, needs_promise: bool) {
-        let Some(Prefill { status, holders, highest_hold, request_time, .. }) = &mut self.prefill else {
+        let Some(Prefill { status, holders, highest_hold, behind_since, request_time, .. }) =
+            &mut self.prefill
+        else {
             return;
         };
         let voter = SlotSet::from_iter([from]);
@@ -163,6 +173,12 @@ impl Member {
         };
         (*holders, status.refusing_voters) = (holders.union(voter), status.refusing_voters.difference(voter));
         *highest_hold = hold.max(*highest_hold);
+        let is_behind =
+            status.stage == PrefillStage::Ready && !status.is_copying && self.sequence.applied() < hold;
+        *behind_since = is_behind.then(|| behind_since.unwrap_or(self.now));
+        if behind_since.is_some_and(|since| since + CATCH_UP_TIMEOUT <= self.now) {
+            return self.abandon_prefill();
+        }
         if needs_promise && status.stage >= PrefillStage::Ready {
             (status.stage, *request_time) = (PrefillStage::Promised, self.now);
         }
@@ -209,9 +225,10 @@ impl Member {
             (prefill.status.stage, prefill.status.is_copying) = (stage, is_copying);
             prefill.request_now(self.now);
         }
-        if is_copying {
+        // Catch-up moves many times the writer's bytes, and the silent incumbent blocks `stable` anyway.
+        if is_copying || !self.has_copied_all_ranges() {
             self.catch_up.restart();
-        } else if stage != PrefillStage::Waiting {
+        } else {
             self.schedule_catch_up();
         }
     }

@@ -39,7 +39,7 @@ impl OpenRange {
 }
 
 pub(super) struct Refill {
-    /// The ranges supply the versions through this one, and the log the later ones.
+    /// The ranges supply at least the versions through this one, and the log all later ones.
     pub base: Version,
     is_done: Vec<bool>,
     done_count: u32,
@@ -196,7 +196,8 @@ impl Member {
                     self.catch_up.incomplete_through = refill.base;
                     self.mark_damaged(write.sector);
                 }
-            } else if write.version > refill.base {
+            } else if write.version > refill.base && self.prefill.is_none() {
+                // A candidate gets no live writes, and the writer may outrun its copy of the log.
                 self.counters.refill_skips += 1;
                 refill.skipped = refill.skipped.max(write.version);
             } else if write.version > Version(0) {

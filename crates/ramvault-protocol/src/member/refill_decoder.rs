@@ -82,10 +82,19 @@ impl Member {
             replies.push((candidate.slot, create_batch()));
             candidate_keys.push(Some(candidate.identity.key));
         }
+        let has_candidates = candidate_keys.iter().any(Option::is_some);
         // Each stripe is used and erased before the next, so that it stays in the CPU's first cache.
         for (index, &sector) in sectors.iter().enumerate() {
             task.gather.prefetch_shards(index + 1);
-            let resolution = task.resolve_sector(&mut self.code, index, is_final)?;
+            let resolution = match task.resolve_sector(&mut self.code, index, is_final)? {
+                // A joiner gets such a version from the writer. A candidate repairs it if this fails too.
+                Resolution::Undecodable(version)
+                    if has_candidates && version > task.gather.request.position =>
+                {
+                    task.gather.decode(&mut self.code, index, version)
+                }
+                resolution => resolution,
+            };
             if matches!(resolution, Resolution::Empty(Version(0))) {
                 continue;
             }
