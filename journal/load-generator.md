@@ -141,3 +141,32 @@ The timer is about 30 us of the median, and the worker's wakeup the rest. Nothin
 With 0.13 to 0.33 cores withheld, the same empty store had a p99 of 1.2 to 2.3 ms. A p99 is therefore worthless without its `stolen_cores`.
 
 One thing did flatter ramvault: `bench` allocated its 3 million verifier records between the first commit and the load, while a successor was already loading its lines. It now allocates them before the attach.
+
+## Recording histories
+
+The runs on separate machines had only the constant-time checks, which miss some violations and know nothing of an earlier signer. `chaos` has a complete checker.
+
+| Option | Verdict |
+|---|---|
+| Drive the signer through pipes, as `chaos` does | Two more wakeups in every latency |
+| Check in the process, during the run | A lock around every event, and a killed signer takes its history with it |
+| Buffer the events | A kill loses the last calls, and their writes then look invented |
+| One appending `write` per event | Chosen. The kernel keeps it through a kill, and orders the events of all signers of a machine |
+
+On 13 machines, in alternating runs of 8 s at 20,000 updates/s, the p50 was 6.8, 7.5 and 7.8 ms without a history and 7.6, 7.8 and 6.2 ms with one. The p99 was 33, 25 and 21 ms against 23, 39 and 29 ms, which
+that network does not separate. The signer used 0.1 cores more. The cost on one quiet machine is not measured.
+
+One history there covered a signer killed with 99 calls open, its successor, the kill of three machines' enclaves, and a read of every sector: 3,485,363 operations in 1.1 GB, with no violation.
+
+## Valkey under faults, on 13 machines
+
+One run each at 20,000 updates/s. A healthy second had a p99 of 29 to 63 ms, with one of 229 ms, while the bare messages had 7 to 31 ms. Why it is that far above them was not examined; replication sends each write three more times.
+
+| Fault | Worst second's p99 | Errors |
+|---|--:|--:|
+| The replicas of 3 machines killed, and restarted at once | 1,966 ms | 0 |
+| All servers of 3 machines paused for 3 s | 3,244 ms | 0 |
+| 3 machines partitioned for 8 s | over 5 s, for 15 seconds | 179,294 of about 440,000 |
+| One machine with 50 ms of delay, for 5 s | over 5 s | 531 |
+
+The client makes the last row worse than it must be: a connection carries 64 writes per `WAIT`, so 2 connections sustain the 1,540 updates/s of a shard only below a round trip of 83 ms.
