@@ -9,7 +9,7 @@ use ramvault_protocol::migration::{Migration, OnlineMigration};
 use crate::migration::{Attachment, RETRY_DELAY, Volumes};
 use crate::{Addresses, Credential, MigrationError, MigrationStep, Volume, block_on};
 
-/// Gives each of 64 homes 16 sectors (`journal/online-migration.md`).
+/// Eight full read requests to one home (`journal/online-migration.md`).
 const MAX_BATCH_SIZE: usize = 1024;
 /// A copy that falls behind takes this many batches at once.
 const BATCHES_PER_WINDOW: usize = 4;

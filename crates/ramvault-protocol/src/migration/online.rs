@@ -17,6 +17,8 @@ const PAUSE_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_CUTOVER_ATTEMPTS: usize = 10;
 /// The copy fails after this many rounds that leave no fewer sectors pending than an earlier one.
 const MAX_STALLED_ROUNDS: usize = 16;
+/// The most sectors that are sorted by their homes at once.
+const MAX_GROUP_SIZE: usize = 65_536;
 /// How often a cutover checks whether the open operations have finished.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -106,14 +108,32 @@ fn can_batch_any_sectors(layout: &VolumeLayout) -> bool {
     layout.cache_array().is_some() || layout.home_count() == 1
 }
 
+/// Returns the sectors below `capacity` in groups of at most `group_size`, each within one home of `layout`.
+fn iter_home_groups(
+    layout: &VolumeLayout,
+    capacity: u64,
+    group_size: usize,
+) -> impl Iterator<Item = Vec<u64>> {
+    let index_count = capacity.div_ceil(layout.home_count() as u64) as u32;
+    (0..layout.home_count()).flat_map(move |home| {
+        (0..index_count).step_by(group_size).map(move |first| {
+            let locations = (first..index_count)
+                .take(group_size)
+                .map(|index| HomeLocation { home, index: SectorIndex(index) });
+            let sectors = locations.filter_map(|location| layout.find_sector(location)).map(u64::from);
+            sectors.filter(|&sector| sector < capacity).collect()
+        })
+    })
+}
+
 impl<'a, E: Environment> OnlineCopy<'a, E> {
     /// Reads whole windows, because an unwritten sector costs only a fraction of a copy.
     async fn check_target(&self) -> Result<(), E> {
         let migration = &self.settings.migration;
-        let (capacity, length) = (migration.target.layout.capacity(), migration.window);
-        for first in (0..capacity).step_by(length) {
-            self.environment.report_progress(Step::CheckTarget, first, capacity);
-            let sectors = (first..capacity).take(length).collect();
+        let (capacity, mut completed_count) = (migration.target.layout.capacity(), 0);
+        for sectors in iter_home_groups(&migration.target.layout, capacity, migration.window) {
+            self.environment.report_progress(Step::CheckTarget, completed_count, capacity);
+            completed_count += sectors.len() as u64;
             Comparison::for_batch(migration, self.environment, None, self.target)
                 .compare_sectors(sectors)
                 .await?;
@@ -123,22 +143,22 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
     }
 
     async fn copy_until_frozen(&mut self) -> Result<(), E> {
-        let mut pending_count = self.copy_all_sectors().await?;
+        self.copy_all_sectors().await?;
         for _ in 0..MAX_CUTOVER_ATTEMPTS {
-            self.catch_up(pending_count).await?;
+            self.catch_up().await?;
             self.check_target_homes().await?;
             if self.try_cutover().await? {
                 return Ok(());
             }
             // The calls that waited are served before the next pause.
             self.environment.sleep(self.settings.migration.retry_delay).await;
-            pending_count = self.copy_round(1).await?;
         }
         Err(MigrationError::CutoverTimeout { attempt_count: MAX_CUTOVER_ATTEMPTS, timeout: PAUSE_TIMEOUT })
     }
 
     /// Copies in rounds, until few sectors are pending and another round would not halve them.
-    async fn catch_up(&mut self, mut pending_count: u64) -> Result<(), E> {
+    async fn catch_up(&mut self) -> Result<(), E> {
+        let mut pending_count = self.copy_batch(Step::CatchUp, Vec::new()).await?.pending_count;
         let window = self.settings.migration.window;
         let limit = window as u64;
         let (mut min_count, mut stalled_count) = (pending_count, 0);
@@ -160,27 +180,41 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         Ok(())
     }
 
-    /// Returns the number of sectors that are pending again.
-    async fn copy_all_sectors(&mut self) -> Result<u64, E> {
-        let capacity = self.settings.migration.source.layout.capacity();
-        let mut batch = ExportStatus { untaken_count: capacity, ..ExportStatus::default() };
-        while batch.untaken_count > 0 {
-            self.environment.report_progress(Step::Copy, capacity - batch.untaken_count, capacity);
-            self.environment.sleep(self.batch_delay).await;
-            batch = self.copy_batch(Step::Copy).await?;
+    async fn copy_all_sectors(&mut self) -> Result<(), E> {
+        let migration = &self.settings.migration;
+        let (capacity, mut completed_count) = (migration.source.layout.capacity(), 0);
+        for sectors in iter_home_groups(&migration.target.layout, capacity, MAX_GROUP_SIZE) {
+            self.environment.report_progress(Step::Copy, completed_count, capacity);
+            completed_count += sectors.len() as u64;
+            self.copy_group(Step::Copy, sectors).await?;
         }
-        Ok(batch.pending_count)
+        Ok(())
     }
 
-    /// Copies as many batches as `sector_count` sectors need. Returns the number of sectors that are pending then.
+    /// Copies up to `sector_count` pending sectors. Returns the number of sectors that are pending then.
     async fn copy_round(&mut self, sector_count: u64) -> Result<u64, E> {
-        let mut pending_count = sector_count;
-        for completed_count in (0..sector_count).step_by(self.batch_size) {
-            self.environment.report_progress(Step::CatchUp, completed_count, sector_count);
-            self.environment.sleep(self.batch_delay).await;
-            pending_count = self.copy_batch(Step::CatchUp).await?.pending_count;
+        let step = Step::CatchUp;
+        for completed_count in (0..sector_count).step_by(MAX_GROUP_SIZE) {
+            self.environment.report_progress(step, completed_count, sector_count);
+            let sectors = self
+                .list_sectors(step, MAX_GROUP_SIZE.min((sector_count - completed_count) as usize))
+                .await?;
+            self.copy_group(step, sectors).await?;
         }
-        Ok(pending_count)
+        Ok(self.finish_erasures(step).await?.pending_count)
+    }
+
+    /// A batch wakes every member of each home that it touches, so each gets the sectors of as few as possible.
+    async fn copy_group(&mut self, step: Step, mut sectors: Vec<u64>) -> Result<(), E> {
+        let Migration { source, target, .. } = &self.settings.migration;
+        sectors.sort_by_cached_key(|&sector| {
+            [target, source].map(|volume| volume.layout.locate_sector(sector).map(|location| location.home))
+        });
+        for batch in sectors.chunks(self.batch_size) {
+            self.environment.sleep(self.batch_delay).await;
+            self.copy_batch(step, batch.to_vec()).await?;
+        }
+        Ok(())
     }
 
     /// A retired source cannot go back, so a home that the target has lost since its copy must stop the cutover.
@@ -201,7 +235,8 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         self.environment.report_progress(step, 0, 1);
         self.run_command(step, ExportCommand::Pause { timeout: PAUSE_TIMEOUT }).await?;
         loop {
-            self.copy_batch(step).await?;
+            let sectors = self.list_sectors(step, self.settings.migration.window).await?;
+            self.copy_batch(step, sectors).await?;
             let status = self.run_command(step, ExportCommand::Freeze).await?;
             match status.phase {
                 ExportPhase::Paused { .. } if status.pending_count > 0 => {}
@@ -212,10 +247,10 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
     }
 
     /// Returns the export's status once the target has verified the values that the source had after `TakeSectors`.
-    async fn copy_batch(&mut self, step: Step) -> Result<ExportStatus, E> {
+    async fn copy_batch(&mut self, step: Step, sectors: Vec<u64>) -> Result<ExportStatus, E> {
         let (migration, target) = (&self.settings.migration, self.target);
-        let limit = if step == Step::Cutover { migration.window } else { self.batch_size };
-        let batch = self.run_command(step, ExportCommand::TakeSectors { limit }).await?;
+        let command = ExportCommand::TakeSectors { sectors, max_erasure_count: self.batch_size };
+        let batch = self.run_command(step, command).await?;
         let source = Source { attachment: self.source, epoch: self.settings.source_epoch };
         let comparison = Comparison::for_batch(migration, self.environment, Some(source), target);
         self.copied_count += comparison.compare_sectors(batch.sectors).await?.copied_count;
@@ -235,6 +270,10 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
             result.is_pending()
         });
         self.run_command(step, ExportCommand::FinishErasures(erased_ids)).await
+    }
+
+    async fn list_sectors(&self, step: Step, limit: usize) -> Result<Vec<u64>, E> {
+        Ok(self.run_command(step, ExportCommand::ListSectors { limit }).await?.sectors)
     }
 
     async fn run_command(&self, step: Step, command: ExportCommand) -> Result<ExportStatus, E> {

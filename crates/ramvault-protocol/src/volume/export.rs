@@ -10,10 +10,13 @@ use crate::{SectorIndex, Timestamp};
 /// Completes at once, with `Outcome::Export`.
 #[derive(Clone, Debug)]
 pub enum ExportCommand {
-    /// Makes every sector pending. A volume has one export at a time.
+    /// From now on, a write makes its sector pending. A volume has one export at a time.
     Start,
-    /// Returns up to `limit` sectors, which the caller must read and copy before its next command.
-    TakeSectors { limit: usize },
+    /// Returns up to `limit` pending sectors, which stay pending.
+    ListSectors { limit: usize },
+    /// These, and the sectors of the returned erasures, are no longer pending. The caller must read and copy them
+    /// before its next command.
+    TakeSectors { sectors: Vec<u64>, max_erasure_count: usize },
     /// Lets the `WaitErased` operations complete, because the target has erased their sectors too.
     FinishErasures(Vec<OperationId>),
     /// Holds calls for at most `timeout`.
@@ -38,11 +41,9 @@ pub enum ExportPhase {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ExportStatus {
     pub phase: ExportPhase,
-    /// The sectors that were not taken since their last write.
+    /// The sectors with a write that was sent after they were last taken.
     pub pending_count: u64,
-    /// Those of them that were never taken.
-    pub untaken_count: u64,
-    /// The result of `TakeSectors`, without duplicates.
+    /// The result of `ListSectors` or `TakeSectors`, without duplicates.
     pub sectors: Vec<u64>,
     /// Operations that wait for `FinishErasures`. Their sectors are among `sectors`.
     pub erasures: Vec<(OperationId, u64)>,
@@ -51,12 +52,10 @@ pub struct ExportStatus {
 #[derive(Default)]
 pub(super) struct Export {
     phase: ExportPhase,
-    /// This sector and all later ones were never taken.
-    first_untaken_sector: u64,
-    /// The earlier sectors with a write that was sent after they were taken.
-    written_sectors: SectorSet,
-    /// Where the search in `written_sectors` continues, so that hot sectors do not starve the others.
-    next_written_sector: u32,
+    has_taken_sectors: bool,
+    pending_sectors: SectorSet,
+    /// Where the next list starts, so that hot sectors do not starve the others.
+    next_listed_sector: u32,
     erasures: VecDeque<(OperationId, u64)>,
 }
 
@@ -64,29 +63,26 @@ impl Export {
     /// Call when a write is sent, not when it commits: a timed-out write can still commit.
     pub fn record_write(&mut self, sector: u32) {
         assert!(self.phase != ExportPhase::Frozen, "sector {sector} was written after the cutover");
-        if u64::from(sector) < self.first_untaken_sector {
-            self.written_sectors.insert(SectorIndex(sector));
-        }
+        self.pending_sectors.insert(SectorIndex(sector));
     }
 
-    fn count_pending_sectors(&self, capacity: u64) -> u64 {
-        capacity - self.first_untaken_sector + self.written_sectors.len() as u64
+    fn list_sectors(&mut self, limit: usize) -> Vec<u64> {
+        let pending = self.pending_sectors.iter_from(SectorIndex(self.next_listed_sector));
+        let sectors: Vec<u64> = pending.take(limit).map(|sector| sector.0.into()).collect();
+        self.next_listed_sector = sectors.last().map_or(0, |&sector| sector as u32);
+        sectors
     }
 
-    fn take_sectors(&mut self, limit: usize, capacity: u64, status: &mut ExportStatus) {
-        status.erasures = self.erasures.drain(..self.erasures.len().min(limit.div_ceil(2))).collect();
-        let limit = limit - status.erasures.len();
-        status.sectors = (self.first_untaken_sector..capacity).take(limit).collect();
-        self.first_untaken_sector += status.sectors.len() as u64;
-        if status.sectors.is_empty() {
-            let written = self.written_sectors.iter_from(SectorIndex(self.next_written_sector));
-            status.sectors = written.take(limit).map(|sector| sector.0.into()).collect();
-            self.next_written_sector = status.sectors.last().map_or(0, |&sector| sector as u32);
+    fn take_sectors(&mut self, mut sectors: Vec<u64>, max_erasure_count: usize) -> ExportStatus {
+        self.has_taken_sectors = true;
+        let erasures: Vec<_> = self.erasures.drain(..self.erasures.len().min(max_erasure_count)).collect();
+        if !erasures.is_empty() {
+            sectors.extend(erasures.iter().map(|&(_, sector)| sector));
+            sectors.sort_unstable();
+            sectors.dedup();
         }
-        status.sectors.extend(status.erasures.iter().map(|&(_, sector)| sector));
-        status.sectors.sort_unstable();
-        status.sectors.dedup();
-        status.sectors.iter().for_each(|&sector| self.written_sectors.remove(SectorIndex(sector as u32)));
+        sectors.iter().for_each(|&sector| self.pending_sectors.remove(SectorIndex(sector as u32)));
+        ExportStatus { sectors, erasures, ..ExportStatus::default() }
     }
 }
 
@@ -104,23 +100,25 @@ impl<C> VolumeState<C> {
             _ => {}
         }
         let is_drained = self.scheduler.get_open_count() == 0 && self.lifecycle_change.is_none();
-        let (capacity, mut status) = (self.layout.capacity(), ExportStatus::default());
+        let mut status = ExportStatus::default();
         let Some(export) = &mut self.export else { return Ok(Outcome::Export(status.into())) };
         match (command, export.phase) {
-            (ExportCommand::TakeSectors { limit }, _) => export.take_sectors(limit, capacity, &mut status),
+            (ExportCommand::ListSectors { limit }, _) => status.sectors = export.list_sectors(limit),
+            (ExportCommand::TakeSectors { sectors, max_erasure_count }, _) => {
+                status = export.take_sectors(sectors, max_erasure_count);
+            }
             (ExportCommand::FinishErasures(ids), _) => ids.into_iter().for_each(|id| self.scheduler.wake(id)),
             (ExportCommand::Pause { timeout }, ExportPhase::Serving) => {
                 export.phase = ExportPhase::Paused { deadline: self.now.saturating_add(timeout) };
             }
             (ExportCommand::Freeze, ExportPhase::Paused { .. })
-                if is_drained && export.count_pending_sectors(capacity) == 0 =>
+                if is_drained && export.pending_sectors.is_empty() =>
             {
                 export.phase = ExportPhase::Frozen;
             }
             _ => {}
         }
-        (status.phase, status.pending_count) = (export.phase, export.count_pending_sectors(capacity));
-        status.untaken_count = capacity - export.first_untaken_sector;
+        (status.phase, status.pending_count) = (export.phase, export.pending_sectors.len() as u64);
         self.run_woken_operations();
         Ok(Outcome::Export(status.into()))
     }
@@ -144,7 +142,7 @@ impl<C> VolumeState<C> {
 
     /// Blocks a `WaitErased` until the target has no older value of `sector` either.
     pub(super) fn wait_for_target_erasure(&mut self, id: OperationId, sector: u32) {
-        if let Some(export) = self.export.as_mut().filter(|export| export.first_untaken_sector > 0) {
+        if let Some(export) = self.export.as_mut().filter(|export| export.has_taken_sectors) {
             export.erasures.push_back((id, sector.into()));
             self.scheduler.block(id);
         }

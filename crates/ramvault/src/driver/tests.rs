@@ -252,12 +252,8 @@ fn excess_calls_are_refused_and_every_answer_frees_a_slot() {
 fn calls_reach_the_successor_in_order_during_a_hand_over() {
     check_schedules(3, false, |driver| {
         let (successor, _) = start_driver(3, false);
-        let commands = [
-            ExportCommand::Start,
-            ExportCommand::TakeSectors { limit: 4 },
-            ExportCommand::Pause { timeout: NO_TIMEOUT },
-            ExportCommand::Freeze,
-        ];
+        let commands =
+            [ExportCommand::Start, ExportCommand::Pause { timeout: NO_TIMEOUT }, ExportCommand::Freeze];
         let [.., result] =
             commands.map(|command| block_on(driver.submit_for_migration(Operation::Export(command))));
         assert!(matches!(result, Ok(Ok(Outcome::Export(status))) if status.phase == ExportPhase::Frozen));

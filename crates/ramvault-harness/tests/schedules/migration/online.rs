@@ -251,6 +251,31 @@ fn a_timed_out_write_holds_the_cutover_back_and_is_copied() {
 }
 
 #[test]
+fn writes_just_before_the_pause_are_copied_even_if_they_exceed_one_batch() {
+    let (mut testbed, is_due) = (start_testbed(false, 1, 0), Rc::new(Cell::new(false)));
+    let (settings, caller_is_due) = (OnlineSettings { batch_size: 1, ..SETTINGS }, is_due.clone());
+    let migration = start_with_caller(&mut testbed, settings, async move |signer, _| {
+        let mut writes = Vec::new();
+        for sector in 0..DISCARDED_SECTOR {
+            let expected = signer.connection.read(sector).await.unwrap().version;
+            writes.push(
+                Box::pin(async move { signer.write_counter(sector, expected, 100).await.unwrap() }) as _
+            );
+        }
+        signer
+            .connection
+            .wait_for(|state| caller_is_due.get().then(|| assert!(!state.is_holding_calls())))
+            .await;
+        join_futures(writes).await;
+        Vec::new()
+    });
+    wait_for_step(&mut testbed, &migration, Step::Verify);
+    is_due.set(true);
+    testbed.wait_for_result(&migration.result).unwrap().0.unwrap();
+    testbed.assert_migrated(TARGET);
+}
+
+#[test]
 fn wait_erased_covers_the_copy_in_the_target() {
     let mut testbed = start_testbed(true, 1, 0);
     let member = list_home_members(&testbed, TARGET, 0)[0];
