@@ -38,12 +38,16 @@ pub(crate) struct RepairShare {
 }
 
 impl RepairShare {
-    /// Returns this host's part of `OPEN_RANGE_COUNT`. A host that had no joiner in the last round gets all.
-    fn get_range_count(self) -> u32 {
-        match self.own_array_count {
-            0 => OPEN_RANGE_COUNT,
-            own_count => (OPEN_RANGE_COUNT as usize * own_count).div_ceil(self.array_count) as u32,
-        }
+    /// A host that had no joiner in the last round gets everything.
+    pub(super) fn get_fraction(self) -> f64 {
+        if self.own_array_count == 0 { 1.0 } else { self.own_array_count as f64 / self.array_count as f64 }
+    }
+
+    /// Returns a joiner's limit while this host refills `array_count` arrays at a time. The cache array's is not
+    /// reduced, because every commit needs all its voters meanwhile.
+    fn get_range_limit(self, role: ArrayRole, array_count: usize) -> u32 {
+        let fraction = if role == ArrayRole::Home { self.get_fraction() } else { 1.0 };
+        (f64::from(OPEN_RANGE_COUNT / array_count as u32) * fraction).ceil() as u32
     }
 }
 
@@ -157,8 +161,8 @@ impl RepairBudget {
 
         let array_count = margins.len().clamp(1, MAX_ARRAY_COUNT);
         let selected = select_joiners(candidates, array_count);
-        let open_range_count = table.repair_share.get_range_count().div_ceil(array_count as u32);
         for (id, grant) in &mut self.grants {
+            let open_range_count = table.repair_share.get_range_limit(joiners[id].array.role, array_count);
             let range_limit = if selected.contains(id) { open_range_count } else { 0 };
             if grant.range_limit == 0 && range_limit > 0 {
                 grant.progress_time = now;
@@ -203,9 +207,11 @@ mod tests {
     }
 
     #[test]
-    fn a_host_gets_its_part_of_the_budget_and_never_nothing() {
-        for (own_array_count, array_count, expected) in [(0, 65, 24), (65, 65, 24), (20, 65, 8), (1, 65, 1)] {
-            assert_eq!(RepairShare { own_array_count, array_count }.get_range_count(), expected);
+    fn a_home_gets_the_hosts_part_of_the_budget_and_never_nothing() {
+        for (own_array_count, expected) in [(0, 12), (65, 12), (20, 4), (1, 1)] {
+            let share = RepairShare { own_array_count, array_count: 65 };
+            let limits = [ArrayRole::Cache, ArrayRole::Home].map(|role| share.get_range_limit(role, 2));
+            assert_eq!(limits, [12, expected]);
         }
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crate::SlotId;
-use crate::supervisor::repair_budget::MAX_ARRAY_COUNT;
+use crate::supervisor::repair_budget::{MAX_ARRAY_COUNT, RepairShare};
 
 /// The arrays that refill, and as many that join meanwhile, so that the budget never waits for a start.
 const UNPACED_ARRAY_COUNT: usize = 2 * MAX_ARRAY_COUNT;
@@ -30,10 +30,12 @@ pub(super) struct StartOrder {
 
 impl StartOrder {
     /// Returns the slot to start now, if any. `joining_arrays` are those with a joiner on this host.
+    /// Hosts that start different arrays each take their `share` of both limits.
     pub fn select_slot(
         &mut self,
         slots: &[EmptySlot],
         joining_arrays: &BTreeSet<usize>,
+        share: RepairShare,
         now: Instant,
     ) -> Option<SlotId> {
         let mut empty_counts = BTreeMap::<_, usize>::new();
@@ -45,10 +47,11 @@ impl StartOrder {
         })?;
         if is_home && is_new_array(id) {
             let is_early = self.next_array_time.is_some_and(|time| now < time);
-            if is_early && joining_arrays.len() >= UNPACED_ARRAY_COUNT {
+            let unpaced_count = (UNPACED_ARRAY_COUNT as f64 * share.get_fraction()).ceil() as usize;
+            if is_early && joining_arrays.len() >= unpaced_count {
                 return None;
             }
-            self.next_array_time = Some(now + ARRAY_INTERVAL);
+            self.next_array_time = Some(now + ARRAY_INTERVAL.div_f64(share.get_fraction()));
         }
         Some(id)
     }
@@ -70,7 +73,8 @@ mod tests {
         let start_slot = || {
             let slots = empty_slots.iter().map(|&(array, slot)| SlotId { array, slot });
             let slots: Vec<_> = slots.map(|id| EmptySlot { id, is_home: id.array != CACHE }).collect();
-            let SlotId { array, slot } = order.select_slot(&slots, joining_arrays, now)?;
+            let SlotId { array, slot } =
+                order.select_slot(&slots, joining_arrays, RepairShare::default(), now)?;
             empty_slots.retain(|&other| other != (array, slot));
             joining_arrays.insert(array);
             Some((array, slot))
@@ -96,5 +100,16 @@ mod tests {
         assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now + ARRAY_INTERVAL), [(5, 0)]);
         slots.extend([(5, 1), (CACHE, 0)]);
         assert_eq!(start_slots(&mut order, &mut slots, &mut joining, now), [(CACHE, 0), (5, 1)]);
+    }
+
+    #[test]
+    fn a_host_with_a_quarter_of_the_arrays_starts_at_a_quarter_of_the_rate() {
+        let share = RepairShare { own_array_count: 16, array_count: 64 };
+        let (mut order, now) = (StartOrder::default(), Instant::now());
+        let slots = [EmptySlot { id: SlotId { array: 1, slot: 0 }, is_home: true }];
+        let has_started = [0, 3, 5].map(|count| {
+            order.select_slot(&slots, &BTreeSet::from([0]), share, now + ARRAY_INTERVAL * count).is_some()
+        });
+        assert_eq!(has_started, [true, false, true]);
     }
 }
