@@ -172,6 +172,21 @@ Means in ms, of updates that read their home. Before and after are different run
 
 Not tried: reading 7 shards of a line and only the versions from the other members, which would cut the first second's traffic by about a fifth. Asking 10 members saves half of that, and showed nothing.
 
+### Result
+
+These runs include the changes of the volume and the driver that landed meanwhile, so they do not show the gain of the four changes alone. None had an error, and each sent 8.6 to 8.7 KB per update.
+
+| run | floor's p50 and p99 before it; after it | p50, ms | p99, ms | first second's p99 | segments/s | attach, ms |
+|---|---|---|---|---|---|---|
+| 60 s | 2.5, 3.7; 3.0, 5.1 | 4.6 | 11.7 | 12 | 12,100 | 280 |
+| 60 s | 3.0, 5.1; 2.6, 4.2 | 4.8 | 13.8 | 17 | 11,900 | 349 |
+| 60 s, in a noisy period | 4.4, 14; 7.7, 18 | 13 | 67 | 56 | 7,600 | 351 |
+| 25 s at 2 Gbit/s, in that period | 8.9, 17 | 12 | 52 | 68 | 7,800 | 436 |
+
+In the quiet runs the start no longer decides the p99, which is 2.7 and 3.0 times the mean of the floors beside it. The target of 2.5 is missed.
+A tenth of the updates need two round trips in series, so the rest of the gap is the two waits for a packet and the five handoffs between threads.
+The hosts of the quiet runs had a grace period of 8 s. When idle, each used a tenth of a core, and its tunnel as much, probably for heartbeats; I did not measure their effect on the p99.
+
 ## Costs
 
 - Background writes have 384 KiB per host and round trip, so bulk writes slow down in proportion to a longer round trip.
