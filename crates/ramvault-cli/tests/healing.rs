@@ -5,8 +5,10 @@ mod support;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ramvault_host::{ArrayStatus, ClusterStatus};
+use ramvault_harness::fleet::run_program;
+use ramvault_host::{ArrayStatus, Cluster, ClusterStatus};
 use support::deployment::{TestDeployment, TestHost};
+use support::privileges::{create_fleet, run_in_namespaces};
 use support::updates::UpdateLoad;
 use support::{ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 
@@ -235,7 +237,7 @@ fn slots_without_a_standby_are_named_and_a_spare_machine_covers_them() {
     let load = UpdateLoad::start(cluster.attach());
     hosts[0].kill();
     wait_until("the spare machine has the slots", || cluster.run(&["status"]).status.success());
-    let addresses = ramvault_host::Cluster::open(cluster.directory()).unwrap().get_addresses();
+    let addresses = Cluster::open(cluster.directory()).unwrap().get_addresses();
     assert_eq!(BTreeSet::from_iter(addresses.relays.iter().map(|relay| relay.address)).len(), 6);
     // A commit now needs the healed members.
     hosts[1].kill();
@@ -272,4 +274,26 @@ fn the_successors_of_two_dead_incumbents_do_not_wait_for_each_other() {
     hosts[..2].iter_mut().for_each(TestHost::kill);
     wait_until_healed(&cluster, &["h0", "h1"]);
     assert!(assert_success(cluster.read_sector(7)).starts_with(b"marker"));
+}
+
+#[test]
+fn standbys_leave_the_relay_its_port_and_give_theirs_to_a_move() {
+    run_in_namespaces(|| {
+        let fleet = create_fleet(&DOMAINS[..8]);
+        let path = fleet.operator_directory.join("hosts.toml");
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("27500", "27403")).unwrap();
+        fleet.start_daemons().unwrap();
+        run_program(fleet.create_command("create").args(VOLUME).arg("--no-cache")).unwrap();
+        let cluster = Cluster::open(&fleet.operator_directory).unwrap();
+        let list_standby_hosts = || {
+            Vec::from_iter(cluster.get_status().arrays[0].standbys.iter().map(|standby| standby.host.clone()))
+        };
+        // The other hosts have two members, and no port to spare.
+        assert_eq!(list_standby_hosts(), ["h5", "h6", "h7"]);
+        assert!(cluster.get_status().hosts.iter().all(|host| host.relay_port == Some(27403)));
+
+        run_program(fleet.create_command("move").args(["--from", "h0", "--to", "h5,h6"])).unwrap();
+        assert_eq!(list_standby_hosts(), ["h7"]);
+        assert!(cluster.get_status().is_healthy());
+    });
 }

@@ -65,6 +65,10 @@ impl Service {
         Ok(Some(path).filter(|path| path.exists()).into_iter().chain(Some(copy).filter(is_own)).collect())
     }
 
+    fn remove_drain_files(&self) -> Result<()> {
+        self.list_drain_files()?.iter().try_for_each(|path| remove_path(path))
+    }
+
     pub(super) fn is_drained(&self) -> bool {
         !matches!(*self.drain.lock(), Drain::Inactive)
     }
@@ -78,6 +82,9 @@ impl Service {
             tracing::warn!("the host stays drained until its machine reboots, or `restart-host --undrain`");
             self.supervisor.drain(file.margins.into_iter().collect());
             *self.drain.lock() = Drain::Held;
+        } else {
+            // They have no effect, so a read-only disk is no obstacle.
+            self.remove_drain_files().ok();
         }
         Ok(())
     }
@@ -101,7 +108,9 @@ impl Service {
         ensure!(enclave_count == 0, "{enclave_count} enclaves still run");
         self.check_slot_ports()?;
         let file = DrainFile { boot_id: read_boot_id()?, margins };
-        self.get_drain_paths()?.iter().try_for_each(|path| save_json(path, &file, 0o600))?;
+        let result = self.get_drain_paths()?.iter().try_for_each(|path| save_json(path, &file, 0o600));
+        // One copy alone would drain the next daemon, although the command has failed.
+        result.inspect_err(|_| drop(self.remove_drain_files()))?;
         *self.drain.lock() = Drain::Held;
         tracing::info!("host drained");
         Ok(())
@@ -141,7 +150,7 @@ impl Service {
     }
 
     pub(super) fn undrain_host(&self) -> Result<()> {
-        self.list_drain_files()?.iter().try_for_each(|path| remove_path(path))?;
+        self.remove_drain_files()?;
         *self.drain.lock() = Drain::Inactive;
         self.supervisor.undrain();
         Ok(())
