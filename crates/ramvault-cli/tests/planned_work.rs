@@ -226,12 +226,40 @@ fn a_move_waits_for_the_sessions_of_members_that_their_host_does_not_know() {
             .iter_members()
             .all(|member| member.crash_loop_cause.is_some() == (member.host == "h2"))
     });
-    let mut process = cluster.command("move").args(["--from", "h2"]).spawn().unwrap();
+    let mut process =
+        cluster.command("move").args(["--from", "h2", "--timeout-seconds", "120"]).spawn().unwrap();
     std::thread::sleep(std::time::Duration::from_secs(2));
     let early_exit = process.try_wait().unwrap();
     old_directory.erase_enclaves("h2").unwrap();
     assert_eq!(early_exit, None, "two members that may vote lack the margin, so the move would be refused");
     assert!(process.wait().unwrap().success());
+}
+
+#[test]
+fn a_member_that_restarts_during_a_move_still_moves() {
+    let (cluster, mut hosts) = start_deployment(7);
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "0"]));
+    // Array 1 advances, and array 0 waits for its paused member.
+    let layout = cluster.cluster().get_layout();
+    let second = layout.get_host_slots("h0")[1];
+    let blocker = cluster.get_pid(0, 1);
+    send_signal(blocker, Signal::STOP);
+    let mut process = cluster
+        .command("move")
+        .args(["--from", "h0", "--margin", "1", "--timeout-seconds", "120"])
+        .spawn()
+        .unwrap();
+    wait_until("the move has begun", || {
+        cluster.get_status().hosts[0].layout_generation > Some(layout.generation)
+    });
+    cluster.kill_member(second.array, second.slot.into());
+    wait_until("its successor votes", || {
+        cluster.get_status().arrays[0].members[usize::from(second.slot)].is_voter()
+    });
+    send_signal(blocker, Signal::CONT);
+    assert!(process.wait().unwrap().success());
+    hosts[0].kill();
+    assert!(cluster.get_status().is_healthy());
 }
 
 #[test]

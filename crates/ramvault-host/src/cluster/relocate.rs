@@ -56,7 +56,7 @@ impl Cluster {
         }
         self.publish_layout(&status, Vec::new())?;
 
-        let move_slot = |layout: &mut Layout, slot: SlotId| -> Result<()> {
+        let move_slot = |layout: &mut Layout, slot: SlotId, status: &ClusterStatus| -> Result<()> {
             let target = self.hosts.create_client(self.deployment().get_host(&targets[&slot])?);
             let member = layout.get_member_mut(slot);
             member.address = target.send_request(Request::ReserveSlot { slot })?;
@@ -69,7 +69,7 @@ impl Cluster {
         if options.is_dead {
             let mut next_layout = Layout::clone(&layout);
             for &id in &slots {
-                move_slot(&mut next_layout, id)?;
+                move_slot(&mut next_layout, id, &status)?;
             }
             for &id in &slots {
                 let margin = self.get_attainable_margin(&next_layout, id, options.margin)?;

@@ -107,7 +107,7 @@ impl Cluster {
         base_generation: u64,
         replacement: Replacement,
         progress: Progress,
-        mut change: impl FnMut(&mut Layout, SlotId) -> Result<()>,
+        mut change: impl FnMut(&mut Layout, SlotId, &ClusterStatus) -> Result<()>,
     ) -> Result<()> {
         let Replacement { slots, margin, timeout, is_awaited } = replacement;
         let mut pending: BTreeSet<_> = slots.iter().copied().collect();
@@ -127,7 +127,7 @@ impl Cluster {
                         Some(self.get_attainable_margin(&layout, id, margin)?);
                     let member = &status.arrays[id.array].members[usize::from(id.slot)];
                     let join_margin = self.plan_join_margin(&base, &status, member, margin);
-                    change(&mut layout, id)?;
+                    change(&mut layout, id, &status)?;
                     let planned = layout.get_member_mut(id);
                     planned.join_margin = join_margin.ok().or(planned.leave_margin);
                     planned.prefill =

@@ -58,7 +58,7 @@ impl Cluster {
             timeout: options.timeout,
             is_awaited: &|_| true,
         };
-        self.replace_members(layout.generation, replacement, progress, |layout: &mut Layout, id| {
+        self.replace_members(layout.generation, replacement, progress, |layout: &mut Layout, id, _| {
             layout.get_member_mut(id).certificate = certificate.clone();
             Ok(())
         })?;

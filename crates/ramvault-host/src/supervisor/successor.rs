@@ -92,9 +92,11 @@ impl SlotState {
 impl SlotTable {
     /// Returns `None` if `enclave` leaves without waiting for a successor.
     pub fn describe_successor(&self, slot: &SlotState, enclave: &Enclave) -> Option<SuccessorStatus> {
-        if self.handover_slots.contains(&slot.id) {
+        if let Some(&last_segment) = self.handover_slots.get(&slot.id) {
+            let join_segment = enclave
+                .read_last_status(|status| status.member.record.slots[status.slot.index()].join_segment.0);
             // Only the successor's own host knows more.
-            return may_vote(enclave).then(SuccessorStatus::default);
+            return (may_vote(enclave) && join_segment <= Some(last_segment)).then(SuccessorStatus::default);
         }
         slot.awaits_local_successor(enclave).then(|| {
             let successor = slot.get_target_enclave();

@@ -1,6 +1,6 @@
 //! All slots of a host, and the rule that decides which enclaves are asked to leave. Nothing here blocks.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -31,8 +31,9 @@ pub(super) struct SlotTable {
     pub slots: BTreeMap<SlotId, SlotState>,
     /// For every slot of the layout. Empty without a layout.
     pub leave_margins: BTreeMap<SlotId, u8>,
-    /// The slots whose members leave only for a successor that has filled.
-    pub handover_slots: BTreeSet<SlotId>,
+    /// The slots whose members leave only for a successor that has filled, each with the last join segment
+    /// for which it fills. It waits for a later member's slot to become vacant.
+    pub handover_slots: BTreeMap<SlotId, u64>,
     /// That of the layout.
     pub generation: Option<u64>,
     pub standby_ports: StandbyPorts,
