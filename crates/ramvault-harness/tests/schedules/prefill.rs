@@ -556,3 +556,22 @@ fn a_standby_that_cannot_reach_any_hold_exits_so_that_its_host_starts_another() 
     script.wait_until_role(standby, Role::Retired);
     script.resume_service(Written(V2));
 }
+
+/// Four intact holders cannot decode the write, and the incumbent is the fifth.
+#[test]
+fn no_swap_forces_a_level_past_a_write_that_the_silent_incumbent_can_complete() {
+    let mut script = Script::start_with_all_spares();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.orphan_write(writer, V2, &founders[..8]);
+    let partition = script.isolate(&founders[..1]);
+    founders[1..4]
+        .iter()
+        .for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipLogBit(FIRST_SHARD_BIT)));
+    let (standby, segment) = (script.add_candidate(0, Standby), script.get_record(0).segment);
+    script.wait_until_stage(standby, PrefillStage::Promised);
+    script.run_for(2 * SETTLING_TIME);
+    assert_eq!(script.get_record(0).segment, segment);
+    script.remove_rule(partition);
+    script.wait_until("the seal ends", |cluster| cluster.get_record(0).segment > segment);
+    script.resume_service(Written(V2));
+}

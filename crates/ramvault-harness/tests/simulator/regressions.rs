@@ -281,3 +281,34 @@ fn a_sector_is_not_reported_as_corrupt_while_a_silent_member_can_complete_it() {
     cluster.remove_rule(isolation);
     assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
 }
+
+/// The oracle must accept this: the member got the old shard while it could not tell that it was old.
+#[test]
+fn an_old_answer_that_arrives_at_a_damaged_cell_lasts_only_as_long_as_its_gather() {
+    let mut config = ClusterConfig::new(4, 2);
+    config.member.scrub_period = Duration::from_secs(1);
+    let mut cluster = Cluster::new(config);
+    let (writer, member) = (cluster.attach(0), cluster.get_members(0)[0]);
+    cluster.write(writer, 0, 1);
+    cluster.wait_until_stable(writer);
+    let (old_version, geometry) =
+        (list_versions(&cluster, member, ShardLocation::Table)[0], cluster.get_config().geometry);
+    cluster.hold_messages(move |sent| {
+        sent.to == member
+            && matches!(&sent.message.body, Body::FetchReply { shards, .. } if shards.get(geometry, 0).sector.0 == 0)
+    });
+    cluster.wait_until("the scrub has an answer", |cluster| cluster.iter_held().count() == 1);
+    cluster.write(writer, 0, 2);
+    cluster.wait_until_stable(writer);
+
+    let cell = cluster.copy_cell(member, 0);
+    cluster.corrupt(member, 0, Corruption::FlipBit(FIRST_SHARD_BIT));
+    let answer = cluster.take_held(|_| true).remove(0);
+    cluster.deliver(answer);
+    cluster.corrupt(member, 0, Corruption::Replace(cell));
+    assert!(list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
+    cluster.heal();
+    cluster.wait_until("the gather ends", |cluster| {
+        !list_versions(cluster, member, ShardLocation::Buffer).contains(&old_version)
+    });
+}

@@ -13,7 +13,11 @@ const FORCED_LEVEL_FAILURES: u32 = 3;
 impl Member {
     /// The failures only delay what `proof` permits.
     pub(super) fn should_force_level(&self, proof: Option<PromiseProof>) -> bool {
-        proof.is_some() && self.acceptor.level_failure_count >= FORCED_LEVEL_FAILURES
+        proof.is_some() && self.has_stalled_level()
+    }
+
+    pub(super) fn has_stalled_level(&self) -> bool {
+        self.acceptor.level_failure_count >= FORCED_LEVEL_FAILURES
     }
 
     /// Returns true if the write may be stored without shards. An uncommitted one is stored so only for a forced

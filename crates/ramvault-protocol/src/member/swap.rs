@@ -61,6 +61,10 @@ impl Member {
         probe: &ProbeResult,
         may_leave: bool,
     ) -> Option<Slot> {
+        // The level may be forced, and the incumbent may hold the shards that the others then do without.
+        if self.has_stalled_level() {
+            return None;
+        }
         if let Some(proof) = self.find_swap_proof(self.slot).filter(|_| may_leave) {
             self.counters.handovers += 1;
             record.replace_member(self.slot, Some(proof.candidate()));

@@ -1,6 +1,6 @@
 //! The invariants on what members hold: integrity, bounds, erasure and durability.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ramvault_protocol::{
     HeldShard, Member, MemberStatus, NodeKey, PrefillStage, Record, Role, SectorIndex, ShardLocation, Slot,
@@ -36,6 +36,8 @@ pub(super) struct MemberView {
     erased_through: Version,
     /// Table cells that were given a wrong shard with a valid tag.
     retagged: Vec<(SectorIndex, Version)>,
+    /// Buffered versions that it held while their sector was corrupted. Undoing that does not empty the buffer.
+    unchecked_buffers: BTreeSet<(SectorIndex, Version)>,
     is_damaged: bool,
     /// Whether it has filled its table as a candidate.
     has_prefilled: bool,
@@ -57,9 +59,9 @@ impl MemberView {
     /// A detached spare lasts until the member learns that `stable` has passed it. And a member cannot tell that a peer's delayed answer is
     /// old while its own cell is damaged.
     fn is_kept_by_host(&self, held: &Holding) -> bool {
-        let is_corrupted = || self.corrupted.iter().any(|&(sector, _)| sector == held.sector);
         (self.is_detached_spare(held) && held.version > self.erased_through)
-            || (held.location == ShardLocation::Buffer && is_corrupted())
+            || (held.location == ShardLocation::Buffer
+                && self.unchecked_buffers.contains(&(held.sector, held.version)))
     }
 
     fn get_prefill_stage(&self) -> Option<PrefillStage> {
@@ -90,6 +92,7 @@ impl ArrayOracle {
             altered_sectors: BTreeMap::new(),
             erased_through: Version(0),
             retagged: Vec::new(),
+            unchecked_buffers: BTreeSet::new(),
             is_damaged: false,
             has_prefilled: false,
         });
@@ -196,6 +199,12 @@ impl ArrayOracle {
             !is_repaired || invalid_sectors.contains(sector)
         });
         view.corrupted = corrupted;
+        let buffers = view.holdings.iter().filter(|held| held.location == ShardLocation::Buffer);
+        let is_unchecked = |key: &(SectorIndex, Version)| {
+            view.unchecked_buffers.contains(key) || view.corrupted.iter().any(|&(sector, _)| sector == key.0)
+        };
+        view.unchecked_buffers =
+            buffers.map(|held| (held.sector, held.version)).filter(is_unchecked).collect();
         let corrupted = view.corrupted.iter().map(|&(sector, _)| sector);
         let mut damaged = corrupted.chain(invalid_sectors.clone());
         view.is_damaged = damaged.any(|sector| !self.lost_sectors.contains(&sector));
