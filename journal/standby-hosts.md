@@ -53,3 +53,20 @@ The same path serves `move --dead --to`: the command changes the slot's host, an
 
 A swap costs a refill and no redundancy, so a short period is cheap. 30 s is above a daemon's restart and a session's 27 s timeout, and below most reboots.
 A drain therefore announces itself to the other hosts, which wait 20 periods. A vacant slot was rejected as that signal: a host that dies during an upgrade leaves one too.
+
+## Across machines
+
+13 storage VMs, 64 arrays, 3 million sectors, 20,000 updates/s, and three machines cut off for 75 s. Each row is one run.
+
+| build | starts for 195 slots | homes whole after the grace period | cache array | worst second's p99 | errors |
+|---|---|---|---|---|---|
+| The first | 262 | 21 s | 1 slot after 27 s, 1 after 41 s, 1 not within 45 s | 5 s | 12,574 overloaded |
+| With the three changes below | 195 | 16.6 s | 3.1 s | 187 ms | 0 |
+
+The network was noisier in the first run: bare messages had a p99 of 89 to 142 ms, against 4 to 14 ms. The changes were not measured one by one.
+
+- A standby whose enclave had no sessions yet counted as stalled, and the slot was still due, so the next standby started too. A new standby now restarts the slot's timer.
+- Ten hosts each opened a whole [repair budget](repair-budget.md), where three restarted machines open three. They now divide it.
+- A candidate of the cache array had to follow the log, and could not outrun the writer. It now takes the newest version that each range has.
+
+The operations chaos passed with the first build. At 200 updates/s and 2,048 sectors, it shows none of the three as a failure.
