@@ -166,7 +166,7 @@ One run each at 20,000 updates/s. A healthy second had a p99 of 29 to 63 ms, wit
 |---|--:|--:|
 | The replicas of 3 machines killed, and restarted at once | 1,966 ms | 0 |
 | All servers of 3 machines paused for 3 s | 3,244 ms | 0 |
-| 3 machines partitioned for 8 s | over 5 s, for 15 seconds | 179,294 of about 440,000 |
+| 3 machines partitioned for 8 s | over 5 s, for 14 seconds | 179,294 of about 440,000 |
 | One machine with 50 ms of delay, for 5 s | over 5 s | 531 |
 
 The client makes the last row worse than it must be: a connection carries 64 writes per `WAIT`, so 2 connections sustain the 1,540 updates/s of a shard only below a round trip of 83 ms.
