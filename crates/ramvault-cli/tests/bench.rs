@@ -71,14 +71,13 @@ fn a_history_is_checked_across_a_killed_signer() {
         assert!(history["signer_count"] == signer_count && history["violation_count"] == 0, "{history}");
     }
 
-    // Without the first signer's last acknowledged update, its value has no source.
+    // The last signer's first commit was read again. If it had been refused, that value would have no source.
     let text = std::fs::read_to_string(&path).unwrap();
-    let (first_run, _) = text.split_at(text.match_indices("Attached").nth(1).unwrap().0);
-    let last_return =
-        first_run.lines().rfind(|line| line.contains("written") && line.ends_with("]}}}")).unwrap();
-    let (head, _) = last_return.split_once(r#"{"Succeeded""#).unwrap();
-    std::fs::write(&path, text.replace(last_return, &format!(r#"{head}{{"Refused":"Conflict"}}}}}}"#)))
-        .unwrap();
+    let (_, last_run) = text.rsplit_once("Attached").unwrap();
+    let first_return = last_run.lines().find(|line| line.contains("Returned")).unwrap();
+    let (head, _) = first_return.split_once(r#"{"Succeeded""#).unwrap();
+    let refusal = format!(r#"{head}{{"Refused":"Conflict"}}}}}}"#);
+    std::fs::write(&path, text.replace(first_return, &refusal)).unwrap();
     let output = cluster.run(&["bench", &history_option, "--seconds=0"]);
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && message.contains("NotLinearizable"), "{message}");
