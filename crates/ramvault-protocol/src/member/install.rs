@@ -46,6 +46,8 @@ impl Member {
                     return self.retire();
                 }
                 (self.role, self.prefill) = (Role::Voter, None);
+                // A successor stops asking the voters, so a request that one of them missed may be minutes old.
+                self.list_other_addresses().iter().for_each(|slot| self.peers.record_answer(slot));
                 self.resolve_provisional_entries(&old_record);
                 self.enter_segment(&old_record);
                 self.become_voter();
