@@ -5,6 +5,9 @@ use ramvault_protocol::{PrefillKind, SlotSet};
 use super::{Adversary, Expiry, list_live_nodes};
 use crate::simulator::{Cluster, NodeId};
 
+/// More than a voter accepts. A waiting standby asks for ever, and a hundred would use up a run's steps.
+const MAX_CANDIDATE_COUNT: usize = 24;
+
 impl Adversary {
     /// The slot does not count as down, because no swap may cost redundancy.
     pub(super) fn start_candidate(
@@ -14,6 +17,10 @@ impl Adversary {
         slot: usize,
         kind: PrefillKind,
     ) {
+        self.candidates.retain(|&candidate| cluster.get_prefill_status(candidate).is_some());
+        if self.candidates.len() >= MAX_CANDIDATE_COUNT {
+            return;
+        }
         // A copy repeats a wrong shard that has a valid tag, also after the incumbent has repaired its own.
         if kind == PrefillKind::Successor && cluster.get_oracle(array).has_retagged_cell(slot) {
             return;
