@@ -39,20 +39,20 @@ fn list_requested_sectors(world: &World, signer: usize) -> Vec<u64> {
 
 #[test]
 fn a_successor_loads_bodies_on_demand_and_then_newest_first() {
-    let mut world = World::new(256, 2, Some(256), VolumeConfig::default());
+    let mut world = World::new(1_024, 2, Some(1_024), VolumeConfig::default());
     let signer = world.attach_signer();
-    world.commit_writes(signer, 0..100);
+    world.commit_writes(signer, 0..400);
     let successor = start_successor(&mut world);
-    assert_eq!(world.signers[successor].state.get_unloaded_count(), 100);
-    assert_eq!(list_requested_sectors(&world, successor), Vec::from_iter((68..100).rev()));
+    assert_eq!(world.signers[successor].state.get_unloaded_count(), 400);
+    assert_eq!(list_requested_sectors(&world, successor), Vec::from_iter((272..400).rev()));
 
     let read = world.read(successor, 3);
     world.run_round_trip(successor, CACHE);
     assert!(matches!(world.get_result(read), Some(Ok(Outcome::Read(value))) if value.version.counter == 4));
-    assert_eq!(list_requested_sectors(&world, successor), Vec::from_iter((36..68).rev()));
+    assert_eq!(list_requested_sectors(&world, successor), Vec::from_iter((144..272).rev()));
 
     world.run_all_arrays(successor);
-    for sector in 0..100 {
+    for sector in 0..400 {
         let update = world.begin_update(successor, sector);
         assert!(world.get_update_input(update).is_some());
     }
@@ -61,15 +61,15 @@ fn a_successor_loads_bodies_on_demand_and_then_newest_first() {
 
 #[test]
 fn no_body_is_loaded_in_the_background_while_a_caller_waits_for_a_commit() {
-    let mut world = World::new(256, 2, Some(256), VolumeConfig::default());
+    let mut world = World::new(1_024, 2, Some(1_024), VolumeConfig::default());
     let signer = world.attach_signer();
-    world.commit_writes(signer, 0..100);
+    world.commit_writes(signer, 0..400);
     let successor = start_successor(&mut world);
     world.run_arrays(successor, &[0, 1]);
-    let discard = SectorWrite { sector: 200, body: None, expected_version: None };
+    let discard = SectorWrite { sector: 800, body: None, expected_version: None };
     world.submit(successor, Operation::Write(discard));
     world.run_arrays(successor, &[CACHE]);
-    assert_eq!(world.signers[successor].state.get_unloaded_count(), 68);
+    assert_eq!(world.signers[successor].state.get_unloaded_count(), 272);
     world.run_all_arrays(successor);
     assert_eq!(world.signers[successor].state.get_unloaded_count(), 0);
 }
@@ -137,7 +137,7 @@ fn the_whole_volume_is_loaded_in_small_batches_and_after_an_outage() {
     world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
     while world.run_round_trip(signer, 0) | world.run_round_trip(signer, 1) {
         let connections = world.signers[signer].connections.iter();
-        assert!(connections.map(|connection| connection.unordered_commands.len()).sum::<usize>() <= 32);
+        assert!(connections.map(|connection| connection.unordered_commands.len()).sum::<usize>() <= 128);
     }
     assert!(world.signers[signer].state.get_unloaded_count() >= 493);
 
