@@ -38,3 +38,29 @@ The second and third changes stay, because each bounds a delay that has no other
 ## What remains
 
 With exactly 10 live members, a cold read needs all of them and cannot avoid a late CPU. During the refill they also decode, and the members take about 5 more cores.
+
+## One machine, traced
+
+Without CPU affinity and with the [repair budget](repair-budget.md), the worst second of a kill had 36 to 74 ms. These are system-wide `perf` samples and the signer's events, in windows of 25 or 50 ms.
+
+**The exits alone exceed the target of 5 ms.** With the host stopped, so that nothing restarted, a kill of 195 enclaves still gave a worst second of 88 ms on a noisy VM, with almost no update finished for 50 ms. The next second had 3.3 ms.
+The exits take 0.75 to 1.8 core-seconds within 100 ms, in a kernel without preemption. About a third unlocks pages, and another third frees them. Enclaves on separate machines do not share that cost with the signer.
+
+| suspect | finding | change |
+|---|---|---|
+| Redials | 1,950 links each dialed eight times in a second, with a new key pair: about 2 cores in the first 200 ms | A refused connection backs off to 512 ms at once. Worst second 34 and 41 ms against 43 ms, which is within the noise; the dials fall from six to one in the first 400 ms |
+| 195 forks | 5 ms each, and as much again to drop the copy at the exec | none; the starts are now spread over the repair |
+| Sessions | Each enclave has its own scheduler group. I tried `posix_spawn` without a new session | Much worse: the healthy p99 rose to 19 ms and more, because all enclaves then share one group's weight |
+| Handshakes and seals | 0.5 cores, and 1 to 2 ms for the cache array's seal | paced starts |
+| The refill | The p99 is 12 to 28 ms throughout. Even the load generator is 2 to 12 ms late, so the signer waits for a CPU | none. 16 ranges instead of 24 made no clear difference |
+
+Afterwards, on an otherwise idle 32-vCPU VM of an older type, with a healthy p99 of 3 to 4.5 ms and no error:
+
+| fault | result of three runs | full redundancy, s |
+|---|---|---|
+| Kill | worst second 28, 56, 32 ms | 6.2, 6.2, 6.2. The old code took 6.3 on that type; `bench` samples about once a second |
+| Pause | slowest call 50, 38, 36 ms | |
+| Pause, then kill | slowest call 187, 180, 198 ms | 5.2, 5.1, 5.2 |
+
+**Pause, then kill stays far from 50 ms.** The exits take the first 50 to 100 ms, and the resumed cache members then decode about 10,000 writes. A resend would cost the signer about as much, and its tail holds only 512.
+The one way out is to count a member for the entries beyond its gap. Promises would have to report those entries, catch-up would have to serve them, and the join's level would still wait for the gap. It was not built.

@@ -188,3 +188,14 @@ the first joiner voted after 8.2 s instead of 13.8 s, and the other two after 13
 A second set of machines carried 2.86 Gbit/s into the joiner's node, and 1.89 to 3.33 Gbit/s per node when all sent to all: floors of 81 s, and of 123 s for the slowest node.
 One joiner of 31.4 GB took 155 s under load, which is 1.9 and 1.25 times those. With two more from 65 s on, the first voted after 144 s and the others after 206 s.
 The earlier machines had needed 263 s. Nothing explains why the first joiner was faster in the second run; each is a single run.
+
+## Under the repair budget
+
+`scripts/benchmark-refill 5000000`, with 2.24 GB per member, on an otherwise idle 32-vCPU VM of an older type, one run. **0.8 GB/s is missed**, as it was on the idle VM of the third attempt.
+
+| joiners | idle, GB/s | at 20,000 updates/s, GB/s | median and worst second's p99, ms | the same while healthy |
+|---|---|---|---|---|
+| 1 | 0.54 | 0.52 | 2.6, 4.7 | 2.3, 2.4 |
+| 3 | 0.49 | 0.38 | 3.2, 11.1 | 2.3, 2.7 |
+
+[repair-budget.md](repair-budget.md#one-large-array) has the figures for 13 machines.

@@ -93,3 +93,69 @@ That read could hold many requests, each for a whole range. The budget now bound
 
 The earlier 1.4 s is not back. The host now forks, because a new session and the OOM score must be set before the exec. Its 845 forks took 3.5 s of system time on a loaded machine, and more than four threads do not help.
 `posix_spawn` cannot set the score, and the host cannot write it afterwards without a race, because the enclave makes itself non-dumpable.
+
+## Tracing the kill on 13 machines
+
+A temporary patch logged each update, commit and read of the signer, with the slot that answered last, and read its settings from a file at run time.
+The network drifted: the healthy p99 was 10 to 69 ms within one hour. Only large differences mean anything.
+
+With 10 voters, every commit and cold read waits for the slowest survivor. In the first second one machine was last in nearly every round, with 20 to 40 ms for reads and commits alike.
+The survivors used 2.9 to 3.5 of their 4 cores then, against 2.2 later in the refill and 1.1 before it. The extra work was redials and 195 joins, most of whose joiners only waited afterwards.
+No TCP timeout was counted on the two machines sampled, so that earlier suspect is cleared. The rest of that second was [the seals](join-seal.md).
+
+| one kill each, in this order | p99 of the first two seconds, ms | later seconds, ms | full redundancy, s |
+|---|---|---|---|
+| before | 107, 184 | 22 to 38 | 15.8 |
+| [No early redial after a refusal](latency-during-faults.md#one-machine-traced) | 112, 48 | 22 to 48 | 16.4 |
+| That, and one array's joiners start per 100 ms | 53, 49 | 32 to 48 | 16.1 |
+
+**Kept: starts run just ahead of the budget.** Four arrays may have a joiner on a host, and beyond that one more starts per 100 ms. Starting only as refills end would block erasure for the whole repair, and hide an urgent array from the budget.
+
+With the changes to the seal, three kills had a worst second of 86, 65 and 104 ms, and full redundancy after 16.4, 15.8 and 18.9 s. The seconds after the repair had 16 to 31 ms, so that is 2.3 to 4.5 times their median.
+
+| tried and not kept | result |
+|---|---|
+| The cache array refills alone, with 24 ranges | It votes after 0.6 to 0.9 s instead of 1.1 s, but one survivor's delay once grew to 120 ms |
+| The same with 6 ranges, four kills | First second 70 to 127 ms against 64 to 407 ms, but 10 arrays repaired in 4.8 s against 13 |
+| 12 or 16 ranges per host | About 27 s with 12. The p99 did not fall |
+| A window that allows only 5 ms of queue | 8 or 9 arrays against 13, and no clear gain |
+| Joiners decode half of the ranges, or all, which spares the survivors | Later seconds 39 and 33 ms against 35 to 47 ms, but 16.8 s and over 19 s |
+| A first window of 8 ranges instead of 2 | Within the noise |
+| Reno instead of BBR on the relay's connection, 16 kills each | Within the noise |
+| A time slice of 100 us for the relay and the cache member; also a lower weight for the homes | Within the noise |
+
+Other faults, one run each, while the healthy p99 moved between 12 and 60 ms. No update failed.
+
+| fault | worst second's p99, ms |
+|---|---|
+| 3 machines partitioned for 9 s, and healed | 60 |
+| The same one way, for 7 s | 117 as it began, 112 as it healed |
+| One machine with 50 ms of delay and 5% loss | 36, and mostly 12 to 19 |
+| 3 machines paused for 8 s | 260 when they resumed. Not explained; 195 members reconnect and catch up at once, outside the budget |
+
+## Standbys
+
+When 3 machines stay silent, their slots fill on the 10 others, which [multiplied the budget](bugs/standbys-multiplied-the-repair-budget.md).
+
+| | p99 by second while they fill, ms | errors | time to heal, s |
+|---|---|---|---|
+| A whole budget on each host | timeouts for 3 s, then 150 to 730 | 12,574 | 20 for the homes |
+| Each host takes its fraction | 713 at the start, then 73 to 199 | 0 | 24 |
+| That, and one range per home while the cache array heals; two runs | 213 and 193 at the start, then 50 to 140 | 0 | over 30 |
+| The fraction, and a candidate that need not follow the log | up to 187, median 99 | 0 | 16.6 |
+
+**Wrong guess.** The cache array healed last, and I took that for too small a share. Its candidates could not decode new writes as fast as they came, so starving the homes only delayed those. That rule is gone.
+Starting standbys at the host's fraction of the rate came after the last row, and is not measured by itself. The p99 stays near ten times the healthy one: the survivors now also start the processes, fault their tables in, and receive the ranges.
+
+## One large array
+
+13 machines, one home of 2.0 GB per member, 20,000 updates/s, one machine's enclaves killed, one run per row in this order.
+
+| open ranges | full redundancy, s | GB/s | p99 by second during the refill, ms | before and after, ms |
+|---|---|---|---|---|
+| 24 | 21.4 | 0.09 | 12 to 20 | 12 to 21 |
+| 96 | 8.6 | 0.23 | 38, 32, then 21 to 24 | 14 to 20 |
+| 48 | 13.1 | 0.15 | 19 to 23 | 13 to 17 |
+| 24 | 25.1 | 0.08 | 15 to 21 | 12 to 15 |
+
+The all-to-all floor of [earlier machines](refill.md#on-13-machines) is about 0.24 GB/s; it was not measured on these. With 12 voters no quorum needs the slowest machine, so a deeper queue costs little, and 24 ranges are too few for the round trip.
