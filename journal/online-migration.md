@@ -55,9 +55,28 @@ The copy does not wait for that, or one dead member of the target would cost it 
 
 The retired volume cannot be covered: it accepts no write.
 
+## The order of the copy
+
+The first version took 1,024 consecutive sectors per batch. I reasoned that 16 sectors for each of 64 homes would share their wakeups well enough. They did not:
+a batch reads the source and the target, writes and reads back, and each of those four steps woke all 832 members of a volume's homes.
+
+Now the sectors are sorted by their home in the target, and then in the source. At 3 million sectors a pair of homes shares 730, so a batch touches two or three arrays of the source and one of the target.
+
+| order | 200,000 sectors, no load, on a machine with a load average of about 80 | 3 million sectors at 20,000 updates/s, on a quiet 32-vCPU VM |
+|---|---|---|
+| consecutive | 46 s for the copy | not finished when the whole benchmark was stopped after 330 s, at an average of 19 cores |
+| by home | 16 s | 27 s for the check and 121 s for the copy, at an average of 12 cores for the whole benchmark |
+
+Each figure is one run. The last one copied 3,197,883 sectors, and its cutover took 256 ms. [docs/migration.md](../docs/migration.md#measured) has its latencies.
+The target was a p99 within twice the steady one. The typical second of the copy had 7.5 ms, against 4.2 ms before and 3.6 ms afterwards, so that is at the limit. The worst seconds miss it by far.
+
+The copy reached 26,000 sectors/s, a quarter of its limit, because a batch's steps do not overlap. A faster copy would shorten the disturbance and deepen it. That was not tried, and neither was warming the new read cache before the cutover.
+
 ## Found by the tests
 
 The test for writes that outpace the copy succeeded in migrating. The count of pending sectors was taken when a batch began, so it omitted everything written during that batch, and was 0 whenever the rest fit into one.
+
+The mutation that freezes with pending sectors survived at first, because every test's last writes fitted into one batch. A schedule now writes more than that just before the pause.
 
 ## Not built
 
