@@ -53,6 +53,13 @@ fn list_pids(status: &ClusterStatus) -> Vec<Option<u32>> {
     status.iter_members().map(|member| member.pid).collect()
 }
 
+fn sign_second_release(cluster: &TestCluster) -> String {
+    let path = cluster.directory().join("second").to_str().unwrap().to_owned();
+    std::fs::write(&path, [std::fs::read(ENCLAVE).unwrap(), b"second".into()].concat()).unwrap();
+    assert_success(cluster.run(&["sign", &path, "--release", "2"]));
+    path
+}
+
 fn get_status_text(cluster: &TestCluster) -> String {
     String::from_utf8(cluster.run(&["status"]).stdout).unwrap()
 }
@@ -168,10 +175,7 @@ fn commands_work_while_slots_run_on_standbys() {
     let load = UpdateLoad::start(cluster.attach());
     hosts[0].kill();
     let status = wait_until_healed(&cluster, &["h0"]);
-    let path = cluster.directory().join("second").to_str().unwrap().to_owned();
-    std::fs::write(&path, [std::fs::read(ENCLAVE).unwrap(), b"second".into()].concat()).unwrap();
-    assert_success(cluster.run(&["sign", &path, "--release", "2"]));
-    assert_success(cluster.run(&["upgrade", &path, "--margin", "2"]));
+    assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster), "--margin", "2"]));
     assert!(cluster.get_status().iter_members().all(|member| member.release == 2));
 
     let host = find_standby_host(&status, &mut hosts);
@@ -295,5 +299,26 @@ fn standbys_leave_the_relay_its_port_and_give_theirs_to_a_move() {
         run_program(fleet.create_command("move").args(["--from", "h0", "--to", "h5,h6"])).unwrap();
         assert_eq!(list_standby_hosts(), ["h7"]);
         assert!(cluster.get_status().is_healthy());
+    });
+}
+
+#[test]
+fn a_member_whose_standby_was_removed_leaves_for_another() {
+    let (cluster, mut hosts) = start_deployment(8);
+    // The layout then names a successor as the method of each slot.
+    assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster), "--margin", "2"]));
+    hosts[0].kill();
+    let status = wait_until_healed(&cluster, &["h0"]);
+    // A command that does not list the host drops its standbys, as one does that has missed their activation.
+    let name = &status.arrays[0].members[0].host;
+    let path = cluster.directory().join("hosts.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    let tables = text.split("[[host]]").filter(|table| !table.contains(&format!("name = {name:?}")));
+    std::fs::write(&path, Vec::from_iter(tables).join("[[host]]")).unwrap();
+    assert_success(cluster.run(&["assign-standbys"]));
+    std::fs::write(&path, text).unwrap();
+    wait_until("the slot occupies a standby of another host", || {
+        let status = cluster.get_status();
+        status.is_healthy() && status.arrays[0].members[0].host != *name
     });
 }

@@ -67,9 +67,12 @@ pub(super) fn is_down(status: &ClusterStatus, member: &SlotStatus) -> bool {
 fn choose_prefill(status: &ClusterStatus, member: &SlotStatus, is_moved: bool) -> Option<PrefillKind> {
     let has_old_member = status.arrays[member.array].members.iter().any(SlotStatus::has_old_build);
     let has_old_host = status.hosts.iter().any(HostStatus::has_old_build);
-    // A paused member would keep its port from a successor on the same host.
-    let has_incumbent = member.is_voter() || (is_moved && !is_empty(status, member));
-    (has_incumbent && !has_old_member && !has_old_host).then_some(PrefillKind::Successor)
+    let kind = match member.is_voter() {
+        true => Some(PrefillKind::Successor),
+        // No copy may reach it, so it leaves without waiting for one. On the same host it would keep its port.
+        false => (is_moved && !is_empty(status, member)).then_some(PrefillKind::Standby),
+    };
+    kind.filter(|_| !has_old_member && !has_old_host)
 }
 
 /// Returns the members of `array` beside which all others have settled.

@@ -11,7 +11,9 @@ use super::capacity::{compute_member_bytes, describe_target};
 use super::{Cluster, is_drained, is_reachable};
 use crate::control::{ChangeRequest, Request};
 use crate::placement::{Candidate, Location, Planner};
-use crate::{ClusterStatus, Deployment, HostConfig, Layout, SlotStatus, StandbyLayout, StandbyPolicy};
+use crate::{
+    ClusterStatus, Deployment, HostConfig, Layout, SlotStatus, StandbyLayout, StandbyPolicy, StandbyStatus,
+};
 
 /// The settings that [`Cluster::assign_standbys`] changes. `None` keeps the layout's value.
 #[derive(Clone, Copy, Debug, Default)]
@@ -81,9 +83,12 @@ impl Cluster {
             let has_missing_member =
                 array_status.members.iter().any(|member| !member.has_answered() || member.report.is_blank);
             array.standbys.retain(|standby| {
+                // A slot that is down may occupy it unseen, or before this layout takes effect.
+                let may_be_needed = has_missing_member || is_drained(status, &standby.host);
                 let may_be_occupied = has_missing_member && !is_reachable(status, &standby.host);
-                let will_return = standby_policy.count > 0 && is_drained(status, &standby.host);
-                (array_status.find_occupant(standby).is_some() || may_be_occupied || will_return)
+                (array_status.find_occupant(standby).is_some()
+                    || may_be_occupied
+                    || (may_be_needed && standby_policy.count > 0))
                     && Some(standby.host.as_str()) != retired_host
             });
         }
@@ -96,7 +101,7 @@ impl Cluster {
         let member_bytes = compute_member_bytes(&layout, MemoryPlan::get_total_bytes);
         let create_candidate = |host| describe_standby_host(host, &member_bytes, &layout, status);
         let candidates = self.deployment().hosts.iter().filter(is_eligible).map(create_candidate).collect();
-        let new_hosts = place_standbys(&layout, self.deployment(), candidates, &member_bytes);
+        let new_hosts = place_standbys(&layout, status, self.deployment(), candidates, &member_bytes);
         (layout, new_hosts)
     }
 
@@ -222,6 +227,11 @@ fn describe_standby_host(
     let mut candidate = describe_target(host, member_bytes, layout, status);
     let has_relay = status.hosts.iter().any(|other| other.name == host.name && other.relay_port.is_some());
     candidate.free_port_count = candidate.free_port_count.saturating_sub(usize::from(!has_relay));
+    for (array, standby) in layout.iter_standbys().filter(|(_, standby)| standby.host == host.name) {
+        if status.arrays[array].find_occupant(standby).is_none() {
+            candidate.charge_member(member_bytes[array]);
+        }
+    }
     candidate
 }
 
@@ -229,6 +239,7 @@ fn describe_standby_host(
 /// another has one.
 fn place_standbys(
     layout: &Layout,
+    status: &ClusterStatus,
     deployment: &Deployment,
     candidates: Vec<Candidate>,
     member_bytes: &[u64],
@@ -240,8 +251,16 @@ fn place_standbys(
     let mut siblings: Vec<Vec<_>> =
         layout.arrays.iter().map(|array| array.iter_hosts().map(locate_host).collect()).collect();
     let (mut planner, mut new_hosts) = (Planner { candidates, domain_limit: 0 }, Vec::new());
-    for _ in 0..layout.standby_policy.count {
-        for (index, array) in layout.arrays.iter().enumerate().rev() {
+    let count_free = |index: usize| {
+        let is_kept = |standby: &&StandbyStatus| {
+            layout.arrays[index].standbys.iter().any(|kept| kept.address == standby.address)
+        };
+        status.arrays[index].standbys.iter().filter(is_kept).filter(|standby| standby.is_free).count()
+    };
+    for round in 0..usize::from(layout.standby_policy.count) {
+        for (index, array) in
+            layout.arrays.iter().enumerate().rev().filter(|&(index, _)| count_free(index) <= round)
+        {
             planner.domain_limit = array.genesis.geometry.loss_tolerance();
             if let Ok(location) = planner.place_member(&siblings[index], member_bytes[index]) {
                 new_hosts.push((index, location.host.clone()));

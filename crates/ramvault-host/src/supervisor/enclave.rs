@@ -366,7 +366,9 @@ impl Enclave {
 
     /// On the slot's own host, the enclave takes the slot back from a standby.
     fn get_prefill_kind(&self, array: &ArrayLayout) -> PrefillKind {
-        array.members[usize::from(self.label.id.slot)].prefill.unwrap_or(PrefillKind::Successor)
+        let address = array.members[usize::from(self.label.id.slot)].address;
+        let is_standby = array.standbys.iter().any(|standby| standby.address == address);
+        if is_standby { PrefillKind::Standby } else { PrefillKind::Successor }
     }
 
     fn send_assignment(&self, state: &mut State) {

@@ -46,7 +46,7 @@ use tasks::Shared;
 use crate::control::Founder;
 use crate::system::{check_descriptor_limit, set_nice_offset};
 use crate::threads::{STATUS_NICE_OFFSET, spawn_restarting_thread};
-use crate::{ClusterDirectory, HostConfig, Layout, MemberLayout, PortReservation, SlotId};
+use crate::{ClusterDirectory, HostConfig, Layout, PortReservation, SlotId};
 
 const BOOT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -203,13 +203,9 @@ impl Supervisor {
             }
             let successors =
                 layout.iter_members().filter(|(_, member)| member.prefill == Some(PrefillKind::Successor));
-            let find_last_segment = |(id, member): (SlotId, &MemberLayout)| {
-                let segment =
-                    member.abandoned_join_segment.filter(|_| layout.arrays[id.array].standbys.is_empty());
-                (id, segment.unwrap_or(u64::MAX))
-            };
+            let moved = successors.filter(|(id, _)| !own_slots.contains(id));
             table.handover_slots =
-                successors.filter(|(id, _)| !own_slots.contains(id)).map(find_last_segment).collect();
+                moved.filter_map(|(id, member)| Some((id, member.abandoned_join_segment?))).collect();
             table.leave_margins =
                 layout.iter_members().map(|(id, _)| (id, layout.get_leave_margin(id))).collect();
             for (id, member) in layout.iter_members().filter(|(id, _)| own_slots.contains(id)) {

@@ -32,7 +32,7 @@ pub(super) struct SlotTable {
     /// For every slot of the layout. Empty without a layout.
     pub leave_margins: BTreeMap<SlotId, u8>,
     /// The slots whose members leave only for a successor that has filled, each with the last join segment
-    /// for which it fills. It waits for a later member's slot to become vacant.
+    /// to which that applies. No successor may come for a later member, such as one whose standby was removed.
     pub handover_slots: BTreeMap<SlotId, u64>,
     /// That of the layout.
     pub generation: Option<u64>,

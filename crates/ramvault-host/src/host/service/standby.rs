@@ -88,6 +88,7 @@ impl Service {
                 // The successor votes from the same seal on, so the array loses nothing.
                 ActivationState::Returning => {
                     (member.prefill, member.leave_margin) = (Some(PrefillKind::Successor), Some(0));
+                    member.abandoned_join_segment = Some(u64::MAX);
                 }
             }
         }
