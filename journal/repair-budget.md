@@ -159,3 +159,4 @@ Starting standbys at the host's fraction of the rate came after the last row, an
 | 24 | 25.1 | 0.08 | 15 to 21 | 12 to 15 |
 
 The all-to-all floor of [earlier machines](refill.md#on-13-machines) is about 0.24 GB/s; it was not measured on these. With 12 voters no quorum needs the slowest machine, so a deeper queue costs little, and 24 ranges are too few for the round trip.
+So a home that refills alone with that margin now gets 96. The rule itself was not run on separate machines, only the number.

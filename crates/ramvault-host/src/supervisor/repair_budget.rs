@@ -16,6 +16,10 @@ use crate::{ArrayLayout, ArrayRole, SlotId};
 
 /// The ranges of 128 sectors that a host's joiners may have open together. Each moves about 0.6 MB.
 const OPEN_RANGE_COUNT: u32 = 24;
+/// The same for a host's only refill, if that array can lose `MIN_LONE_MARGIN` more members. No quorum then needs
+/// the slowest machine, and `OPEN_RANGE_COUNT` would fill a third of the links.
+const LONE_RANGE_COUNT: u32 = 96;
+const MIN_LONE_MARGIN: isize = 2;
 /// The second array covers the first one's start and end. More would only finish the first ones later.
 pub(super) const MAX_ARRAY_COUNT: usize = 2;
 /// How soon the host notices the end of a refill.
@@ -45,9 +49,11 @@ impl RepairShare {
 
     /// Returns a joiner's limit while this host refills `array_count` arrays at a time. The cache array's is not
     /// reduced, because every commit needs all its voters meanwhile.
-    fn get_range_limit(self, role: ArrayRole, array_count: usize) -> u32 {
+    fn get_range_limit(self, role: ArrayRole, array_count: usize, margin: isize) -> u32 {
+        let is_lone = array_count == 1 && margin >= MIN_LONE_MARGIN && role == ArrayRole::Home;
+        let range_count = if is_lone { LONE_RANGE_COUNT } else { OPEN_RANGE_COUNT / array_count as u32 };
         let fraction = if role == ArrayRole::Home { self.get_fraction() } else { 1.0 };
-        (f64::from(OPEN_RANGE_COUNT / array_count as u32) * fraction).ceil() as u32
+        (f64::from(range_count) * fraction).ceil() as u32
     }
 }
 
@@ -162,7 +168,8 @@ impl RepairBudget {
         let array_count = margins.len().clamp(1, MAX_ARRAY_COUNT);
         let selected = select_joiners(candidates, array_count);
         for (id, grant) in &mut self.grants {
-            let open_range_count = table.repair_share.get_range_limit(joiners[id].array.role, array_count);
+            let (role, margin) = (joiners[id].array.role, margins.get(&id.array).copied().unwrap_or(0));
+            let open_range_count = table.repair_share.get_range_limit(role, array_count, margin);
             let range_limit = if selected.contains(id) { open_range_count } else { 0 };
             if grant.range_limit == 0 && range_limit > 0 {
                 grant.progress_time = now;
@@ -210,9 +217,15 @@ mod tests {
     fn a_home_gets_the_hosts_part_of_the_budget_and_never_nothing() {
         for (own_array_count, expected) in [(0, 12), (65, 12), (20, 4), (1, 1)] {
             let share = RepairShare { own_array_count, array_count: 65 };
-            let limits = [ArrayRole::Cache, ArrayRole::Home].map(|role| share.get_range_limit(role, 2));
+            let limits = [ArrayRole::Cache, ArrayRole::Home].map(|role| share.get_range_limit(role, 2, 2));
             assert_eq!(limits, [12, expected]);
         }
+    }
+
+    #[test]
+    fn a_lone_home_gets_more_ranges_only_with_a_margin() {
+        let get_limit = |margin| RepairShare::default().get_range_limit(ArrayRole::Home, 1, margin);
+        assert_eq!([0, 1, 2].map(get_limit), [24, 24, 96]);
     }
 
     #[test]
