@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use ramvault_harness::simulator::MessageKind::{CatchUp, Write};
-use ramvault_harness::simulator::{Cluster, ClusterConfig, NodeId, ReadValue};
+use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, NodeId, ReadValue};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{Content, Slot};
+use ramvault_protocol::{CellLayout, Content, Slot};
 
 /// The margin of a home array, the margin of a cache array with spares, and a cache array without.
 const SHAPES: [((usize, usize), usize); 3] = [((10, 3), 0), ((10, 3), 2), ((7, 6), 2)];
@@ -185,6 +185,30 @@ fn a_write_survives_a_holder_that_misses_its_commit_and_two_records() {
         let counters = cluster.get_status(laggard).counters;
         assert_eq!((counters.distant_installs, counters.rollbacks), (1, 1));
     }
+}
+
+#[test]
+fn no_level_passes_a_write_that_only_a_holder_without_its_commit_can_complete() {
+    let (mut cluster, writer, members) = start_cluster(create_config(SHAPES[0]));
+    cluster.write(writer, 0, 2);
+    let (laggard, version) = (members[0], cluster.get_commit(0));
+    let isolation = cluster.isolate(&[laggard]);
+    cluster.wait_until("the others apply the write", |cluster| {
+        members[1..].iter().all(|&member| cluster.get_status(member).commit == version)
+    });
+    cluster.kill(writer);
+    // Ten shards remain, and the laggard has one of them.
+    let shard_bit = 8 * CellLayout::HEADER_BYTES;
+    members[1..4].iter().for_each(|&member| cluster.corrupt(member, 0, Corruption::FlipBit(shard_bit)));
+    for _ in 0..2 {
+        let successor = cluster.begin_attach(0);
+        cluster.run_for(Duration::from_secs(10));
+        cluster.kill(successor);
+    }
+    assert!(!cluster.has_exceeded_limit(0));
+    cluster.remove_rule(isolation);
+    let successor = cluster.attach(0);
+    assert_eq!(cluster.read(successor, 0), ReadValue::Written(2));
 }
 
 #[test]

@@ -72,8 +72,7 @@ impl Member {
 
     pub(super) fn answer_level_request(&mut self) {
         let is_forced = self.acceptor.level_request.is_some_and(|request| request.is_forced);
-        let protected =
-            if is_forced { self.sequence.protected() } else { self.get_unforced_position().protected };
+        let protected = if is_forced { self.sequence.protected() } else { self.get_leveled_version() };
         if let Some(LevelRequest { ballot, .. }) =
             self.acceptor.level_request.take_if(|request| protected >= request.start)
         {

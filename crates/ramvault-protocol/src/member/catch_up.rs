@@ -79,6 +79,8 @@ pub(super) struct CatchUp {
     pub incomplete_through: Version,
     /// Set once a forced level of this segment has stored a write without shards.
     pub position_before_force: Option<LogPosition>,
+    /// The oldest and the newest committed write of this segment that this member could not decode.
+    pub undecoded_versions: Option<(Version, Version)>,
 }
 
 impl CatchUp {

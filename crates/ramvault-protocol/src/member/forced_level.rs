@@ -5,6 +5,7 @@
 
 use super::Member;
 use super::evidence::{DamageProof, PromiseProof};
+use crate::Version;
 use crate::log_position::LogPosition;
 
 /// Leveling is forced only after this many attempts in which every voter had time to promise.
@@ -26,6 +27,10 @@ impl Member {
     pub(super) fn admit_undecodable_write(&mut self, proof: &DamageProof) -> bool {
         let version = proof.version();
         if version <= self.sequence.commit() {
+            if version > self.record.start {
+                let (oldest, newest) = self.catch_up.undecoded_versions.unwrap_or((version, version));
+                self.catch_up.undecoded_versions = Some((oldest.min(version), newest.max(version)));
+            }
             return true;
         }
         let is_forced =
@@ -36,7 +41,17 @@ impl Member {
         is_forced
     }
 
-    /// Returns what a promise and an unforced level may count. The proof of a forced level holds for its own
+    /// Returns what an unforced level may count. A slow holder of an undecoded write may have missed its commit, and
+    /// would erase the last shards after two records. `stable` proves that it has not
+    /// (journal/bugs/level-counted-an-undecoded-write.md).
+    pub(super) fn get_leveled_version(&self) -> Version {
+        let protected = self.get_unforced_position().protected;
+        let undecoded =
+            self.catch_up.undecoded_versions.filter(|&(_, newest)| newest > self.sequence.stable());
+        undecoded.map_or(protected, |(oldest, _)| protected.min(oldest.previous()))
+    }
+
+    /// Returns what a promise may count. The proof of a forced level holds for its own
     /// record only, so a later ballot must not take its writes without shards for held ones.
     pub(super) fn get_unforced_position(&self) -> LogPosition {
         let (last, protected) = (self.sequence.last(), self.sequence.protected());

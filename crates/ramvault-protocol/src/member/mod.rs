@@ -319,6 +319,14 @@ impl Member {
         let is_retired_build =
             matches!(from, Peer::Member(member) if member.release < self.record.min_release);
         match body {
+            // A replaced member whose peers have all been replaced too reaches the others only with this message.
+            Body::Record(record)
+                if record.segment < self.record.segment
+                    && self.record.find_slot(from.key()).is_none()
+                    && matches!(from, Peer::Member(_)) =>
+            {
+                self.send(sender, Body::Record(self.record.clone()));
+            }
             Body::Record(record) if !is_retired_build => self.handle_record(from.key(), record),
             Body::Record(_) => self.counters.refused_messages += 1,
             _ if segment < self.record.segment || is_retired_build => {

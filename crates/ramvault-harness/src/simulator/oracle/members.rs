@@ -50,6 +50,11 @@ impl MemberView {
         shards.filter(is_committed).map(|held| (held.sector, held.version))
     }
 
+    fn record_alteration(&mut self, sector: SectorIndex, version: Version) {
+        let newest = self.altered_sectors.entry(sector).or_default();
+        *newest = version.max(*newest);
+    }
+
     /// The host can change the version by which an overwrite finds the old spare.
     fn is_detached_spare(&self, held: &Holding) -> bool {
         held.location == ShardLocation::Spare
@@ -118,7 +123,13 @@ impl ArrayOracle {
         // The cell may be invalid already.
         let applied = view.status.last.min(view.status.commit);
         view.corrupted.push((sector, version.max(self.log.find_newest_version(sector, applied))));
-        view.altered_sectors.insert(sector, view.status.last.max(version));
+        // Provisional cells beyond a gap can be altered too.
+        let held_versions = view
+            .holdings
+            .iter()
+            .filter(|held| held.sector == sector && held.location == ShardLocation::Provisional)
+            .map(|held| held.version);
+        view.record_alteration(sector, held_versions.fold(view.status.last.max(version), Version::max));
         self.has_corruption = true;
     }
 
@@ -209,7 +220,7 @@ impl ArrayOracle {
         let mut damaged = corrupted.chain(invalid_sectors.clone());
         view.is_damaged = damaged.any(|sector| !self.lost_sectors.contains(&sector));
         let last = view.status.last.max(view.status.commit);
-        view.altered_sectors.extend(invalid_sectors.iter().map(|&sector| (sector, last)));
+        invalid_sectors.iter().for_each(|&sector| view.record_alteration(sector, last));
         view.invalid_sectors = invalid_sectors;
     }
 
