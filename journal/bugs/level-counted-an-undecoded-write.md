@@ -14,7 +14,7 @@ An unforced level now stops below such a write until `stable` has passed it. The
 `no_level_passes_a_write_that_only_a_holder_without_its_commit_can_complete` is the schedule.
 
 **What remains.** A forced level needs A's promise, but not its shard. A host that delivers A's promises and none of its catch-up replies for three ballots, and then cuts it off for two records, may still cause this loss. That was not reproduced.
-Closing it needs a member that misses a record to learn that record's `start`.
+A `Prepare` that carries `commit` would close it, because A would apply the entry before it promises. That is not built.
 
 The same sweep found two lesser faults:
 
