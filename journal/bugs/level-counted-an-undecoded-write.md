@@ -10,8 +10,9 @@ Found by the durability oracle in 1 of 1,000,000 seeds (300,148,920). Two earlie
 
 It is [an earlier bug](level-counted-single-shards.md) by another route. Giving up on a committed write was thought safe because a slow holder can still supply it, which is true only for one record.
 
-An unforced level now stops below such a write until `stable` has passed it. The seal then waits for A, or for its replacement, as it does for a damaged uncommitted write. Without corruption nothing changes.
+An unforced level now stops below such a write until it is repaired or overwritten, or `stable` has passed it. The seal then waits for A, or for its replacement, as it does for a damaged uncommitted write. Without corruption nothing changes.
 `no_level_passes_a_write_that_only_a_holder_without_its_commit_can_complete` is the schedule.
+My first fix waited for `stable` alone. With dead slots that never comes, and 2 of the same million seeds then sealed for ever. One of them lacked only a spare, which nothing repaired, so that now starts a repair.
 
 **What remains.** A forced level needs A's promise, but not its shard. A host that delivers A's promises and none of its catch-up replies for three ballots, and then cuts it off for two records, may still cause this loss. That was not reproduced.
 A `Prepare` that carries `commit` would close it, because A would apply the entry before it promises. That is not built.

@@ -79,8 +79,8 @@ pub(super) struct CatchUp {
     pub incomplete_through: Version,
     /// Set once a forced level of this segment has stored a write without shards.
     pub position_before_force: Option<LogPosition>,
-    /// The oldest and the newest committed write of this segment that this member could not decode.
-    pub undecoded_versions: Option<(Version, Version)>,
+    /// The committed writes of this segment that this member could not decode, until a repair or a newer write.
+    pub undecoded_writes: BTreeMap<SectorIndex, Version>,
 }
 
 impl CatchUp {
@@ -359,7 +359,7 @@ impl Member {
                 if matches!(resolution, Resolution::Undecodable(_))
                     && !DamageProof::find(self.geometry, self.slot, replies, version).is_some_and(|proof| {
                         self.catch_up.count_attempts() >= UNDECODABLE_ATTEMPTS
-                            && self.admit_undecodable_write(&proof)
+                            && self.admit_undecodable_write(sector, &proof)
                     })
                 {
                     return version.previous();

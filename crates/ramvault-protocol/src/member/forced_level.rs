@@ -5,8 +5,8 @@
 
 use super::Member;
 use super::evidence::{DamageProof, PromiseProof};
-use crate::Version;
 use crate::log_position::LogPosition;
+use crate::{SectorIndex, Version};
 
 /// Leveling is forced only after this many attempts in which every voter had time to promise.
 const FORCED_LEVEL_FAILURES: u32 = 3;
@@ -24,12 +24,15 @@ impl Member {
     /// Returns true if the write may be stored without shards. An uncommitted one is stored so only for a forced
     /// level, so the writer never counts it toward a commit. Once the write is applied, its hold keeps the peers'
     /// spares, so a slow holder can still supply it.
-    pub(super) fn admit_undecodable_write(&mut self, proof: &DamageProof) -> bool {
+    pub(super) fn admit_undecodable_write(&mut self, sector: SectorIndex, proof: &DamageProof) -> bool {
         let version = proof.version();
         if version <= self.sequence.commit() {
             if version > self.record.start {
-                let (oldest, newest) = self.catch_up.undecoded_versions.unwrap_or((version, version));
-                self.catch_up.undecoded_versions = Some((oldest.min(version), newest.max(version)));
+                self.catch_up.undecoded_writes.insert(sector, version);
+                // A write that lacks only its spare gets no hold, and so would never be repaired.
+                if self.sequence.contains(version) {
+                    self.handle_repair_hint(&[sector]);
+                }
             }
             return true;
         }
@@ -47,8 +50,8 @@ impl Member {
     pub(super) fn get_leveled_version(&self) -> Version {
         let protected = self.get_unforced_position().protected;
         let undecoded =
-            self.catch_up.undecoded_versions.filter(|&(_, newest)| newest > self.sequence.stable());
-        undecoded.map_or(protected, |(oldest, _)| protected.min(oldest.previous()))
+            self.catch_up.undecoded_writes.values().filter(|&&version| version > self.sequence.stable());
+        undecoded.map(|version| version.previous()).fold(protected, Version::min)
     }
 
     /// Returns what a promise may count. The proof of a forced level holds for its own
