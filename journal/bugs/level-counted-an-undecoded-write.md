@@ -14,6 +14,8 @@ An unforced level now stops below such a write until it is repaired or overwritt
 `no_level_passes_a_write_that_only_a_holder_without_its_commit_can_complete` is the schedule.
 My first fix waited for `stable` alone. With dead slots that never comes, and 2 of the same million seeds then sealed for ever. One of them lacked only a spare, which nothing repaired, so that now starts a repair.
 
+An independent check found the same stall by script. It also found the price: beyond the fault limit, with one dead member and three corrupt cells, an attach now waits for that member's replacement, where only the sector used to fail.
+
 **What remains.** A forced level needs A's promise, but not its shard. A host that delivers A's promises and none of its catch-up replies for three ballots, and then cuts it off for two records, may still cause this loss. That was not reproduced.
 A `Prepare` that carries `commit` would close it, because A would apply the entry before it promises. That is not built.
 
