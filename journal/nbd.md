@@ -123,3 +123,24 @@ The slower runs of either build have single seconds with stalls of about 8 ms. T
 
 **Spares.** The homes' default has since become [spares on demand](omitting-spares.md). The server keeps sending them. In five alternating pairs on a shared VM, random writes were
 78, 121, 99, 84 and 119 thousand/s on demand, and 109, 145, 107, 114 and 147 with spares. One connection wrote 536, 1,110, 448, 453 and 587 MB/s, against 718, 1,107, 539, 461 and 755.
+
+## Release 0.1.0
+
+With pinned members, on a 32-vCPU Zen 5 VM. In 2 s runs without withheld CPU time, random writes reached 166,000 to 177,000/s, and sequential writes 1.26 to 1.29 GB/s.
+These are the ranges of three runs in which the hypervisor withheld 0.4 to 1.6 cores.
+
+| workload | connections x depth | rate | p99 |
+|---|---|---|---|
+| sequential 1 MiB writes | 4 x 8 | 938 to 1,217 MB/s | 57 to 74 ms |
+| the same, verified | 4 x 8 | 904 to 1,123 MB/s | 48 to 63 ms |
+| sequential 1 MiB writes | 1 x 16 | 616 to 899 MB/s | 40 to 57 ms |
+| the same, verified | 1 x 16 | 743 to 948 MB/s | 33 to 41 ms |
+| sequential 1 MiB reads | 4 x 8 | 1,320 to 1,645 MB/s | 33 to 43 ms |
+| sequential 1 MiB reads | 1 x 16 | 552 to 1,600 MB/s | 16 to 54 ms |
+| random 4 KiB writes | 4 x 256 | 132,000 to 152,000/s | 14 to 17 ms |
+| the same, verified | 4 x 256 | 119,000 to 146,000/s | 17 to 19 ms |
+| random 4 KiB writes | 1 x 128 | 88,000 to 108,000/s | 1.8 to 2.5 ms |
+| random 4 KiB writes | 1 x 1 | 2,500 to 3,070/s | 0.9 ms |
+| random 4 KiB reads | 4 x 256 | 111,000 to 168,000/s | 15 to 23 ms |
+| random 512-byte writes | 4 x 256 | 63,000 to 83,000/s | 25 to 32 ms |
+| 32 MiB trims | 1 x 2 | 1,131 to 1,673 MB/s | 71 to 94 ms |
