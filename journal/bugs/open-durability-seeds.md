@@ -14,4 +14,6 @@ Each run stays within the fault limit by the oracle's count, and each has corrup
 Whether the protocol or the oracle is wrong was not examined, nor whether the faults predate prefill.
 
 Where to look first: [the forced level's known gap](level-counted-an-undecoded-write.md), and a swap while a member is damaged, since a standby's swap needs no margin.
-Seed 400645898 may be a regression of that entry's fix, or only another schedule.
+
+A guess from the trace of 400645898: two lagging members catch up on version 7, which is below the record's `start`, and store it without shards. That entry's fix covers only versions above `start`,
+so the level counts them, and the swap removes a live holder. The seed may also be a regression of that fix. The other two end as a member installs a record, like the bug in that entry.
