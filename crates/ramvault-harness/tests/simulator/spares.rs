@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ramvault_harness::simulator::MessageKind::{CatchUp, Write};
-use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, NodeId, ReadValue};
+use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, NodeId, ReadValue, RuleId};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{CellLayout, Content, Slot};
 
@@ -165,31 +165,8 @@ fn a_long_outage_makes_no_member_decode_spares() {
     assert_eq!(count_shards_of_write(&mut cluster, writer, 3), (12, 12));
 }
 
-#[test]
-fn a_write_survives_a_holder_that_misses_its_commit_and_two_records() {
-    for shape in SHAPES {
-        let (mut cluster, writer, members) = start_cluster(create_config(shape));
-        cluster.write(writer, 0, 2);
-        let (laggard, version) = (members[0], cluster.get_commit(0));
-        let isolation = cluster.isolate(&[laggard]);
-        cluster.wait_until("the others apply the write", |cluster| {
-            members[1..].iter().all(|&member| cluster.get_status(member).commit == version)
-        });
-        cluster.kill(writer);
-        let successors = [cluster.attach(0), cluster.attach(0)];
-
-        // The laggard cannot tell whether its entry was rolled back, so it erases it.
-        members[1..4].iter().for_each(|&member| cluster.kill(member));
-        cluster.remove_rule(isolation);
-        assert_eq!(cluster.read(successors[1], 0), ReadValue::Written(2), "{shape:?}");
-        let counters = cluster.get_status(laggard).counters;
-        assert_eq!((counters.distant_installs, counters.rollbacks), (1, 1));
-    }
-}
-
-#[test]
-fn no_level_passes_a_write_that_only_a_holder_without_its_commit_can_complete() {
-    let (mut cluster, writer, members) = start_cluster(create_config(SHAPES[0]));
+/// Commits value 2, isolates `members[0]` before it learns of that, and kills `writer`. Returns the isolation.
+fn hide_commit_from_first_member(cluster: &mut Cluster, writer: NodeId, members: &[NodeId]) -> RuleId {
     cluster.write(writer, 0, 2);
     let (laggard, version) = (members[0], cluster.get_commit(0));
     let isolation = cluster.isolate(&[laggard]);
@@ -197,6 +174,29 @@ fn no_level_passes_a_write_that_only_a_holder_without_its_commit_can_complete() 
         members[1..].iter().all(|&member| cluster.get_status(member).commit == version)
     });
     cluster.kill(writer);
+    isolation
+}
+
+#[test]
+fn a_write_survives_a_holder_that_misses_its_commit_and_two_records() {
+    for shape in SHAPES {
+        let (mut cluster, writer, members) = start_cluster(create_config(shape));
+        let isolation = hide_commit_from_first_member(&mut cluster, writer, &members);
+        let successors = [cluster.attach(0), cluster.attach(0)];
+
+        // The laggard cannot tell whether its entry was rolled back, so it erases it.
+        members[1..4].iter().for_each(|&member| cluster.kill(member));
+        cluster.remove_rule(isolation);
+        assert_eq!(cluster.read(successors[1], 0), ReadValue::Written(2), "{shape:?}");
+        let counters = cluster.get_status(members[0]).counters;
+        assert_eq!((counters.distant_installs, counters.rollbacks), (1, 1));
+    }
+}
+
+#[test]
+fn no_level_passes_a_write_that_only_a_holder_without_its_commit_can_complete() {
+    let (mut cluster, writer, members) = start_cluster(create_config(SHAPES[0]));
+    let isolation = hide_commit_from_first_member(&mut cluster, writer, &members);
     // Ten shards remain, and the laggard has one of them.
     let shard_bit = 8 * CellLayout::HEADER_BYTES;
     members[1..4].iter().for_each(|&member| cluster.corrupt(member, 0, Corruption::FlipBit(shard_bit)));
