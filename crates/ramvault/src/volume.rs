@@ -295,7 +295,7 @@ impl Volume {
     ///
     /// The future releases that value or error only once the sectors that `change` saw are proven current.
     ///
-    /// The call submits the update. It loads the sectors before it locks them, so later calls can overtake it.
+    /// The call submits the update. Later writes of its sectors wait for it, also while it loads them.
     /// `change` runs at most once, on the volume's thread, which saves two thread handoffs and stalls every
     /// other operation meanwhile. Keep it short, and never wait for the volume in it. If it panics, nothing
     /// is written, and the panic resumes in the task that awaits the result.

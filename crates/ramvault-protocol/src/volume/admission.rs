@@ -14,8 +14,7 @@ use crate::{Cap, Timestamp};
 type Locations = SmallVec<[HomeLocation; 1]>;
 
 impl<C> VolumeState<C> {
-    /// Starts `operation`. Writes and updates of one sector take effect in the order of submission,
-    /// once its home is attached.
+    /// Starts `operation`. Writes and updates of one sector take effect in the order of submission.
     pub fn submit(&mut self, now: Timestamp, operation: Operation, context: C) {
         self.submit_with_deadline(now, operation, None, context);
     }
@@ -31,8 +30,8 @@ impl<C> VolumeState<C> {
         self.advance_clock(now);
         let result = match operation {
             Operation::Read { sector } => self.open_without_body(sector, Step::Read),
-            Operation::Write(mut write) => self.open_writes(slice::from_mut(&mut write), Step::LockForWrite),
-            Operation::WriteBatch(mut writes) => self.open_writes(&mut writes, Step::LockForWrite),
+            Operation::Write(mut write) => self.open_writes(slice::from_mut(&mut write), Step::Write),
+            Operation::WriteBatch(mut writes) => self.open_writes(&mut writes, Step::Write),
             Operation::Import { sector, value: SectorValue { version, content } } => {
                 let body = if let SectorContent::Written(body) = content { Some(body) } else { None };
                 self.open_writes(
@@ -72,9 +71,9 @@ impl<C> VolumeState<C> {
     ) -> Result<UpdateStart, VolumeError> {
         self.advance_clock(now);
         let id = self
-            .open_without_body(sector, Step::LockForUpdate)
+            .open_without_body(sector, Step::ReadForUpdate)
             .inspect_err(|error| self.count_error(error))?;
-        // Neither step of an update's read can fail without an event, so `id` stays open.
+        // An update's read cannot fail without an event, so `id` stays open.
         self.run_operation(id);
         let operation = &mut self.scheduler[id];
         if matches!(operation.step, Step::AwaitDecision) {
@@ -128,7 +127,7 @@ impl<C> VolumeState<C> {
         if self.scheduler.is_open(id)
             && matches!(
                 self.scheduler[id].step,
-                Step::LockForUpdate | Step::ReadForUpdate | Step::LoadForUpdateMany | Step::AwaitDecision
+                Step::ReadForUpdate | Step::LoadForUpdateMany | Step::AwaitDecision
             )
         {
             self.remove_operation(id);
@@ -140,7 +139,7 @@ impl<C> VolumeState<C> {
         let location = self.check_sector(sector)?;
         self.check_admission(&[location])?;
         let entry = self.sectors.pin_sector(sector as u32, location);
-        if matches!(step, Step::Read | Step::LockForUpdate) && self.sectors[entry].value.is_some() {
+        if matches!(step, Step::Read | Step::ReadForUpdate) && self.sectors[entry].value.is_some() {
             self.counters.memory_read_count += 1;
         }
         let target = Target { entry, body: None, is_discard: false, expected_version: None };
@@ -168,7 +167,12 @@ impl<C> VolumeState<C> {
         self.expiry_deadline.get_or_insert(deadline);
         let write_count =
             if matches!(step, Step::Read | Step::CheckErasedVersion(_)) { 0 } else { targets.len() };
+        let needs_locks = matches!(step, Step::Write | Step::ReadForUpdate | Step::LoadForUpdateMany);
         let id = self.scheduler.insert(deadline, targets, step);
+        // Before any other wait, or a later call that has less to wait for would take effect first.
+        if needs_locks {
+            self.acquire_locks(id);
+        }
         self.scheduler[id].write_count = write_count;
         self.awaited_write_count += write_count;
         for index in 0..self.scheduler[id].targets.len() {

@@ -1,16 +1,15 @@
-//! The FIFO lock of each sector. Writes and updates hold it from their version check until they
+//! The FIFO lock of each sector. Writes and updates queue for it at their admission, and hold it until they
 //! are sent, not until they commit, so writes of one sector pipeline. Reads never take it.
 
 use std::mem;
 
-use super::scheduler::Step;
 use super::sectors::EntryKey;
 use super::{OperationId, VolumeState};
 
 impl<C> VolumeState<C> {
     /// A batch joins all its queues in one step. Every queue then orders any two operations the
     /// same way, so they cannot deadlock.
-    pub(super) fn acquire_locks(&mut self, id: OperationId, next_step: Step) {
+    pub(super) fn acquire_locks(&mut self, id: OperationId) {
         for index in 0..self.scheduler[id].targets.len() {
             let entry = &mut self.sectors[self.scheduler[id].targets[index].entry];
             if entry.lock_owner.is_none() {
@@ -21,7 +20,19 @@ impl<C> VolumeState<C> {
             }
         }
         self.scheduler[id].has_locks = true;
-        self.scheduler[id].step = next_step;
+    }
+
+    /// An operation that waits for `home` would otherwise lock its sectors of other homes until its timeout.
+    pub(super) fn fail_lock_holders_if_unavailable(&mut self, home: usize) {
+        let Err(error) = self.check_availability(home) else { return };
+        let holders = self.scheduler.iter().filter(|(_, operation)| {
+            let homes = operation.targets.iter().map(|target| self.sectors[target.entry].location.home);
+            let sector_count = homes.filter(|&other| other == home).count();
+            operation.has_locks && (1..operation.targets.len()).contains(&sector_count)
+        });
+        for id in Vec::from_iter(holders.map(|(id, _)| id)) {
+            self.fail_operation(id, error.clone());
+        }
     }
 
     /// Passes on the locks that the operation owns, and leaves the queues of the others.

@@ -13,13 +13,10 @@ use crate::Timestamp;
 
 pub(super) enum Step {
     Read,
-    LockForWrite,
     Write,
     /// Takes no lock, because an importer has one open operation per sector.
     Import(VolumeVersion),
-    LockForUpdate,
     ReadForUpdate,
-    /// Runs before and after the locks are acquired.
     LoadForUpdateMany,
     /// The caller's function has the value. Only its decision leaves this step.
     AwaitDecision,

@@ -203,6 +203,7 @@ impl<C> VolumeState<C> {
                 state.unavailability = availability.err();
                 self.resume_write_back(array);
                 self.fail_waiters_if_lost(array);
+                self.fail_lock_holders_if_unavailable(array);
                 self.finish_probe_if_complete();
                 self.finish_attach_if_complete();
             }
@@ -254,10 +255,8 @@ impl<C> VolumeState<C> {
     fn run_step(&mut self, id: OperationId) -> Result<(), VolumeError> {
         match self.scheduler[id].step {
             Step::Read => self.run_read(id),
-            Step::LockForWrite => self.acquire_locks(id, Step::Write),
             Step::Write => self.run_write(id)?,
             Step::Import(version) => self.run_import(id, version)?,
-            Step::LockForUpdate => self.acquire_locks(id, Step::ReadForUpdate),
             Step::ReadForUpdate => self.run_read_for_update(id),
             Step::LoadForUpdateMany => self.run_update_many(id),
             Step::AwaitDecision => self.scheduler.block(id),

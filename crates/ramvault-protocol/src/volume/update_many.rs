@@ -1,4 +1,4 @@
-//! Updates of several sectors: load all, lock all, hand the values to a function, and send one write.
+//! Updates of several sectors: lock and load all, hand the values to a function, and send one write.
 
 use std::mem;
 
@@ -8,8 +8,6 @@ use crate::Timestamp;
 
 impl<C> VolumeState<C> {
     /// Completes with `Outcome::UpdateManyReady`. Follow that with `finish_update_many` or `cancel_update`.
-    ///
-    /// It takes the locks only once every sector is in memory, so later operations can overtake it.
     pub fn begin_update_many(
         &mut self,
         now: Timestamp,
@@ -19,6 +17,7 @@ impl<C> VolumeState<C> {
         self.advance_clock(now);
         let id = self.open_update_many(sectors).inspect_err(|error| self.count_error(error))?;
         self.scheduler[id].context = Some(make_context(id));
+        self.start_target_loads(id);
         self.run_operation(id);
         self.run_woken_operations();
         Ok(id)
@@ -36,17 +35,22 @@ impl<C> VolumeState<C> {
         Ok(self.open_operation(targets, Step::LoadForUpdateMany))
     }
 
-    /// A load under the locks would stall every other writer of these sectors for its round trip. The targets
-    /// pin their entries, so the values are still in memory when the locks arrive.
+    /// The loads overlap the wait for the locks, or each update in a queue would hold them for a round trip.
+    fn start_target_loads(&mut self, id: OperationId) {
+        for index in 0..self.scheduler[id].targets.len() {
+            let key = self.scheduler[id].targets[index].entry;
+            if self.sectors[key].value.is_none() && self.is_home_ready(self.sectors[key].location.home) {
+                self.start_load(key);
+            }
+        }
+    }
+
     pub(super) fn run_update_many(&mut self, id: OperationId) {
         for index in 0..self.scheduler[id].targets.len() {
             self.get_or_load_value(self.scheduler[id].targets[index].entry, id);
         }
         if self.scheduler.is_blocked(id) {
             return;
-        }
-        if !self.scheduler[id].has_locks {
-            return self.acquire_locks(id, Step::LoadForUpdateMany);
         }
         let operation = &mut self.scheduler[id];
         let values = operation.targets.iter().map(|target| self.sectors[target.entry].value.clone());

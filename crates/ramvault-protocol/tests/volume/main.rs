@@ -5,6 +5,7 @@ mod checker;
 mod eviction;
 mod limits;
 mod model;
+mod ordering;
 mod placement;
 mod preload;
 mod random_schedules;

@@ -26,18 +26,17 @@ fn transfers_into_one_sector_commit_in_one_round_trip() {
 }
 
 #[test]
-fn a_load_holds_no_lock() {
+fn queued_updates_load_their_sectors_in_one_round_trip() {
     let mut world = create_world(WriteRouting::Automatic);
     let signer = world.attach_signer();
-    world.write(signer, 0);
-    let cold_transfer = world.begin_update_many(signer, &[1, 0]);
-    let write = world.write(signer, 0);
+    let transfers: Vec<_> = (1..9).map(|payer| world.begin_update_many(signer, &[payer, 0])).collect();
+    (0..CACHE).for_each(|home| _ = world.run_round_trip(signer, home));
+    for &transfer in &transfers {
+        let decisions = [(); 2].map(|()| UpdateDecision::Write(world.create_body()));
+        world.finish_update_many(transfer, decisions.into());
+    }
     world.run_round_trip(signer, CACHE);
-    let version = world.get_written_version(write);
-    assert_eq!(world.get_update_input(cold_transfer), None);
-
-    world.run_all_arrays(signer);
-    assert_eq!(world.updates[0].many_inputs[1].version, version);
+    assert!(transfers.iter().map(|&transfer| world.get_written_version(transfer)).is_sorted());
 }
 
 #[test]

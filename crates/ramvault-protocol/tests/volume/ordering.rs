@@ -1,0 +1,55 @@
+//! Writes and updates of a sector take effect in the order of their calls.
+
+use ramvault_protocol::ArrayEvent;
+use ramvault_protocol::volume::{
+    Operation, SectorContent, SectorWrite, UpdateDecision, VolumeError, WriteRouting,
+};
+
+use crate::model::UNAVAILABILITY;
+use crate::world::{CACHE, World, create_world};
+
+fn submit_discard(world: &mut World, signer: usize, sector: u64) -> usize {
+    world.submit(signer, Operation::Write(SectorWrite { sector, body: None, expected_version: None }))
+}
+
+#[test]
+fn a_discard_does_not_overtake_a_batch_that_waits_for_a_home_to_attach() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.start_signer();
+    world.run_arrays(signer, &[0, CACHE]);
+    let sectors = [0, 1].map(|home| world.find_sectors(home)[0]);
+    let batch = world.write_batch(signer, &sectors);
+    let discard = submit_discard(&mut world, signer, sectors[0]);
+    world.run_arrays(signer, &[0, CACHE]);
+    world.run_all_arrays(signer);
+    assert!(world.get_written_version(batch) < world.get_written_version(discard));
+    assert_eq!(world.checker.get_current_value(sectors[0]).content, SectorContent::Discarded);
+}
+
+#[test]
+fn a_discard_does_not_overtake_an_update_that_loads_another_sector() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    let sectors = [0, 1].map(|home| world.find_sectors(home)[0]);
+    let update = world.begin_update_many(signer, &sectors);
+    let discard = submit_discard(&mut world, signer, sectors[0]);
+    world.run_all_arrays(signer);
+    let decisions = sectors.map(|_| UpdateDecision::Write(world.create_body()));
+    world.finish_update_many(update, decisions.into());
+    world.run_all_arrays(signer);
+    assert!(world.get_written_version(update) < world.get_written_version(discard));
+    assert_eq!(world.checker.get_current_value(sectors[0]).content, SectorContent::Discarded);
+}
+
+#[test]
+fn an_update_on_an_unavailable_home_releases_its_sectors_of_other_homes() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    let sectors = [0, 1].map(|home| world.find_sectors(home)[0]);
+    let update = world.begin_update_many(signer, &sectors);
+    let write = world.write(signer, sectors[0]);
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    world.run_arrays(signer, &[0, CACHE]);
+    assert!(matches!(world.get_result(update), Some(Err(VolumeError::Unavailable(_)))));
+    world.get_written_version(write);
+}
