@@ -16,8 +16,7 @@ My first fix waited for `stable` alone. With dead slots that never comes, and 2 
 
 An independent check found the same stall by script. It also found the price: beyond the fault limit, with one dead member and three corrupt cells, an attach now waits for that member's replacement, where only the sector used to fail.
 
-**What remains.** A forced level needs A's promise, but not its shard. A host that delivers A's promises and none of its catch-up replies for three ballots, and then cuts it off for two records, may still cause this loss. That was not reproduced.
-A `Prepare` that carries `commit` would close it, because A would apply the entry before it promises. That is not built.
+This fix was incomplete. It missed writes [of an earlier segment](open-durability-seeds.md), and those [of a forced level](forced-level-forgot-its-writes.md).
 
 The same sweep found two lesser faults:
 

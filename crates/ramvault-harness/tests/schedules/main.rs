@@ -11,6 +11,7 @@ mod fencing;
 mod integrity;
 mod large_arrays;
 mod leave;
+mod levels;
 mod membership;
 mod migration;
 mod old_cells;

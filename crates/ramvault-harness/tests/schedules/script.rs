@@ -158,7 +158,7 @@ impl Script {
         (joiner, rule)
     }
 
-    /// Waits until 13 voters hold one intact shard of each sector's newest version, and nothing else.
+    /// Waits until the voters of all slots hold one intact shard of each sector's newest version, and nothing else.
     #[track_caller]
     pub fn wait_until_at_rest(&mut self) {
         for _ in 0..3000 {
@@ -179,7 +179,7 @@ impl Script {
         let is_intact = |held: &HeldShard<'_>| {
             held.location == ShardLocation::Table && (held.bytes.is_some() || held.is_discard)
         };
-        members.len() == SLOT_COUNT
+        members.len() == record.slots.len()
             && members.iter().all(|&node| {
                 let status = self.get_status(node);
                 self.is_alive(node)

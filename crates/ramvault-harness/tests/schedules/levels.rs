@@ -1,0 +1,177 @@
+//! An unforced level counts a member only for the shards that it really holds.
+
+use std::time::Duration;
+
+use ramvault_harness::simulator::ReadValue::Written;
+use ramvault_harness::simulator::{ClusterConfig, Corruption, FIRST_RELEASE, MessageKind, NodeId, RuleId};
+use ramvault_protocol::message::Body;
+use ramvault_protocol::{PrefillKind, PrefillStage};
+
+use crate::script::*;
+
+/// Every member gets all its shards, so a write quorum of holders commits.
+fn start_with_geometry(data_count: usize, parity_count: usize) -> Script {
+    Script::start_with(|config| {
+        config.geometry = ramvault_codec::Geometry::new(data_count, parity_count, 64).unwrap();
+        config.writer.late_member_margin = SLOT_COUNT;
+    })
+}
+
+fn omit_spares(config: &mut ClusterConfig) {
+    config.writer.late_member_margin = 0;
+}
+
+fn corrupt_all_shards(script: &mut Script, members: &[NodeId]) {
+    for &member in members {
+        script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT));
+        script.corrupt(member, SECTOR, Corruption::FlipLogBit(SHARD_BIT));
+    }
+}
+
+fn drop_kind_to(script: &mut Script, kind: MessageKind, receivers: &[NodeId]) -> RuleId {
+    let receivers = receivers.to_vec();
+    script.drop_messages(move |envelope| envelope.get_kind() == kind && receivers.contains(&envelope.to))
+}
+
+/// Requests a second seal while `holder`, which has `V2` only as a provisional entry, is isolated.
+fn seal_without_holder(mut script: Script, holder: NodeId) {
+    assert_eq!(script.get_status(holder).provisional_count, 1);
+    let writer = script.begin_attach(0);
+    script.run_for(SETTLING_TIME);
+    script.kill(writer);
+    script.heal();
+    script.run_for(SETTLING_TIME);
+    assert!(!script.has_exceeded_limit(0));
+    script.resume_service(Written(V2));
+}
+
+/// A seal commits `V2` on a write quorum. The other members then store it without shards, at the record's `start`.
+fn run_undecoded_write_schedule(data_count: usize, parity_count: usize) {
+    let mut script = start_with_geometry(data_count, parity_count);
+    let (writer, founders, geometry) = (script.writer, script.founders.clone(), script.get_config().geometry);
+    let (holders, laggards) = founders.split_at(geometry.write_quorum());
+    let slow_holder = *holders.last().unwrap();
+    script.orphan_write(writer, V2, holders);
+    let replies = drop_kind_to(&mut script, MessageKind::CatchUpReply, laggards);
+    drop_kind_to(&mut script, MessageKind::Record, &[slow_holder]);
+    script.attach(0);
+    script.isolate(&[slow_holder]);
+    script.run_for(Duration::from_millis(10));
+    corrupt_all_shards(&mut script, &holders[..geometry.loss_tolerance()]);
+    script.remove_rule(replies);
+    script.wait_until("the laggards store the write without shards", |cluster| {
+        laggards.iter().all(|&laggard| cluster.get_status(laggard).counters.undecodable_writes > 0)
+    });
+    seal_without_holder(script, slow_holder);
+}
+
+#[test]
+fn no_level_of_a_home_counts_an_undecoded_write_of_an_earlier_segment() {
+    run_undecoded_write_schedule(10, 3);
+}
+
+#[test]
+fn no_level_of_a_cache_array_counts_an_undecoded_write_of_an_earlier_segment() {
+    run_undecoded_write_schedule(7, 6);
+}
+
+/// The schedule of seed 400477095 on 81c7417.
+#[test]
+fn no_level_of_5_slots_counts_an_undecoded_write_of_an_earlier_segment() {
+    run_undecoded_write_schedule(3, 2);
+}
+
+/// The schedule of seed 400923683 on 81c7417.
+#[test]
+fn no_level_of_9_slots_counts_an_undecoded_write_of_an_earlier_segment() {
+    run_undecoded_write_schedule(3, 6);
+}
+
+/// The schedule of seed 400645898 on 81c7417. The candidate became ready before the write, and lacks it.
+#[test]
+fn no_swap_removes_the_holder_of_a_write_that_others_could_not_decode() {
+    let mut script = start_with_geometry(4, 1);
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let (holders, laggards) = founders.split_at(3);
+    let promise_requests = script.drop_messages(|envelope| {
+        matches!(envelope.message.body, Body::PrefillReply { needs_promise: true, .. })
+    });
+    let partition = script.isolate(&holders[2..]);
+    let candidate = script.start_candidate(0, 2, FIRST_RELEASE, PrefillKind::Successor);
+    script.wait_until("the candidate is ready", |cluster| {
+        cluster.get_prefill_status(candidate).unwrap().stage == PrefillStage::Ready
+    });
+    drop_kind_to(&mut script, MessageKind::CatchUpReply, &[candidate]);
+    let replies = drop_kind_to(&mut script, MessageKind::CatchUpReply, laggards);
+    script.remove_rule(partition);
+    script.orphan_write(writer, V2, holders);
+    script.attach(0);
+    script.run_for(Duration::from_millis(10));
+
+    script.isolate(&holders[2..]);
+    corrupt_all_shards(&mut script, &holders[..1]);
+    script.remove_rule(replies);
+    script.remove_rule(promise_requests);
+    script.wait_until("a member proposes the swap", |cluster| cluster.get_status(founders[1]).is_sealed);
+    script.run_for(SETTLING_TIME);
+    assert!(!script.has_exceeded_limit(0));
+    script.resume_service(Written(V2));
+}
+
+/// Slot 8 has an intact primary shard, so it has no hold, and it cannot decode its spare.
+#[test]
+fn no_level_counts_an_undecoded_spare_of_an_earlier_segment() {
+    let mut script = Script::start();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let holder = founders[7];
+    script.restrict_writer(writer, &founders[..9]);
+    script.write(writer, SECTOR, V2);
+    script.kill(writer);
+    let replies = drop_kind_to(&mut script, MessageKind::CatchUpReply, &founders[8..]);
+    drop_kind_to(&mut script, MessageKind::Record, &[holder]);
+    script.attach(0);
+    script.isolate(&[holder]);
+    script.run_for(Duration::from_millis(10));
+    corrupt_all_shards(&mut script, &founders[..3]);
+    script.remove_rule(replies);
+    seal_without_holder(script, holder);
+}
+
+/// Commits `V2` by a forced level that has the promise of slot 12, but not its shard. Returns that member.
+fn force_level_without_spares(script: &mut Script) -> NodeId {
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let holder = founders[12];
+    script.orphan_write(writer, V2, &founders);
+    for &member in &founders[..3] {
+        script.corrupt(member, SECTOR, Corruption::FlipLogBit(SHARD_BIT));
+    }
+    script.drop_messages(move |envelope| match envelope.get_kind() {
+        MessageKind::CatchUpReply | MessageKind::Probe => envelope.from == holder,
+        MessageKind::Record => envelope.to == holder,
+        _ => false,
+    });
+    script.attach(0);
+    script.isolate(&[holder]);
+    holder
+}
+
+#[test]
+fn no_level_counts_a_spare_that_a_forced_level_skipped() {
+    let mut script = Script::start_with(omit_spares);
+    let holder = force_level_without_spares(&mut script);
+    seal_without_holder(script, holder);
+}
+
+/// Margins and `status` count a member by its `damaged_count`.
+#[test]
+fn a_member_is_damaged_until_it_has_the_spare_that_a_forced_level_skipped() {
+    let mut script = Script::start_with(omit_spares);
+    let version = script.get_next_version();
+    force_level_without_spares(&mut script);
+    script.run_for(SETTLING_TIME);
+    for &member in &script.founders[3..12] {
+        assert_eq!(script.get_member(member).progress().protected, version);
+        assert_eq!(script.get_status(member).damaged_count, 1, "{member:?}");
+    }
+    script.resume_service(Written(V2));
+}
