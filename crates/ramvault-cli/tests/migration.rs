@@ -280,6 +280,37 @@ fn down_does_not_erase_the_source_of_an_unfinished_migration() {
 }
 
 #[test]
+fn down_does_not_erase_a_source_that_a_failed_migration_left_active() {
+    let (source, target) = (TestCluster::start(1, CAPACITY), TestCluster::start(1, CAPACITY - 1));
+    let expected = fill_volume(&source.attach(), 1).unwrap();
+    assert_refusal(create_migration(&source, &target).arg("--force").output().unwrap(), "599 sectors");
+    assert_refusal(source.run(&["down", "--yes"]), "the migration may be unfinished");
+    assert_copy(&source.attach(), &expected);
+}
+
+#[test]
+fn a_failed_migration_keeps_its_discard_list_and_extends_it_in_a_new_file() {
+    let (source, target) = (TestCluster::start(3, CAPACITY), TestCluster::start(1, CAPACITY));
+    block_on(source.attach().close()).unwrap();
+    let run_migration = |list_path: Option<&Path>| {
+        let arguments = list_path.into_iter().flat_map(|path| [Path::new("--discard-sectors"), path]);
+        create_migration(&source, &target).arg("--force").args(arguments).output().unwrap()
+    };
+    let [first_path, second_path] =
+        ["uncopied-sectors.txt", "uncopied-sectors.2.txt"].map(|name| target.directory().join(name));
+    source.kill_members(&[0, 1, 2, 3].map(|slot| (0, slot)));
+    assert_refusal(run_migration(None), "uncopied-sectors.txt lists them");
+    let approved_list = std::fs::read_to_string(&first_path).unwrap();
+
+    source.kill_members(&[0, 1, 2, 3].map(|slot| (1, slot)));
+    let output = run_migration(Some(&first_path));
+    assert!(std::fs::read_to_string(&first_path).unwrap() == approved_list, "the input was overwritten");
+    assert_refusal(output, "uncopied-sectors.2.txt lists them");
+    let summary = String::from_utf8(assert_success(run_migration(Some(&second_path)))).unwrap();
+    assert!(summary.contains("400 discarded and 200 never written"), "{summary}");
+}
+
+#[test]
 fn updates_continue_through_an_online_migration_under_a_hostile_host() {
     let start_cluster = |sector_count| {
         TestCluster::start_with(&["--arrays", "2", "--sectors", sector_count, "--hostile", HOSTILE_RATES])

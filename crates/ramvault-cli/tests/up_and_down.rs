@@ -3,10 +3,11 @@
 mod support;
 
 use std::fs;
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::Output;
 
-use ramvault::block_on;
+use ramvault::{Volume, block_on};
 use ramvault_host::{ClusterDirectory, LOCAL_HOST_NAME};
 use support::deployment::TestDeployment;
 use support::{Signal, TestCluster, assert_refusal, assert_success, create_command, send_signal, wait_until};
@@ -194,4 +195,139 @@ fn down_keeps_the_credential_until_it_has_seen_every_host_erased() {
     hosts[4].start();
     assert_success(cluster.run(&["down", "--yes"]));
     assert!(!credential_path.exists() && count_enclaves(hosts[4].directory()) == 0);
+}
+
+fn run_down(directory: &Path) -> Output {
+    create_command("down", directory).arg("--yes").output().unwrap()
+}
+
+fn copy_files(cluster: &TestCluster, files: &[&str]) -> tempfile::TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    fs::create_dir(copy.path().join("keys")).unwrap();
+    for file in files {
+        fs::copy(cluster.directory().join(file), copy.path().join(file)).unwrap();
+    }
+    copy
+}
+
+#[test]
+fn down_in_a_copy_that_does_not_name_one_volume_erases_nothing() {
+    let (cluster, other) = (start_with_marker(), TestCluster::start(1, 64));
+    let copy = copy_files(&cluster, &["hosts.toml", "keys/control.key", "keys/control.pub"]);
+    assert_refusal(run_down(copy.path()), "another volume");
+    fs::copy(cluster.directory().join("layout.json"), copy.path().join("layout.json")).unwrap();
+    fs::copy(other.directory().join("credential"), copy.path().join("credential")).unwrap();
+    assert_refusal(run_down(copy.path()), "and its credential volume");
+    assert_marker(&cluster);
+}
+
+#[test]
+fn down_leaves_the_enclaves_and_files_of_a_directory_that_had_its_path() {
+    let (erased, serving) = (TestCluster::start(1, 64), start_with_marker());
+    let exchange_directories = || {
+        let (cwd, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::EXCHANGE);
+        rustix::fs::renameat_with(cwd, erased.directory(), cwd, serving.directory(), flags).unwrap();
+    };
+    kill_host(&serving);
+    exchange_directories();
+    let output = run_down(serving.directory());
+    exchange_directories();
+    assert_success(output);
+    assert_eq!([&erased, &serving].map(count_enclaves), [0, 26]);
+    assert!(serving.directory().join("hosts/local/state.json").exists());
+    assert_success(run_up(serving.directory()));
+    assert_marker(&serving);
+}
+
+#[test]
+fn down_keeps_the_credential_of_enclaves_that_their_hosts_do_not_find() {
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    let volume = cluster.attach();
+    hosts.iter_mut().for_each(|host| host.kill_daemon());
+    let old_directories: Vec<_> =
+        hosts.iter_mut().map(|host| host.restart_from_another_directory()).collect();
+    let [output, forced_output] =
+        [&["down", "--yes"][..], &["down", "--yes", "--force"]].map(|command| cluster.run(command));
+    let result = volume.write(7, b"marker").wait();
+    for (directory, host) in old_directories.iter().zip(&hosts) {
+        directory.erase_enclaves(&host.name).unwrap();
+    }
+    assert_refusal(output, "nothing was erased");
+    assert_refusal(forced_output, "is alive");
+    assert!(result.is_ok() && cluster.directory().join("credential").exists());
+}
+
+/// A proxy before the host holds the second connection of `down`, which follows its only status request.
+#[test]
+fn down_erases_nothing_if_a_signer_attaches_after_its_check() {
+    let cluster = TestCluster::start(1, 64);
+    let copy = copy_files(&cluster, &["keys/control.key", "keys/control.pub", "layout.json"]);
+    let host_address = cluster.cluster().deployment().hosts[0].address.clone();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let deployment = fs::read_to_string(cluster.directory().join("hosts.toml")).unwrap();
+    let deployment = deployment.replace(&host_address, &listener.local_addr().unwrap().to_string());
+    fs::write(copy.path().join("hosts.toml"), deployment.replace("local = true", "")).unwrap();
+    let forward_connection = move |client: TcpStream| {
+        let host = TcpStream::connect(&host_address).unwrap();
+        for pair in [[&client, &host], [&host, &client]] {
+            let [mut source, mut destination] = pair.map(|stream| stream.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut source, &mut destination));
+        }
+    };
+
+    let down = std::thread::spawn(move || run_down(copy.path()));
+    forward_connection(listener.accept().unwrap().0);
+    let held_connection = listener.accept().unwrap().0;
+    let volume = cluster.attach();
+    volume.write(7, b"marker").wait().unwrap();
+    forward_connection(held_connection);
+    std::thread::spawn(move || listener.incoming().map_while(Result::ok).for_each(forward_connection));
+    let output = down.join().unwrap();
+    assert_eq!((count_enclaves(&cluster), output.status.code()), (26, Some(1)), "{output:?}");
+    volume.write(7, b"marker").wait().unwrap();
+}
+
+#[test]
+fn down_refuses_under_a_paused_signer_whose_sessions_have_timed_out() {
+    let cluster = TestCluster::start(1, 64);
+    let mut signer = cluster.command("bench").args(["--seconds=600", "--rate=10"]).spawn().unwrap();
+    wait_until("the signer runs its load", || cluster.directory().join("bench-filled").exists());
+    wait_until("every member has its session", || {
+        cluster.get_status().iter_members().all(|member| member.report.is_signer_connected)
+    });
+    send_signal(signer.id(), Signal::STOP);
+    // A probe makes the members test their sessions, which otherwise last 28 s.
+    let (credential, addresses) =
+        (cluster.cluster().load_credential().unwrap(), cluster.cluster().get_addresses());
+    wait_until("the sessions time out", || {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        block_on(Volume::probe(&credential, &addresses)).is_ok()
+            && !cluster.get_status().is_signer_connected()
+    });
+    let output = run_down(cluster.directory());
+    signer.kill().unwrap();
+    signer.wait().unwrap();
+    assert_refusal(output, "may be paused or cut off");
+    assert_success(cluster.read_sector(7));
+    assert_success(run_down(cluster.directory()));
+}
+
+#[test]
+fn up_and_down_remove_no_file_of_the_user() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir_all(directory.path().join("builds/signer")).unwrap();
+    let paths = ["addresses.json", "lock", "builds/notes", "builds/signer/ramvault-enclave"];
+    let paths = paths.map(|name| directory.path().join(name));
+    paths.iter().for_each(|path| fs::write(path, "unrelated").unwrap());
+    let first_output = run_up(directory.path());
+    let addresses = fs::read_to_string(&paths[0]).unwrap();
+    fs::remove_file(&paths[0]).unwrap();
+    let outputs = [run_up(directory.path()), run_down(directory.path())];
+    for path in paths[1..].iter().rev() {
+        assert_eq!(fs::read_to_string(path).ok().as_deref(), Some("unrelated"), "{}", path.display());
+    }
+    assert_eq!(addresses, "unrelated");
+    assert_refusal(first_output, "addresses.json exists");
+    outputs.into_iter().for_each(|output| drop(assert_success(output)));
+    assert_eq!(fs::read_dir(directory.path().join("builds")).unwrap().count(), 2);
 }

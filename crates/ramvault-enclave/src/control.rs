@@ -146,6 +146,9 @@ pub struct EnclaveStatus {
     pub transport: TransportStatus,
     /// Whether the owner in the member's record has a session.
     pub is_owner_connected: bool,
+    /// Whether that owner's last session ended in silence, instead of being closed.
+    #[serde(default)]
+    pub has_owner_timed_out: bool,
     pub table_bytes: u64,
     pub memory_lock: MemoryLock,
     /// Iterations of the event loop that followed a sleep.

@@ -334,6 +334,8 @@ impl Service {
             member: self.member.get_status(),
             transport: self.endpoint.get_status(),
             is_owner_connected: self.is_owner_connected(),
+            has_owner_timed_out: (self.member.record().owner)
+                .is_some_and(|owner| self.endpoint.has_timed_out(owner.key)),
             table_bytes: self.table_bytes,
             memory_lock: self.memory_lock.clone(),
             wakeup_count,

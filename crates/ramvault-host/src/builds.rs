@@ -9,7 +9,7 @@ use ramvault_protocol::Release;
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterDirectory;
-use crate::files::{load_json, save_json, write_atomically};
+use crate::files::{load_json, remove_path, save_json, write_atomically};
 
 const ENCLAVE_FILE_NAME: &str = "ramvault-enclave";
 
@@ -111,6 +111,26 @@ impl ClusterDirectory {
             return Ok(());
         }
         write_atomically(&self.get_executable_path(measurement), executable, 0o500)
+    }
+
+    /// Removes only what `store_executable` writes, because `builds` is also a common name of users' directories.
+    pub(crate) fn remove_executables(&self) -> Result<()> {
+        let builds_path = self.get_builds_path();
+        if !builds_path.is_dir() {
+            return Ok(());
+        }
+        let entries = builds_path.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        for entry in entries.with_context(|| format!("cannot list {}", builds_path.display()))? {
+            let path = entry.path().join(ENCLAVE_FILE_NAME);
+            let is_measurement =
+                hex::decode_to_slice(entry.file_name().as_encoded_bytes(), &mut [0; 32]).is_ok();
+            if is_measurement && path.is_file() {
+                remove_path(&path)?;
+                // Each fails unless it is empty.
+                std::fs::remove_dir(entry.path()).and_then(|()| std::fs::remove_dir(&builds_path)).ok();
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn has_executable(&self, measurement: Measurement) -> bool {

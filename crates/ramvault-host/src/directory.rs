@@ -30,6 +30,10 @@ impl ClusterDirectory {
         self.path().join("migrated.json")
     }
 
+    pub(crate) fn get_started_migration_path(&self) -> PathBuf {
+        self.path().join("migrating.json")
+    }
+
     pub fn get_credential_path(&self) -> PathBuf {
         self.0.join("credential")
     }
@@ -86,10 +90,11 @@ impl ClusterDirectory {
                 format!("cannot rename {} to {}", credential_path.display(), old_path.display())
             })?;
         }
+        self.remove_executables()?;
         let paths = [
             self.get_addresses_path(),
-            self.get_builds_path(),
             self.get_layout_path(),
+            self.get_started_migration_path(),
             self.get_migration_path(),
         ];
         paths.iter().try_for_each(|path| remove_path(path))

@@ -98,7 +98,11 @@ pub(crate) fn remove_path(path: &Path) -> Result<()> {
 
 /// Takes an exclusive lock that lasts until the file is dropped. Returns `None` if it is held.
 pub(crate) fn try_lock_file(path: &Path) -> Result<Option<File>> {
-    let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+    let file = File::options()
+        .append(true)
+        .create(true)
+        .open(path)
+        .with_context(|| format!("cannot create {}", path.display()))?;
     try_lock(file, path)
 }
 

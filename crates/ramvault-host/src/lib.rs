@@ -27,6 +27,7 @@ mod status;
 mod supervisor;
 mod system;
 mod threads;
+mod volume_identity;
 
 pub use affinity::{CpuAffinity, SignerCpus};
 pub use builds::{Build, find_enclave_binary};

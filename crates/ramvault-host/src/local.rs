@@ -7,10 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use ramvault::{Addresses, Credential, ProbeReport, Volume, block_on};
+use ramvault::Credential;
 
 use crate::control::{ChannelError, HostClient, Keyring, Request};
-use crate::files::{create_private_directory, load_json, remove_path, try_lock_directory};
+use crate::files::{create_private_directory, load_json, remove_path, try_lock_directory, try_lock_file};
+use crate::supervisor::OrphanedEnclave;
+use crate::volume_identity::VolumeIdentity;
 use crate::{
     AddressTranslator, Build, Cluster, ClusterDirectory, Deployment, Host, HostConfig, KeyKind, Layout,
     PortReservation, Supervisor, VolumeOptions,
@@ -39,24 +41,47 @@ pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<LocalPrep
         "{shown_path} describes a deployment on other machines; use `ramvault create`, or another --dir"
     );
     ensure!(
-        !directory.is_local_host_alive()?,
+        !directory.is_local_lock_file_held()?,
         "a cluster is already running in {shown_path}; `ramvault down` stops it"
+    );
+    ensure!(
+        !directory.is_local_host_alive()?,
+        "a host is already running under the path or the hosts.toml of {shown_path}, and may belong to a directory \
+         that was moved or copied; use another --dir, without a hosts.toml"
     );
     let has_volume = !directory.find_enclaves(LOCAL_HOST_NAME)?.is_empty();
     if has_volume {
+        let layout = directory.find_local_layout().with_context(|| {
+            format!(
+                "enclaves of {shown_path} are running, but their layout is missing; if their directory was moved, \
+                 move it back. `ramvault down --force` erases them"
+            )
+        })?;
+        let array_ids = VolumeIdentity::from_layout(&layout).list_array_ids();
+        let enclaves = directory.query_orphaned_enclaves(LOCAL_HOST_NAME)?;
         ensure!(
-            directory.find_local_layout().is_some(),
-            "enclaves of {shown_path} are running, but their layout is missing; `ramvault down --force` erases them"
+            enclaves
+                .iter()
+                .flat_map(|enclave| &enclave.status)
+                .all(|status| array_ids.contains(&status.array_id)),
+            "enclaves of another volume were started from {shown_path}; move their directory back"
         );
     } else {
-        let paths = [directory.get_credential_path(), directory.get_layout_path()];
+        let paths = [
+            directory.get_credential_path(),
+            directory.get_layout_path(),
+            directory.get_addresses_path(),
+            directory.get_started_migration_path(),
+            directory.get_migration_path(),
+        ];
         if let Some(path) = paths.iter().find(|path| path.exists() && deployment.is_none()) {
             bail!(
                 "{} exists, and without hosts.toml its volume may be running on other machines; use another --dir",
                 path.display()
             );
         }
-        directory.check_local_volume_is_dead()?;
+        let volume = directory.identify_local_volume(directory.find_local_layout().as_ref());
+        volume.iter().try_for_each(VolumeIdentity::check_no_member_answers)?;
         // Nobody saw the volume erased, so its credential is renamed, not deleted.
         directory.remove_volume_files(None)?;
         directory.remove_local_host_state()?;
@@ -117,27 +142,46 @@ impl ClusterDirectory {
             .find_map(|path| load_json::<Layout>(path).ok().filter(|layout| layout.validate().is_ok()))
     }
 
-    /// Asks the members directly, with the credential. Returns `None` unless they can serve it.
-    pub(crate) fn probe_local_volume(&self) -> Option<ProbeReport> {
-        let credential = Credential::load(self.get_credential_path()).ok()?;
-        let addresses: Addresses = match self.find_local_layout() {
-            Some(layout) => layout.get_addresses(),
-            None => load_json(&self.get_addresses_path()).ok()?,
-        };
-        // A probe of a dead volume lasts until its timeout, and other programs may have taken a few ports.
-        let members = addresses.cache.as_ref().or(addresses.homes.first())?;
-        let open_count = members.iter().filter_map(|address| address.as_tcp()).filter(is_port_open).count();
-        (open_count > members.len() / 2).then(|| block_on(Volume::probe(&credential, &addresses)).ok())?
+    /// Unlike its path and its `hosts.toml`, the lock follows a moved directory and is not copied.
+    pub(crate) fn is_local_lock_file_held(&self) -> Result<bool> {
+        let path = self.get_host_lock_path(LOCAL_HOST_NAME);
+        Ok(path.exists() && try_lock_file(&path)?.is_none())
     }
 
-    /// Enclaves are found by the path of their directory, so those of a moved or copied one need this check.
-    pub(crate) fn check_local_volume_is_dead(&self) -> Result<()> {
+    /// Returns the volume of `layout`, or else that of the credential.
+    pub(crate) fn identify_local_volume(&self, layout: Option<&Layout>) -> Option<VolumeIdentity> {
+        layout.map(VolumeIdentity::from_layout).or_else(|| {
+            let credential = Credential::load(self.get_credential_path()).ok()?;
+            Some(VolumeIdentity::from_credential(&credential, load_json(&self.get_addresses_path()).ok()))
+        })
+    }
+
+    /// Returns the enclaves of `volume` that a dead host left. Those of a directory that had this path before are
+    /// found under it too.
+    pub(crate) fn find_own_enclaves(
+        &self,
+        volume: &VolumeIdentity,
+        layout: Option<&Layout>,
+    ) -> Result<Vec<OrphanedEnclave>> {
+        let array_ids = volume.list_array_ids();
+        let (enclaves, foreign): (Vec<_>, Vec<_>) =
+            (self.query_orphaned_enclaves(LOCAL_HOST_NAME)?.into_iter()).partition(|enclave| {
+                enclave.status.as_ref().is_none_or(|status| array_ids.contains(&status.array_id))
+            });
+        let is_own_path = foreign.is_empty() && enclaves.iter().any(|enclave| enclave.status.is_some());
+        let has_own_port = |enclave: &OrphanedEnclave| {
+            let mut members = layout.into_iter().flat_map(Layout::iter_members);
+            members.any(|(id, member)| (id, member.address.port()) == (enclave.id, enclave.port))
+        };
+        let unknown = enclaves
+            .iter()
+            .filter(|enclave| enclave.status.is_none() && !is_own_path && !has_own_port(enclave));
+        let pids: Vec<_> = unknown.map(OrphanedEnclave::get_pid).collect();
         ensure!(
-            self.probe_local_volume().is_none(),
-            "the volume of {} is alive, but its enclaves were started from another path; run the command there",
-            self.get_credential_path().display()
+            pids.is_empty(),
+            "the enclaves with pids {pids:?} do not answer, and may belong to another volume; resume or end them"
         );
-        Ok(())
+        Ok(enclaves)
     }
 
     /// Removes what the host knows of its volume. Its keys and its log stay.

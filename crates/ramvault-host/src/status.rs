@@ -135,6 +135,8 @@ pub struct MemberReport {
     /// From 0 to 1.
     pub refill_progress: f64,
     pub is_signer_connected: bool,
+    /// The signer's session ended in silence, so it may be paused or cut off.
+    pub has_signer_timed_out: bool,
     pub is_memory_locked: bool,
     pub segment: u64,
     pub epoch: Epoch,
@@ -189,6 +191,7 @@ impl From<EnclaveStatus> for MemberReport {
             is_blank: matches!(member.role, Role::Blank | Role::Prefilling),
             refill_progress: compute_refill_progress(member),
             is_signer_connected: status.is_owner_connected,
+            has_signer_timed_out: status.has_owner_timed_out,
             is_memory_locked: status.memory_lock == MemoryLock::Locked,
             segment: record.segment.0,
             epoch: record.get_epoch(),

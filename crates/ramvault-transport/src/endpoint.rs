@@ -78,6 +78,8 @@ pub struct Endpoint {
     links: Vec<Option<Link>>,
     /// The established sessions, oldest first.
     routes: Vec<Route>,
+    /// The clients whose last session ended in silence, oldest first.
+    timed_out_clients: VecDeque<NodeKey>,
     dialers: Vec<SlotDialer>,
     streams: Option<Streams>,
     backoff_limits: BackoffLimits,
@@ -120,6 +122,7 @@ impl Endpoint {
             accept_at: None,
             links: Vec::new(),
             routes: Vec::new(),
+            timed_out_clients: VecDeque::new(),
             dialers,
             streams: None,
             foreground_reads: VecDeque::new(),
@@ -264,6 +267,11 @@ impl Endpoint {
     /// Returns whether `key` has an established session.
     pub fn has_session(&self, key: NodeKey) -> bool {
         self.routes.iter().any(|route| route.key == key)
+    }
+
+    /// Returns whether the client `key` stopped answering without closing its session, and has opened none since.
+    pub fn has_timed_out(&self, key: NodeKey) -> bool {
+        self.timed_out_clients.contains(&key)
     }
 
     /// Returns the slot that `key` was assigned, if it is an enclave with an established session.

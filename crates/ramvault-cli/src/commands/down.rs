@@ -16,7 +16,7 @@ pub struct Arguments {
     #[arg(long, short)]
     yes: bool,
 
-    /// Erase even if a signer is or may be connected
+    /// Erase even if a signer may be connected, or a migration may be unfinished
     #[arg(long)]
     force: bool,
 }

@@ -1,7 +1,9 @@
 //! `ramvault migrate`.
 
+mod sector_list;
+
 use std::collections::BTreeSet;
-use std::io::{BufRead, BufReader, BufWriter, IsTerminal, Write};
+use std::io::{IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,12 +11,10 @@ use anyhow::{Context, anyhow};
 use indicatif::HumanCount;
 use ramvault::{MigrationError, MigrationReport, MigrationSpec, MigrationStep, migrate_volume};
 
+use self::sector_list::{load_discard_list, save_sector_list};
 use crate::arguments::{AttachArguments, ClusterArguments};
 use crate::output::write_output;
 use crate::progress::create_step_reporter;
-
-/// The file in the target's directory that lists the sectors that stopped the last migration.
-const SECTOR_LIST_NAME: &str = "uncopied-sectors.txt";
 
 /// A large volume has thousands of sessions to open, and no caller waits for this attach.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(20);
@@ -41,9 +41,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         cluster: ClusterArguments { directory: arguments.target_directory.clone() },
         force: arguments.source.force,
     };
-    let (source, target) = (arguments.source.cluster.open()?, target_arguments.cluster.open()?);
+    let source = arguments.source.cluster.open()?;
+    // Before any refusal, so that a `down` that follows a failed command is refused too.
+    source.record_started_migration()?;
+    let target = target_arguments.cluster.open()?;
     let (source_credential, target_credential) = (source.load_credential()?, target.load_credential()?);
-    let discarded_sectors = arguments.discard_list_path.as_deref().map(load_sector_list).transpose()?;
+    let load_list = |path| load_discard_list(path, &arguments.target_directory);
+    let discarded_sectors = arguments.discard_list_path.as_deref().map(load_list).transpose()?;
     let (discarded_sectors, report_progress) =
         (discarded_sectors.unwrap_or_default(), create_progress_reporter());
     let mut attempt_count = 0;
@@ -62,7 +66,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             result => break result,
         }
     };
-    let report = result.map_err(|error| explain_error(&error, &arguments.target_directory))?;
+    let report =
+        result.map_err(|error| explain_error(&error, discarded_sectors, &arguments.target_directory))?;
     source
         .record_finished_migration()
         .context("the migration has succeeded, but `down` will need --force")?;
@@ -81,38 +86,23 @@ fn create_progress_reporter() -> impl Fn(MigrationStep, u64, u64) {
     }
 }
 
-fn load_sector_list(path: &Path) -> anyhow::Result<BTreeSet<u64>> {
-    let load_sectors = || -> anyhow::Result<_> {
-        let mut sectors = BTreeSet::new();
-        for (line_number, line) in (1..).zip(BufReader::new(std::fs::File::open(path)?).lines()) {
-            let line = line?;
-            if !line.trim().is_empty() {
-                let sector = line.trim().parse();
-                sectors.insert(sector.with_context(|| format!("line {line_number} is not a sector index"))?);
-            }
-        }
-        Ok(sectors)
-    };
-    load_sectors().with_context(|| format!("cannot read {}", path.display()))
-}
-
-fn save_sector_list(path: &Path, sectors: &[u64]) -> std::io::Result<()> {
-    let mut file = BufWriter::new(std::fs::File::create(path)?);
-    sectors.iter().try_for_each(|sector| writeln!(file, "{sector}"))?;
-    file.flush()
-}
-
-fn explain_error(error: &MigrationError, target_directory: &Path) -> anyhow::Error {
+fn explain_error(
+    error: &MigrationError,
+    mut listed_sectors: BTreeSet<u64>,
+    target_directory: &Path,
+) -> anyhow::Error {
     match error {
         MigrationError::UnreadableSectors { sectors, .. } | MigrationError::DifferentSectors { sectors } => {
-            let path = target_directory.join(SECTOR_LIST_NAME);
-            match save_sector_list(&path, sectors) {
-                Ok(()) => anyhow!(
-                    "{error}\n{} lists them. Repair them and run the command again, or give them up with \
+            let others =
+                if listed_sectors.is_empty() { "" } else { ", and those that were given up already" };
+            listed_sectors.extend(sectors);
+            match save_sector_list(target_directory, &listed_sectors) {
+                Ok(path) => anyhow!(
+                    "{error}\n{} lists them{others}. Repair them and run the command again, or give them up with \
                      --discard-sectors",
                     path.display()
                 ),
-                Err(cause) => anyhow!("{error}\ncannot list them in {}: {cause}", path.display()),
+                Err(cause) => anyhow!("{error}\n{cause:#}"),
             }
         }
         MigrationError::OutdatedProbe { .. } | MigrationError::Interrupted { .. } => {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ramvault_protocol::ArrayId;
+use ramvault_protocol::{ArrayId, Epoch};
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::Phase;
@@ -35,7 +35,12 @@ pub(crate) enum ChangeRequest {
     /// `Vec<SocketAddr>`: up to `count` further addresses for standbys, which are kept until the next layout.
     ReserveStandbys { count: usize },
     /// `()`: like `EraseVolume`, for a host without a layout whose enclaves all belong to these arrays.
-    EraseArrays { array_ids: Vec<ArrayId> },
+    EraseArrays {
+        array_ids: Vec<ArrayId>,
+        /// With it, the host refuses if a signer is connected, or has attached with a higher epoch.
+        #[serde(default)]
+        max_epoch: Option<Epoch>,
+    },
     /// `u64`: a random number that changes when the daemon restarts.
     GetInstanceId,
     /// `()`, after which the daemon executes its installed binary.

@@ -26,10 +26,11 @@ use crate::control::{
     Access, Caller, ChangeRequest, ChannelError, Envelope, Keyring, REQUEST_TIMEOUT, Request, accept_request,
     generate_random_id,
 };
-use crate::files::remove_path;
+use crate::files::{load_json, remove_path};
 use crate::probe::{CHECK_TIMEOUT, run_probes};
 use crate::status::OwnHost;
 use crate::system::set_nice_offset;
+use crate::volume_identity::VolumeIdentity;
 use crate::{ClusterDirectory, Deployment, HostConfig, Layout, Supervisor};
 
 pub(super) struct Service {
@@ -227,7 +228,10 @@ impl Service {
                 return Ok(to_value(self.supervisor.reserve_standbys(count))?);
             }
             ChangeRequest::AnnounceReboot { slots } => self.record_reboot(slots),
-            ChangeRequest::EraseArrays { array_ids } => self.erase_volume(&array_ids)?,
+            ChangeRequest::EraseArrays { array_ids, max_epoch } => {
+                max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(epoch))?;
+                self.erase_volume(&array_ids)?;
+            }
             ChangeRequest::HoldDrain => self.hold_drain()?,
             ChangeRequest::CancelDrain => self.cancel_drain(),
             ChangeRequest::Undrain => self.undrain_host()?,
@@ -238,11 +242,19 @@ impl Service {
 
     /// Without a layout, only the enclaves can tell which volume the host serves, so they must be of `array_ids`.
     fn erase_volume(&self, array_ids: &[ArrayId]) -> Result<()> {
-        if self.get_layout().is_none() && !self.deployment.local {
-            self.supervisor.check_array_ids(array_ids)?;
+        match self.get_layout() {
+            Some(layout) => self
+                .supervisor
+                .check_no_foreign_enclave(&VolumeIdentity::from_layout(&layout).list_array_ids())?,
+            None if self.deployment.local => {}
+            None => self.supervisor.check_array_ids(array_ids)?,
         }
         self.clear_activations()?;
-        remove_path(&self.directory.get_host_state_path(&self.config.name))?;
+        // Another directory may have been moved to this host's path.
+        let state_path = self.directory.get_host_state_path(&self.config.name);
+        if load_json::<Layout>(&state_path).ok().is_none_or(|saved| array_ids.contains(&saved.volume_id)) {
+            remove_path(&state_path)?;
+        }
         *self.layout.lock() = None;
         *self.creation.lock() = Creation::default();
         self.is_bootstrapping.store(false, Ordering::Relaxed);

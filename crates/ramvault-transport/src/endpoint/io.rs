@@ -171,6 +171,9 @@ impl Endpoint {
             if link.connection.handle_timeout(now) {
                 self.schedule_write(index);
             } else {
+                let client = link.connection.get_remote().filter(|remote| remote.slot.is_none());
+                self.timed_out_clients.extend(client.map(|client| client.get_key()));
+                self.timed_out_clients.drain(..self.timed_out_clients.len().saturating_sub(MAX_LINKS));
                 self.close_link(now, index);
             }
         }

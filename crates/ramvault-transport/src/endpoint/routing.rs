@@ -143,6 +143,7 @@ impl Endpoint {
         {
             return self.close_link(now, index);
         }
+        self.timed_out_clients.retain(|client| *client != key);
         self.routes.push(Route { key, remote, address: address.clone(), link_index: index, is_dialed });
 
         let has_higher_key = self.has_higher_key_than(key);

@@ -81,6 +81,7 @@ impl Migration {
         let max_sectors_per_second = self.max_sectors_per_second.unwrap_or(defaults.max_sectors_per_second);
         let spec =
             OnlineMigrationSpec { max_sectors_per_second, report_progress: &report_progress, ..defaults };
+        source.record_started_migration()?;
         let report = volume.migrate_to(&spec).context("the migration failed")?;
         let end_s = start.elapsed().as_secs_f64();
         if is_finished.load(Ordering::Relaxed) {

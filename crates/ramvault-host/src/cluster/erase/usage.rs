@@ -1,0 +1,187 @@
+//! Decides whether a signer or a migration may need a volume. A missing answer never permits the erasure.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use ramvault::{Error, InvalidArgument, Volume, block_on};
+use ramvault_protocol::{ArrayId, Epoch, Lifecycle};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::{Cluster, POLL_INTERVAL};
+use crate::files::{find_json, save_json};
+use crate::status::MemberReport;
+use crate::supervisor::OrphanedEnclave;
+use crate::volume_identity::VolumeIdentity;
+use crate::{ClusterDirectory, ClusterStatus, LifecycleState, LifecycleStatus, SlotStatus};
+
+/// How long members get to notice that a signer's connections have closed.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const FORCE_HINT: &str = "nothing was erased. Pass --force to erase the volume anyway";
+
+/// Names the source of a migration.
+#[derive(Serialize, Deserialize)]
+struct MigrationFile {
+    volume_id: ArrayId,
+}
+
+impl Cluster {
+    /// Notes that this volume is to be migrated. Its members learn that only in the last steps.
+    pub fn record_started_migration(&self) -> Result<()> {
+        let file = MigrationFile { volume_id: self.get_layout().volume_id };
+        save_json(&self.directory().get_started_migration_path(), &file, 0o600)
+    }
+
+    /// Notes that this volume's successor serves, after which the volume may be erased.
+    pub fn record_finished_migration(&self) -> Result<()> {
+        let file = MigrationFile { volume_id: self.get_layout().volume_id };
+        save_json(&self.directory().get_migration_path(), &file, 0o600)
+    }
+
+    /// Asks the members directly, because a host of release 0.1.0 does not pass their lifecycle on.
+    pub(super) fn probe_lifecycle(&self) -> Result<Lifecycle> {
+        match block_on(Volume::probe(&self.load_credential()?, &self.get_addresses())) {
+            Ok(_) => Ok(Lifecycle::Active),
+            Err(Error::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle })) => Ok(lifecycle),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+/// One round of answers. For each array, it has the members that may be running, with their reports.
+pub(super) struct Usage(Vec<Vec<Option<MemberReport>>>);
+
+impl Usage {
+    pub fn from_status(status: &ClusterStatus) -> Self {
+        // A host that has a layout and no enclave for a slot may have lost track of one.
+        let is_erased = |member: &SlotStatus| {
+            let host = status.hosts.iter().find(|host| host.name == member.host);
+            host.is_some_and(|host| host.error.is_none() && host.layout_generation.is_none())
+                && member.pid.is_none()
+                && member.crash_loop_cause.is_none()
+        };
+        let list_reports = |members: &[SlotStatus]| {
+            let members = members.iter().filter(|member| !is_erased(member));
+            members.map(|member| member.has_answered().then(|| member.report.clone())).collect()
+        };
+        Self(status.arrays.iter().map(|array| list_reports(&array.members)).collect())
+    }
+
+    pub fn from_enclaves(volume: &VolumeIdentity, enclaves: &[OrphanedEnclave]) -> Self {
+        let list_reports = |array| {
+            let members = enclaves.iter().filter(|enclave| enclave.id.array == array);
+            members.map(|enclave| enclave.status.clone().map(MemberReport::from)).collect()
+        };
+        Self((0..volume.arrays.len()).map(list_reports).collect())
+    }
+
+    /// Returns the first result of `get_usage` that rules out a signer.
+    pub fn wait_for_no_signer(
+        volume: &VolumeIdentity,
+        mut get_usage: impl FnMut() -> Result<Self>,
+    ) -> Result<Self> {
+        let start = Instant::now();
+        loop {
+            let usage = get_usage()?;
+            let Some(obstacle) = usage.find_signer_obstacle(volume) else { return Ok(usage) };
+            ensure!(start.elapsed() < DISCONNECT_TIMEOUT, "{obstacle}; {FORCE_HINT}");
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    pub fn get_max_epoch(&self) -> Epoch {
+        self.iter_reports().map(|report| report.epoch).max().unwrap_or(0)
+    }
+
+    /// The target of an unfinished migration becomes active only by asking its source, so both are needed.
+    pub fn check_no_migration(
+        &self,
+        volume: &VolumeIdentity,
+        directory: &ClusterDirectory,
+        probe_lifecycle: impl FnOnce() -> Result<Lifecycle>,
+    ) -> Result<()> {
+        let get_lifecycle = |reports: &Vec<Option<MemberReport>>| {
+            reports
+                .iter()
+                .flatten()
+                .filter(|report| report.lifecycle.is_some())
+                .max_by_key(|report| report.segment)?
+                .lifecycle
+                .clone()
+        };
+        let mut lifecycles: Vec<LifecycleStatus> = self.0.iter().filter_map(get_lifecycle).collect();
+        if self.has_unproven_quorum(volume, |report| report.lifecycle.is_some()) {
+            let lifecycle = probe_lifecycle().map_err(|error| {
+                anyhow!("cannot tell whether a migration is unfinished: {error:#}; {FORCE_HINT}")
+            })?;
+            lifecycles.push(lifecycle.into());
+        }
+        let names_volume = |path: &std::path::Path| -> Result<bool> {
+            Ok(find_json::<MigrationFile>(path)?
+                .is_some_and(|file| volume.list_array_ids().contains(&file.volume_id)))
+        };
+        let is_finished = names_volume(&directory.get_migration_path())?;
+        let is_needed = |lifecycle: &LifecycleStatus| {
+            lifecycle.state == LifecycleState::Importing || (lifecycle.has_successor && !is_finished)
+        };
+        let started_path = directory.get_started_migration_path();
+        let cause = match lifecycles.into_iter().find(is_needed) {
+            Some(lifecycle) => format!("the volume is {}", lifecycle.description),
+            None if !is_finished && names_volume(&started_path)? => {
+                format!("{} names the volume as a source", started_path.display())
+            }
+            None => return Ok(()),
+        };
+        bail!(
+            "{cause}, and the migration may be unfinished; nothing was erased. Run `migrate` until it succeeds, or \
+             pass --force to erase the volume anyway"
+        )
+    }
+
+    fn find_signer_obstacle(&self, volume: &VolumeIdentity) -> Option<&'static str> {
+        if self.iter_reports().any(|report| report.is_signer_connected) {
+            Some("a signer is connected to the volume")
+        } else if self.has_unproven_quorum(volume, |_| true) {
+            Some("too few members answer to tell whether a signer is connected")
+        } else if self.has_unproven_quorum(volume, |report| !report.has_signer_timed_out) {
+            Some("the signer stopped answering without closing its connections, and may be paused or cut off")
+        } else {
+            None
+        }
+    }
+
+    /// Returns whether a deciding array has a read quorum of members without a report that `is_proof`.
+    fn has_unproven_quorum(&self, volume: &VolumeIdentity, is_proof: fn(&MemberReport) -> bool) -> bool {
+        volume.arrays.iter().zip(&self.0).filter(|(array, _)| array.is_deciding).any(|(array, reports)| {
+            let unproven = reports.iter().filter(|report| !report.as_ref().is_some_and(is_proof));
+            unproven.count() >= array.genesis.geometry.read_quorum()
+        })
+    }
+
+    fn iter_reports(&self) -> impl Iterator<Item = &MemberReport> {
+        self.0.iter().flatten().flatten()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::files::load_json;
+
+    #[test]
+    fn a_missing_lifecycle_is_asked_for_and_never_assumed() {
+        let directory =
+            ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1"));
+        let layout: crate::Layout = load_json(&directory.get_layout_path()).unwrap();
+        let volume = VolumeIdentity::from_layout(&layout);
+        let check_usage = |lifecycle: Option<Lifecycle>, probed: Result<Lifecycle>| {
+            let report = MemberReport { lifecycle: lifecycle.map(Into::into), ..MemberReport::default() };
+            let usage = Usage(vec![vec![Some(report); 13]; volume.arrays.len()]);
+            usage.check_no_migration(&volume, &directory, || probed).map_err(|error| error.to_string())
+        };
+        let retired = Lifecycle::Retired { successor: Some(ramvault_protocol::VolumeId(layout.volume_id)) };
+        assert_eq!(check_usage(Some(Lifecycle::Active), Err(anyhow!("timeout"))), Ok(()));
+        assert_eq!(check_usage(None, Ok(Lifecycle::Active)), Ok(()));
+        assert!(check_usage(None, Ok(retired)).unwrap_err().contains("may be unfinished"));
+        assert!(check_usage(None, Err(anyhow!("timeout"))).unwrap_err().contains("cannot tell"));
+    }
+}
