@@ -36,6 +36,8 @@ pub const MAX_SESSION_SILENCE: Duration =
     LISTENER_KEEPALIVE_INTERVAL.saturating_add(MAX_RETRY_INTERVAL.saturating_mul(MAX_UNANSWERED_PROBES));
 /// Each corrupt frame before a session gets an answer, so their number is limited.
 const MAX_CORRUPT_HELLOS: u32 = 8;
+/// Anyone can replay a `Hello`, and each answer takes memory until it is read. A dialer sends 11 copies at most.
+const MAX_WELCOME_COPIES: u32 = 16;
 const BUFFER_RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 // The first byte of a sealed payload. A `CONTENT_HINTS` frame answers each probe.
@@ -101,7 +103,7 @@ pub(crate) struct Connection {
     format_check: Option<FormatCheck>,
     keepalive_interval: Duration,
     handshake_deadline: Timestamp,
-    /// Copies of the `Hello`, corrupt frames before one, or unanswered probes, depending on `phase`.
+    /// Copies of the `Hello` or `Welcome`, corrupt frames before a `Hello`, or unanswered probes, depending on `phase`.
     retry_count: u32,
     /// When to send the next `Hello` or probe.
     retry_at: Timestamp,
@@ -247,7 +249,10 @@ impl Connection {
                     Err(HandshakeError::Refused(refusal)) => self.refuse_peer(refusal, effects),
                 }
             }
-            (_, Phase::AwaitingConfirmation { hello, welcome }) if frame == &hello[..] => {
+            (_, Phase::AwaitingConfirmation { hello, welcome })
+                if frame == &hello[..] && self.retry_count < MAX_WELCOME_COPIES =>
+            {
+                self.retry_count += 1;
                 self.sender.queue_cleartext(welcome);
             }
             // Late copies of handshake frames.
@@ -268,6 +273,7 @@ impl Connection {
                 self.install_session(session, context);
                 self.sender.queue_cleartext(&welcome);
                 self.phase = Phase::AwaitingConfirmation { hello: frame.to_vec(), welcome };
+                self.retry_count = 0;
             }
             Err(HandshakeError::Corrupt) if self.retry_count < MAX_CORRUPT_HELLOS => {
                 context.counters.junk_count += 1;
@@ -312,7 +318,7 @@ impl Connection {
             if matches!(remote.peer, Peer::Member(identity) if identity.release < min_release) {
                 return effects.must_close = true;
             }
-            self.phase = Phase::Established;
+            (self.phase, self.retry_count) = (Phase::Established, 0);
             effects.is_newly_established = true;
         }
         if let Some(check) = &mut self.format_check {

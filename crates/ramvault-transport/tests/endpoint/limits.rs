@@ -1,6 +1,9 @@
 //! Each test overflows one cap of an endpoint, and checks that it still serves.
 
-use ramvault_channel::LocalNode;
+use std::io::Write;
+use std::net::TcpStream;
+
+use ramvault_channel::{ArrayPolicy, Initiator, LocalNode};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{Destination, Message, Segment, Slot, Transmit};
 
@@ -52,4 +55,30 @@ fn closes_connections_beyond_the_limit_and_accepts_one_when_another_ends() {
     network.deliver_message(clients[0], Destination::Address(Slot(0)), 0, 1);
     network.kill_node(clients[0]);
     network.deliver_message(excess_client, Destination::Address(Slot(0)), 0, 2);
+}
+
+#[test]
+fn answers_only_a_few_copies_of_a_replayed_hello() {
+    const MAX_ANSWER_BYTES: u64 = 16 << 10;
+    let mut network = Network::start();
+    (1..SLOT_COUNT).for_each(|index| network.kill_node(index));
+    let node = LocalNode::client(&network.keys.credential_key);
+    let initiator = Initiator::new(&node, &ArrayPolicy::new(&network.genesis), &[]);
+    let hello = initiator.get_hello();
+    let copies = [&(hello.len() as u32).to_le_bytes(), hello].concat().repeat(128);
+    network.wait_until(|network| network.get_node(0).endpoint.get_status().connection_count == 0);
+    let initial = network.get_node(0).endpoint.get_status().counters;
+
+    let mut stream = TcpStream::connect(network.get_tcp_address(0)).unwrap();
+    stream.write_all(&copies).unwrap();
+    network.wait_until(|network| {
+        network.get_node(0).endpoint.get_counters().received_bytes
+            >= initial.received_bytes + copies.len() as u64
+    });
+    let answer_bytes = network.get_node(0).endpoint.get_counters().sent_bytes - initial.sent_bytes;
+    assert!((1..=MAX_ANSWER_BYTES).contains(&answer_bytes), "a peer without a key got {answer_bytes} bytes");
+
+    let addresses = network.addresses[..1].to_vec();
+    let client = network.add_node(node, None, addresses);
+    network.deliver_message(client, Destination::Address(Slot(0)), 0, 1);
 }
