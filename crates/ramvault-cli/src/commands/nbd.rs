@@ -67,12 +67,14 @@ async fn export_volume(arguments: &Arguments, cluster: &Cluster) -> anyhow::Resu
         }
     };
     // The socket comes first, so that a bad path fences nobody. Early clients wait in its backlog.
-    let (listener, _socket_file) = nbd::bind_private_socket(&arguments.socket)?;
+    let (listener, socket_file) = nbd::bind_private_socket(&arguments.socket)?;
     let credential = cluster.load_credential()?;
     let volume = arguments.attach.attach(cluster, &credential, create_options(&cluster.get_layout())).await?;
     let size = indicatif::HumanBytes(volume.capacity() * ramvault::SECTOR_BYTES as u64);
     eprintln!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display());
     let outage_timeout = Duration::from_secs(arguments.timeout_seconds.into());
-    nbd::serve(UnixListener::from_std(listener)?, volume.clone(), outage_timeout, stop).await?;
-    Ok(volume.close().await?)
+    let listener = UnixListener::from_std(listener)?;
+    let exit_deadline = nbd::serve(listener, socket_file, volume.clone(), outage_timeout, stop).await?;
+    // Durability does not need the close to finish.
+    Ok(tokio::time::timeout_at(exit_deadline, volume.close()).await.unwrap_or(Ok(()))?)
 }

@@ -17,12 +17,14 @@ use super::write_order::WriteOrder;
 /// here instead of being refused there.
 pub const MAX_OPEN_SECTORS: usize = 8192;
 /// Sector operations open for one request, so that a long trim leaves room for other requests.
-const MAX_REQUEST_SECTORS: usize = 2048;
+pub const MAX_REQUEST_SECTORS: usize = 2048;
 /// An overload is no outage, so it is retried for this long even if `outage_timeout` is shorter.
 const MIN_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// The delay between attempts doubles from the first value to the second.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// How long a stopping server starts sector operations. Each takes up to 5.4 s, so all end within `DRAIN_TIMEOUT`.
+const LAST_OPERATION_DELAY: Duration = Duration::from_secs(3);
 /// An outage affects every request; the log gets one line per interval.
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -96,9 +98,9 @@ pub struct Device<S> {
     /// NBD has no error that asks for a retry, so a request is held for this long while the volume is unavailable.
     outage_timeout: Duration,
     open_sectors: Semaphore,
-    write_order: WriteOrder,
+    pub write_order: WriteOrder,
     fenced: SetOnce<Error>,
-    stopping: SetOnce<()>,
+    stopping: SetOnce<Instant>,
     /// The volume has refused an operation since the stop, so queued ones would each wait for their timeout.
     is_abandoning: AtomicBool,
     /// When a held request, and a failed one, was last logged.
@@ -121,7 +123,7 @@ impl<S: SectorStore> Device<S> {
 
     /// Ends all retries, with `ESHUTDOWN`.
     pub fn start_shutdown(&self) {
-        let _ = self.stopping.set(());
+        let _ = self.stopping.set(Instant::now());
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -169,10 +171,7 @@ impl<S: SectorStore> Device<S> {
     ) -> Result<(), ErrorCode> {
         run_concurrently(split_range(offset, data.len()).map(|(sector, range)| {
             let data = data.split_off(..range.len()).expect("the ranges add up to the length");
-            async move {
-                let _guard = self.write_order.lock_range(sector, range.clone()).await;
-                self.run_operation(origin, || self.store.write_sector(sector, range.start, data)).await
-            }
+            self.run_operation(origin, move || self.store.write_sector(sector, range.start, data))
         }))
         .await
     }
@@ -181,7 +180,6 @@ impl<S: SectorStore> Device<S> {
     pub async fn zero_range(&self, origin: Origin<'_>, offset: u64, length: usize) -> Result<(), ErrorCode> {
         static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
         run_concurrently(split_range(offset, length).map(|(sector, range)| async move {
-            let _guard = self.write_order.lock_range(sector, range.clone()).await;
             if range.len() == SECTOR_BYTES {
                 self.run_operation(origin, || self.store.discard_sector(sector)).await
             } else {
@@ -208,7 +206,7 @@ impl<S: SectorStore> Device<S> {
     {
         let _permit = self.open_sectors.acquire().await.expect("the semaphore is never closed");
         let mut retry_delay = MIN_RETRY_DELAY;
-        while !self.is_abandoning.load(Ordering::Relaxed) {
+        while self.may_start_operation() && !origin.peer.has_hung_up() {
             let error = match start_operation().await {
                 Ok(value) => return Ok(value),
                 Err(error) => error,
@@ -229,11 +227,14 @@ impl<S: SectorStore> Device<S> {
             retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
             if self.is_stopping() {
                 self.is_abandoning.store(true, Ordering::Relaxed);
-            } else if origin.peer.has_hung_up() {
-                break;
             }
         }
         Err(ErrorCode::Shutdown)
+    }
+
+    fn may_start_operation(&self) -> bool {
+        !self.is_abandoning.load(Ordering::Relaxed)
+            && self.stopping.get().is_none_or(|stop_time| stop_time.elapsed() < LAST_OPERATION_DELAY)
     }
 
     fn report_error(&self, error: &Error, is_final: bool) {

@@ -1,5 +1,6 @@
 //! A Network Block Device server that exports a volume. `docs/nbd.md` describes its behavior.
 
+mod admission;
 mod device;
 mod handshake;
 mod peer;
@@ -17,27 +18,32 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use device::{Device, SectorStore};
+use peer::PeerList;
+use socket::SocketFile;
 pub use socket::bind_private_socket;
 
 /// Further connections are closed at once. With the budget of each, this bounds the server's memory.
 const MAX_CONNECTIONS: usize = 32;
 /// Frees the connection slot of a client that never finishes negotiating.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a stopping server waits for its clients to take the replies to open requests.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a stopping server waits for its clients to take the replies to open requests. It leaves a second
+/// of the documented 10 s for the exit.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(9);
 
-/// Serves `store` until `stop` completes, or fails once another signer has fenced it.
+/// Serves `store` until `stop` completes, or fails once another signer has fenced it. Returns the time by which
+/// the process must exit.
 pub async fn serve<S: SectorStore>(
     listener: UnixListener,
+    socket_file: SocketFile,
     store: S,
     outage_timeout: Duration,
     stop: impl Future<Output = ()>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Instant> {
     let device = Arc::new(Device::new(store, outage_timeout));
-    let mut connections = JoinSet::new();
+    let (peers, mut connections) = (PeerList::default(), JoinSet::new());
     let mut stop = std::pin::pin!(stop);
     let result = loop {
         let accepted = tokio::select! {
@@ -51,7 +57,7 @@ pub async fn serve<S: SectorStore>(
                 tracing::warn!("refused an NBD connection: the limit is {MAX_CONNECTIONS}");
             }
             Ok((stream, _)) => {
-                let connection = serve_connection(stream, device.clone());
+                let connection = serve_connection(stream, peers.clone(), device.clone());
                 connections.spawn(async {
                     if let Err(error) = connection.await {
                         tracing::warn!(%error, "closed an NBD connection");
@@ -66,22 +72,30 @@ pub async fn serve<S: SectorStore>(
         }
     };
     device.start_shutdown();
+    let exit_deadline = Instant::now() + DRAIN_TIMEOUT;
+    // No other server replaces the file while this one listens.
+    drop(socket_file);
     drop(listener);
-    if timeout(DRAIN_TIMEOUT, connections.join_all()).await.is_err() {
+    if timeout_at(exit_deadline, connections.join_all()).await.is_err() {
         tracing::warn!("dropped NBD replies that were still unsent after {DRAIN_TIMEOUT:?}");
     }
-    result
+    result.map(|()| exit_deadline)
 }
 
 /// Runs both protocol phases.
-async fn serve_connection<S: SectorStore>(mut stream: UnixStream, device: Arc<Device<S>>) -> io::Result<()> {
+async fn serve_connection<S: SectorStore>(
+    mut stream: UnixStream,
+    peers: PeerList,
+    device: Arc<Device<S>>,
+) -> io::Result<()> {
+    let registration = peers.register_peer(&stream)?;
     let negotiation = timeout(HANDSHAKE_TIMEOUT, handshake::negotiate_export(&mut stream, device.size()));
     let outcome = tokio::select! {
         outcome = negotiation => outcome??,
         () = device.wait_for_shutdown() => return Ok(()),
     };
     match outcome {
-        handshake::Outcome::Transmission => transmission::serve_requests(stream, device).await,
+        handshake::Outcome::Transmission => transmission::serve_requests(stream, registration, device).await,
         handshake::Outcome::Aborted => Ok(()),
     }
 }

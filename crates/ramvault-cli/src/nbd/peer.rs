@@ -2,21 +2,110 @@
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use parking_lot::RwLock;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use tokio::net::UnixStream;
 
-pub struct Peer(OwnedFd);
+/// A socket with unread input is always readable, so no event of the runtime announces its close.
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SocketState {
+    Open,
+    /// The client sends nothing more, but may take replies.
+    InputClosed,
+    Closed,
+}
+
+pub struct Peer {
+    socket: OwnedFd,
+    /// The input has ended without `NBD_CMD_DISC`.
+    is_interrupted: AtomicBool,
+}
 
 impl Peer {
-    pub fn new(stream: &UnixStream) -> io::Result<Self> {
-        stream.as_fd().try_clone_to_owned().map(Self)
+    fn poll_state(&self) -> io::Result<SocketState> {
+        let mut descriptors = [PollFd::new(&self.socket, PollFlags::RDHUP)];
+        retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))?;
+        Ok(match descriptors[0].revents() {
+            events if events.contains(PollFlags::HUP) => SocketState::Closed,
+            events if events.contains(PollFlags::RDHUP) => SocketState::InputClosed,
+            _ => SocketState::Open,
+        })
     }
 
-    /// A client that has hung up may have sent the same writes, and then newer ones, on another connection.
+    pub fn record_interruption(&self) {
+        self.is_interrupted.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether the client closed its socket without asking that its requests finish.
     pub fn has_hung_up(&self) -> bool {
-        let mut descriptors = [PollFd::new(&self.0, PollFlags::empty())];
-        poll(&mut descriptors, Some(&Timespec::default())).is_ok()
-            && descriptors[0].revents().contains(PollFlags::HUP)
+        self.is_interrupted.load(Ordering::Relaxed)
+            && self.poll_state().is_ok_and(|state| state == SocketState::Closed)
+    }
+
+    /// Waits until the socket's buffer holds all remaining input.
+    pub async fn wait_for_input_close(&self) -> io::Result<()> {
+        while self.poll_state()? == SocketState::Open {
+            tokio::time::sleep(CLOSE_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
+
+/// The clients whose sockets may hold requests that have no position in the write order yet, oldest first.
+#[derive(Clone, Default)]
+pub struct PeerList(Arc<RwLock<Vec<Arc<Peer>>>>);
+
+/// Keeps `peer` in its list until it is dropped.
+pub struct PeerRegistration {
+    list: PeerList,
+    pub peer: Arc<Peer>,
+}
+
+impl PeerList {
+    pub fn register_peer(&self, stream: &UnixStream) -> io::Result<PeerRegistration> {
+        let socket = stream.as_fd().try_clone_to_owned()?;
+        let peer = Arc::new(Peer { socket, is_interrupted: AtomicBool::new(false) });
+        self.0.write().push(peer.clone());
+        Ok(PeerRegistration { list: self.clone(), peer })
+    }
+}
+
+impl PeerRegistration {
+    /// Waits until the requests of closed connections are admitted. A client may have closed one of them before it
+    /// sent the request that was just read from this one.
+    pub async fn wait_for_closed_peers(&self) -> io::Result<()> {
+        while self.has_predecessor()? {
+            tokio::time::sleep(CLOSE_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// The oldest of the most closed connections waits for no other, so the waits form no cycle.
+    fn has_predecessor(&self) -> io::Result<bool> {
+        let mut is_older = true;
+        for other in self.list.0.read().iter() {
+            if Arc::ptr_eq(other, &self.peer) {
+                is_older = false;
+            } else if let state @ (SocketState::InputClosed | SocketState::Closed) = other.poll_state()? {
+                let own_state = self.peer.poll_state()?;
+                if state > own_state || (state == own_state && is_older) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Drop for PeerRegistration {
+    fn drop(&mut self) {
+        self.list.0.write().retain(|peer| !Arc::ptr_eq(peer, &self.peer));
     }
 }

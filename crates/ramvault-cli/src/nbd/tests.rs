@@ -1,6 +1,7 @@
 //! The server on a real socket, over a store in memory.
 
 mod client;
+mod order;
 mod outage;
 mod store;
 
@@ -233,6 +234,35 @@ async fn a_stalled_volume_stops_the_server_from_reading() {
     for _ in 0..=request_count {
         assert_eq!(client.receive_reply().await.0, 0);
     }
+}
+
+#[tokio::test]
+async fn long_trims_use_up_the_budget_of_their_connection() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    let stall = server.store.pause_operations().await;
+    let request_count = CONNECTION_BUDGET_BYTES >> 20;
+    for index in 0..request_count {
+        client.send_request(command::TRIM, 0, u64::from(index) << 20, 1 << 20, &[]).await;
+    }
+    client.send_request(command::FLUSH, 0, 0, 0, &[]).await;
+    assert!(timeout(OBSERVATION_PERIOD, client.receive_reply()).await.is_err());
+    drop(stall);
+    for _ in 0..=request_count {
+        assert_eq!(client.receive_reply().await.0, 0);
+    }
+}
+
+#[tokio::test]
+async fn a_stopping_server_has_removed_its_socket_before_a_successor_can_replace_it() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    let _stall = server.store.pause_operations().await;
+    client.send_request(command::WRITE, 0, 0, 1, &[1]).await;
+    client.call(command::FLUSH, 0, 0, 0, &[]).await.unwrap();
+    server.stop.send(()).unwrap();
+    wait_until(|| std::os::unix::net::UnixStream::connect(&server.path).is_err()).await;
+    assert!(!server.path.exists(), "the server will remove this path later, when a successor may own it");
 }
 
 #[tokio::test]

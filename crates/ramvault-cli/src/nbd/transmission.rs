@@ -5,21 +5,19 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{self, StreamExt};
-use ramvault::SECTOR_BYTES;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, BufWriter};
+use tokio::io::{AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::UnixStream;
-use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::net::unix::OwnedWriteHalf;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::admission::{Admission, OpenRequest};
 use super::device::{Device, Origin, SectorStore};
-use super::peer::Peer;
-use super::wire::{self, ErrorCode, MAX_PAYLOAD_BYTES, Request, command, command_flag};
+use super::peer::{Peer, PeerRegistration};
+use super::wire::{self, ErrorCode, MAX_PAYLOAD_BYTES, Request, command};
 
 /// Payload that a connection may hold, from a request's header until its reply is sent. When it is used
 /// up the server stops reading. Connections share no budget, so one that stalls cannot block another.
 pub const CONNECTION_BUDGET_BYTES: u32 = MAX_PAYLOAD_BYTES;
-/// The least that a request takes from the budget, which bounds the number of open requests.
-const MIN_REQUEST_BYTES: u32 = SECTOR_BYTES as u32;
 /// One system call moves many small messages. Longer payloads bypass these buffers.
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
 /// A longer request runs in a task of its own, so that one connection can use several cores.
@@ -27,14 +25,6 @@ const MAX_INLINE_BYTES: u32 = 64 << 10;
 /// How long a stopping server answers `ESHUTDOWN` to a client that has no open request and does not disconnect.
 const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(20);
-
-/// A request that has been received whole.
-struct OpenRequest {
-    request: Request,
-    /// The data of a write, nothing for other commands, or the reason to refuse the request.
-    payload: Result<Vec<u8>, ErrorCode>,
-    budget: OwnedSemaphorePermit,
-}
 
 struct Reply {
     cookie: u64,
@@ -47,8 +37,12 @@ struct Reply {
 ///
 /// Receiving, executing and sending share one task, so that a burst of completions costs one wakeup and
 /// one system call (journal/nbd.md). None of the three waits for another except through the budget.
-pub async fn serve_requests<S: SectorStore>(stream: UnixStream, device: Arc<Device<S>>) -> io::Result<()> {
-    let (device, peer) = (&device, &Arc::new(Peer::new(&stream)?));
+pub async fn serve_requests<S: SectorStore>(
+    stream: UnixStream,
+    registration: PeerRegistration,
+    device: Arc<Device<S>>,
+) -> io::Result<()> {
+    let (device, peer) = (&device, &registration.peer.clone());
     let (reader, writer) = stream.into_split();
     let budget = &Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES as usize));
     // The budget bounds this queue.
@@ -57,8 +51,10 @@ pub async fn serve_requests<S: SectorStore>(stream: UnixStream, device: Arc<Devi
     let execute_requests = async move {
         let reader = BufReader::with_capacity(STREAM_BUFFER_BYTES, reader);
         let mut received = Ok(());
-        let requests = stream::try_unfold(reader, |mut reader| async move {
-            Ok(receive_request(&mut reader, size, budget, peer).await?.map(|request| (request, reader)))
+        let admission =
+            Admission::new(reader, registration, size, budget.clone(), device.write_order.clone());
+        let requests = stream::try_unfold(admission, |mut admission| async move {
+            Ok(admission.receive_request().await?.map(|request| (request, admission)))
         });
         requests
             .take_until(wait_until_drained(device, budget))
@@ -80,89 +76,41 @@ async fn wait_until_drained<S: SectorStore>(device: &Device<S>, budget: &Semapho
     }
 }
 
-/// Returns `None` once the client has disconnected.
-async fn receive_request(
-    reader: &mut BufReader<OwnedReadHalf>,
-    size: u64,
-    budget: &Arc<Semaphore>,
-    peer: &Peer,
-) -> io::Result<Option<OpenRequest>> {
-    if reader.fill_buf().await?.is_empty() {
-        return Ok(None);
-    }
-    let request = wire::read_request(reader).await?;
-    if request.command == command::DISCONNECT {
-        return Ok(None);
-    }
-    let validation = validate_request(&request, size);
-    let held_bytes = if validation.is_ok() && has_data(&request) { request.length } else { 0 };
-    let budget_bytes = held_bytes.max(MIN_REQUEST_BYTES);
-    let is_delayed = budget.available_permits() < budget_bytes as usize;
-    let budget = budget.clone().acquire_many_owned(budget_bytes).await.expect("the budget is never closed");
-    // The wait can last as long as an outage, and a write from before it must not follow newer ones.
-    if is_delayed && peer.has_hung_up() {
-        return Ok(None);
-    }
-
-    let mut payload = validation.map(|()| Vec::new());
-    match (request.command, &mut payload) {
-        (command::WRITE, Ok(data)) => *data = wire::read_bytes(reader, request.length).await?,
-        (command::WRITE, Err(_)) => wire::skip_bytes(reader, request.length).await?,
-        _ => {}
-    }
-    Ok(Some(OpenRequest { request, payload, budget }))
-}
-
 async fn answer_request<S: SectorStore>(
     device: &Arc<Device<S>>,
     peer: &Arc<Peer>,
-    OpenRequest { request, payload, budget }: OpenRequest,
+    (OpenRequest { request, mut payload, mut write_guard, .. }, budget): (OpenRequest, OwnedSemaphorePermit),
     replies: &mpsc::UnboundedSender<Reply>,
 ) {
+    let arrival_time = Instant::now();
+    if device.is_stopping() {
+        payload = Err(ErrorCode::Shutdown);
+    } else if let Some(guard) = &mut write_guard {
+        payload = guard.wait_for_predecessors().await.and(payload);
+    }
     let result = match payload {
-        _ if device.is_stopping() => Err(ErrorCode::Shutdown),
         Ok(payload) if request.length > MAX_INLINE_BYTES => {
             let (device, peer) = (device.clone(), peer.clone());
-            let task = tokio::spawn(async move { execute_request(&device, &peer, request, payload).await });
+            let task = tokio::spawn(async move {
+                execute_request(&device, Origin { peer: &peer, arrival_time }, request, payload).await
+            });
             task.await.unwrap_or(Err(ErrorCode::Io))
         }
-        Ok(payload) => execute_request(device, peer, request, payload).await,
+        Ok(payload) => execute_request(device, Origin { peer, arrival_time }, request, payload).await,
         Err(code) => Err(code),
     };
     // This fails only if the connection is broken.
     let _ = replies.send(Reply { cookie: request.cookie, result, _budget: budget });
 }
 
-fn has_data(request: &Request) -> bool {
-    matches!(request.command, command::READ | command::WRITE)
-}
-
-/// Checks a request against an export of `size` bytes, with the error codes of the specification.
-fn validate_request(request: &Request, size: u64) -> Result<(), ErrorCode> {
-    let (allowed_flags, out_of_range) = match request.command {
-        command::READ | command::TRIM | command::FLUSH => (command_flag::FUA, ErrorCode::Invalid),
-        command::WRITE => (command_flag::FUA, ErrorCode::NoSpace),
-        command::WRITE_ZEROES => (command_flag::FUA | command_flag::NO_HOLE, ErrorCode::NoSpace),
-        _ => return Err(ErrorCode::Invalid),
-    };
-    if request.flags & !allowed_flags != 0 || (has_data(request) && request.length > MAX_PAYLOAD_BYTES) {
-        return Err(ErrorCode::Invalid);
-    }
-    match request.offset.checked_add(request.length.into()) {
-        Some(end) if end <= size => Ok(()),
-        _ => Err(out_of_range),
-    }
-}
-
 /// Runs a valid request. Returns the data of a read.
 async fn execute_request<S: SectorStore>(
     device: &Device<S>,
-    peer: &Peer,
+    origin: Origin<'_>,
     request: Request,
     payload: Vec<u8>,
 ) -> Result<Vec<u8>, ErrorCode> {
     let Request { offset, length, .. } = request;
-    let origin = Origin { peer, arrival_time: Instant::now() };
     let mut output = vec![0; if request.command == command::READ { length as usize } else { 0 }];
     let result = match request.command {
         command::READ => device.read_range(origin, offset, &mut output).await,

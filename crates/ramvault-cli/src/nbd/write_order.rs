@@ -1,68 +1,68 @@
-//! Keeps overlapping writes in their order of arrival, so that a retry cannot overwrite a later write.
+//! Runs overlapping writes in their order of admission, so that no part or retry of one overwrites a later one.
 
-use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
+use rangemap::RangeMap;
 use tokio::sync::SetOnce;
 
-/// Every sector write locks a map twice, so the worker threads must rarely need the same one.
-const SHARD_COUNT: usize = 32;
+use super::wire::ErrorCode;
 
-type OpenWrites = HashMap<u64, Vec<Arc<OpenWrite>>>;
+/// Set when a write ends: whether all earlier writes to its bytes had ended too.
+#[derive(Clone, Default)]
+struct Completion(Arc<SetOnce<bool>>);
 
-struct OpenWrite {
-    range: Range<usize>,
-    completion: SetOnce<()>,
+impl PartialEq for Completion {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
 }
 
-/// The open writes of each sector, oldest first. The connections' budgets bound their number.
-#[derive(Default)]
-pub struct WriteOrder([Mutex<OpenWrites>; SHARD_COUNT]);
+/// The latest open write of each byte. It has at most two ranges per open write.
+#[derive(Clone, Default)]
+pub struct WriteOrder(Arc<Mutex<RangeMap<u64, Completion>>>);
 
 /// Blocks later writes to the same bytes until it is dropped.
-pub struct WriteGuard<'a> {
-    order: &'a WriteOrder,
-    sector: u64,
-    write: Arc<OpenWrite>,
+pub struct WriteGuard {
+    order: WriteOrder,
+    range: Range<u64>,
+    predecessors: Vec<Completion>,
+    completion: Completion,
 }
 
 impl WriteOrder {
-    fn lock_shard(&self, sector: u64) -> MutexGuard<'_, OpenWrites> {
-        self.0[sector as usize % SHARD_COUNT].lock().expect("no holder panics")
+    /// Orders a write of `range`, which must not be empty, after every open one.
+    pub fn append_write(&self, range: Range<u64>) -> WriteGuard {
+        let (mut writes, completion) = (self.0.lock(), Completion::default());
+        let predecessors = writes.overlapping(&range).map(|(_, write)| write.clone()).collect();
+        writes.insert(range.clone(), completion.clone());
+        WriteGuard { order: self.clone(), range, predecessors, completion }
     }
+}
 
-    /// Waits for every earlier write that overlaps `range` of `sector`. Writes to other bytes stay concurrent.
-    pub async fn lock_range(&self, sector: u64, range: Range<usize>) -> WriteGuard<'_> {
-        let write = Arc::new(OpenWrite { range, completion: SetOnce::new() });
-        self.lock_shard(sector).entry(sector).or_default().push(write.clone());
-        let guard = WriteGuard { order: self, sector, write };
-        // The predecessor may have been cancelled before its own predecessor finished, so search again.
-        while let Some(predecessor) = guard.find_predecessor() {
-            predecessor.completion.wait().await;
+impl WriteGuard {
+    /// Waits for every earlier write that overlaps this one. Fails if a stopping server dropped one that still
+    /// waited itself, because the writes before that one may be running.
+    pub async fn wait_for_predecessors(&mut self) -> Result<(), ErrorCode> {
+        while let Some(predecessor) = self.predecessors.last() {
+            if !*predecessor.0.wait().await {
+                return Err(ErrorCode::Shutdown);
+            }
+            self.predecessors.pop();
         }
-        guard
+        Ok(())
     }
 }
 
-impl WriteGuard<'_> {
-    fn find_predecessor(&self) -> Option<Arc<OpenWrite>> {
-        let sectors = self.order.lock_shard(self.sector);
-        let earlier = sectors[&self.sector].iter().take_while(|write| !Arc::ptr_eq(write, &self.write));
-        let Range { start, end } = self.write.range;
-        earlier.filter(|write| write.range.start < end && start < write.range.end).last().cloned()
-    }
-}
-
-impl Drop for WriteGuard<'_> {
+impl Drop for WriteGuard {
     fn drop(&mut self) {
-        let mut sectors = self.order.lock_shard(self.sector);
-        let writes = sectors.get_mut(&self.sector).expect("a guard's write is listed");
-        writes.retain(|write| !Arc::ptr_eq(write, &self.write));
-        if writes.is_empty() {
-            sectors.remove(&self.sector);
+        let mut writes = self.order.0.lock();
+        let own_entries = writes.overlapping(&self.range).filter(|(_, write)| **write == self.completion);
+        for range in Vec::from_iter(own_entries.map(|(range, _)| range.clone())) {
+            writes.remove(range);
         }
-        drop(sectors);
-        let _ = self.write.completion.set(());
+        drop(writes);
+        let _ = self.completion.0.set(self.predecessors.is_empty());
     }
 }

@@ -31,12 +31,18 @@ impl TestServer {
         let (listener, socket_file) = bind_private_socket(&path).unwrap();
         let store = Arc::new(MemoryStore::default());
         let (stop, stopped) = oneshot::channel();
-        let server = serve(UnixListener::from_std(listener).unwrap(), store.clone(), outage_timeout, async {
-            let _ = stopped.await;
-        });
+        let server = serve(
+            UnixListener::from_std(listener).unwrap(),
+            socket_file,
+            store.clone(),
+            outage_timeout,
+            async {
+                let _ = stopped.await;
+            },
+        );
         let task = tokio::spawn(async move {
-            let _files = (socket_file, directory);
-            server.await
+            let _directory = directory;
+            server.await.map(drop)
         });
         Self { path, store, stop, task }
     }

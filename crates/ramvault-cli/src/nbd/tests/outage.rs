@@ -7,6 +7,7 @@ use ramvault::{ArrayName, Error, MemberStates, UnavailableCause, UnknownCause};
 use tokio::time::{sleep, timeout};
 
 use super::client::TestServer;
+use super::store::SIZE;
 use super::{OBSERVATION_PERIOD, wait_until};
 use crate::nbd::wire::{ErrorCode, MAX_PAYLOAD_BYTES, command};
 
@@ -112,4 +113,19 @@ async fn a_stopping_server_answers_held_and_new_requests_with_eshutdown() {
     assert_eq!(client.read(0, 1).await, Err(ErrorCode::Shutdown as u32));
     client.expect_closed().await;
     server.task.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_stopping_server_ends_a_long_request_with_eshutdown() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    let stall = server.store.pause_operations().await;
+    client.send_request(command::TRIM, 0, 0, SIZE as u32, &[]).await;
+    wait_for_attempts(&server, 1).await;
+    server.stop.send(()).unwrap();
+    while client.call(command::FLUSH, 0, 0, 0, &[]).await.is_ok() {}
+    // An operation that started after this could end beyond the 10 s that the server has to exit.
+    sleep(Duration::from_secs(4)).await;
+    drop(stall);
+    assert_eq!(client.receive_reply().await, (ErrorCode::Shutdown as u32, 1));
 }

@@ -1,0 +1,95 @@
+//! The order of overlapping requests, also when their clients hang up or disconnect.
+
+use std::sync::atomic::Ordering;
+
+use ramvault::SECTOR_BYTES;
+
+use super::client::{Client, TestServer};
+use super::store::SIZE;
+use super::wait_until;
+use crate::nbd::wire::{MAX_PAYLOAD_BYTES, command};
+
+const LAST_BYTE: u64 = SIZE - 1;
+const SECTOR_COUNT: usize = SIZE as usize / SECTOR_BYTES;
+
+/// Returns a client whose further requests stay unread until the store resumes.
+async fn connect_without_budget(server: &TestServer) -> Client {
+    let mut client = server.connect().await;
+    client.send_request(command::READ, 0, 0, MAX_PAYLOAD_BYTES, &[]).await;
+    wait_until(|| server.store.started_count.load(Ordering::SeqCst) > 0).await;
+    client
+}
+
+/// Waits until the server has finished every connection but the one of `client`, and reads through that one.
+async fn read_when_alone(client: &mut Client, offset: u64, length: u32) -> Vec<u8> {
+    // The other task accepts connections.
+    wait_until(|| tokio::runtime::Handle::current().metrics().num_alive_tasks() == 2).await;
+    client.read(offset, length).await.unwrap()
+}
+
+#[tokio::test]
+async fn the_end_of_a_long_trim_does_not_erase_a_later_write() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    let stall = server.store.pause_operations().await;
+    client.send_request(command::TRIM, 0, 0, SIZE as u32, &[]).await;
+    client.send_request(command::WRITE, 0, LAST_BYTE, 1, &[2]).await;
+    client.call(command::FLUSH, 0, 0, 0, &[]).await.unwrap();
+    drop(stall);
+    assert_eq!((client.receive_reply().await.0, client.receive_reply().await.0), (0, 0));
+    assert_eq!(client.read(LAST_BYTE, 1).await.unwrap(), [2]);
+}
+
+#[tokio::test]
+async fn the_long_trim_of_a_client_that_hung_up_stops_and_erases_no_later_write() {
+    let server = TestServer::start();
+    let (mut client, mut successor) = (server.connect().await, server.connect().await);
+    let stall = server.store.pause_operations().await;
+    client.send_request(command::TRIM, 0, 0, SIZE as u32, &[]).await;
+    wait_until(|| server.store.started_count.load(Ordering::SeqCst) > 0).await;
+    drop(client);
+    successor.send_request(command::WRITE, 0, LAST_BYTE, 1, &[2]).await;
+    successor.call(command::FLUSH, 0, 0, 0, &[]).await.unwrap();
+    drop(stall);
+    assert_eq!(successor.receive_reply().await, (0, 1));
+    assert_eq!(read_when_alone(&mut successor, LAST_BYTE, 1).await, [2]);
+    assert!(server.store.started_count.load(Ordering::SeqCst) < SECTOR_COUNT);
+}
+
+#[tokio::test]
+async fn unread_writes_of_a_closed_connection_do_not_overwrite_a_later_write() {
+    for is_orderly in [false, true] {
+        let server = TestServer::start();
+        let (mut client, mut successor) = (server.connect().await, server.connect().await);
+        // The server shares this thread, so it finds both connections readable, and the successor's first.
+        successor.send_request(command::FLUSH, 0, 0, 0, &[]).await;
+        client.send_request(command::WRITE, 0, 0, 1, &[1]).await;
+        if is_orderly {
+            client.send_request(command::DISCONNECT, 0, 0, 0, &[]).await;
+        }
+        drop(client);
+        successor.send_request(command::WRITE, 0, 0, 1, &[2]).await;
+        assert_eq!((successor.receive_reply().await.0, successor.receive_reply().await.0), (0, 0));
+        assert_eq!(read_when_alone(&mut successor, 0, 1).await, [2], "is_orderly: {is_orderly}");
+        drop((successor, server.stop));
+        server.task.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn writes_before_an_orderly_disconnect_finish_and_precede_later_ones() {
+    let server = TestServer::start();
+    let stall = server.store.pause_operations().await;
+    let mut client = connect_without_budget(&server).await;
+    client.send_request(command::WRITE, 0, 0, 2, &[1; 2]).await;
+    client.send_request(command::WRITE, 0, 2, 2, &[1; 2]).await;
+    client.send_request(command::DISCONNECT, 0, 0, 0, &[]).await;
+    drop(client);
+    let mut successor = server.connect().await;
+    successor.send_request(command::WRITE, 0, 1, 2, &[2; 2]).await;
+    // The successor's requests are admitted although those of the closed connection have no budget.
+    successor.call(command::FLUSH, 0, 0, 0, &[]).await.unwrap();
+    drop(stall);
+    assert_eq!(successor.receive_reply().await, (0, 1));
+    assert_eq!(read_when_alone(&mut successor, 0, 4).await, [1, 2, 2, 1]);
+}
