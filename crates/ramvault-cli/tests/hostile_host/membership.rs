@@ -1,5 +1,7 @@
 //! Delayed, killed, replaced and paused members.
 
+use std::time::Instant;
+
 use ramvault::{Addresses, Error};
 use ramvault_harness::proxy::{Action, Parties};
 use ramvault_protocol::MemberConfig;
@@ -92,27 +94,36 @@ fn thirteen_replaced_members_serve_nothing() {
 }
 
 #[test]
-fn writes_continue_past_the_spare_limit_while_three_members_are_paused() {
+fn writes_pause_at_the_spare_limit_and_three_paused_members_keep_their_slots() {
     const SPARE_LIMIT: u64 = 4096;
     const SECTOR_COUNT: u64 = 4 * SPARE_LIMIT;
     const OPEN_WRITE_COUNT: u64 = 256;
     let config = MemberConfig { spare_limit: Some(SPARE_LIMIT), ..MemberConfig::default() };
     let fixture = Fixture::start(&create_home_options(SECTOR_COUNT, config));
     let volume = fixture.attach();
+    let slots = fixture.get_status(HOME, 1).unwrap().member.record.slots.clone();
     let paused_processes = fixture.pause_members(HOME, &[0, 6, 12]).unwrap();
-    for first_sector in (0..SECTOR_COUNT).step_by(OPEN_WRITE_COUNT as usize) {
-        write_sectors(&volume, first_sector..first_sector + OPEN_WRITE_COUNT, 1);
-        let spare_count = fixture.get_status(HOME, 1).unwrap().member.spare_count;
-        // An acknowledgment below the limit omits its own provisional writes, and admits the next ones.
-        assert!(spare_count < SPARE_LIMIT + 2 * OPEN_WRITE_COUNT, "spare_count is {spare_count}");
-    }
-    fixture.wait_for_members(HOME, &[1], |member| {
-        member.record.iter_members().count() == 10 && member.spare_count == 0
+    write_sectors(&volume, 0..SPARE_LIMIT, 1);
+    fixture.wait_for_members(HOME, &[1], |member| member.spare_count == SPARE_LIMIT);
+
+    std::thread::scope(|scope| {
+        let writer_thread = scope.spawn(|| write_sectors(&volume, SPARE_LIMIT..SECTOR_COUNT, 1));
+        // Several times `vacancy_timeout`, after which the members find the paused slots silent.
+        let deadline = Instant::now() + REFUSAL_TIMEOUT;
+        while Instant::now() < deadline {
+            assert_sectors(&volume, 0..SPARE_LIMIT, 1);
+            let member = fixture.get_status(HOME, 1).unwrap().member;
+            // An acknowledgment below the limit omits its own provisional writes, and admits the next ones.
+            assert!(member.spare_count < SPARE_LIMIT + 2 * OPEN_WRITE_COUNT, "{member:?}");
+            assert_eq!(member.record.slots, slots);
+        }
+        assert!(!writer_thread.is_finished(), "the writes did not pause at spare_limit {SPARE_LIMIT}");
+        fixture.kill_members(HOME, &[1]).unwrap();
+        drop(paused_processes);
     });
     assert_sectors(&volume, 0..SECTOR_COUNT, 1);
 
-    drop(paused_processes);
     fixture.wait_until_stable(HOME);
     let _paused_processes = fixture.pause_members(HOME, &[1, 2, 3]).unwrap();
-    assert_sectors(&volume, 0..SECTOR_COUNT, 1);
+    assert_sectors(&fixture.attach(), 0..SECTOR_COUNT, 1);
 }

@@ -39,9 +39,9 @@ pub struct MemberConfig {
     /// How long an entry without spares may stay above `stable` before the member decodes its own. The
     /// writer usually supplies them much sooner, with a sixth of the bytes.
     pub spare_timeout: Duration,
-    /// How long a slot leaves requests unanswered before it may be declared vacant.
+    /// How long a slot leaves requests unanswered before it counts as silent, so that a standby may fill for it.
     pub vacancy_timeout: Duration,
-    /// The spare count at which the writer must pause. At three quarters of it, silent slots become vacant.
+    /// The spare count at which the writer must pause.
     /// `None` selects the default of [`MemoryPlan`](super::MemoryPlan), which keeps a spare for every sector.
     pub spare_limit: Option<u64>,
     /// The time for one pass of the scrub over the array, unless `min_scrub_interval` makes it longer.

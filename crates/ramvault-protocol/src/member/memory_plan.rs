@@ -19,7 +19,7 @@ pub struct MemoryPlan {
     pub counter_bytes: u64,
     /// Used only while a member is behind.
     pub spare_bytes: u64,
-    /// The spare count at which writes pause. At three quarters of it, silent slots become vacant.
+    /// The spare count at which writes pause.
     pub spare_limit: u64,
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ramvault_protocol::{Role, Slot, Timestamp};
+use ramvault_protocol::{PrefillKind, Role, Slot, Timestamp};
 
 use super::{Adversary, Expiry, count_down_slots_with, list_live_nodes};
 use crate::simulator::cluster::NetworkFaults;
@@ -77,6 +77,26 @@ impl Adversary {
                     }
                 }
                 self.expiries.push((Timestamp::MAX, Expiry::Outage(array, slot)));
+            }
+        }
+    }
+
+    /// Starts a standby for each dead member of an array, but only while a live one is at its `spare_limit`.
+    pub fn end_write_pauses(&mut self, cluster: &mut Cluster) {
+        for array in 0..cluster.get_array_count() {
+            let members = cluster.get_record(array).iter_members();
+            let (live_members, dead_members): (Vec<_>, Vec<_>) = members
+                .map(|(slot, member)| (slot, NodeId::from_key(member.key)))
+                .partition(|&(_, node)| cluster.is_alive(node));
+            let mut statuses = live_members.iter().map(|&(_, node)| cluster.get_status(node));
+            if statuses.all(|status| status.spare_count < status.spare_limit) {
+                continue;
+            }
+            let live_nodes = list_live_nodes(cluster, array);
+            for (slot, _) in dead_members {
+                if live_nodes.iter().all(|&node| cluster.get_slot(node) != Some(slot)) {
+                    cluster.start_candidate(array, slot.index(), self.release, PrefillKind::Standby);
+                }
             }
         }
     }

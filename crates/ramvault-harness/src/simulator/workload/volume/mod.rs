@@ -363,6 +363,11 @@ impl Workload for VolumeWorkload {
         Some("the final operations succeed")
     }
 
+    /// Any operation of a volume, an attach included, can wait behind a write.
+    fn is_blocked_only_by_writes(&self) -> bool {
+        true
+    }
+
     fn finish(&mut self, cluster: &Cluster, coverage: &mut Coverage) {
         self.history.check_conditional_writes();
         self.check_erasure(cluster);
