@@ -180,6 +180,75 @@ fn faults_reach_every_array_and_lose_nothing() {
     }
 }
 
+fn is_paused(pid: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap().contains("State:\tT")
+}
+
+/// Returns once slots 0 to 2 of array 0 are paused.
+fn start_pause(cluster: &TestCluster, arguments: &[&str]) -> std::process::Child {
+    let (pid, mut command) = (cluster.get_pid(0, 2), cluster.command("bench"));
+    command.args(["--rate=100", "--fault-at=0"]).args(arguments).stdout(Stdio::null()).stderr(Stdio::piped());
+    let bench = command.spawn().unwrap();
+    wait_until("the pause begins", || is_paused(pid));
+    bench
+}
+
+#[test]
+fn the_kill_after_a_pause_is_refused_if_another_member_has_failed_since() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let pid = cluster.get_pid(0, 12);
+    let bench = start_pause(&cluster, &["--fault=pause-then-kill", "--pause-seconds=600", "--seconds=600"]);
+    send_signal(pid, Signal::STOP);
+    // The end of the run ends the pause too.
+    let _successor = cluster.attach();
+    bench.wait_with_output().unwrap();
+    send_signal(pid, Signal::CONT);
+    assert!(cluster.wait_until_healthy().iter_members().all(|member| member.restart_count == 0));
+}
+
+#[test]
+fn a_second_signal_leaves_no_enclave_paused() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let pid = cluster.get_pid(0, 0);
+    let bench = start_pause(&cluster, &["--fault=pause", "--pause-seconds=600", "--seconds=600"]);
+    for signal in [Signal::STOP, Signal::INT, Signal::TERM, Signal::CONT] {
+        send_signal(bench.id(), signal);
+    }
+    bench.wait_with_output().unwrap();
+    assert!(!is_paused(pid));
+}
+
+#[test]
+fn other_data_is_refused_also_if_its_signer_shared_an_epoch_with_a_run() {
+    let cluster = TestCluster::start_with(&["--arrays", "2", "--sectors", "64", "--no-cache"]);
+    let layout = cluster.cluster().load_credential().unwrap().create_layout();
+    let [first_home, second_home] = [0, 1].map(|sector| layout.locate_sector(sector).unwrap().home);
+    let run_without_home = |home, task: &dyn Fn()| {
+        let pids = [0, 1, 2, 3].map(|slot| cluster.get_pid(home, slot));
+        pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+        task();
+        pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+        cluster.wait_until_healthy();
+    };
+    run_bench(&cluster, &["--seconds=0"]);
+    run_without_home(first_home, &|| _ = cluster.attach().write(1, b"wallet").wait().unwrap());
+    run_without_home(second_home, &|| {
+        let mut bench =
+            cluster.command("bench").args(["--seconds=0", "--force"]).stdout(Stdio::null()).spawn().unwrap();
+        // A check of every sector would retry the paused home for 20 s.
+        let start = std::time::Instant::now();
+        wait_until("the run ends", || {
+            bench.try_wait().unwrap().is_some() || start.elapsed() > Duration::from_secs(8)
+        });
+        bench.kill().unwrap();
+        bench.wait().unwrap();
+    });
+    assert_refusal(
+        cluster.run(&["bench", "--seconds=0", "--force"]),
+        "sector 1 holds data that no benchmark wrote",
+    );
+}
+
 #[test]
 fn the_balance_sum_shows_half_of_a_transfer() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);

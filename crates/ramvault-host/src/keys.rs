@@ -1,7 +1,7 @@
 //! Key files. Each key has its own owner-only file, so that each party can be given only its own.
 
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use ramvault_channel::{ControlKey, PlatformKey, ReleaseKey, generate_random_bytes};
@@ -89,16 +89,24 @@ impl ClusterDirectory {
         self.get_key_path(kind).with_extension("pub")
     }
 
-    /// Generates a key unless either of its halves exists. Returns whether it did.
+    /// Generates a key unless either of its halves exists. Returns whether it did. It restores a missing public half.
     pub fn generate_key(&self, kind: KeyKind) -> Result<bool> {
-        if self.get_key_path(kind).exists() || self.get_public_key_path(kind).exists() {
+        if self.get_public_key_path(kind).exists() {
             return Ok(false);
         }
+        if self.get_key_path(kind).exists() {
+            return self.save_public_key(kind).map(|()| false);
+        }
         let secret_key = generate_random_bytes();
-        let public_key = match kind {
-            KeyKind::Platform => PlatformKey::from_bytes(secret_key).get_public_key(),
-            KeyKind::Release => ReleaseKey::from_bytes(secret_key).get_public_key(),
+        match kind {
+            KeyKind::Platform | KeyKind::Release => {}
             KeyKind::Control => {
+                let status_path = self.get_key_path(KeyKind::Status);
+                ensure!(
+                    !status_path.exists(),
+                    "a new control key would replace {}; use another --dir, or delete that file",
+                    status_path.display()
+                );
                 let (control_key, status_key) = (ControlKey::from_bytes(secret_key), ControlKey::generate());
                 let [control, status] = [&control_key, &status_key].map(PublicKey::from_secret);
                 let chain = KeyChain::new(control, Some(status));
@@ -111,11 +119,24 @@ impl ClusterDirectory {
                 return Ok(true);
             }
             KeyKind::Status => bail!("the status key is generated with the control key"),
-        };
+        }
         let file = SecretKeyFile { kind, secret_key, platform_key: None, key_chain: None };
         save_json(&self.get_key_path(kind), &file, 0o600)?;
-        save_json(&self.get_public_key_path(kind), &PublicKeyFile { public_key }, 0o644)?;
-        Ok(true)
+        self.save_public_key(kind).map(|()| true)
+    }
+
+    fn save_public_key(&self, kind: KeyKind) -> Result<()> {
+        let (file, path) = (self.load_key_file(kind)?, self.get_public_key_path(kind));
+        let public_key = match (kind, file.key_chain) {
+            (KeyKind::Platform, _) => PlatformKey::from_bytes(file.secret_key).get_public_key(),
+            (KeyKind::Release, _) => ReleaseKey::from_bytes(file.secret_key).get_public_key(),
+            (KeyKind::Control, Some(key_chain)) => {
+                return save_json(&path, &KeyChainFile { key_chain }, 0o644);
+            }
+            // A key of control protocol 1 has no public file.
+            (KeyKind::Control, None) | (KeyKind::Status, _) => return Ok(()),
+        };
+        save_json(&path, &PublicKeyFile { public_key }, 0o644)
     }
 
     /// Writes `status.key`, `control.key` and `control.pub`, in that order.
@@ -143,7 +164,9 @@ impl ClusterDirectory {
     }
 
     pub(crate) fn find_pending_rotation(&self) -> Result<Option<PendingRotation>> {
-        find_json(&self.get_rotation_path())
+        let path = self.get_rotation_path();
+        path.metadata().iter().try_for_each(|metadata| check_private_mode(&path, metadata))?;
+        find_json(&path)
     }
 
     /// Returns every control and status key in the directory, those of a pending rotation included.
@@ -188,8 +211,7 @@ impl ClusterDirectory {
         let metadata = path.metadata().with_context(|| {
             format!("cannot read the {name} key {shown_path}; `ramvault keygen` creates keys")
         })?;
-        let mode = metadata.permissions().mode() & 0o777;
-        ensure!(mode & 0o077 == 0, "{shown_path} has mode {mode:03o}; run `chmod 600 {shown_path}`");
+        check_private_mode(&path, &metadata)?;
         let file: SecretKeyFile = load_json(&path)?;
         ensure!(
             file.kind == kind,
@@ -204,9 +226,33 @@ impl ClusterDirectory {
     }
 }
 
+fn check_private_mode(path: &Path, metadata: &std::fs::Metadata) -> Result<()> {
+    let (shown_path, mode) = (path.display(), metadata.permissions().mode() & 0o777);
+    ensure!(mode & 0o077 == 0, "{shown_path} has mode {mode:03o}; run `chmod 600 {shown_path}`");
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_missing_public_half_is_restored_and_a_status_key_is_kept() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary_directory.path());
+        for kind in KeyKind::ALL {
+            directory.generate_key(kind).unwrap();
+            let path = directory.get_public_key_path(kind);
+            let expected = std::fs::read(&path).unwrap();
+            std::fs::remove_file(&path).unwrap();
+            assert!(!directory.generate_key(kind).unwrap());
+            assert_eq!(std::fs::read(&path).unwrap(), expected);
+            [path, directory.get_key_path(kind)].iter().try_for_each(std::fs::remove_file).unwrap();
+        }
+        let status_key = directory.load_secret_key(KeyKind::Status).unwrap();
+        assert!(directory.generate_key(KeyKind::Control).unwrap_err().to_string().contains("would replace"));
+        assert_eq!(directory.load_secret_key(KeyKind::Status).unwrap(), status_key);
+    }
 
     #[test]
     fn a_key_is_never_replaced_and_must_be_private_and_of_its_kind() {

@@ -16,6 +16,8 @@ use super::arguments::parse_seconds;
 
 /// A status request wakes every enclave, so a shorter interval would disturb the measurement.
 const STATUS_INTERVAL: Duration = Duration::from_millis(750);
+/// How long a status takes while enclaves are paused.
+const PAUSED_STATUS_DURATION: Duration = Duration::from_secs(1);
 const SLEEP_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
@@ -60,6 +62,7 @@ struct Process {
     /// Distinguishes this process from a successor in another slot that reuses the pid.
     address: SocketAddr,
     descriptor: OwnedFd,
+    was_healthy: bool,
 }
 
 impl FaultArguments {
@@ -93,8 +96,15 @@ impl Fault {
         let mut fault_time = Instant::now();
         if self.kind != FaultKind::Kill {
             send_signal(&paused, Signal::STOP);
-            sleep_until(fault_time + self.pause_duration, is_finished);
+            let (end, mut result) = (fault_time + self.pause_duration, Ok(()));
+            // The check ends with the pause, so that the kill still precedes the paused members' catch-up.
+            if self.kind == FaultKind::PauseThenKill {
+                sleep_until(end - PAUSED_STATUS_DURATION.min(self.pause_duration), is_finished);
+                result = self.check_tolerance(&cluster.get_status(), &paused);
+            }
+            sleep_until(end, is_finished);
             send_signal(&paused, Signal::CONT);
+            result?;
         }
         if self.kind != FaultKind::Pause {
             fault_time = Instant::now();
@@ -120,6 +130,7 @@ impl Fault {
 
     /// Returns the processes to pause, and those to kill.
     fn select_victims(&self, status: &ClusterStatus) -> anyhow::Result<(Vec<Process>, Vec<Process>)> {
+        self.check_tolerance(status, &[])?;
         let first = self.select_processes(status, 0)?;
         Ok(match self.kind {
             FaultKind::Kill => (Vec::new(), first),
@@ -128,17 +139,30 @@ impl Fault {
         })
     }
 
-    /// Selects `count` consecutive slots of each array, from a different slot in each.
-    fn select_processes(&self, status: &ClusterStatus, slot_offset: usize) -> anyhow::Result<Vec<Process>> {
-        let mut processes = Vec::new();
+    /// The processes in `paused` count as they did before their pause.
+    fn check_tolerance(&self, status: &ClusterStatus, paused: &[Process]) -> anyhow::Result<()> {
+        let will_resume = |member: &&SlotStatus| {
+            let is_member =
+                |process: &Process| (member.pid, member.address) == (Some(process.pid), process.address);
+            !member.is_healthy() && paused.iter().any(|process| process.was_healthy && is_member(process))
+        };
         for (index, array) in status.arrays.iter().enumerate() {
-            let (count, tolerance) = (self.count, array.loss_tolerance);
+            let resuming_count = array.members.iter().filter(will_resume).count();
+            let (count, tolerance) = (self.count, array.loss_tolerance + resuming_count as i32);
             ensure!(
                 count as i32 <= tolerance,
                 "--fault-count {count} could lose data: array {index} tolerates {} more losses",
                 tolerance.max(0)
             );
-            for member in array.members.iter().cycle().skip(index + slot_offset).take(count) {
+        }
+        Ok(())
+    }
+
+    /// Selects `count` consecutive slots of each array, from a different slot in each.
+    fn select_processes(&self, status: &ClusterStatus, slot_offset: usize) -> anyhow::Result<Vec<Process>> {
+        let mut processes = Vec::new();
+        for (index, array) in status.arrays.iter().enumerate() {
+            for member in array.members.iter().cycle().skip(index + slot_offset).take(self.count) {
                 let process = open_process(status, member);
                 processes.push(
                     process.with_context(|| format!("cannot signal array {index}, slot {}", member.slot))?,
@@ -163,7 +187,7 @@ fn open_process(status: &ClusterStatus, member: &SlotStatus) -> anyhow::Result<P
     let is_child =
         fs::read_to_string(format!("/proc/{pid}/status"))?.lines().any(|line| line == expected_line);
     ensure!(is_child, "process {pid} is not a child of host {}", member.host);
-    Ok(Process { pid, address: member.address, descriptor })
+    Ok(Process { pid, address: member.address, descriptor, was_healthy: member.is_healthy() })
 }
 
 fn send_signal(processes: &[Process], signal: Signal) {

@@ -6,16 +6,15 @@ use std::{io, mem, ptr};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-/// Returns a flag that a signal sets. A signal that finds it set exits at once.
-pub fn register_handlers() -> io::Result<Arc<AtomicBool>> {
-    let is_interrupted = Arc::new(AtomicBool::new(false));
+/// A signal sets `is_interrupted`, or exits at once if `may_exit` is set.
+pub fn register_handlers(is_interrupted: &Arc<AtomicBool>, may_exit: &Arc<AtomicBool>) -> io::Result<()> {
     // A handler would override the disposition that `nohup` has set.
     let hangup = (!is_signal_ignored(SIGHUP)).then_some(SIGHUP);
     for signal in hangup.into_iter().chain([SIGINT, SIGTERM]) {
-        signal_hook::flag::register_conditional_default(signal, Arc::clone(&is_interrupted))?;
-        signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
+        signal_hook::flag::register_conditional_default(signal, Arc::clone(may_exit))?;
+        signal_hook::flag::register(signal, Arc::clone(is_interrupted))?;
     }
-    Ok(is_interrupted)
+    Ok(())
 }
 
 fn is_signal_ignored(signal: libc::c_int) -> bool {

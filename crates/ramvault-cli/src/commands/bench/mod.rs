@@ -97,7 +97,10 @@ fn measure_load(
     fault: Option<Fault>,
     migration: Option<Migration>,
 ) -> anyhow::Result<(BenchReport, anyhow::Result<()>)> {
-    let is_interrupted = interruption::register_handlers()?;
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    // A second signal exits at once, unless that could leave enclaves paused.
+    let may_exit = if fault.is_some() { Arc::default() } else { Arc::clone(&is_interrupted) };
+    interruption::register_handlers(&is_interrupted, &may_exit)?;
     let is_finished = &AtomicBool::new(false);
     let options = arguments.create_load_options();
 
@@ -128,7 +131,8 @@ fn measure_load(
         let recovery_time =
             fault_thread.map_or(Ok(None), |thread| thread.join().expect("the fault thread panicked"));
         // From here on, one signal exits.
-        let was_interrupted = is_interrupted.swap(true, Ordering::Relaxed);
+        let was_interrupted = is_interrupted.load(Ordering::Relaxed);
+        may_exit.store(true, Ordering::Relaxed);
         if was_interrupted && migration_thread.is_some() {
             block_on(target.volume().close())?;
         }

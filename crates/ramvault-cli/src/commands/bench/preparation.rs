@@ -13,7 +13,8 @@ use crate::progress::create_progress_bar;
 const MARKER_FILE_NAME: &str = "bench-filled";
 const FIRST_EPOCH: u32 = 1;
 
-/// Every attach takes the next epoch, so consecutive epochs prove that no other signer has written.
+/// Every attach takes the next epoch, so consecutive epochs prove that no other signer has written. That needs
+/// one array that every signer attaches: otherwise two signers can take one epoch on different homes.
 /// Without that proof, this reads the whole volume, and then attaches again, so that the run starts with
 /// nothing in the signer's memory.
 pub fn prepare_volume(
@@ -27,9 +28,10 @@ pub fn prepare_volume(
     let volume_id = hex::encode(credential.homes()[0].compute_id().0);
     let format_marker = |epoch: u32| format!("{volume_id} {epoch}\n");
     let (epoch, capacity) = (target.volume().epoch(), credential.capacity());
+    let has_epoch_proof = credential.cache().is_some() || credential.homes().len() == 1;
 
-    if fs::read_to_string(&marker_path).ok() != Some(format_marker(epoch - 1)) {
-        let survey = if epoch == FIRST_EPOCH {
+    if !has_epoch_proof || fs::read_to_string(&marker_path).ok() != Some(format_marker(epoch - 1)) {
+        let survey = if has_epoch_proof && epoch == FIRST_EPOCH {
             Survey::assume_empty(capacity)
         } else {
             let bar = create_progress_bar("Checking for other data", capacity);
