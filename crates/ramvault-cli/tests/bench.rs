@@ -224,7 +224,7 @@ fn other_data_is_refused_also_if_its_signer_shared_an_epoch_with_a_run() {
     let layout = cluster.cluster().load_credential().unwrap().create_layout();
     let [first_home, second_home] = [0, 1].map(|sector| layout.locate_sector(sector).unwrap().home);
     let run_without_home = |home, task: &dyn Fn()| {
-        let pids = [0, 1, 2, 3].map(|slot| cluster.get_pid(home, slot));
+        let pids = Vec::from_iter((0..13).map(|slot| cluster.get_pid(home, slot)));
         pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
         task();
         pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
