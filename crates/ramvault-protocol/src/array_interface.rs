@@ -172,7 +172,8 @@ impl fmt::Display for MemberStates {
 pub struct Unavailability {
     pub members: MemberStates,
     pub required_count: u8,
-    /// The slots that cannot vote again without a refill. A silent member is never one of them.
+    /// The slots that cannot vote again without a refill, once they are confirmed to be too many. A silent member
+    /// is never one of them.
     pub lost_slots: SlotSet,
 }
 

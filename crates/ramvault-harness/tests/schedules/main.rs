@@ -15,6 +15,7 @@ mod levels;
 mod membership;
 mod migration;
 mod old_cells;
+mod permanent_errors;
 mod prefill;
 mod refill;
 mod repair_budget;

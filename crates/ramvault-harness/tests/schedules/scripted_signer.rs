@@ -37,16 +37,20 @@ impl Signer {
     }
 
     pub fn attach_with_config(cluster: &mut Cluster, config: VolumeConfig) -> Self {
-        let body_bytes = cluster.get_config().geometry.body_bytes();
-        let layout = VolumeLayout::new(CAPACITY, 1, Some(LINE_COUNT), body_bytes, [0; 16]).unwrap();
-        let mut signer = Self {
-            volume: VolumeState::new(layout, config, Timestamp::ZERO),
-            writers: [0, CACHE_ARRAY].map(|array| (cluster.start_writer(array), 0)),
-            results: Vec::new(),
-        };
+        let mut signer = Self::begin_attach(cluster, config);
         let is_serving = |signer: &Self| matches!(signer.volume.get_status(), VolumeStatus::Serving { .. });
         assert!(signer.run_until(cluster, SETTLING_TIME, is_serving), "progress: the signer did not attach");
         signer
+    }
+
+    pub fn begin_attach(cluster: &mut Cluster, config: VolumeConfig) -> Self {
+        let body_bytes = cluster.get_config().geometry.body_bytes();
+        let layout = VolumeLayout::new(CAPACITY, 1, Some(LINE_COUNT), body_bytes, [0; 16]).unwrap();
+        Self {
+            volume: VolumeState::new(layout, config, Timestamp::ZERO),
+            writers: [0, CACHE_ARRAY].map(|array| (cluster.start_writer(array), 0)),
+            results: Vec::new(),
+        }
     }
 
     pub fn get_writers(&self) -> [NodeId; 2] {
@@ -100,7 +104,7 @@ impl Signer {
         }
     }
 
-    fn run_until(
+    pub fn run_until(
         &mut self,
         cluster: &mut Cluster,
         timeout: Duration,

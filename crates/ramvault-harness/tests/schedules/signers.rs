@@ -1,10 +1,12 @@
 //! A counter is spent once, whether signers or threads compete for it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use ramvault_codec::SecretBytes;
 use ramvault_harness::simulator::{Cluster, MessageKind};
-use ramvault_protocol::volume::{Operation, Outcome, VolumeConfig, VolumeError, WriteRouting};
+use ramvault_protocol::volume::{Operation, Outcome, SectorWrite, VolumeConfig, VolumeError, VolumeStatus, WriteRouting};
 
 use crate::script::{SECTOR, SETTLING_TIME, SLOT_COUNT, match_kind};
 use crate::scripted_signer::{CACHE_ARRAY, Signer, start_volume_cluster};
@@ -111,4 +113,61 @@ fn of_two_conditional_writes_of_one_version_exactly_one_wins() {
         }
         resume_service(cluster, 8);
     }
+}
+
+#[test]
+fn no_write_is_acknowledged_by_an_array_after_its_fourth_loss() {
+    use WriteRouting::{AlwaysCache, AlwaysDirect};
+    let mut acknowledged_cases = Vec::new();
+    for (array, write_routing) in [(CACHE_ARRAY, AlwaysDirect), (CACHE_ARRAY, AlwaysCache), (0, AlwaysDirect)] {
+        let mut cluster = start_volume_cluster();
+        let config = VolumeConfig { write_routing, ..VolumeConfig::default() };
+        let mut signer = Signer::attach_with_config(&mut cluster, config);
+        signer.update_counter(&mut cluster, 1);
+        let members = cluster.get_members(array);
+        members[..3].iter().for_each(|&member| cluster.kill(member));
+        let version = signer.update_counter(&mut cluster, 2);
+        cluster.kill(members[3]);
+        let write = signer.submit_write(version, 3);
+        if let Some(Ok(_)) = signer.wait_for_result(&mut cluster, write, SETTLING_TIME) {
+            acknowledged_cases.push((array, write_routing));
+        }
+    }
+    assert_eq!(acknowledged_cases, []);
+}
+
+/// The standby's process keeps running, and its caller has not yet taken the error.
+#[test]
+fn an_attach_that_has_timed_out_does_not_fence_the_owner() {
+    let mut cluster = start_volume_cluster();
+    let mut owner = Signer::attach(&mut cluster);
+    let requests = cluster.drop_messages(match_kind(MessageKind::Attach));
+    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    standby.volume.handle_timeout(VolumeConfig::default().attach_timeout);
+    assert!(matches!(standby.volume.get_status(), VolumeStatus::Failed(VolumeError::Unavailable(_))));
+    standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    cluster.remove_rule(requests);
+    cluster.run_for(SETTLING_TIME);
+    owner.update_counter(&mut cluster, 1);
+}
+
+#[test]
+fn a_fenced_signer_keeps_no_plaintext_for_a_home_that_it_cannot_reach() {
+    let mut cluster = start_volume_cluster();
+    let config = VolumeConfig { write_routing: WriteRouting::AlwaysDirect, ..VolumeConfig::default() };
+    let mut signer = Signer::attach_with_config(&mut cluster, config);
+    signer.update_counter(&mut cluster, 1);
+    cluster.isolate(&signer.get_writers()[..1]);
+    let body = Arc::new(SecretBytes::zeroed(signer.volume.get_layout().body_bytes()));
+    let write = SectorWrite { sector: SECTOR.into(), body: Some(body.clone()), expected_version: None };
+    let write = signer.submit(Operation::Write(write));
+    assert_eq!(signer.wait_for_result(&mut cluster, write, Duration::from_millis(100)), None);
+
+    Signer::attach(&mut cluster);
+    signer.submit(Operation::Read { sector: SECTOR.into() });
+    signer.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    assert_eq!(signer.volume.get_status(), &VolumeStatus::Failed(VolumeError::Fenced { epoch: 2 }));
+    // The cluster's oracle and this test each hold one reference.
+    assert_eq!(Arc::strong_count(&body), 2);
 }

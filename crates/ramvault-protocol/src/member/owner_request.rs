@@ -94,10 +94,7 @@ impl Member {
             challenge: self.now,
             is_owner_connected: self.record.owner.is_some() && self.is_owner_connected,
             lacks_quorum,
-            is_missing_ranges: self
-                .refill
-                .as_ref()
-                .is_some_and(|refill| refill.done_count() < self.refill_ranges.count()),
+            is_missing_ranges: self.refill.as_ref().is_some_and(|refill| refill.has_unrequested_range()),
         };
         self.send(Destination::Node(key), Body::Presence(presence));
     }

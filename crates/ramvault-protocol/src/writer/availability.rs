@@ -1,11 +1,24 @@
 //! Tells whether enough voters answer, and if not, why.
 
 use super::ArrayWriter;
+use crate::backoff::find_earliest;
 use crate::message::Body;
-use crate::{ArrayEvent, MemberStates, NodeKey, Segment, Slot, SlotSet, Timestamp, Unavailability, Version};
+use crate::{
+    ArrayEvent, Destination, MemberStates, NodeKey, Segment, Slot, SlotSet, Timestamp, Unavailability,
+    Version,
+};
 
-/// The second round shows that the first has had time for its answers, which replace any older `Presence`.
-const CONFIRMING_INQUIRY_COUNT: u32 = 2;
+/// The first round's answers may have waited in a buffer. The second starts a whole `stall_timeout` later.
+const CONFIRMING_ROUND_COUNT: u32 = 2;
+
+/// Rounds of `Inquire` that test whether `slots` are all without a voter at one time, in the newest record.
+struct LossCheck {
+    segment: Segment,
+    slots: SlotSet,
+    /// The slots that have answered in the open round.
+    answered: SlotSet,
+    round_count: u32,
+}
 
 /// The last enclave of a slot that answered that no record lists it.
 struct BlankAnswer {
@@ -22,8 +35,7 @@ pub(super) struct Availability {
     quorum_lost_since: Option<Timestamp>,
     /// The version that the oldest `WaitStable` waits for, and since when.
     stable_wait: Option<(Version, Timestamp)>,
-    /// The rounds of `Inquire` to refilling members since the quorum was lost.
-    inquiry_count: u32,
+    loss_check: Option<LossCheck>,
     inquiry_time: Timestamp,
     reported: Option<Unavailability>,
     reported_members: MemberStates,
@@ -34,6 +46,14 @@ impl Availability {
     pub fn record_blank(&mut self, key: NodeKey, now: Timestamp, segment: Segment) {
         if let Some(blank) = self.blanks.iter_mut().find(|blank| blank.key == key) {
             blank.received = Some((now, segment));
+            let slot = blank.slot;
+            self.record_inquiry_answer(slot);
+        }
+    }
+
+    pub fn record_inquiry_answer(&mut self, slot: Slot) {
+        if let Some(check) = &mut self.loss_check {
+            check.answered.insert(slot);
         }
     }
 }
@@ -89,18 +109,24 @@ impl ArrayWriter {
         }
     }
 
+    /// Returns the slots that cannot vote without a refill, by answers that may be from different times.
+    fn find_unfilled_slots(&self, members: MemberStates) -> SlotSet {
+        let stalled =
+            self.select_slots(|link| link.presence.is_some_and(|presence| presence.is_missing_ranges));
+        members.blank.union(members.vacant).union(members.refilling.intersection(stalled))
+    }
+
+    fn is_check_current(&self, check: &LossCheck, members: MemberStates) -> bool {
+        check.segment == self.record.segment
+            && check.slots.difference(self.find_unfilled_slots(members)).is_empty()
+    }
+
     pub(super) fn describe_unavailability(&self) -> Unavailability {
         let members = self.describe_members();
-        // With fewer answers, a later record could have refilled the slot without this writer's knowledge.
-        let is_record_current = members.voters.len() >= self.geometry.confirm_quorum();
-        let vacant = if is_record_current { members.vacant } else { SlotSet::default() };
-        // A joiner that has every range can become a voter without a read quorum.
-        let unfilled =
-            self.select_slots(|link| link.presence.is_some_and(|presence| presence.is_missing_ranges));
-        let is_confirmed = self.availability.inquiry_count >= CONFIRMING_INQUIRY_COUNT;
-        let stalled =
-            if is_confirmed { members.refilling.intersection(unfilled) } else { SlotSet::default() };
-        let lost_slots = members.blank.union(vacant).union(stalled);
+        let is_confirmed = self.availability.loss_check.as_ref().is_some_and(|check| {
+            check.round_count >= CONFIRMING_ROUND_COUNT && self.is_check_current(check, members)
+        });
+        let lost_slots = if is_confirmed { self.find_unfilled_slots(members) } else { SlotSet::default() };
         Unavailability { members, required_count: self.geometry.read_quorum() as u8, lost_slots }
     }
 
@@ -115,17 +141,43 @@ impl ArrayWriter {
         }
     }
 
-    /// Asks the refilling members whether they still need ranges. Returns when to ask again.
-    fn inquire_of_joiners(&mut self) -> Option<Timestamp> {
-        let joiners = self.availability.reported_members.refilling;
-        if joiners.is_empty() {
+    /// Ends the open round if it has its answers, or starts a check if too many slots seem unfilled.
+    fn advance_loss_check(&mut self, members: MemberStates) {
+        let check = self.availability.loss_check.take().filter(|check| self.is_check_current(check, members));
+        let Some(mut check) = check else {
+            let (segment, slots) = (self.record.segment, self.find_unfilled_slots(members));
+            let check = LossCheck { segment, slots, answered: SlotSet::default(), round_count: 0 };
+            self.availability.loss_check = (slots.len() > self.geometry.loss_tolerance()).then_some(check);
+            return;
+        };
+        // With more silent slots, a later record could have refilled these on other machines.
+        let is_record_current = check.answered.intersection(members.voters).len()
+            >= self.geometry.confirm_quorum()
+            || check.answered.len() >= self.geometry.read_quorum();
+        if is_record_current && check.slots.difference(members.vacant).difference(check.answered).is_empty() {
+            (check.answered, check.round_count) = (SlotSet::default(), check.round_count.saturating_add(1));
+        }
+        self.availability.loss_check = Some(check);
+    }
+
+    /// Runs while the read quorum is missing. Returns when to run again.
+    fn check_for_loss(&mut self) -> Option<Timestamp> {
+        let members = self.availability.reported_members;
+        if members.blank.union(members.vacant).union(members.refilling).len()
+            <= self.geometry.loss_tolerance()
+        {
+            self.availability.loss_check = None;
             return None;
         }
         if self.availability.inquiry_time <= self.now {
             self.availability.inquiry_time = self.now + self.config.stall_timeout;
-            self.availability.inquiry_count = self.availability.inquiry_count.saturating_add(1);
-            for slot in joiners.iter() {
-                self.send_to_slot(slot, Body::Inquire { should_check_peers: false });
+            self.advance_loss_check(members);
+            let inquiry = Body::Inquire { should_check_peers: false };
+            for slot in members.voters.union(members.refilling).iter() {
+                self.send_to_slot(slot, inquiry.clone());
+            }
+            for slot in members.blank.iter() {
+                self.send(Destination::Address(slot), inquiry.clone());
             }
         }
         Some(self.availability.inquiry_time)
@@ -137,15 +189,15 @@ impl ArrayWriter {
         self.report_members();
         let (mut cause, mut deadline) = (None, None);
         if self.availability.reported_members.voters.len() >= self.geometry.read_quorum() {
-            (self.availability.quorum_lost_since, self.availability.inquiry_count) = (None, 0);
+            (self.availability.quorum_lost_since, self.availability.loss_check) = (None, None);
         } else {
             let report_time = *self.availability.quorum_lost_since.get_or_insert(self.now)
                 + self.config.unreachable_timeout;
+            deadline = self.check_for_loss();
             if report_time <= self.now {
-                deadline = self.inquire_of_joiners();
                 cause = Some(self.describe_unavailability());
             } else {
-                deadline = Some(report_time);
+                deadline = find_earliest([deadline, Some(report_time)]);
             }
         }
         self.availability.deadline = deadline;

@@ -190,6 +190,9 @@ impl ArrayWriter {
             (None, _) => {}
             (Some(slot), body) => {
                 self.links[slot.index()].record_answer(body.get_progress());
+                if matches!(body, Body::Presence(_) | Body::Status { .. }) {
+                    self.availability.record_inquiry_answer(slot);
+                }
                 match body {
                     Body::Ack(ack) if self.is_attached() => self.handle_ack(slot, &ack),
                     Body::FetchReply { request_id, shards, .. } => {

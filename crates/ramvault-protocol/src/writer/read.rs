@@ -19,6 +19,9 @@ use crate::{
 /// The replies to this many batches of labels are a sixth of the bytes of one batch of whole sectors.
 const LABEL_BATCH_FACTOR: usize = 4;
 
+/// After this many retries, a batch that waits for members beyond its quorum no longer holds the queue back.
+const SUSPECT_RETRY_COUNT: u32 = 4;
+
 struct Read {
     token: u64,
     sector: SectorIndex,
@@ -27,6 +30,8 @@ struct Read {
     /// The value of a write that committed after the request was sent. Members may have erased the older
     /// shards, so the read returns this instead and a hot sector cannot starve it.
     overtaking_value: Option<StoredValue>,
+    /// What the previous gather found, for this one to confirm.
+    shortage: Option<Box<Shortage>>,
 }
 
 struct ReadBatch {
@@ -66,6 +71,12 @@ impl Reads {
                 || self.count_open_batches() < config.max_open_entries)
     }
 
+    /// Puts `read` into a new gather, under its old deadline.
+    fn requeue_read(&mut self, read: Read) {
+        let index = self.queue.partition_point(|other| other.deadline <= read.deadline);
+        self.queue.insert(index, read);
+    }
+
     pub fn record_commit(&mut self, writes: &[SectorWrite]) {
         for batch in &mut self.batches {
             for (sector, value) in writes {
@@ -83,7 +94,8 @@ impl ArrayWriter {
     pub(super) fn queue_read(&mut self, token: u64, sector: SectorIndex, is_label: bool) {
         let is_label = is_label && self.label_code.is_some();
         let deadline = self.now + self.config.read_timeout;
-        self.reads.queue.push_back(Read { token, sector, is_label, deadline, overtaking_value: None });
+        let read = Read { token, sector, is_label, deadline, overtaking_value: None, shortage: None };
+        self.reads.queue.push_back(read);
     }
 
     /// Answers count in one segment only.
@@ -139,14 +151,33 @@ impl ArrayWriter {
         }
     }
 
+    /// Ends the gather for each sector that the silent members could not complete. `Corrupt` invites an overwrite,
+    /// and one gather's answers are from different times, so it takes the same proof of loss as a member needs.
+    fn resolve_shortages(&mut self, batch: &mut ReadBatch) {
+        for read in std::mem::take(&mut batch.reads) {
+            let index = batch.gather.find_index(read.sector).filter(|_| read.overtaking_value.is_none());
+            match index.and_then(|index| Shortage::find(&batch.gather, index, &self.record, self.log.stable))
+            {
+                None => batch.reads.push(read),
+                Some(later) if read.shortage.as_ref().and_then(|first| first.confirm(&later)).is_some() => {
+                    self.events
+                        .push_back(ArrayEvent::Read { token: read.token, result: Err(ReadError::Corrupt) })
+                }
+                Some(first) => self.reads.requeue_read(Read { shortage: Some(Box::new(first)), ..read }),
+            }
+        }
+    }
+
     fn retry_batch(&mut self, mut batch: ReadBatch) {
+        self.resolve_shortages(&mut batch);
+        let is_blocking = batch.is_suspect
+            && batch.retry_count >= SUSPECT_RETRY_COUNT
+            && self.reads.batches.len() + 1 >= self.config.limits.read_batches
+            && self.reads.batches.iter().all(|other| other.is_suspect)
+            && !self.reads.queue.is_empty();
         let unavailable = ReadError::Unavailable(self.describe_unavailability());
-        for read in batch.reads.extract_if(.., |read| read.deadline <= self.now) {
-            // `Corrupt` invites an overwrite, so the silent members must be unable to complete the sector.
-            let find_shortage = |index| Shortage::find(&batch.gather, index, &self.record, self.log.stable);
-            let is_corrupt = batch.gather.find_index(read.sector).and_then(find_shortage).is_some();
-            let error = if is_corrupt { ReadError::Corrupt } else { unavailable };
-            self.events.push_back(ArrayEvent::Read { token: read.token, result: Err(error) });
+        for read in batch.reads.extract_if(.., |read| is_blocking || read.deadline <= self.now) {
+            self.events.push_back(ArrayEvent::Read { token: read.token, result: Err(unavailable) });
         }
         let Some(deadline) = batch.reads.iter().map(|read| read.deadline).min() else { return };
 
@@ -189,8 +220,9 @@ impl ArrayWriter {
         // A member that was refilling may have become a voter, whose answer is on its way.
         let is_exhausted = occupied.difference(gather.get_answered_slots()).is_empty();
         let mut faults = Vec::new();
-        for Read { token, sector, is_label, deadline, overtaking_value } in std::mem::take(&mut batch.reads) {
-            let value = overtaking_value.or_else(|| {
+        for mut read in std::mem::take(&mut batch.reads) {
+            let Read { token, sector, is_label, .. } = read;
+            let value = read.overtaking_value.take().or_else(|| {
                 let index = gather.find_index(sector)?;
                 let code = self.label_code.as_mut().filter(|_| is_label).unwrap_or(&mut self.code);
                 let resolution = gather.resolve(code, index);
@@ -200,13 +232,12 @@ impl ArrayWriter {
                 self.decrypt_resolution(sector, resolution, is_label)
             });
             match value {
-                None if !is_exhausted => {
-                    batch.reads.push(Read { token, sector, is_label, deadline, overtaking_value: None })
-                }
-                value => {
-                    self.events.push_back(ArrayEvent::Read { token, result: value.ok_or(ReadError::Corrupt) })
-                }
+                Some(value) => self.events.push_back(ArrayEvent::Read { token, result: Ok(value) }),
+                None => batch.reads.push(read),
             }
+        }
+        if is_exhausted {
+            self.resolve_shortages(&mut batch);
         }
         for (slot, sectors) in faults {
             self.send_to_slot(slot, Body::RepairHint { sectors });

@@ -178,3 +178,48 @@ fn an_operation_that_waits_for_its_home_fails_as_soon_as_the_home_is_lost() {
     world.deliver_event(signer, 1, create_loss_event());
     assert!(matches!(world.get_result(read), Some(Err(VolumeError::Unavailable(cause))) if cause.is_lost()));
 }
+
+#[test]
+fn a_predecessor_whose_home_was_silent_does_not_fence_the_only_signer() {
+    for is_serving_first in [true, false] {
+        let mut world = World::new(64, 3, None, VolumeConfig::default());
+        world.attach_signer();
+        // The predecessor reached only home 0.
+        world.arrays[0].owner_epoch = 2;
+        let signer = world.start_signer();
+        world.deliver_event(signer, 0, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+        (1..3).for_each(|home| _ = world.run_round_trip(signer, home));
+        world.run_arrays(signer, if is_serving_first { &[1, 2] } else { &[1] });
+        world.deliver_event(signer, 0, ArrayEvent::Availability(Ok(())));
+        world.run_all_arrays(signer);
+
+        assert_eq!(world.signers[signer].state.get_status(), &VolumeStatus::Serving { epoch: 2 });
+        assert_write_commits(&mut world, signer, 1, &[1]);
+        let write = world.write(signer, world.find_sectors(0)[0]);
+        let Some(Err(VolumeError::Unavailable(cause))) = world.get_result(write) else { panic!("expected a refusal") };
+        assert!(cause.to_string().contains("attach again"), "{cause}");
+        let successor = world.attach_signer();
+        assert_write_commits(&mut world, successor, 0, &[0]);
+    }
+}
+
+#[test]
+fn a_write_that_the_cache_array_acknowledged_is_readable_although_its_home_is_lost() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let mut signer = world.attach_signer();
+    let sectors = world.find_sectors(1);
+    assert_write_commits(&mut world, signer, 1, &[CACHE]);
+    let expected = world.checker.get_current_value(sectors[0]).clone();
+    for _ in 0..2 {
+        world.deliver_event(signer, 1, create_loss_event());
+        let [with_line, without_line] = [0, 1].map(|index| world.read(signer, sectors[index]));
+        let write = world.write(signer, sectors[0]);
+        world.run_arrays(signer, &[CACHE]);
+        assert_eq!(world.get_result(with_line), Some(&Ok(Outcome::Read(expected.clone()))));
+        for record in [without_line, write] {
+            assert!(matches!(world.get_result(record), Some(Err(VolumeError::Unavailable(cause))) if cause.is_lost()));
+        }
+        signer = world.start_signer();
+        world.run_arrays(signer, &[0, CACHE]);
+    }
+}

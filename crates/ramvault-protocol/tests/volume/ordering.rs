@@ -2,7 +2,7 @@
 
 use ramvault_protocol::ArrayEvent;
 use ramvault_protocol::volume::{
-    Operation, SectorContent, SectorWrite, UpdateDecision, VolumeError, WriteRouting,
+    Operation, SectorContent, SectorWrite, UpdateDecision, VolumeError, VolumeVersion, WriteRouting,
 };
 
 use crate::model::UNAVAILABILITY;
@@ -52,4 +52,15 @@ fn an_update_on_an_unavailable_home_releases_its_sectors_of_other_homes() {
     world.run_arrays(signer, &[0, CACHE]);
     assert!(matches!(world.get_result(update), Some(Err(VolumeError::Unavailable(_)))));
     world.get_written_version(write);
+}
+
+#[test]
+fn a_conflict_names_the_first_sector_that_differs_also_if_it_must_be_loaded() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    world.commit_writes(signer, [1]);
+    let writes = [0, 1].map(|sector| world.create_write(sector, Some(VolumeVersion { epoch: 1, counter: 9 })));
+    let batch = world.submit(signer, Operation::WriteBatch(writes.into()));
+    world.run_all_arrays(signer);
+    assert!(matches!(world.get_result(batch), Some(Err(VolumeError::Conflict { sector: 0, .. }))));
 }

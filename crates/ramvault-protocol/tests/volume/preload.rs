@@ -151,3 +151,33 @@ fn the_whole_volume_is_loaded_in_small_batches_and_after_an_outage() {
     }
     assert_eq!(world.get_counters(signer).home_read_count, 1_000);
 }
+
+#[test]
+fn an_expired_array_read_is_repeated_until_the_timeout_of_its_attach_or_operation() {
+    let mut world = World::new(256, 2, Some(16), VolumeConfig::default());
+    let fault = Some((0, ReadError::Unavailable(*UNAVAILABILITY)));
+    world.arrays.iter_mut().for_each(|array| array.read_fault = fault);
+    let signer = world.start_signer();
+    (0..5).for_each(|_| _ = world.run_round_trip(signer, CACHE));
+    assert_eq!(world.signers[signer].state.get_status(), &VolumeStatus::Attaching);
+    world.arrays[CACHE].clear_faults();
+    world.run_all_arrays(signer);
+
+    let reads = [0, 1].map(|home| world.read(signer, world.find_sectors(home)[0]));
+    (0..CACHE).for_each(|home| _ = world.run_round_trip(signer, home));
+    world.arrays[0].clear_faults();
+    world.run_arrays(signer, &[0, CACHE]);
+    assert!(matches!(world.get_result(reads[0]), Some(Ok(_))));
+    world.advance_time(signer, 6 * SECOND);
+    assert!(matches!(world.get_result(reads[1]), Some(Err(VolumeError::Unavailable(_)))));
+    world.run_round_trip(signer, 1);
+    assert!(!world.run_round_trip(signer, 1), "the load was repeated without an operation");
+}
+
+#[test]
+fn the_background_load_does_not_count_toward_max_open_operations() {
+    let config = VolumeConfig { keep_volume_in_memory: true, max_open_operations: 8, ..VolumeConfig::default() };
+    let mut world = World::new(999, 2, Some(16), config);
+    let signer = start_successor(&mut world);
+    world.commit_writes(signer, [998]);
+}

@@ -1,0 +1,131 @@
+//! `Corrupt` and `Lost` invite the destruction of data, so answers from different times never add up to them.
+
+use std::time::Duration;
+
+use ramvault_harness::simulator::ReadValue::{Corrupt, Written};
+use ramvault_harness::simulator::{Cluster, Corruption, MessageKind, NodeId};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, Role};
+
+use crate::script::*;
+
+fn has_reported_loss(cluster: &Cluster, writer: NodeId) -> bool {
+    let is_loss = |event: &_| matches!(event, ArrayEvent::Availability(Err(cause)) if cause.is_lost());
+    cluster.iter_events(writer).any(is_loss)
+}
+
+fn start_probe(cluster: &mut Cluster) -> NodeId {
+    let writer = cluster.start_writer(0);
+    cluster.submit(writer, ArrayCommand::Probe);
+    writer
+}
+
+#[test]
+fn cells_that_were_damaged_at_different_times_do_not_make_a_sector_corrupt() {
+    let mut script = Script::start();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let slow_members = [founders[2], founders[3]];
+    let requests =
+        script.hold_messages(move |envelope| envelope.from == writer && slow_members.contains(&envelope.to));
+    founders[..2].iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    let read = script.begin_read(writer, SECTOR);
+    script.wait_until("the first two cells are repaired", |cluster| {
+        founders[..2].iter().all(|&member| cluster.get_status(member).counters.repairs == 1)
+    });
+    slow_members.iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    script.release(requests);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_read_value(writer, read), Some(Written(V1)));
+    script.resume_service(Written(V1));
+}
+
+#[test]
+fn reads_of_lost_sectors_do_not_block_an_intact_one_while_a_member_is_silent() {
+    // With 3 damaged cells, the silent member could still complete each sector.
+    for damaged_count in [3, 4] {
+        const LOST_COUNT: u32 = 20;
+        let mut script = Script::start_with(|config| config.sector_counts = vec![LOST_COUNT + 1]);
+        let (writer, founders) = (script.writer, script.founders.clone());
+        script.isolate(&founders[12..]);
+        let mut reads = Vec::new();
+        for sector in 0..LOST_COUNT {
+            for &member in &founders[..damaged_count] {
+                script.corrupt(member, sector, Corruption::FlipBit(SHARD_BIT));
+            }
+            reads.push(script.begin_read(writer, sector));
+            script.run_for(Duration::from_millis(1));
+        }
+        let intact_read = script.begin_read(writer, LOST_COUNT);
+        script.run_for(Duration::from_secs(1));
+        assert_eq!(script.get_read_value(writer, intact_read), Some(Written(V1)), "{damaged_count} cells");
+        script.run_for(SETTLING_TIME);
+        for read in reads {
+            assert_eq!(script.get_read_value(writer, read).unwrap() == Corrupt, damaged_count == 4);
+        }
+    }
+}
+
+#[test]
+fn delayed_blank_answers_do_not_make_an_array_lost() {
+    let mut script = Script::start();
+    let joins = script.drop_messages(match_kind(MessageKind::Join));
+    let joiners = [0, 1, 2].map(|slot| script.restart_member(0, slot));
+    let standby = start_probe(&mut script);
+    script.run_for(Duration::from_secs(1));
+    script.hold_messages(move |envelope| envelope.to == standby);
+    script.run_for(SETTLING_TIME);
+    script.remove_rule(joins);
+    joiners.iter().for_each(|&joiner| script.wait_until_role(joiner, Role::Voter));
+
+    let fourth_joiner = script.restart_member(0, 3);
+    script.isolate(&[fourth_joiner, standby]);
+    // The fourth enclave learns the standby's old record, and answers in that segment.
+    for step in 0..100 {
+        script.deliver_held(|held| {
+            held.from == fourth_joiner || (step == 50 && held.get_kind() == MessageKind::Blank)
+        });
+        script.run_for(Duration::from_millis(100));
+    }
+    assert!(script.iter_events(standby).any(|event| {
+        matches!(event, ArrayEvent::Availability(Err(cause)) if cause.members.blank.len() == 4)
+    }));
+    assert!(!has_reported_loss(&script, standby));
+    script.resume_service(Written(V1));
+}
+
+/// Other machines have taken over four slots, and the first ones return on the standby's side of a partition.
+#[test]
+fn blank_enclaves_beside_a_silent_majority_do_not_make_an_array_lost() {
+    let mut script = Script::start();
+    let successors = [0, 1, 2, 3].map(|slot| script.cycle_member(slot));
+    let blanks = [0, 1, 2, 3].map(|slot| script.start_member(0, slot));
+    let standby = start_probe(&mut script);
+    script.isolate(&[&blanks[..], &[standby]].concat());
+    script.run_for(SETTLING_TIME);
+    assert!(script.iter_events(standby).any(|event| {
+        matches!(event, ArrayEvent::Availability(Err(cause)) if cause.members.blank.len() == 4)
+    }));
+    assert!(!has_reported_loss(&script, standby));
+    for (slot, (blank, successor)) in blanks.into_iter().zip(successors).enumerate() {
+        script.kill(blank);
+        script.set_route(0, slot, successor);
+    }
+    script.resume_service(Written(V1));
+}
+
+#[test]
+fn a_joiner_counts_as_lost_only_if_delayed_replies_cannot_complete_its_refill() {
+    for is_last_range_delayed in [true, false] {
+        let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
+        let range_count = script.get_status(script.founders[0]).range_count;
+        let (_, replies) = script.pause_refill(0, if is_last_range_delayed { range_count - 1 } else { 0 });
+        script.run_for(Duration::from_millis(100));
+        (10..SLOT_COUNT).for_each(|slot| _ = script.restart_member(0, slot));
+        let standby = start_probe(&mut script);
+        script.run_for(SETTLING_TIME);
+        assert_eq!(has_reported_loss(&script, standby), !is_last_range_delayed);
+        if is_last_range_delayed {
+            script.release(replies);
+            script.resume_service(Written(V1));
+        }
+    }
+}
