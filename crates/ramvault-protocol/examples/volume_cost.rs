@@ -73,7 +73,7 @@ impl Driver {
     fn run_round_trip(&mut self) {
         while let Some((array, command)) = self.state.poll_command() {
             let event = match command {
-                ArrayCommand::SpareVersion1Owner => continue,
+                ArrayCommand::SpareVersion1Owner | ArrayCommand::Stop => continue,
                 ArrayCommand::Probe => {
                     ArrayEvent::Probed(ArrayProbe { is_reachable: true, ..Default::default() })
                 }
@@ -83,7 +83,7 @@ impl Driver {
                 ArrayCommand::ChangeLifecycle(_) => ArrayEvent::LifecycleChanged,
                 ArrayCommand::Write { token, .. } => {
                     self.home_entry_count += u64::from(array < HOME_COUNT);
-                    ArrayEvent::Committed { token }
+                    ArrayEvent::Acknowledged { token }
                 }
                 ArrayCommand::Read { token, .. } | ArrayCommand::ReadLabel { token, .. } => {
                     ArrayEvent::Read { token, result: Ok(StoredValue::Unwritten) }

@@ -26,7 +26,7 @@ pub enum ArrayCommand {
     Probe,
     /// Takes ownership with `epoch`. `None` uses the owner's epoch + 1 and retries until it wins.
     Attach { epoch: Option<Epoch> },
-    /// Like `Attach` without an epoch, but takes at least `min_epoch`.
+    /// Asks for `min_epoch`. If another writer takes that or a higher one, this one probes again, and so reports it.
     AttachFirst { min_epoch: Epoch },
     /// Makes the attach wait while the owner may be a signer of protocol version 1.
     SpareVersion1Owner,
@@ -42,13 +42,15 @@ pub enum ArrayCommand {
     Read { token: u64, sector: SectorIndex },
     /// Like `Read`, but an array whose stripes have labels returns only the header of a written sector.
     ReadLabel { token: u64, sector: SectorIndex },
-    /// Proves that this writer owned the array at some time after the submission.
+    /// Proves that this writer owned the array, and that it had a read quorum, at some time after the submission.
     Confirm { token: u64 },
     /// Waits until every member has applied all earlier writes, and so erased what they replace.
     WaitStable { token: u64 },
+    /// Ends the writer: it sends and reports nothing more, and wipes its open writes.
+    Stop,
 }
 
-/// `Committed`, `Confirmed` and `Stable` are cumulative: they cover all lower tokens of their command.
+/// `Committed`, `Acknowledged`, `Confirmed` and `Stable` are cumulative: they cover all lower tokens of their command.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ArrayEvent {
     /// Reported on each change.
@@ -64,6 +66,11 @@ pub enum ArrayEvent {
     WrongLifecycle(Lifecycle),
     LifecycleChanged,
     Committed {
+        token: u64,
+    },
+    /// The write has committed, and a read quorum has answered since its submission. With spares, a commit
+    /// alone takes fewer members, and so is possible in an array that is lost already.
+    Acknowledged {
         token: u64,
     },
     Confirmed {

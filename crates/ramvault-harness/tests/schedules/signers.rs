@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use ramvault_codec::SecretBytes;
 use ramvault_harness::simulator::{Cluster, MessageKind};
-use ramvault_protocol::volume::{Operation, Outcome, SectorWrite, VolumeConfig, VolumeError, VolumeStatus, WriteRouting};
+use ramvault_protocol::volume::{
+    Operation, Outcome, SectorWrite, VolumeConfig, VolumeError, VolumeStatus, WriteRouting,
+};
 
 use crate::script::{SECTOR, SETTLING_TIME, SLOT_COUNT, match_kind};
 use crate::scripted_signer::{CACHE_ARRAY, Signer, start_volume_cluster};
@@ -119,7 +121,8 @@ fn of_two_conditional_writes_of_one_version_exactly_one_wins() {
 fn no_write_is_acknowledged_by_an_array_after_its_fourth_loss() {
     use WriteRouting::{AlwaysCache, AlwaysDirect};
     let mut acknowledged_cases = Vec::new();
-    for (array, write_routing) in [(CACHE_ARRAY, AlwaysDirect), (CACHE_ARRAY, AlwaysCache), (0, AlwaysDirect)] {
+    for (array, write_routing) in [(CACHE_ARRAY, AlwaysDirect), (CACHE_ARRAY, AlwaysCache), (0, AlwaysDirect)]
+    {
         let mut cluster = start_volume_cluster();
         let config = VolumeConfig { write_routing, ..VolumeConfig::default() };
         let mut signer = Signer::attach_with_config(&mut cluster, config);
@@ -170,4 +173,23 @@ fn a_fenced_signer_keeps_no_plaintext_for_a_home_that_it_cannot_reach() {
     assert_eq!(signer.volume.get_status(), &VolumeStatus::Failed(VolumeError::Fenced { epoch: 2 }));
     // The cluster's oracle and this test each hold one reference.
     assert_eq!(Arc::strong_count(&body), 2);
+}
+
+#[test]
+fn a_standby_that_misses_a_home_does_not_fence_a_signer_that_attached_after_its_check() {
+    let mut cluster = start_volume_cluster();
+    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    let [home_writer, cache_writer] = standby.get_writers();
+    let partition = cluster.isolate(&[home_writer]);
+    let requests = cluster.drop_messages(move |envelope| {
+        envelope.from == cache_writer && envelope.get_kind() == MessageKind::Attach
+    });
+    standby.run_until(&mut cluster, Duration::from_millis(100), |_| false);
+    let mut owner = Signer::attach(&mut cluster);
+    cluster.remove_rule(requests);
+    standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    owner.update_counter(&mut cluster, 1);
+
+    cluster.remove_rule(partition);
+    assert_eq!(standby.read_counter(&mut cluster).1, 1);
 }

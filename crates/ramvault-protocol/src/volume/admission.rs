@@ -5,6 +5,7 @@ use std::slice;
 use smallvec::SmallVec;
 
 use super::scheduler::{Step, Target};
+use super::sectors::EntryKey;
 use super::{
     Body, HomeLocation, InvalidArgument, MAX_BATCH_SECTORS, Operation, OperationId, Overload, SectorContent,
     SectorValue, SectorWrite, UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus,
@@ -137,7 +138,12 @@ impl<C> VolumeState<C> {
 
     fn open_without_body(&mut self, sector: u64, step: Step) -> Result<OperationId, VolumeError> {
         let location = self.check_sector(sector)?;
-        self.check_admission(&[location])?;
+        let key = self.layout.cache_array().and_then(|_| self.sectors.find_key(sector as u32));
+        if key.is_some_and(|key| self.is_line_read(&step, key)) {
+            self.check_volume_admission(location.home)?;
+        } else {
+            self.check_admission(&[location])?;
+        }
         let entry = self.sectors.pin_sector(sector as u32, location);
         if matches!(step, Step::Read | Step::ReadForUpdate) && self.sectors[entry].value.is_some() {
             self.counters.memory_read_count += 1;
@@ -179,7 +185,7 @@ impl<C> VolumeState<C> {
             let entry = self.scheduler[id].targets[index].entry;
             self.sectors.record_access(entry);
             let home = self.sectors[entry].location.home;
-            if !self.is_home_ready(home) {
+            if !self.is_home_ready(home) && !self.is_line_read(&self.scheduler[id].step, entry) {
                 self.scheduler.block(id);
                 self.arrays[home].attach_waiters.push(id);
             }
@@ -221,15 +227,25 @@ impl<C> VolumeState<C> {
         Ok(locations)
     }
 
+    /// A line is its sector's value whatever the home holds, so reading it needs no home. A write is acknowledged
+    /// without the home too, which may be lost already.
+    fn is_line_read(&self, step: &Step, key: EntryKey) -> bool {
+        matches!((step, &self.status), (Step::Read, VolumeStatus::Serving { .. }))
+            && self.sectors[key].line.is_some()
+    }
+
     pub(super) fn check_admission(&self, locations: &[HomeLocation]) -> Result<(), VolumeError> {
+        self.check_volume_admission(locations[0].home)?;
+        locations.iter().try_for_each(|location| self.check_availability(location.home))
+    }
+
+    /// Checks the volume, its limit and the deciding array of `home`.
+    fn check_volume_admission(&self, home: usize) -> Result<(), VolumeError> {
         if let VolumeStatus::Failed(error) = &self.status {
             return Err(error.clone());
         }
-        self.check_availability(self.layout.get_deciding_array(locations[0].home))?;
-        for location in locations {
-            self.check_availability(location.home)?;
-        }
-        // Loads count too, because they outlive a cancelled operation.
+        self.check_availability(self.layout.get_deciding_array(home))?;
+        // Their loads count too, because a load outlives a cancelled operation.
         let limit = self.config.max_open_operations;
         if Cap::OpenOperations.mark_if(self.scheduler.get_open_count().max(self.open_load_count) >= limit) {
             return Err(VolumeError::Overloaded(Overload::OpenOperations { limit }));
@@ -240,8 +256,10 @@ impl<C> VolumeState<C> {
     /// Refuses at once what would otherwise hold an operation's slot until its timeout.
     pub(super) fn check_availability(&self, array: usize) -> Result<(), VolumeError> {
         let state = &self.arrays[array];
-        let is_lost = state.unavailability.is_some_and(|cause| cause.is_lost());
-        if state.is_refusing || is_lost || (!state.is_attached && self.now >= self.attach.deadline) {
+        if state.is_refusing
+            || self.is_permanently_unavailable(array)
+            || (!state.is_attached && self.now >= self.attach.deadline)
+        {
             return Err(VolumeError::Unavailable(self.explain_unavailability(array)));
         }
         Ok(())

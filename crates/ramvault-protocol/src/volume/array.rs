@@ -7,7 +7,7 @@ use super::sectors::{EntryKey, WritePosition};
 use super::write_back::WriteBackOrder;
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
 pub(super) use crate::array_interface::ArrayWrites;
-use crate::{ArrayCommand, ArrayProbe, Cap, MemberStates, Unavailability};
+use crate::{ArrayCommand, ArrayProbe, Cap, Epoch, MemberStates, Unavailability};
 
 pub(super) enum WriteKind {
     /// A caller's write to a line.
@@ -30,6 +30,8 @@ struct OpenWrite {
 #[derive(Default)]
 pub(super) struct ArrayState {
     pub is_attached: bool,
+    /// The epoch of the signer that keeps this home, which this one can then never attach.
+    pub other_owner_epoch: Option<Epoch>,
     /// The last report before the attach.
     pub probe: Option<ArrayProbe>,
     /// The last cause that the array writer reported, while it lasts.

@@ -28,6 +28,8 @@ pub(super) struct AttachProgress {
     pub condition: Option<AttachCondition>,
     /// The array that decides the epoch. `None` until the probe allows the attach.
     pub first_array: Option<usize>,
+    /// The epoch that `first_array` is asked for.
+    pub requested_epoch: Option<Epoch>,
     next_line: u32,
     unread_line_count: u32,
 }
@@ -39,6 +41,7 @@ impl AttachProgress {
             purpose: Purpose::Attach,
             condition: None,
             first_array: None,
+            requested_epoch: None,
             next_line: 0,
             unread_line_count: layout.line_count().unwrap_or(0),
         }
@@ -78,6 +81,29 @@ impl<C> VolumeState<C> {
         }
     }
 
+    /// Without a cache array, the epoch comes from the homes that answered the probe. The owner of any other home
+    /// may be a predecessor, which must not fence this signer, or a successor, which this one must not fence.
+    pub(super) fn handle_fenced(&mut self, array: usize, epoch: Epoch) {
+        let is_successor = self.layout.cache_array().is_some()
+            || self.attach.condition.is_some()
+            || self.arrays[array].is_attached
+            || self.arrays[array]
+                .probe
+                .is_some_and(|probe| probe.is_reachable && probe.epoch < self.next_version.epoch);
+        if is_successor {
+            return self.fail_volume(VolumeError::Fenced { epoch });
+        }
+        self.arrays[array].other_owner_epoch = Some(epoch);
+        self.fail_waiters_if_lost(array);
+        self.finish_attach_if_complete();
+    }
+
+    /// Whether this signer can never use `array` again.
+    pub(super) fn is_permanently_unavailable(&self, array: usize) -> bool {
+        let state = &self.arrays[array];
+        state.other_owner_epoch.is_some() || state.unavailability.is_some_and(|cause| cause.is_lost())
+    }
+
     fn read_next_label(&mut self, cache: usize) {
         let line = self.attach.next_line;
         if line < self.layout.line_count().unwrap_or(0) {
@@ -95,6 +121,11 @@ impl<C> VolumeState<C> {
         token: u64,
         result: Result<StoredValue, ReadError>,
     ) {
+        // The array's read timeout is fixed, and only `attach_timeout` ends the attach.
+        if matches!(result, Err(ReadError::Unavailable(cause)) if !cause.is_lost()) {
+            let sector = SectorIndex(token as u32);
+            return self.commands.push_back((cache, ArrayCommand::ReadLabel { token, sector }));
+        }
         // An unreadable label could hide the newest value of any sector, so it is never skipped.
         if let Err(error) = self.add_line(cache, SectorIndex(token as u32), result) {
             return self.fail_volume(error);
@@ -155,8 +186,9 @@ impl<C> VolumeState<C> {
             Some(_) if self.layout.cache_array().is_some() || self.now >= self.attach.deadline => None,
             // Each home fences the predecessor for its own sectors, so wait for all that may answer.
             Some(_) => (0..self.arrays.len()).find(|&home| {
-                let state = &self.arrays[home];
-                !state.is_attached && state.unavailability.is_none() && !self.is_out_of_service(home)
+                !self.arrays[home].is_attached
+                    && self.get_reported_cause(home).is_none()
+                    && !self.is_out_of_service(home)
             }),
         }
     }
@@ -185,7 +217,7 @@ impl<C> VolumeState<C> {
 
     /// Operations that wait for a lost home to attach would otherwise wait for their timeouts.
     pub(super) fn fail_waiters_if_lost(&mut self, home: usize) {
-        if self.arrays[home].unavailability.is_some_and(|cause| cause.is_lost()) {
+        if self.is_permanently_unavailable(home) {
             for id in mem::take(&mut self.arrays[home].attach_waiters) {
                 if self.scheduler.is_open(id) {
                     self.fail_operation(id, VolumeError::Unavailable(self.explain_unavailability(home)));
@@ -229,7 +261,8 @@ impl<C> VolumeState<C> {
         self.lines = LinePool::new(&self.layout);
         self.eviction = Eviction::default();
         self.preload = Preload::default();
-        self.commands.clear();
+        // A writer would otherwise keep its plaintext, and repeat its request to attach until it fences the owner.
+        self.commands = (0..self.arrays.len()).map(|array| (array, ArrayCommand::Stop)).collect();
         self.requested_confirmations.clear();
         self.expiry_deadline = None;
     }

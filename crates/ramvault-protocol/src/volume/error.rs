@@ -37,12 +37,17 @@ pub enum UnavailableCause {
     AttachTimeout { array: ArrayName, timeout: Duration, members: MemberStates },
     #[error("{array}: the operation did not finish within {timeout:?} ({members})")]
     Timeout { array: ArrayName, timeout: Duration, members: MemberStates },
+    /// Only without a cache array. It lasts for this attachment.
+    #[error("{array} was silent during the attach, and belongs to a signer with epoch {epoch}; attach again")]
+    OtherOwner { array: ArrayName, epoch: Epoch },
 }
 
 impl UnavailableCause {
     pub fn get_array(&self) -> ArrayName {
-        let (Self::Array { array, .. } | Self::AttachTimeout { array, .. } | Self::Timeout { array, .. }) =
-            self;
+        let (Self::Array { array, .. }
+        | Self::AttachTimeout { array, .. }
+        | Self::Timeout { array, .. }
+        | Self::OtherOwner { array, .. }) = self;
         *array
     }
 

@@ -24,12 +24,13 @@ impl<C> VolumeState<C> {
         if mem::replace(&mut entry.is_loading, true) {
             return;
         }
+        entry.is_loading_for_operation = !entry.is_preloading && !entry.is_loading_for_write_back;
+        self.open_load_count += usize::from(entry.is_loading_for_operation);
         let (array, sector) = self.find_value_location(key);
         // The load pins its entry, so `key` identifies it until the answer arrives.
         self.commands.push_back((array, ArrayCommand::Read { token: key.into(), sector }));
         self.sectors.pin(key);
         self.arrays[array].open_load_count += 1;
-        self.open_load_count += 1;
         self.counters.home_read_count += u64::from(self.sectors[key].line.is_none());
     }
 
@@ -64,8 +65,16 @@ impl<C> VolumeState<C> {
         result: Result<StoredValue, ReadError>,
     ) {
         let key = token as EntryKey;
+        // The array's read timeout is fixed, and an operation has its own.
+        if matches!(result, Err(ReadError::Unavailable(_))) && self.check_availability(array).is_ok() {
+            self.sectors[key].load_waiters.retain(|id| self.scheduler.is_open(*id));
+            if !self.sectors[key].load_waiters.is_empty() {
+                let (_, sector) = self.find_value_location(key);
+                return self.commands.push_back((array, ArrayCommand::Read { token, sector }));
+            }
+        }
         assert!(mem::take(&mut self.sectors[key].is_loading), "read token {token} is not open");
-        self.open_load_count -= 1;
+        self.open_load_count -= usize::from(mem::take(&mut self.sectors[key].is_loading_for_operation));
         self.arrays[array].open_load_count -= 1;
         self.handle_preload_result(array, key, matches!(result, Err(ReadError::Unavailable(_))));
         // A write that was assigned during the load is newer than the answer.

@@ -28,6 +28,12 @@ impl<C> VolumeState<C> {
         if is_refused {
             return self.fail_volume(InvalidArgument::InactiveVolume { lifecycle: probe.lifecycle }.into());
         }
+        // Another signer has attached since the check, so the check starts again with that owner.
+        if self.attach.first_array == Some(array)
+            && self.attach.requested_epoch.take_if(|epoch| *epoch <= probe.epoch).is_some()
+        {
+            self.attach.first_array = None;
+        }
         self.finish_probe_if_complete();
     }
 
@@ -105,8 +111,8 @@ impl<C> VolumeState<C> {
             // A signer of protocol version 1 confirms every read on home 0, so only home 0 can fence it.
             self.commands.extend((1..self.arrays.len()).map(|home| (home, ArrayCommand::SpareVersion1Owner)));
         }
-        self.attach.first_array = Some(first_array);
-        self.commands
-            .push_back((first_array, ArrayCommand::AttachFirst { min_epoch: epoch.saturating_add(1) }));
+        let min_epoch = epoch.saturating_add(1);
+        (self.attach.first_array, self.attach.requested_epoch) = (Some(first_array), Some(min_epoch));
+        self.commands.push_back((first_array, ArrayCommand::AttachFirst { min_epoch }));
     }
 }

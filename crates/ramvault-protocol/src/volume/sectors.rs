@@ -44,6 +44,7 @@ pub(super) struct SectorEntry {
     /// Whether the line is written back at once, instead of staying until its eviction.
     pub is_write_through: bool,
     pub is_loading: bool,
+    pub is_loading_for_operation: bool,
     pub is_loading_for_write_back: bool,
     pub is_preloading: bool,
     pub load_waiters: SmallVec<[OperationId; 2]>,
@@ -115,6 +116,7 @@ impl SectorTable {
                 write_back_order: None,
                 is_write_through: false,
                 is_loading: false,
+                is_loading_for_operation: false,
                 is_loading_for_write_back: false,
                 is_preloading: false,
                 load_waiters: SmallVec::new(),

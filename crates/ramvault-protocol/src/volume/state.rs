@@ -80,6 +80,7 @@ pub struct VolumeState<C> {
     pub(super) scheduler: Scheduler<C>,
     /// The arrays from which an operation needs a confirmation that has not been sent.
     pub(super) requested_confirmations: Vec<usize>,
+    /// The loads that operations have started. The background load and eviction have their own limits.
     pub(super) open_load_count: usize,
     /// The sum of the open operations' `write_count`.
     pub(super) awaited_write_count: usize,
@@ -183,8 +184,9 @@ impl<C> VolumeState<C> {
                 self.fail_volume(InvalidArgument::InactiveVolume { lifecycle }.into())
             }
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
-            ArrayEvent::Fenced { epoch } => self.fail_volume(VolumeError::Fenced { epoch }),
-            ArrayEvent::Committed { token } => self.handle_commit(array, token),
+            ArrayEvent::Fenced { epoch } => self.handle_fenced(array, epoch),
+            ArrayEvent::Committed { .. } => {}
+            ArrayEvent::Acknowledged { token } => self.handle_commit(array, token),
             ArrayEvent::Confirmed { token } => {
                 self.arrays[array].confirmations.advance_to(token, &mut self.scheduler)
             }

@@ -120,6 +120,9 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn get_reported_cause(&self, array: usize) -> Option<UnavailableCause> {
+        if let Some(epoch) = self.arrays[array].other_owner_epoch {
+            return Some(UnavailableCause::OtherOwner { array: self.layout.get_array_name(array), epoch });
+        }
         let cause = self.arrays[array].unavailability?;
         Some(UnavailableCause::Array { array: self.layout.get_array_name(array), cause })
     }

@@ -27,7 +27,8 @@ impl<C> VolumeState<C> {
         Ok(())
     }
 
-    /// Blocks the operation on a load of each conditional target that is not in memory.
+    /// Blocks the operation on a load of each conditional target that is not in memory. Returns the first
+    /// conflict, and so none while an earlier target is loading.
     fn find_conflict(&mut self, id: OperationId) -> Option<(EntryKey, VolumeError)> {
         for index in 0..self.scheduler[id].targets.len() {
             let target = &self.scheduler[id].targets[index];
@@ -35,6 +36,7 @@ impl<C> VolumeState<C> {
             if let Some(expected) = target.expected_version
                 && let Some(actual) = self.get_or_load_value(key, id).map(|value| value.version)
                 && actual != expected
+                && !self.scheduler.is_blocked(id)
             {
                 let sector = self.sectors[key].sector.into();
                 return Some((key, VolumeError::Conflict { sector, expected, actual }));

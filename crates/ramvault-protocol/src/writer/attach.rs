@@ -137,6 +137,9 @@ impl ArrayWriter {
             State::Attaching(Request { fixed_epoch: Some(own_epoch), .. }) if own_epoch <= epoch => {
                 self.stop(ArrayEvent::Fenced { epoch })
             }
+            State::Attaching(Request { min_epoch, .. }) if (1..=epoch).contains(&min_epoch) => {
+                self.state = State::Probing
+            }
             State::Attached if !is_owner => self.stop(ArrayEvent::Fenced { epoch }),
             _ => {}
         }
@@ -144,12 +147,16 @@ impl ArrayWriter {
 
     /// `event` is the last one.
     pub(super) fn stop(&mut self, event: ArrayEvent) {
+        self.clear_state();
+        self.events.push_back(event);
+    }
+
+    pub(super) fn clear_state(&mut self) {
         self.state = State::Fenced;
         self.log = Default::default();
         self.reads = Default::default();
         self.waiters = Default::default();
         self.outbox.clear();
-        self.events.push_back(event);
     }
 }
 

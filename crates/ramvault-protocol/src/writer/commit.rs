@@ -20,6 +20,8 @@ pub(super) struct Confirmation {
 #[derive(Default)]
 pub(super) struct Waiters {
     pub confirmations: VecDeque<Confirmation>,
+    /// The stamp and the last token of each committed entry that has yet to be acknowledged.
+    acknowledgments: VecDeque<(u64, u64)>,
     /// Each token waits for `stable` to reach its version.
     pub stable: VecDeque<(Version, u64)>,
 }
@@ -101,6 +103,7 @@ impl ArrayWriter {
             self.log.uncommitted_weight -= entry.weight;
             self.log.committed_weight += entry.weight;
             last_token = entry.last_write_token.or(last_token);
+            self.waiters.acknowledgments.extend(entry.last_write_token.map(|token| (entry.stamp, token)));
             self.reads.record_commit(&entry.source.writes);
         }
         self.events.extend(last_token.map(|token| ArrayEvent::Committed { token }));
@@ -110,12 +113,16 @@ impl ArrayWriter {
         self.iter_links().map(|(_, link)| link.tally.last).min().unwrap_or_default()
     }
 
-    /// A seal needs a read quorum of promises, so it cannot have missed all of `confirm_quorum` voters.
+    /// The echoes of a read quorum prove that no seal had finished, and that the array was not lost, at the request.
     fn complete_confirmations(&mut self) {
-        if self.waiters.confirmations.is_empty() {
+        if self.waiters.confirmations.is_empty() && self.waiters.acknowledgments.is_empty() {
             return;
         }
-        let stamp = self.find_quorum_value(self.geometry.confirm_quorum(), |tally| tally.acknowledged_stamp);
+        let stamp = self.find_quorum_value(self.geometry.read_quorum(), |tally| tally.acknowledged_stamp);
+        let acknowledged = std::iter::from_fn(|| {
+            self.waiters.acknowledgments.pop_front_if(|(awaited, _)| *awaited <= stamp)
+        });
+        self.events.extend(acknowledged.last().map(|(_, token)| ArrayEvent::Acknowledged { token }));
         let confirmed =
             std::iter::from_fn(|| self.waiters.confirmations.pop_front_if(|waiter| waiter.stamp <= stamp));
         self.events.extend(confirmed.last().map(|waiter| ArrayEvent::Confirmed { token: waiter.token }));

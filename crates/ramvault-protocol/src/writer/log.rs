@@ -42,6 +42,8 @@ pub(super) struct LogEntry {
     /// The share of the window. An empty entry takes one.
     pub weight: usize,
     pub last_write_token: Option<u64>,
+    /// Only a message with at least this stamp was sent after the submission of the writes.
+    pub stamp: u64,
 }
 
 impl LogEntry {
@@ -202,6 +204,7 @@ impl ArrayWriter {
             parts: Vec::new(),
             weight,
             last_write_token,
+            stamp: self.last_stamp + 1,
         });
         self.log.uncommitted_weight += weight;
         job

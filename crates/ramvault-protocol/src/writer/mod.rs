@@ -139,6 +139,7 @@ impl ArrayWriter {
         self.now = now;
         match command {
             _ if self.state == attach::State::Fenced => {}
+            ArrayCommand::Stop => self.clear_state(),
             ArrayCommand::Probe => self.start_probe(),
             ArrayCommand::Attach { epoch } => {
                 self.start_attach(attach::Request { fixed_epoch: epoch, ..Default::default() })

@@ -26,7 +26,9 @@ struct Read {
     token: u64,
     sector: SectorIndex,
     is_label: bool,
+    /// It restarts when the read is first sent, so that no reply is wasted on one that waited long in the queue.
     deadline: Timestamp,
+    is_sent: bool,
     /// The value of a write that committed after the request was sent. Members may have erased the older
     /// shards, so the read returns this instead and a hot sector cannot starve it.
     overtaking_value: Option<StoredValue>,
@@ -94,7 +96,15 @@ impl ArrayWriter {
     pub(super) fn queue_read(&mut self, token: u64, sector: SectorIndex, is_label: bool) {
         let is_label = is_label && self.label_code.is_some();
         let deadline = self.now + self.config.read_timeout;
-        let read = Read { token, sector, is_label, deadline, overtaking_value: None, shortage: None };
+        let read = Read {
+            token,
+            sector,
+            is_label,
+            deadline,
+            is_sent: false,
+            overtaking_value: None,
+            shortage: None,
+        };
         self.reads.queue.push_back(read);
     }
 
@@ -124,6 +134,9 @@ impl ArrayWriter {
                 self.reads.queue.iter().take(limit).take_while(|read| read.is_label == is_label).count();
             let geometry = self.geometry.get_label_geometry().filter(|_| is_label).unwrap_or(self.geometry);
             let mut reads: Vec<_> = self.reads.queue.drain(..read_count).collect();
+            for read in reads.iter_mut().filter(|read| !read.is_sent) {
+                (read.is_sent, read.deadline) = (true, self.now + self.config.read_timeout);
+            }
             reads.sort_by_key(|read| read.sector);
             let mut sectors: Vec<_> = reads.iter().map(|read| read.sector).collect();
             sectors.dedup();

@@ -12,7 +12,7 @@ use crate::{Cap, Destination, Slot, SlotSet, Timestamp, Version};
 
 impl ArrayWriter {
     pub(super) fn send_writes(&mut self) {
-        let confirmers = self.choose_voters(self.geometry.confirm_quorum());
+        let confirmers = self.choose_voters(self.geometry.read_quorum());
         self.send_deadline = None;
         for slot in self.record.get_occupied_slots().iter() {
             let mut deadline = self.find_send_time(slot, confirmers);

@@ -196,7 +196,9 @@ fn a_predecessor_whose_home_was_silent_does_not_fence_the_only_signer() {
         assert_eq!(world.signers[signer].state.get_status(), &VolumeStatus::Serving { epoch: 2 });
         assert_write_commits(&mut world, signer, 1, &[1]);
         let write = world.write(signer, world.find_sectors(0)[0]);
-        let Some(Err(VolumeError::Unavailable(cause))) = world.get_result(write) else { panic!("expected a refusal") };
+        let Some(Err(VolumeError::Unavailable(cause))) = world.get_result(write) else {
+            panic!("expected a refusal")
+        };
         assert!(cause.to_string().contains("attach again"), "{cause}");
         let successor = world.attach_signer();
         assert_write_commits(&mut world, successor, 0, &[0]);
@@ -217,7 +219,9 @@ fn a_write_that_the_cache_array_acknowledged_is_readable_although_its_home_is_lo
         world.run_arrays(signer, &[CACHE]);
         assert_eq!(world.get_result(with_line), Some(&Ok(Outcome::Read(expected.clone()))));
         for record in [without_line, write] {
-            assert!(matches!(world.get_result(record), Some(Err(VolumeError::Unavailable(cause))) if cause.is_lost()));
+            assert!(
+                matches!(world.get_result(record), Some(Err(VolumeError::Unavailable(cause))) if cause.is_lost())
+            );
         }
         signer = world.start_signer();
         world.run_arrays(signer, &[0, CACHE]);

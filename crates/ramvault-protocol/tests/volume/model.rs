@@ -73,6 +73,7 @@ impl ModelArray {
             return;
         }
         let is_owner = match command {
+            ArrayCommand::Stop => true,
             ArrayCommand::Attach { epoch } => epoch.is_none_or(|epoch| epoch > self.owner_epoch),
             ArrayCommand::Probe | ArrayCommand::SpareVersion1Owner | ArrayCommand::AttachFirst { .. } => true,
             _ => connection.epoch.expect("a command was sent before its array attached") == self.owner_epoch,
@@ -80,15 +81,18 @@ impl ModelArray {
         connection.is_fenced = !is_owner;
         let event = match command {
             _ if !is_owner => ArrayEvent::Fenced { epoch: self.owner_epoch },
+            ArrayCommand::Stop => return connection.is_fenced = true,
             ArrayCommand::SpareVersion1Owner => return connection.spares_version_1_owner = true,
-            ArrayCommand::Probe => ArrayEvent::Probed(ArrayProbe {
+            ArrayCommand::AttachFirst { min_epoch } if min_epoch > self.owner_epoch => {
+                self.attach(connection, min_epoch)
+            }
+            ArrayCommand::Probe | ArrayCommand::AttachFirst { .. } => ArrayEvent::Probed(ArrayProbe {
                 epoch: self.owner_epoch,
                 is_reachable: true,
                 is_owner_connected: self.is_owner_connected,
                 ..ArrayProbe::default()
             }),
             ArrayCommand::Attach { epoch } => self.attach(connection, epoch.unwrap_or_default()),
-            ArrayCommand::AttachFirst { min_epoch } => self.attach(connection, min_epoch),
             ArrayCommand::AttachInLifecycle { .. } | ArrayCommand::ChangeLifecycle(_) => {
                 panic!("the model has no lifecycle, and got {command:?}")
             }
@@ -101,7 +105,7 @@ impl ModelArray {
                         self.superseded.push(old);
                     }
                 }
-                ArrayEvent::Committed { token }
+                ArrayEvent::Acknowledged { token }
             }
             ArrayCommand::Read { token, sector } => {
                 ArrayEvent::Read { token, result: self.read_cell(sector.0, false) }

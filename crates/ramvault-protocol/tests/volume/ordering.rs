@@ -59,7 +59,8 @@ fn a_conflict_names_the_first_sector_that_differs_also_if_it_must_be_loaded() {
     let mut world = create_world(WriteRouting::Automatic);
     let signer = world.attach_signer();
     world.commit_writes(signer, [1]);
-    let writes = [0, 1].map(|sector| world.create_write(sector, Some(VolumeVersion { epoch: 1, counter: 9 })));
+    let writes =
+        [0, 1].map(|sector| world.create_write(sector, Some(VolumeVersion { epoch: 1, counter: 9 })));
     let batch = world.submit(signer, Operation::WriteBatch(writes.into()));
     world.run_all_arrays(signer);
     assert!(matches!(world.get_result(batch), Some(Err(VolumeError::Conflict { sector: 0, .. }))));

@@ -176,7 +176,8 @@ fn an_expired_array_read_is_repeated_until_the_timeout_of_its_attach_or_operatio
 
 #[test]
 fn the_background_load_does_not_count_toward_max_open_operations() {
-    let config = VolumeConfig { keep_volume_in_memory: true, max_open_operations: 8, ..VolumeConfig::default() };
+    let config =
+        VolumeConfig { keep_volume_in_memory: true, max_open_operations: 8, ..VolumeConfig::default() };
     let mut world = World::new(999, 2, Some(16), config);
     let signer = start_successor(&mut world);
     world.commit_writes(signer, [998]);

@@ -235,7 +235,7 @@ fn wait_erased_leaves_no_old_body_in_the_writer() {
     state.submit(world.now, Operation::Write(old_write), 0);
     state.submit(world.now, Operation::Write(world.create_write(5, None)), 1);
     while state.poll_command().is_some() {}
-    state.handle_event(world.now, CACHE, ramvault_protocol::ArrayEvent::Committed { token: 2 });
+    state.handle_event(world.now, CACHE, ramvault_protocol::ArrayEvent::Acknowledged { token: 2 });
     assert!(old_body.upgrade().is_some(), "the body waits for take_released_bodies");
 
     state.submit(

@@ -74,7 +74,7 @@ impl ModelArrays {
                 Some(ArrayEvent::Read { token, result: Ok(StoredValue::Unwritten) })
             }
             ArrayCommand::Write { token, .. } => {
-                (!should_fail_on_write).then_some(ArrayEvent::Committed { token })
+                (!should_fail_on_write).then_some(ArrayEvent::Acknowledged { token })
             }
             ArrayCommand::Confirm { token } => Some(ArrayEvent::Confirmed { token }),
             other => panic!("the model has no answer to {other:?}"),
