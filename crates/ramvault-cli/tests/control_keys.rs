@@ -192,7 +192,11 @@ fn neither_a_host_nor_a_command_adopts_a_layout_that_a_host_made() {
     let generation = read_json(&state_path(&hosts[0]))["generation"].take();
     hosts[0].kill_daemon();
     let mut state = read_json(&state_path(&hosts[0]));
-    state["generation"] = json!(100);
+    // The forged file is consistent in itself, so that its own host loads it.
+    let mut signed: Value = serde_json::from_str(state["signature"]["json"].as_str().unwrap()).unwrap();
+    (state["generation"], signed["generation"]) = (json!(100), json!(100));
+    state["signature"]["json"] = signed.to_string().into();
+    state.as_object_mut().unwrap().remove("checksum");
     fs::write(state_path(&hosts[0]), state.to_string()).unwrap();
     hosts[0].start();
 

@@ -1,5 +1,7 @@
 //! Deployments of several hosts: placement, host failures and moves.
 
+#[path = "deployment/stored_files.rs"]
+mod stored_files;
 mod support;
 
 use std::net::{Ipv4Addr, TcpListener};

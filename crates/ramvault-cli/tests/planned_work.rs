@@ -193,6 +193,7 @@ fn a_drain_outlasts_the_daemon_and_ends_with_a_reboot() {
     let path = hosts[0].directory().get_host_path(&hosts[0].name).join("drain.json");
     let mut file: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     file["boot_id"] = "that of the previous boot".into();
+    file.as_object_mut().unwrap().remove("checksum");
     std::fs::write(&path, file.to_string()).unwrap();
     hosts[0].start();
     cluster.wait_until_healthy();

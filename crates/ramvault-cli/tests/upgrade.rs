@@ -118,6 +118,7 @@ fn a_host_accepts_its_layout_with_other_settings_but_not_with_other_members() {
     let path = cluster.directory().join("layout.json");
     let mut layout: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     layout["arrays"][0]["member_config"].as_object_mut().unwrap().remove("scrub_period").unwrap();
+    layout.as_object_mut().unwrap().retain(|key, _| key != "signature" && key != "checksum");
 
     let mut conflicting_layout = layout.clone();
     conflicting_layout["arrays"][0]["members"].as_array_mut().unwrap().swap(0, 1);

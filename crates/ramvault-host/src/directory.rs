@@ -8,7 +8,7 @@ use ramvault::Credential;
 use ramvault_protocol::ArrayId;
 
 use crate::Layout;
-use crate::files::{load_json, remove_path};
+use crate::files::remove_path;
 
 #[derive(Clone, Debug)]
 pub struct ClusterDirectory(PathBuf);
@@ -61,7 +61,7 @@ impl ClusterDirectory {
 
     /// Returns the IP address of the host's slots in its state file.
     pub(crate) fn find_enclave_ip(&self, host_name: &str) -> Option<IpAddr> {
-        load_json::<Layout>(&self.get_host_state_path(host_name)).ok()?.find_host_ip(host_name)
+        Layout::load(&self.get_host_state_path(host_name)).ok()?.find_host_ip(host_name)
     }
 
     pub(crate) fn get_host_lock_path(&self, host_name: &str) -> PathBuf {

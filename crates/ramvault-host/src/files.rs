@@ -8,9 +8,12 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 /// The format of every file that this crate reads or writes.
 pub const FORMAT_VERSION: u32 = 1;
+/// Optional, because earlier releases neither write nor read it.
+const CHECKSUM_KEY: &str = "checksum";
 
 #[derive(Serialize)]
 struct Versioned<'a, T> {
@@ -62,11 +65,36 @@ pub(crate) fn save_json(path: &Path, content: &impl Serialize, mode: u32) -> Res
     write_atomically(path, &bytes, mode)
 }
 
+/// For state without secrets in which a flipped bit must not pass as another value.
+pub(crate) fn save_json_with_checksum(path: &Path, content: &impl Serialize, mode: u32) -> Result<()> {
+    let mut value = serde_json::to_value(Versioned { format_version: FORMAT_VERSION, content })?;
+    value[CHECKSUM_KEY] = compute_checksum(&mut value).into();
+    write_atomically(path, format!("{value}\n").as_bytes(), mode)
+}
+
+/// Depends on neither whitespace nor the order of keys.
+fn compute_checksum(value: &mut Value) -> String {
+    value.sort_all_objects();
+    hex::encode(ramvault_codec::compute_digest(value.to_string().as_bytes()))
+}
+
+fn verify_checksum(bytes: &[u8]) -> Result<()> {
+    let mut value: Value = serde_json::from_slice(bytes)?;
+    let expected = value.as_object_mut().and_then(|fields| fields.remove(CHECKSUM_KEY));
+    ensure!(
+        expected.is_none_or(|expected| expected == compute_checksum(&mut value)),
+        "the file is damaged: its content does not match its checksum"
+    );
+    Ok(())
+}
+
 pub(crate) fn load_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let load_file = || -> Result<T> {
         let bytes = std::fs::read(path)?;
-        serde_json::from_slice::<FormatHeader>(&bytes)?.validate()?;
-        Ok(serde_json::from_slice(&bytes)?)
+        let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+        serde_json::from_slice::<FormatHeader>(bytes)?.validate()?;
+        verify_checksum(bytes)?;
+        Ok(serde_json::from_slice(bytes)?)
     };
     load_file().with_context(|| format!("cannot read {}", path.display()))
 }
@@ -128,6 +156,22 @@ mod tests {
     #[derive(Debug, PartialEq, Serialize, Deserialize)]
     struct Sample {
         count: u32,
+    }
+
+    #[test]
+    fn a_checksum_detects_every_flipped_bit_and_ignores_formatting() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, expected) = (directory.path().join("sample.json"), Sample { count: 3 });
+        save_json_with_checksum(&path, &expected, 0o600).unwrap();
+        let text = std::fs::read_to_string(&path).unwrap();
+        for bit_index in 0..text.len() * 8 {
+            let mut bytes = text.clone().into_bytes();
+            bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            std::fs::write(&path, bytes).unwrap();
+            assert!(load_json::<Sample>(&path).ok().is_none_or(|sample| sample == expected), "{bit_index}");
+        }
+        std::fs::write(&path, format!("\u{feff}{}", text.replace(',', ",\r\n\r\n "))).unwrap();
+        assert_eq!(load_json::<Sample>(&path).unwrap(), expected);
     }
 
     #[test]

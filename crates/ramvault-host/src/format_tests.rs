@@ -10,7 +10,7 @@ use crate::files::{load_json, write_atomically};
 use crate::{Build, Cluster, KeyKind, LOCAL_HOST_NAME, Layout};
 
 /// Copies the fixture, because git does not keep the owner-only mode that keys need.
-fn open_fixture() -> (Cluster, TempDir) {
+pub(crate) fn open_fixture() -> (Cluster, TempDir) {
     fn copy_tree(source: &Path, target: &Path) {
         if source.is_file() {
             return write_atomically(target, &std::fs::read(source).unwrap(), 0o600).unwrap();

@@ -1,5 +1,7 @@
 //! The layout: which host runs each slot, at which address, with which build.
 
+mod selection;
+
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
@@ -8,6 +10,7 @@ use ramvault::Addresses;
 use ramvault_channel::ReleaseCertificate;
 use ramvault_protocol::{ArrayId, Genesis, MemberConfig, MemoryPlan, PrefillKind};
 use ramvault_transport::Address;
+pub(crate) use selection::ReportedLayouts;
 use serde::{Deserialize, Serialize};
 
 use crate::{StandbyLayout, StandbyPolicy};

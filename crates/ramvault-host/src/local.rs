@@ -137,9 +137,7 @@ impl ClusterDirectory {
     /// Returns the host's own layout, or else the operator's copy.
     pub(crate) fn find_local_layout(&self) -> Option<Layout> {
         let paths = [self.get_host_state_path(LOCAL_HOST_NAME), self.get_layout_path()];
-        paths
-            .iter()
-            .find_map(|path| load_json::<Layout>(path).ok().filter(|layout| layout.validate().is_ok()))
+        paths.iter().find_map(|path| Layout::load(path).ok())
     }
 
     /// Unlike its path and its `hosts.toml`, the lock follows a moved directory and is not copied.

@@ -108,7 +108,7 @@ pub(crate) fn is_acceptor(base: &Layout, host_name: &str) -> bool {
     base.arrays[0].members.iter().any(|member| member.host == host_name)
 }
 
-fn is_majority<'a>(base: &Layout, host_names: impl Iterator<Item = &'a str>) -> bool {
+pub(crate) fn is_majority<'a>(base: &Layout, host_names: impl Iterator<Item = &'a str>) -> bool {
     let members = &base.arrays[0].members;
     let count_votes = |name| members.iter().filter(|member| member.host == name).count();
     2 * host_names.map(count_votes).sum::<usize>() > members.len()

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 
-use super::{Cluster, is_reachable};
+use super::{Cluster, STATUS_TIMEOUT, is_reachable};
 use crate::agreement::{Ballot, BallotOutcome, Phase, Vote, is_acceptor, run_ballot};
 use crate::control::{ChangeRequest, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts};
 use crate::{ClusterStatus, Layout, SlotId};
@@ -24,10 +24,31 @@ impl Cluster {
     /// Completes the generation that an interrupted command may have left accepted, so that a plan starts from it.
     pub(super) fn settle_layout(&self) -> Result<ClusterStatus> {
         let status = self.get_status();
+        self.check_unsigned_layout()?;
         match self.decide_layout(&self.get_layout(), None, &status)? {
             Some(_) => Ok(self.get_status()),
             None => Ok(status),
         }
+    }
+
+    /// Release 0.1.0 stores neither a signature nor a checksum, so only the hosts' copies can reveal damage.
+    fn check_unsigned_layout(&self) -> Result<()> {
+        let layout = self.get_layout();
+        if layout.signature.is_some() {
+            return Ok(());
+        }
+        let mut copies = self.hosts.query_verified_layouts(STATUS_TIMEOUT).0;
+        copies.retain(|(_, copy)| copy.generation >= layout.generation);
+        let is_consistent = |copy: &Layout| {
+            copy.is_newer_than(&layout) || (copy.has_same_volume(&layout) && copy.has_same_members(&layout))
+        };
+        ensure!(
+            copies.is_empty() || copies.iter().any(|(_, copy)| is_consistent(copy)),
+            "layout.json differs from the hosts' generation {}: it is damaged, or another command changed it; delete \
+             it, and the next command takes the layout from the hosts",
+            layout.generation
+        );
+        Ok(())
     }
 
     /// Makes `layout`, an edited copy of `base`, the next generation, unless another command's was chosen.
@@ -145,10 +166,7 @@ impl Cluster {
 
     fn check_vote(&self, base: &Layout, vote: Vote) -> Result<Vote> {
         let check_layout = |layout: &Layout| {
-            ensure!(
-                layout.volume_id == base.volume_id && layout.generation > base.generation,
-                "a host sent an old layout"
-            );
+            ensure!(layout.is_newer_than(base), "a host sent an old layout");
             layout.validate()?;
             self.hosts.keyring.verify_layout(layout)
         };

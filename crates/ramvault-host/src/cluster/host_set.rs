@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -13,6 +14,7 @@ use super::addresses::load_relays;
 use super::{STATUS_TIMEOUT, save_layout};
 use crate::control::{HostClient, Keyring, REQUEST_TIMEOUT, Request, query_hosts};
 use crate::files::try_lock_file;
+use crate::layout::ReportedLayouts;
 use crate::{ClusterDirectory, Deployment, HostConfig, Layout};
 
 /// The hosts of a cluster directory, with or without a volume.
@@ -61,16 +63,27 @@ impl HostSet {
             .with_context(|| format!("another `create`, `move` or `upgrade` holds {}", path.display()))
     }
 
-    /// Saves the newest layout that a host reports, so that a volume outlives its operator's directory.
+    /// Saves the hosts' newest layout, so that a volume outlives its operator's directory. It is that of the
+    /// credential's volume, if the directory has a credential.
     pub fn restore_layout(&self) -> Result<()> {
-        let results = query_hosts(self.create_clients(|_| true), STATUS_TIMEOUT, |client| {
-            client.send_request::<Option<Layout>>(Request::GetLayout { known_generation: 0 })
-        });
-        let layouts = results.into_iter().flatten().flatten();
-        let newest = layouts
-            .filter(|layout| self.keyring.verify_layout(layout).is_ok())
-            .max_by_key(|layout| layout.generation);
+        let layouts = self.query_verified_layouts(STATUS_TIMEOUT);
+        let newest = match self.directory.find_credential_id() {
+            Some(volume_id) => layouts.find_newest(volume_id),
+            None => layouts.select_served_volume().or_else(|| layouts.select_volume(|_| true)),
+        };
         newest.map_or(Ok(()), |layout| save_layout(self, &layout))
+    }
+
+    /// Omits the hosts that are silent, or whose layout the current keys do not verify.
+    pub fn query_verified_layouts(&self, timeout: Duration) -> ReportedLayouts {
+        let results = query_hosts(self.create_clients(|_| true), timeout, |client| {
+            let layout: Option<Arc<Layout>> =
+                client.send_request(Request::GetLayout { known_generation: 0 })?;
+            let layout = layout.context("the host has no layout")?;
+            layout.validate().and_then(|()| client.keyring.verify_layout(&layout))?;
+            Ok((client.host.name.clone(), layout))
+        });
+        ReportedLayouts(results.into_iter().flatten().collect())
     }
 
     /// Downloads a build that the cluster directory lacks from the first selected host that has it.

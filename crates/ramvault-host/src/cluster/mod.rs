@@ -32,7 +32,7 @@ pub use rotate::RotationReport;
 pub use standbys::StandbyOptions;
 pub use upgrade::UpgradeOptions;
 
-use crate::files::{load_json, save_json};
+use crate::files::save_json_with_checksum;
 use crate::placement::Candidate;
 use crate::status::{STATUS_TIMEOUT, StatusSources};
 use crate::{ClusterDirectory, ClusterStatus, Deployment, HostConfig, Layout, SlotId, SlotStatus};
@@ -154,7 +154,7 @@ impl Cluster {
 
     fn adopt_layout(&self, layout: Arc<Layout>) -> Result<()> {
         let mut current = self.layout.lock();
-        if layout.generation <= current.generation {
+        if !layout.is_newer_than(&current) {
             return Ok(());
         }
         *current = layout;
@@ -198,14 +198,13 @@ fn load_layout(directory: &ClusterDirectory) -> Result<Option<Layout>> {
     if !path.exists() {
         return Ok(None);
     }
-    let layout: Layout = load_json(&path)?;
-    layout.validate().with_context(|| format!("invalid {}", path.display()))?;
-    Ok(Some(layout))
+    let advice = "layout.json is unusable; delete it, and the next command takes the layout from the hosts";
+    Layout::load(&path).context(advice).map(Some)
 }
 
 fn save_layout(hosts: &HostSet, layout: &Layout) -> Result<()> {
     hosts.save_addresses(layout)?;
-    save_json(&hosts.directory.get_layout_path(), layout, 0o644)
+    save_json_with_checksum(&hosts.directory.get_layout_path(), layout, 0o644)
 }
 
 /// Describes a host that holds nothing yet.

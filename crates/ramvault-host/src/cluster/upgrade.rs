@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use super::replace::{Replacement, is_down};
 use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostClient, Request};
-use crate::{ArrayStatus, Build, Layout};
+use crate::{ArrayStatus, Build, ClusterStatus, Layout, SlotId};
 
 pub struct UpgradeOptions {
     /// Leaves older releases admissible, so that the upgrade can be reverted.
@@ -38,7 +38,18 @@ impl Cluster {
             );
         }
 
-        let outdated = layout.iter_members().filter(|(_, member)| member.certificate != *certificate);
+        // A host stops a voter first only if the layout names its occupancy, which earlier commands omit.
+        let find_outdated_occupancy = |status: &ClusterStatus, id: SlotId| {
+            let array = &status.arrays[id.array];
+            array
+                .find_join_segment(id.slot)
+                .filter(|_| array.members[usize::from(id.slot)].release != release)
+        };
+        let outdated = layout.iter_members().filter(|&(id, member)| {
+            member.certificate != *certificate
+                || find_outdated_occupancy(&status, id)
+                    .is_some_and(|segment| member.abandoned_join_segment != Some(segment))
+        });
         let slots: Vec<_> = outdated.map(|(id, _)| id).collect();
         for member in status.iter_members().filter(|member| slots.contains(&member.get_id())) {
             if !is_down(&status, member) {
@@ -58,8 +69,12 @@ impl Cluster {
             timeout: options.timeout,
             is_awaited: &|_| true,
         };
-        self.replace_members(layout.generation, replacement, progress, |layout: &mut Layout, id, _| {
-            layout.get_member_mut(id).certificate = certificate.clone();
+        self.replace_members(layout.generation, replacement, progress, |layout: &mut Layout, id, status| {
+            let member = layout.get_member_mut(id);
+            member.certificate = certificate.clone();
+            // The occupancy that an unfinished move has named stays named.
+            member.abandoned_join_segment =
+                find_outdated_occupancy(status, id).or(member.abandoned_join_segment);
             Ok(())
         })?;
         if !options.keep_min_release {

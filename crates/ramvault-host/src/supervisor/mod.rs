@@ -21,6 +21,7 @@ mod status;
 mod successor;
 mod table;
 mod tasks;
+mod volume;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use super::ROTATION_TIMEOUT;
 use crate::Layout;
@@ -31,7 +31,8 @@ impl HostSet {
 
         let (chain, array) = (self.keyring.get_chain(), &base.arrays[0]);
         let is_unendorsed = |layout: &Layout| {
-            layout.generation >= base.generation
+            layout.has_same_volume(base)
+                && layout.generation >= base.generation
                 && chain.verify_layout(layout).is_err()
                 && chain.get_retired_chain().is_some_and(|retired| retired.verify_layout(layout).is_ok())
         };
@@ -51,11 +52,19 @@ impl HostSet {
         collect_digests(confirmed.map(|(layout, _)| layout).chain(&own_layout))
     }
 
-    /// Returns the hosts' layouts that the current keys verify, and the directory's own.
+    /// Returns the running volume's layouts: the hosts' that the current keys verify, and the directory's own.
     fn collect_valid_layouts(&self) -> Result<Vec<Layout>> {
-        let mut layouts = self.query_layouts();
-        layouts.retain(|layout| layout.validate().is_ok() && self.keyring.verify_layout(layout).is_ok());
-        layouts.extend(load_layout(&self.directory)?);
+        let (reported, own_layout) =
+            (self.query_verified_layouts(ROTATION_TIMEOUT), load_layout(&self.directory)?);
+        let served = reported.select_served_volume().or_else(|| reported.select_volume(|_| true));
+        let volume_id = served.as_deref().or(own_layout.as_ref()).map(|layout| layout.volume_id);
+        let mut layouts: Vec<_> =
+            reported.0.iter().map(|(_, layout)| Layout::clone(layout)).chain(own_layout).collect();
+        ensure!(
+            volume_id.is_some() || layouts.is_empty(),
+            "the hosts report several volumes, and too few answer to tell which one runs"
+        );
+        layouts.retain(|layout| Some(layout.volume_id) == volume_id);
         Ok(layouts)
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Keyring, State};
 use crate::control::{Digest, KeyChain, KeySet, PublicKey};
-use crate::files::{find_json, save_json};
+use crate::files::{find_json, save_json_with_checksum};
 use crate::{ClusterDirectory, KeyKind};
 
 /// A host's promise to commit no key set of `generation` but the one with `digest`, until a higher `ballot`.
@@ -42,7 +42,7 @@ pub(super) struct HostState {
 impl HostState {
     fn save_file(&self, key_chain: &KeyChain, claim: Option<Claim>) -> Result<()> {
         let file = HostKeyFile { installed_key: self.installed_key, key_chain: key_chain.clone(), claim };
-        save_json(&self.path, &file, 0o600)
+        save_json_with_checksum(&self.path, &file, 0o600)
     }
 
     pub(super) fn record_chain(&mut self, chain: &KeyChain, is_changed: bool) {
@@ -67,7 +67,9 @@ impl Keyring {
     /// Trusts `keys/control.pub`, or else `keys/control.key`, and the rotations that the host has seen since.
     pub fn load_for_host(directory: &ClusterDirectory, host_name: &str) -> Result<Arc<Self>> {
         let path = directory.get_host_path(host_name).join("keys.json");
-        let saved: Option<HostKeyFile> = find_json(&path)?;
+        let saved: Option<HostKeyFile> = find_json(&path).context(
+            "the host's control keys are unknown; install the current keys/control.pub, and then delete keys.json",
+        )?;
         let has_control_key = directory.get_key_path(KeyKind::Control).exists();
         let control_file = has_control_key.then(|| directory.load_key_file(KeyKind::Control)).transpose()?;
         let installed = directory

@@ -46,7 +46,7 @@ impl KeyChain {
         let current = self.get_current();
         // Hosts of control protocol 1 drop signatures, and every host could make one with the shared key.
         if current.is_shared {
-            return Ok(());
+            return check_signed_copy(value, signature);
         }
         let is_signed = signature.is_some_and(|ValueSignature { json, signature }| {
             signature.is_valid_control(&current.control_key.0, ControlStatement::Value, json.as_bytes())
@@ -57,20 +57,26 @@ impl KeyChain {
             "it is not signed by control key {}",
             current.control_key.get_fingerprint()
         );
-        if let Some(signature) = signature {
-            let signed_value: T = serde_json::from_str(&signature.json)?;
-            ensure!(
-                serde_json::to_value(signed_value)? == serde_json::to_value(value)?,
-                "it differs from the value that was signed"
-            );
-        }
-        Ok(())
+        check_signed_copy(value, signature)
     }
 
     pub fn verify_layout(&self, layout: &Layout) -> Result<()> {
         self.verify_value(&Layout { signature: None, ..layout.clone() }, layout.signature.as_ref())
             .with_context(|| format!("layout generation {} is refused", layout.generation))
     }
+}
+
+fn check_signed_copy<T: Serialize + DeserializeOwned>(
+    value: &T,
+    signature: Option<&ValueSignature>,
+) -> Result<()> {
+    let Some(signature) = signature else { return Ok(()) };
+    let signed_value: T = serde_json::from_str(&signature.json)?;
+    ensure!(
+        serde_json::to_value(signed_value)? == serde_json::to_value(value)?,
+        "it differs from the value that was signed"
+    );
+    Ok(())
 }
 
 fn compute_value_digest(value: &impl Serialize, signature: Option<&ValueSignature>) -> Result<Digest> {
@@ -81,6 +87,11 @@ fn compute_value_digest(value: &impl Serialize, signature: Option<&ValueSignatur
 }
 
 impl Layout {
+    /// Fails if the layout has a signature, and differs from the copy in it.
+    pub(crate) fn check_signed_copy(&self) -> Result<()> {
+        check_signed_copy(&Self { signature: None, ..self.clone() }, self.signature.as_ref())
+    }
+
     /// Returns the digests that a rotation endorses: a host of control protocol 1 stores the layout
     /// without its signature.
     pub(crate) fn compute_digests(&self) -> Result<Vec<Digest>> {

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Service;
 use crate::Deployment;
-use crate::control::LEASE_DURATION;
-use crate::files::{load_json, remove_path, save_json};
+use crate::control::{Keyring, LEASE_DURATION};
+use crate::files::{load_json, remove_path, save_json_with_checksum};
 use crate::supervisor::SocketNames;
 use crate::system::query_program;
 
@@ -108,7 +108,8 @@ impl Service {
         ensure!(enclave_count == 0, "{enclave_count} enclaves still run");
         self.check_slot_ports()?;
         let file = DrainFile { boot_id: read_boot_id()?, margins };
-        let result = self.get_drain_paths()?.iter().try_for_each(|path| save_json(path, &file, 0o600));
+        let result =
+            self.get_drain_paths()?.iter().try_for_each(|path| save_json_with_checksum(path, &file, 0o600));
         // One copy alone would drain the next daemon, although the command has failed.
         result.inspect_err(|_| drop(self.remove_drain_files()))?;
         *self.drain.lock() = Drain::Held;
@@ -164,6 +165,7 @@ impl Service {
         );
         let program = &get_program_path();
         Deployment::load(&self.directory.get_deployment_path())?.get_host(&self.config.name)?;
+        Keyring::load_for_host(&self.directory, &self.config.name)?;
         // Every release that has this command adopts running enclaves.
         let output = query_program(program, &["restart-host", "--help"])
             .with_context(|| format!("cannot run the installed binary {}", program.display()))?;

@@ -11,34 +11,42 @@ use super::Service;
 use super::creation::Creation;
 use crate::agreement::Acceptor;
 use crate::control::{HostClient, Request, query_hosts};
-use crate::files::{load_json, save_json};
+use crate::files::save_json_with_checksum;
+use crate::layout::ReportedLayouts;
 use crate::{Deployment, Layout};
 
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Hosts asked per round, so that the cost of a round does not grow with the cluster.
 const PEERS_PER_ROUND: usize = 3;
 
-/// A damaged file counts as missing, because the other hosts have copies.
-fn load_saved_layout(path: &Path) -> Option<Arc<Layout>> {
-    let result = path
-        .exists()
-        .then(|| load_json(path))?
-        .and_then(|layout: Arc<Layout>| layout.validate().map(|()| layout));
-    result
-        .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "the saved layout is ignored"))
-        .ok()
-}
-
 impl Service {
+    /// A file that is damaged, or was restored from another volume, counts as missing. The other hosts have copies.
+    fn load_saved_layout(&self, path: &Path) -> Option<Arc<Layout>> {
+        let result = path.exists().then(|| Layout::load(path))?;
+        let result = result.and_then(|layout| self.check_running_volume(&layout).map(|()| Arc::new(layout)));
+        result
+            .inspect_err(|error| tracing::error!(error = format!("{error:#}"), "the saved layout is ignored"))
+            .ok()
+    }
+
+    fn check_running_volume(&self, layout: &Layout) -> Result<()> {
+        ensure!(
+            !self.supervisor.collect_volume_evidence().contradicts_layout(layout),
+            "the host runs members of another volume than {}",
+            layout.volume_id
+        );
+        Ok(())
+    }
+
     /// Starts the slots of the state file, except those that have moved while this host was down.
     /// Without the file, it takes the layout from the other hosts.
     pub fn resume_slots(&self) -> Result<()> {
-        let saved = load_saved_layout(&self.directory.get_host_state_path(&self.config.name));
+        let saved = self.load_saved_layout(&self.directory.get_host_state_path(&self.config.name));
         if saved.is_some() {
             *self.acceptor.lock() = self.load_acceptor();
         }
         let saved = saved.or_else(|| {
-            self.deployment.local.then(|| load_saved_layout(&self.directory.get_layout_path()))?
+            self.deployment.local.then(|| self.load_saved_layout(&self.directory.get_layout_path()))?
         });
         let newest = self.fetch_newer_layout(saved.as_deref(), usize::MAX).or(saved);
         let guard = self.change_lock.lock();
@@ -74,8 +82,12 @@ impl Service {
     pub(super) fn accept_layout(&self, layout: Arc<Layout>, creation_id: Option<u64>) -> Result<()> {
         layout.validate()?;
         match self.get_layout() {
-            Some(current)
-                if layout.volume_id == current.volume_id && layout.generation > current.generation => {}
+            Some(current) if !layout.has_same_volume(&current) => bail!(
+                "layout generation {} has other arrays than the host's, so layout.json or the host's state.json is \
+                 damaged",
+                layout.generation
+            ),
+            Some(current) if layout.is_newer_than(&current) => {}
             // Applying it again would release the ports that a `move` has reserved.
             Some(current) if layout.generation == current.generation && layout.has_same_members(&current) => {
                 return Ok(());
@@ -87,6 +99,7 @@ impl Service {
             ),
             None => {
                 self.creation.lock().check_claim(creation_id)?;
+                self.check_running_volume(&layout)?;
                 *self.acceptor.lock() =
                     if creation_id.is_some() { Acceptor::default() } else { Acceptor::new_recovering() };
             }
@@ -112,8 +125,9 @@ impl Service {
         let Some(layout) = self.get_layout() else { return };
         let acceptor = self.acceptor.lock().clone();
         // The votes go first, because a state file without them means that the host has never voted.
-        let result = save_json(&self.get_acceptor_path(), &acceptor, 0o600)
-            .and_then(|()| save_json(&self.directory.get_host_state_path(&self.config.name), &layout, 0o600));
+        let result = save_json_with_checksum(&self.get_acceptor_path(), &acceptor, 0o600).and_then(|()| {
+            save_json_with_checksum(&self.directory.get_host_state_path(&self.config.name), &layout, 0o600)
+        });
         self.is_layout_unsaved.store(result.is_err(), Relaxed);
         if let Err(error) = result {
             tracing::error!(error = format!("{error:#}"), "cannot save the layout");
@@ -156,20 +170,25 @@ impl Service {
         clients.iter_mut().for_each(|client| client.volume_id = volume_id);
         let results = query_hosts(clients, PEER_TIMEOUT, move |client| {
             let layout: Option<Arc<Layout>> = client.send_request(Request::GetLayout { known_generation })?;
-            let check_layout = |layout: &Arc<Layout>| {
-                let is_newer =
-                    layout.generation > known_generation && volume_id.is_none_or(|id| id == layout.volume_id);
-                ensure!(is_newer, "it does not follow generation {known_generation}");
-                layout.validate().and_then(|()| client.keyring.verify_layout(layout))
-            };
+            let check_layout =
+                |layout: &Arc<Layout>| layout.validate().and_then(|()| client.keyring.verify_layout(layout));
             layout.iter().try_for_each(check_layout).inspect_err(|error| {
                 tracing::warn!(peer = client.host.name, error = format!("{error:#}"), "invalid layout");
             })?;
-            Ok(layout)
+            Ok(layout.map(|layout| (client.host.name.clone(), layout)))
         });
         if results.iter().all(|result| matches!(result, Ok(None))) {
             self.is_bootstrapping.store(false, Relaxed);
         }
-        results.into_iter().flatten().flatten().max_by_key(|layout| layout.generation)
+        let is_newer =
+            |(_, layout): &(_, Arc<Layout>)| current.is_none_or(|current| layout.is_newer_than(current));
+        let layouts = ReportedLayouts(results.into_iter().flatten().flatten().filter(is_newer).collect());
+        if let Some(current) = current {
+            return layouts.find_newest(current.volume_id);
+        }
+        let evidence = self.supervisor.collect_volume_evidence();
+        let confirmed = layouts.select_volume(|layout| evidence.confirms_layout(layout));
+        confirmed
+            .or_else(|| layouts.select_served_volume().filter(|layout| !evidence.contradicts_layout(layout)))
     }
 }

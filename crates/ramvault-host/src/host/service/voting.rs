@@ -10,7 +10,7 @@ use super::synchronization::PEER_TIMEOUT;
 use crate::Layout;
 use crate::agreement::{Acceptor, Phase, Vote, is_acceptor};
 use crate::control::{Request, query_hosts};
-use crate::files::{load_json, save_json};
+use crate::files::{load_json, save_json_with_checksum};
 
 impl Service {
     pub(super) fn get_acceptor_path(&self) -> PathBuf {
@@ -66,7 +66,7 @@ impl Service {
 
     /// The votes take effect only once they are on disk, so a host with a full disk abstains.
     fn store_acceptor(&self, acceptor: Acceptor) -> Result<()> {
-        save_json(&self.get_acceptor_path(), &acceptor, 0o600)?;
+        save_json_with_checksum(&self.get_acceptor_path(), &acceptor, 0o600)?;
         *self.acceptor.lock() = acceptor;
         Ok(())
     }
