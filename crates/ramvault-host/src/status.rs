@@ -134,6 +134,8 @@ pub struct MemberReport {
     pub is_blank: bool,
     /// From 0 to 1.
     pub refill_progress: f64,
+    /// The replies that would finish its refill may only be delayed.
+    pub has_requested_all_ranges: bool,
     pub is_signer_connected: bool,
     /// The signer's session ended in silence, so it may be paused or cut off.
     pub has_signer_timed_out: bool,
@@ -190,6 +192,7 @@ impl From<EnclaveStatus> for MemberReport {
             damaged_count: member.damaged_count,
             is_blank: matches!(member.role, Role::Blank | Role::Prefilling),
             refill_progress: compute_refill_progress(member),
+            has_requested_all_ranges: member.has_requested_all_ranges,
             is_signer_connected: status.is_owner_connected,
             has_signer_timed_out: status.has_owner_timed_out,
             is_memory_locked: status.memory_lock == MemoryLock::Locked,
@@ -344,7 +347,9 @@ impl ClusterStatus {
         let mut members = members.into_iter();
         let arrays = layout.arrays.iter().zip(standbys).enumerate().map(|(index, (array, standbys))| {
             let members = members.by_ref().take(array.members.len()).collect();
-            let seen = observations.remove(&index).unwrap_or_default();
+            let mut seen = observations.remove(&index).unwrap_or_default();
+            seen.silent_hosts
+                .extend(hosts.iter().filter(|host| host.error.is_some()).map(|host| host.name.clone()));
             ArrayStatus {
                 standbys,
                 ..ArrayStatus::new(array.role, array.genesis.geometry.read_quorum(), members, &seen)
@@ -354,8 +359,8 @@ impl ClusterStatus {
             volume: VolumeId(layout.volume_id).to_string(),
             capacity: layout.capacity,
             standby_policy: layout.standby_policy,
-            hosts,
             arrays: arrays.collect(),
+            hosts,
         }
     }
 

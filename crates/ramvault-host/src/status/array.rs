@@ -17,6 +17,8 @@ pub(super) struct Observations {
     pub peer_answers: Vec<PeerAnswer>,
     /// The slots of which a host outside the layout's choice still runs a member.
     pub displaced_slots: SlotSet,
+    /// Each may run members that a standby or a newer layout has put there.
+    pub silent_hosts: Vec<String>,
 }
 
 impl ArrayStatus {
@@ -37,14 +39,14 @@ impl ArrayStatus {
         array.lifecycle = array.find_newest_member().and_then(|member| member.report.lifecycle.clone());
         array.adopt_peer_answers(&seen.peer_answers);
         array.exclude_replaced_voters();
-        let lost_slots = array.find_lost_slots(read_quorum, seen.displaced_slots);
+        let lost_count = array.count_lost_slots(read_quorum, seen);
         array.exclude_isolated_voters(&seen.failed_probes);
         let slot_count = array.members.len();
         array.loss_tolerance = array.count_healthy() as i32 - read_quorum as i32;
         array.state = match array.count_voters() {
             _ if array.count_healthy() == slot_count => ArrayState::Healthy,
             count if count >= read_quorum => ArrayState::Degraded,
-            _ if lost_slots.len() + read_quorum > slot_count => ArrayState::Lost,
+            _ if lost_count + read_quorum > slot_count => ArrayState::Lost,
             _ => ArrayState::Unavailable,
         };
         array
@@ -97,8 +99,8 @@ impl ArrayStatus {
         }
     }
 
-    /// Returns the slots that cannot vote again without a refill. Silence is never evidence.
-    fn find_lost_slots(&self, read_quorum: usize, displaced_slots: SlotSet) -> SlotSet {
+    /// Counts the slots that cannot vote again without a refill. Silence is never evidence.
+    fn count_lost_slots(&self, read_quorum: usize, seen: &Observations) -> usize {
         let segment = self.find_newest_member().map_or(0, |member| member.report.segment);
         let current =
             || self.members.iter().filter(|member| member.has_answered() && member.report.segment == segment);
@@ -108,17 +110,26 @@ impl ArrayStatus {
         let is_lost = |member: &&SlotStatus| {
             let (report, slot) = (&member.report, Slot(member.slot));
             let has_incumbent = report.may_have_incumbent
-                || displaced_slots.contains(slot)
+                || seen.displaced_slots.contains(slot)
                 || current().any(|peer| peer.report.connected_members.contains(&member.slot));
             match report.state {
                 _ if is_record_current && self.find_join_segment(member.slot).is_none() => true,
                 MemberState::Refilling if report.is_blank => !has_incumbent,
-                // With every range in place, it can become a voter without a read quorum.
-                MemberState::Refilling => member.has_answered() && report.refill_progress < 1.0,
+                // With every range in place or on its way, it can become a voter without a read quorum.
+                MemberState::Refilling => {
+                    member.has_answered() && report.refill_progress < 1.0 && !report.has_requested_all_ranges
+                }
                 MemberState::Voter | MemberState::Unreachable => false,
             }
         };
-        self.members.iter().filter(is_lost).map(|member| Slot(member.slot)).collect()
+        // A host has at most as many members as the array can lose.
+        let count_free_positions = |host: &String| {
+            let known_count = self.members.iter().filter(|member| member.host == *host).count();
+            (self.members.len() - read_quorum).saturating_sub(known_count)
+        };
+        let unseen_count =
+            if is_record_current { 0 } else { seen.silent_hosts.iter().map(count_free_positions).sum() };
+        self.members.iter().filter(is_lost).count().saturating_sub(unseen_count)
     }
 
     /// Keeps as voters the largest set in which all reach each other, in both directions.

@@ -129,3 +129,33 @@ fn a_blank_enclave_beside_a_known_incumbent_is_no_loss() {
     members[12].report.connected_members = vec![0];
     assert_eq!(derive_state(&members).0, ArrayState::Unavailable);
 }
+
+#[test]
+fn blank_enclaves_are_no_loss_while_silent_hosts_may_have_healed_their_slots() {
+    let mut members = create_members();
+    members[..4].iter_mut().for_each(restart_blank);
+    members[4..].iter_mut().for_each(|member| member.report = MemberReport::default());
+    let derive_with_silent_hosts = |members: &[SlotStatus], first_host: u8| {
+        let silent_hosts = (first_host..13).map(|host| host.to_string()).collect();
+        derive_status(members, &Observations { silent_hosts, ..Default::default() }).state
+    };
+    assert_eq!(derive_with_silent_hosts(&members, 4), ArrayState::Unavailable);
+
+    // Four voters show that no later record exists.
+    members[4..8].clone_from_slice(&create_members()[4..8]);
+    assert_eq!(derive_with_silent_hosts(&members, 8), ArrayState::Lost);
+    // Three hosts cannot run ten voters.
+    members[..10].clone_from_slice(&create_members()[..10]);
+    members[..10].iter_mut().for_each(restart_blank);
+    assert_eq!(derive_with_silent_hosts(&members, 10), ArrayState::Lost);
+}
+
+#[test]
+fn a_joiner_whose_last_replies_may_be_delayed_is_no_loss() {
+    let mut members = create_members();
+    members[..3].iter_mut().for_each(restart_blank);
+    let joiner = &mut members[3].report;
+    (joiner.state, joiner.refill_progress, joiner.has_requested_all_ranges) =
+        (MemberState::Refilling, 0.9, true);
+    assert_eq!(derive_state(&members).0, ArrayState::Unavailable);
+}
