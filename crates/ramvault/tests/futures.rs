@@ -195,3 +195,22 @@ fn metrics_count_each_result() {
         }
     }
 }
+
+#[test]
+fn calls_in_a_forked_child_fail_at_once() {
+    let cluster = TestVolume::start(100);
+    let volume = cluster.attach();
+    // SAFETY: the child takes no lock but the allocator's, which glibc resets, and it never returns.
+    unsafe {
+        let pid = libc::fork();
+        if pid == 0 {
+            libc::alarm(30);
+            let results = [volume.write(0, &[1]).wait().map(drop), block_on(volume.close())];
+            libc::_exit(i32::from(!results.iter().all(|result| matches!(result, Err(Error::System(_))))));
+        }
+        let mut status = -1;
+        assert_eq!(libc::waitpid(pid, &mut status, 0), pid);
+        assert_eq!(status, 0);
+    }
+    assert_eq!(get_first_byte(&volume, 0), None);
+}

@@ -50,6 +50,7 @@ use crate::{Error, Overload};
 /// The callers' side of an attached volume. Only `get_metrics` takes a lock.
 pub(crate) struct Driver {
     clock_origin: Instant,
+    process_id: u32,
     inputs: mailbox::Sender<Input>,
     /// The calls in `inputs` plus the open operations.
     admitted_count: AtomicUsize,
@@ -68,6 +69,7 @@ impl Driver {
     fn new(max_open_operations: usize, inputs: mailbox::Sender<Input>) -> Self {
         Self {
             clock_origin: Instant::now(),
+            process_id: std::process::id(),
             inputs,
             admitted_count: AtomicUsize::new(0),
             max_open_operations,
@@ -80,6 +82,11 @@ impl Driver {
 
     fn get_time(&self) -> Timestamp {
         self.clock_origin.elapsed()
+    }
+
+    /// A forked child has none of the I/O threads, so nothing there would answer an input or time it out.
+    fn is_forked(&self) -> bool {
+        std::process::id() != self.process_id
     }
 
     /// Submits `operation`, or completes it with the error that its validation returned.
@@ -110,6 +117,7 @@ impl Driver {
     fn send_call(&self, call: Call, deadline: Option<Instant>) {
         if !self.inputs.is_closed()
             && let Err(error) = self.admit_call()
+            && !self.is_forked()
         {
             return call.create_refusal(error).send();
         }
@@ -132,7 +140,9 @@ impl Driver {
     }
 
     fn send_input(&self, input: Input) {
-        if let Err(input) = self.inputs.send(input) {
+        if self.is_forked() {
+            self.answer_after_exit(input);
+        } else if let Err(input) = self.inputs.send(input) {
             self.answer_after_exit(input);
         }
     }
@@ -144,13 +154,19 @@ impl Driver {
         match input {
             Input::Call { call, .. } => call.create_refusal(self.create_closed_error()).send(),
             Input::FinishUpdate { sender, .. } => drop(sender.send(Err(self.create_closed_error()))),
-            Input::Close(sender) if !self.has_thread_failed.load(SeqCst) => _ = sender.send(()),
+            Input::Close(sender) if self.create_closed_error() == Error::Closed => _ = sender.send(()),
             Input::Migration(input) => input.refuse(self.create_closed_error()),
             Input::Close(_) | Input::CancelUpdate(_) => {}
         }
     }
 
     fn create_closed_error(&self) -> Error {
+        if self.is_forked() {
+            return Error::System(format!(
+                "process {} attached this volume, and a forked child cannot use it",
+                self.process_id
+            ));
+        }
         if self.has_thread_failed.load(SeqCst) { Error::from_thread_failure() } else { Error::Closed }
     }
 
