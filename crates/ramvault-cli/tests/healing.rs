@@ -303,7 +303,7 @@ fn standbys_leave_the_relay_its_port_and_give_theirs_to_a_move() {
 }
 
 #[test]
-fn a_member_whose_standby_was_removed_leaves_for_another() {
+fn a_member_whose_standby_was_removed_votes_until_a_successor_has_filled() {
     let (cluster, mut hosts) = start_deployment(8);
     // The layout then names a successor as the method of each slot.
     assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster), "--margin", "2"]));
@@ -317,8 +317,14 @@ fn a_member_whose_standby_was_removed_leaves_for_another() {
     std::fs::write(&path, Vec::from_iter(tables).join("[[host]]")).unwrap();
     assert_success(cluster.run(&["assign-standbys"]));
     std::fs::write(&path, text).unwrap();
-    wait_until("the slot occupies a standby of another host", || {
+    wait_until("status shows that it waits", || {
+        get_status_text(&cluster).contains("array 0 slot 0 waits to leave")
+    });
+    std::thread::sleep(OBSERVATION_TIME);
+    assert_eq!(list_pids(&wait_until_healed(&cluster, &["h0"])), list_pids(&status));
+    hosts[0].start();
+    wait_until("the slot has returned", || {
         let status = cluster.get_status();
-        status.is_healthy() && status.arrays[0].members[0].host != *name
+        status.is_healthy() && status.arrays[0].members[0].host == "h0"
     });
 }

@@ -54,6 +54,9 @@ pub enum Request {
     HandOver { margin: u8 },
     /// Replaces [`Assignment::dead_members`].
     SetDeadMembers { keys: Vec<NodeKey>, prefill: PrefillKind },
+    /// No host seems to run this member. While its record lists that one, a candidate reports that it is blank,
+    /// so that signers and `status` learn of a loss. It still replaces the member only once it has filled.
+    SetMissingMember(Option<NodeKey>),
     /// Asks these members for their role. The status shows their answers.
     SurveyPeers(SlotSet),
     /// Limits a joiner's open ranges for 3 s; at 0 it requests none. Answered with [`Response::Status`].
@@ -98,8 +101,8 @@ pub struct Assignment {
     /// listener there once it is no longer a candidate.
     #[serde(default)]
     pub incumbent_address: Option<Address>,
-    /// For a slot that a standby may have healed. The enclave replaces these members as an ordinary joiner, and
-    /// any other only after its `prefill`, whatever `incumbent_join_segment` says.
+    /// The members that the host saw exit, or that an operator has declared dead. The enclave replaces these as an
+    /// ordinary joiner, and any other only after its `prefill`, unless the array has a member of protocol version 1.
     #[serde(default)]
     pub dead_members: Option<Vec<NodeKey>>,
 }

@@ -115,6 +115,10 @@ impl Enclave {
                 service.set_dead_members(now, keys, prefill);
                 Ok(Response::Done)
             }
+            (Request::SetMissingMember(key), Some(service)) => {
+                service.missing_member = key;
+                Ok(Response::Done)
+            }
             (Request::HandOver { margin }, Some(service)) => {
                 service.request_handover(now, margin);
                 Ok(Response::Done)

@@ -7,8 +7,8 @@ use mio::Registry;
 use ramvault_channel::{BootKey, EvidenceVerifier, LocalNode, MinReleaseOrder, generate_random_bytes};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
-    ArrayId, Identity, Member, MemberSetup, MemoryPlan, NodeKey, Peer, PrefillKind, Role, Segment, Slot,
-    SlotSet, Timestamp,
+    ArrayId, Destination, Identity, Member, MemberSetup, MemoryPlan, Message, NodeKey, Peer, PrefillKind,
+    Role, Segment, Slot, SlotSet, Timestamp, Transmit,
 };
 use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
@@ -102,6 +102,8 @@ pub(crate) struct Service {
     logged_state: (Role, Segment),
     survey: Survey,
     incumbent_join_segment: Option<u64>,
+    /// See `Request::SetMissingMember`.
+    pub(crate) missing_member: Option<NodeKey>,
     listener_takeover: Option<ListenerTakeover>,
 }
 
@@ -160,6 +162,7 @@ impl Service {
             trim_at: None,
             traffic_bytes: 0,
             survey: Survey::default(),
+            missing_member: None,
             incumbent_join_segment,
         })
     }
@@ -192,6 +195,12 @@ impl Service {
     pub(crate) fn run_iteration(&mut self, now: Timestamp) {
         while let Some(event) = self.endpoint.poll_event(now) {
             self.handle_event(now, event);
+        }
+        if matches!(self.member.role(), Role::Blank | Role::Prefilling) {
+            let is_version_1 =
+                |(_, member): (_, Identity)| self.endpoint.get_session_version(member.key) == Some(1);
+            let has_version_1_member = self.member.record().iter_members().any(is_version_1);
+            self.member.set_version_1_presence(now, has_version_1_member);
         }
         self.endpoint.handle_timeout(now);
         self.flush_output(now);
@@ -236,6 +245,14 @@ impl Service {
                     self.member.set_owner_connected(self.is_owner_connected());
                 }
                 self.survey.observe_message(now, from, &message, self.member.record());
+                let segment = message.segment;
+                if matches!(from, Peer::Client(_))
+                    && self.is_incumbent_missing()
+                    && segment == self.member.record().segment
+                {
+                    let (destination, body) = (Destination::Node(from.key()), Body::Blank);
+                    self.endpoint.send(now, &Transmit { destination, message: Message { segment, body } });
+                }
                 self.member.handle_message(now, from, message);
             }
             EndpointEvent::Connected(_) if now < self.timers_held_until => {
@@ -300,7 +317,6 @@ impl Service {
     }
 
     pub(crate) fn set_dead_members(&mut self, now: Timestamp, keys: Vec<NodeKey>, prefill: PrefillKind) {
-        self.incumbent_join_segment = None;
         self.member.set_dead_members(now, keys, prefill);
     }
 
@@ -317,12 +333,20 @@ impl Service {
         Survey::send_probes(now, slots, self.member.record(), &mut self.endpoint);
     }
 
+    fn is_incumbent_missing(&self) -> bool {
+        let incumbent = self.member.record().slots[self.slot.index()].member;
+        self.member.role() == Role::Prefilling
+            && incumbent.is_some_and(|member| Some(member.key) == self.missing_member)
+    }
+
     fn may_have_incumbent(&self) -> bool {
         let occupancy = self.member.record().slots[self.slot.index()];
         let is_covered =
             self.incumbent_join_segment.is_some_and(|segment| occupancy.join_segment.0 <= segment);
         let role = self.member.role();
-        occupancy.member.is_some() && (role == Role::Prefilling || (role == Role::Blank && is_covered))
+        self.member.may_have_live_incumbent()
+            && !self.is_incumbent_missing()
+            && (role == Role::Prefilling || (role == Role::Blank && is_covered))
     }
 
     pub(crate) fn get_status(&self, now: Timestamp, wakeup_count: u64) -> EnclaveStatus {

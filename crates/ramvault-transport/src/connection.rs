@@ -70,7 +70,7 @@ pub(crate) struct Effects {
 pub(crate) struct Remote {
     pub(crate) peer: Peer,
     pub(crate) slot: Option<Slot>,
-    version: u16,
+    pub(crate) version: u16,
     pub(crate) advertised_address: Option<Address>,
 }
 

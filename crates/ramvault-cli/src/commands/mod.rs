@@ -7,6 +7,7 @@ mod chaos_signer;
 mod check_restart;
 mod completions;
 mod create;
+mod declare_dead;
 mod demo;
 mod down;
 mod host;
@@ -55,6 +56,8 @@ pub enum Command {
     Create(create::Arguments),
     /// Move the slots of a dead or retiring host
     Move(move_slots::Arguments),
+    /// Give up dead members whose replacements cannot finish filling
+    DeclareDead(declare_dead::Arguments),
     /// Choose again the hosts that take a dead host's slots, or change the grace period
     AssignStandbys(assign_standbys::Arguments),
     /// Copy every sector to an empty volume, and retire this one for good
@@ -95,6 +98,7 @@ impl Command {
             Self::Host(arguments) => host::run(arguments),
             Self::Create(arguments) => create::run(arguments),
             Self::Move(arguments) => move_slots::run(arguments),
+            Self::DeclareDead(arguments) => declare_dead::run(arguments),
             Self::AssignStandbys(arguments) => assign_standbys::run(arguments),
             Self::Migrate(arguments) => migrate::run(arguments),
             Self::Upgrade(arguments) => upgrade::run(arguments),

@@ -10,3 +10,5 @@ mod leaving;
 mod listeners;
 mod repair_budget;
 mod restarts;
+mod silent_members;
+mod wrong_layouts;

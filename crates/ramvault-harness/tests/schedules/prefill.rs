@@ -575,3 +575,47 @@ fn no_swap_forces_a_level_past_a_write_that_the_silent_incumbent_can_complete() 
     script.wait_until("the seal ends", |cluster| cluster.get_record(0).segment > segment);
     script.resume_service(Written(V2));
 }
+
+#[test]
+fn a_standby_ends_a_pause_at_the_spare_limit_although_a_few_voters_hear_the_incumbent() {
+    let mut script = Script::start_with(|config| config.member.spare_limit = Some(SECTOR_COUNT.into()));
+    let (writer, incumbent, peers) = (script.writer, script.founders[0], script.founders[1..4].to_vec());
+    script.drop_messages(move |envelope| {
+        let nodes = [envelope.from, envelope.to];
+        nodes.contains(&incumbent) && !nodes.iter().any(|node| peers.contains(node))
+    });
+    (0..SECTOR_COUNT).for_each(|sector| script.write(writer, sector, V2));
+    script.run_for(SETTLING_TIME);
+    let token = script.begin_write(writer, SECTOR, V3);
+    script.run_for(SETTLING_TIME);
+    assert!(!script.is_committed(writer, token));
+    script.add_candidate(0, Standby);
+    script.wait_until("the write commits", |cluster| cluster.is_committed(writer, token));
+}
+
+#[test]
+fn a_successor_that_follows_the_log_keeps_its_hold_at_the_spare_limit() {
+    let mut script = Script::start_with(|config| config.member.spare_limit = Some(SECTOR_COUNT.into()));
+    let (writer, (successor, _)) = (script.writer, script.pause_prefill(0, Successor));
+    script.drop_messages(move |envelope| {
+        envelope.to == successor && matches!(envelope.message.body, Body::CatchUpReply { .. })
+    });
+    (0..SECTOR_COUNT).for_each(|sector| script.write(writer, sector, V2));
+    script.run_for(Duration::from_millis(100));
+    script.heal();
+    assert!(script.request_handovers(0, 2), "the successor was dropped");
+    script.finish_swap(successor);
+    script.resume_service_with(|_| Written(V2));
+}
+
+#[test]
+fn a_successor_that_asks_but_does_not_follow_the_log_loses_its_hold() {
+    let mut script = Script::start();
+    let (writer, (successor, _)) = (script.writer, script.pause_prefill(0, Successor));
+    script.drop_messages(move |envelope| {
+        envelope.to == successor && matches!(envelope.message.body, Body::CatchUpReply { .. })
+    });
+    let (version, voter) = (script.get_next_version(), script.founders[1]);
+    script.write(writer, SECTOR, V2);
+    script.wait_until("the write is stable", |cluster| cluster.get_status(voter).stable >= version);
+}

@@ -53,3 +53,17 @@ fn the_successor_of_a_member_that_its_host_saw_exit_joins_without_a_prefill() {
     script.wait_until_role(third, Role::Refilling);
     script.resume_service(Written(V1));
 }
+
+#[test]
+fn an_enclave_joins_without_an_observed_exit_only_beside_a_member_of_version_1() {
+    let mut script = Script::start();
+    let founder = script.founders[0];
+    script.kill(founder);
+    script.drop_messages(|envelope| matches!(envelope.message.body, Body::Prefill(_)));
+    let node = start_enclave(&mut script, &[]);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_status(node).role, Role::Prefilling);
+    script.report_version_1_member(node);
+    script.wait_until_role(node, Role::Voter);
+    script.resume_service(Written(V1));
+}

@@ -6,6 +6,7 @@ mod claim;
 mod commit;
 mod compatibility;
 mod create;
+mod dead_members;
 mod erase;
 mod host_set;
 mod margin;

@@ -32,6 +32,8 @@ pub(crate) enum ChangeRequest {
     Undrain,
     /// `()`: the host of `slots` has been drained, and its silence is no sign of its death.
     AnnounceReboot { slots: Vec<SlotId> },
+    /// `bool`, whether the host has a candidate for `slot`: that may replace the member of `join_segment` unfilled.
+    DeclareDead { slot: SlotId, join_segment: u64 },
     /// `Vec<SocketAddr>`: up to `count` further addresses for standbys, which are kept until the next layout.
     ReserveStandbys { count: usize },
     /// `()`: like `EraseVolume`, for a host without a layout whose enclaves all belong to these arrays.

@@ -227,6 +227,9 @@ impl Service {
             ChangeRequest::ReserveStandbys { count } => {
                 return Ok(to_value(self.supervisor.reserve_standbys(count))?);
             }
+            ChangeRequest::DeclareDead { slot, join_segment } => {
+                return Ok(self.supervisor.declare_dead_member(slot, join_segment).into());
+            }
             ChangeRequest::AnnounceReboot { slots } => self.record_reboot(slots),
             ChangeRequest::EraseArrays { array_ids, max_epoch } => {
                 max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(epoch))?;

@@ -3,6 +3,7 @@
 //! The layout reserves each standby like one more member of its array, and any one slot of that array may use it.
 //! So every combination of them is within the limits of domains, memory and ports, and healing needs no new layout.
 
+mod stalled_members;
 mod watch;
 
 use std::net::SocketAddr;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+pub(crate) use stalled_members::{StallReport, StalledMembers};
 pub(crate) use watch::{Activation, ActivationState, Activations, Round, Watch};
 
 use crate::{ArrayLayout, Layout, SlotId};
@@ -80,6 +82,11 @@ pub(crate) struct SlotActivity {
     pub id: SlotId,
     pub port: u16,
     pub stage: Stage,
+    /// The occupancy, if the enclave has reported that it is a member.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub join_segment: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stall_report: Option<StallReport>,
 }
 
 /// How far a slot's enclave has come, by its last status.

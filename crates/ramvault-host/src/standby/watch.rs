@@ -89,11 +89,10 @@ impl Round<'_> {
     pub fn is_member_lost(&self, id: SlotId) -> bool {
         let array = &self.layout.arrays[id.array];
         let standby_hosts = array.standbys.iter().map(|standby| &standby.host);
-        let is_ruled_out = |host: &String| {
-            self.heartbeats.contains_key(host) && !self.find_stage(host, id).is_some_and(Stage::is_member)
-        };
+        let has_member = |host: &String| self.find_stage(host, id).is_some_and(Stage::is_member);
         let has_voter = |id: &SlotId| self.iter_holders(*id).any(|(.., slot)| slot.stage == Stage::Voter);
-        standby_hosts.chain([&self.layout.get_member(id).host]).all(is_ruled_out)
+        standby_hosts.chain([&self.layout.get_member(id).host]).all(|host| self.heartbeats.contains_key(host))
+            && !self.heartbeats.keys().any(has_member)
             && self.iter_slots(id.array).filter(has_voter).count() < array.genesis.geometry.read_quorum()
     }
 

@@ -29,6 +29,8 @@ impl Supervisor {
         let slot = self.get_slot(&mut table, id)?;
         self.advertise_address(id, reservation.address())?;
         let previous = slot.enclaves.pop();
+        // A hostile host can claim to have seen the exit.
+        previous.iter().filter_map(|enclave| enclave.get_key()).for_each(|key| slot.record_dead_member(key));
         (slot.listen_address, slot.reservation) = (reservation.address(), Some(reservation));
         slot.set_target(&target.certificate, target.array);
         drop(table);
@@ -51,7 +53,7 @@ impl Supervisor {
         let (_, array) = self.get_target(id)?.array.with_context(|| format!("{id} has no array yet"))?;
         let reservation = self.reserve_port(&self.shared.table.lock())?;
         let enclave = self.shared.start_extra_enclave(id, reservation.address(), certificate)?;
-        enclave.set_array(&array, &[]);
+        enclave.set_array(&array, None);
         // It listens before it reports its boot key. After a failure, `get_refusal` has the cause.
         enclave.wait_for_attestation(std::time::Instant::now() + super::BOOT_TIMEOUT).ok();
         Ok(enclave)

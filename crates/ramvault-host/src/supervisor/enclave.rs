@@ -22,6 +22,7 @@ use ramvault_protocol::{ArrayId, NodeKey, PrefillKind, Role, Slot, SlotSet};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use super::discovery::{EnclaveLabel, FoundEnclave};
+use super::leave_rule::create_cancellation;
 use super::line_reader::LineReader;
 use super::process::Process;
 use super::repair_budget::RefillProgress;
@@ -65,8 +66,11 @@ struct State {
     attestation: Option<(NodeKey, Evidence)>,
     array: Option<Arc<ArrayLayout>>,
     is_assignment_sent: bool,
-    /// Set once the array has standbys. See [`Assignment::dead_members`].
+    /// See [`Assignment::dead_members`].
     dead_members: Option<Vec<NodeKey>>,
+    /// The key of the last `SetMissingMember`. `None` if an earlier host process may have sent one.
+    missing_member: Option<Option<NodeKey>>,
+    is_adopted: bool,
     /// By slot, the addresses that the enclave has been told.
     sent_addresses: Vec<Option<SocketAddr>>,
     /// In the order of their responses. The socket's buffer bounds their number.
@@ -110,6 +114,7 @@ impl Enclave {
     pub(super) fn boot(&self, certificate: &ReleaseCertificate, is_successor: bool) {
         let mut state = self.state.lock();
         (state.certificate, state.is_successor) = (Some(certificate.clone()), is_successor);
+        state.missing_member = Some(None);
         // A successor dials all its peers, so nobody needs its first port.
         let port = if is_successor { 0 } else { self.listen_address.port() };
         let requests = [
@@ -129,7 +134,7 @@ impl Enclave {
         let address = SocketAddr::new(ip, label.port);
         let enclave = Self::new(label, address, Some(socket_name), process, (socket, log.into()));
         let mut state = enclave.state.lock();
-        state.is_assignment_sent = true;
+        (state.is_assignment_sent, state.is_adopted) = (true, true);
         let request = Request::Supervise { socket_name: None };
         enclave.send_request(&mut state, RequestKind::Other, &request, &[enclave_log.as_fd()]);
         enclave.send_status_request(&mut state);
@@ -177,6 +182,14 @@ impl Enclave {
         !state.is_assignment_sent
     }
 
+    pub(super) fn is_adopted(&self) -> bool {
+        self.state.lock().is_adopted
+    }
+
+    pub(super) fn has_recent_status(&self, max_age: Duration) -> bool {
+        self.state.lock().status.as_ref().is_some_and(|(received_at, _)| received_at.elapsed() < max_age)
+    }
+
     pub(super) fn is_successor(&self) -> bool {
         self.state.lock().is_successor
     }
@@ -200,6 +213,14 @@ impl Enclave {
         self.read_last_status(|status| status.array_id)
     }
 
+    /// Returns the occupancy that its last status showed, if that record listed it.
+    pub(super) fn get_join_segment(&self) -> Option<u64> {
+        self.read_last_status(|status| {
+            let occupancy = status.member.record.slots.get(status.slot.index())?;
+            (occupancy.member?.key == status.key).then_some(occupancy.join_segment.0)
+        })?
+    }
+
     pub(super) fn get_key(&self) -> Option<NodeKey> {
         let attested_key = self.state.lock().attestation.as_ref().map(|(key, _)| *key);
         attested_key.or_else(|| self.read_last_status(|status| status.key))
@@ -221,10 +242,11 @@ impl Enclave {
     }
 
     /// Assigns the enclave as soon as it has booted. A later call sends the addresses and `dead_members` that it lacks.
-    pub(super) fn set_array(&self, array: &Arc<ArrayLayout>, dead_members: &[NodeKey]) {
+    /// Only a fault test omits `dead_members`, for a clone that replaces any silent member.
+    pub(super) fn set_array(&self, array: &Arc<ArrayLayout>, dead_members: Option<&[NodeKey]>) {
         let mut state = self.state.lock();
         state.array = Some(array.clone());
-        let dead_members = (!array.standbys.is_empty()).then(|| dead_members.to_vec());
+        let dead_members = dead_members.map(<[_]>::to_vec);
         if !state.is_assignment_sent {
             state.dead_members = dead_members;
             return self.send_assignment(&mut state);
@@ -251,6 +273,21 @@ impl Enclave {
                 state.sent_addresses[index] = is_sent.then_some(member.address);
             }
         }
+    }
+
+    pub(super) fn set_missing_member(&self, key: Option<NodeKey>) {
+        let mut state = self.state.lock();
+        let is_candidate = state.status.as_ref().is_some_and(|(_, status)| status.member.prefill.is_some());
+        if is_candidate && state.missing_member != Some(key) {
+            let is_sent =
+                self.send_request(&mut state, RequestKind::Other, &Request::SetMissingMember(key), &[]);
+            state.missing_member = is_sent.then_some(key);
+        }
+    }
+
+    /// Makes the enclave exit, unless it votes by then.
+    pub(super) fn cancel_candidacy(&self) {
+        self.send_request(&mut self.state.lock(), RequestKind::Other, &create_cancellation(), &[]);
     }
 
     /// Returns `None` unless the enclave may need a refill, and takes a limit for it.
@@ -378,14 +415,11 @@ impl Enclave {
         }
         let slot = self.label.id.slot;
         let member = &array.members[usize::from(slot)];
-        let incumbent_join_segment =
-            member.abandoned_join_segment.filter(|_| state.dead_members.is_none() && !state.is_successor);
-        // After a crash the layout may still name the method of the slot's last replacement.
-        let prefill = match (&state.dead_members, incumbent_join_segment) {
-            _ if state.is_successor => Some(PrefillKind::Successor),
-            (Some(_), _) => Some(self.get_prefill_kind(array)),
-            (None, Some(_)) => member.prefill,
-            (None, None) => None,
+        // A command plans no prefill while the array has a member of protocol version 1.
+        let incumbent_join_segment = member.abandoned_join_segment.filter(|_| member.prefill.is_none());
+        let prefill = match state.is_successor {
+            true => Some(PrefillKind::Successor),
+            false => state.dead_members.as_ref().map(|_| self.get_prefill_kind(array)),
         };
         state.is_founder = array.genesis.create_first_record().find_slot(*key).is_some();
         let addresses =

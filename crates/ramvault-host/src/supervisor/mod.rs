@@ -5,11 +5,13 @@
 
 mod build_store;
 mod clones;
+mod dead_members;
 mod discovery;
 mod enclave;
 mod erasure;
 mod launcher;
 mod leave;
+mod leave_rule;
 mod line_reader;
 mod monitor;
 mod process;
@@ -31,16 +33,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+pub(crate) use dead_members::AwaitedMember;
 pub(crate) use discovery::SocketNames;
 pub use enclave::Enclave;
 pub(crate) use erasure::OrphanedEnclave;
 use launcher::Launcher;
 pub use leave::{LeaveCause, PendingLeave, SuccessorStatus};
+use leave_rule::LeaveTerms;
 use monitor::Monitor;
 use parking_lot::{Condvar, Mutex, RwLock};
 use process::kill_processes;
 use ramvault_channel::{Measurement, MinReleaseOrder, ReleaseCertificate};
-use ramvault_protocol::PrefillKind;
 pub(crate) use repair_budget::RepairShare;
 use slot::{Intent, SlotState};
 use table::SlotTable;
@@ -204,13 +207,10 @@ impl Supervisor {
             if is_new {
                 table.standby_ports = self.reserve_standby_ports(layout);
             }
-            let successors =
-                layout.iter_members().filter(|(_, member)| member.prefill == Some(PrefillKind::Successor));
-            let moved = successors.filter(|(id, _)| !own_slots.contains(id));
-            table.handover_slots =
-                moved.filter_map(|(id, member)| Some((id, member.abandoned_join_segment?))).collect();
-            table.leave_margins =
-                layout.iter_members().map(|(id, _)| (id, layout.get_leave_margin(id))).collect();
+            let create_terms = |(id, _): (SlotId, _)| {
+                (id, LeaveTerms::new(layout, id, arrays[id.array].0, &self.config.name))
+            };
+            table.leave_terms = layout.iter_members().map(create_terms).collect();
             for (id, member) in layout.iter_members().filter(|(id, _)| own_slots.contains(id)) {
                 let ip = if self.advertised_ip.is_some() { self.shared.ip } else { member.address.ip() };
                 let address = SocketAddr::new(ip, member.address.port());

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use ramvault_enclave::control::EnclaveStatus;
-use ramvault_protocol::{ArrayId, NodeKey, PrefillStage, Role};
+use ramvault_protocol::{ArrayId, PrefillStage, Role};
 
 use super::slot::SlotState;
 use super::{RepairShare, Supervisor};
-use crate::standby::{SlotActivity, Stage};
+use crate::standby::{SlotActivity, Stage, StallReport};
 use crate::system::check_descriptor_limit;
 use crate::{Layout, PortReservation, SlotId};
 
@@ -40,20 +40,6 @@ fn get_stage(status: &EnclaveStatus, read_quorum: usize) -> Stage {
         (_, Some(prefill)) if prefill.stage >= PrefillStage::Ready => Stage::Ready,
         _ => Stage::Filling,
     }
-}
-
-/// Returns the occupant for which the slot's only enclave waits, unless a `move` has left that one behind.
-fn find_awaited_member(slot: &SlotState) -> Option<NodeKey> {
-    let ([enclave], (_, array)) = (&slot.enclaves[..], slot.get_target()?.array.as_ref()?) else {
-        return None;
-    };
-    let index = usize::from(slot.id.slot);
-    let occupancy = enclave.read_last_status(|status| {
-        status.member.prefill.filter(|prefill| prefill.stage == PrefillStage::Waiting)?;
-        status.member.record.slots.get(index).copied()
-    })??;
-    let is_abandoned = array.members[index].abandoned_join_segment >= Some(occupancy.join_segment.0);
-    occupancy.member.filter(|_| !is_abandoned).map(|member| member.key)
 }
 
 impl Supervisor {
@@ -102,11 +88,20 @@ impl Supervisor {
                 if stage != Some(Stage::Voter) {
                     enclave.request_status();
                 }
-                stage.unwrap_or(Stage::Stalled)
+                // An adopted enclave that has not answered may be a paused voter.
+                stage.unwrap_or(if enclave.is_adopted() { Stage::Voter } else { Stage::Stalled })
             });
             let empty_stage = if startable_ids.contains(&slot.id) { Stage::Filling } else { Stage::Stalled };
             let stage = stages.max().or(array.map(|_| empty_stage))?;
-            Some(SlotActivity { id: slot.id, port: slot.listen_address.port(), stage })
+            let member = slot.get_member_enclave();
+            Some(SlotActivity {
+                id: slot.id,
+                port: slot.listen_address.port(),
+                stage,
+                join_segment: member.and_then(|enclave| enclave.get_join_segment()),
+                stall_report: member
+                    .and_then(|enclave| enclave.read_last_status(StallReport::from_status)?),
+            })
         };
         table.slots.values().filter_map(describe_slot).collect()
     }
@@ -119,20 +114,19 @@ impl Supervisor {
         }
     }
 
-    /// Returns each slot whose enclave waits for a member that this host has not seen exit, and that member's key.
-    pub(crate) fn list_awaited_members(&self) -> Vec<(SlotId, NodeKey)> {
-        let table = self.shared.table.lock();
-        table.slots.values().filter_map(|slot| Some((slot.id, find_awaited_member(slot)?))).collect()
+    /// Asks each enclave of an array with standbys for a status, if its last one is older than `max_age`.
+    pub(crate) fn poll_voters(&self, max_age: Duration) {
+        for slot in self.shared.table.lock().slots.values() {
+            let array = slot.get_target().and_then(|target| target.array.as_ref());
+            let has_standbys = array.is_some_and(|(_, array)| !array.standbys.is_empty());
+            let due =
+                slot.enclaves.iter().filter(|enclave| has_standbys && !enclave.has_recent_status(max_age));
+            due.for_each(|enclave| enclave.request_status());
+        }
     }
 
     pub(crate) fn set_repair_share(&self, share: RepairShare) {
         self.shared.table.lock().repair_share = share;
-    }
-
-    pub(crate) fn record_dead_member(&self, id: SlotId, key: NodeKey) {
-        self.change_table(|table| {
-            table.slots.get_mut(&id).into_iter().for_each(|slot| slot.record_dead_member(key))
-        });
     }
 
     /// Fails if an enclave that may hold shards does not report one of `array_ids`.

@@ -6,7 +6,7 @@ use ramvault_protocol::{MemoryPlan, Role};
 
 use super::enclave::Enclave;
 use super::leave::SuccessorStatus;
-use super::slot::SlotState;
+use super::slot::{Intent, SlotState};
 use super::table::SlotTable;
 use crate::SlotId;
 use crate::system::get_available_memory;
@@ -34,13 +34,7 @@ fn may_vote(enclave: &Enclave) -> bool {
 impl SlotState {
     /// Returns the enclave that is most likely the slot's member.
     pub fn get_member_enclave(&self) -> Option<&Arc<Enclave>> {
-        let get_rank = |enclave: &Enclave| {
-            let join_segment = enclave.read_last_status(|status| {
-                let occupancy = status.member.record.slots.get(status.slot.index())?;
-                (occupancy.member?.key == status.key).then_some(occupancy.join_segment)
-            });
-            (join_segment.flatten(), may_vote(enclave))
-        };
+        let get_rank = |enclave: &Enclave| (enclave.get_join_segment(), may_vote(enclave));
         match &self.enclaves[..] {
             [enclave] => Some(enclave),
             enclaves => enclaves.iter().rev().max_by_key(|enclave| get_rank(enclave)),
@@ -92,11 +86,10 @@ impl SlotState {
 impl SlotTable {
     /// Returns `None` if `enclave` leaves without waiting for a successor.
     pub fn describe_successor(&self, slot: &SlotState, enclave: &Enclave) -> Option<SuccessorStatus> {
-        if let Some(&last_segment) = self.handover_slots.get(&slot.id) {
-            let join_segment = enclave
-                .read_last_status(|status| status.member.record.slots[status.slot.index()].join_segment.0);
+        if matches!(slot.intent, Intent::Vacate) {
+            let needs_successor = may_vote(enclave) && !enclave.is_legacy() && !self.may_vacate_slot(enclave);
             // Only the successor's own host knows more.
-            return (may_vote(enclave) && join_segment <= Some(last_segment)).then(SuccessorStatus::default);
+            return needs_successor.then(SuccessorStatus::default);
         }
         slot.awaits_local_successor(enclave).then(|| {
             let successor = slot.get_target_enclave();

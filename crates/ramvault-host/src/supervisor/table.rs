@@ -1,4 +1,4 @@
-//! All slots of a host, and the rule that decides which enclaves are asked to leave. Nothing here blocks.
+//! All slots of a host. Nothing here blocks.
 
 use std::collections::{BTreeMap, HashMap};
 use std::process::ExitStatus;
@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_channel::Measurement;
-use ramvault_enclave::control::{EnclaveStatus, Request};
-use ramvault_protocol::{Slot, SlotSet};
+use ramvault_enclave::control::EnclaveStatus;
 
 use super::enclave::Enclave;
-use super::leave::{LeaveCause, PendingLeave};
+use super::leave_rule::LeaveTerms;
 use super::repair_budget::{Joiner, RepairShare};
 use super::slot::{Intent, SlotState};
 use super::standby::StandbyPorts;
@@ -30,10 +29,7 @@ pub(super) struct BuildError {
 pub(super) struct SlotTable {
     pub slots: BTreeMap<SlotId, SlotState>,
     /// For every slot of the layout. Empty without a layout.
-    pub leave_margins: BTreeMap<SlotId, u8>,
-    /// The slots whose members leave only for a successor that has filled, each with the last join segment
-    /// to which that applies. No successor may come for a later member, such as one whose standby was removed.
-    pub handover_slots: BTreeMap<SlotId, u64>,
+    pub leave_terms: BTreeMap<SlotId, LeaveTerms>,
     /// That of the layout.
     pub generation: Option<u64>,
     pub standby_ports: StandbyPorts,
@@ -52,7 +48,7 @@ impl SlotTable {
         let (id, address) = (enclave.label.id, enclave.listen_address());
         let slot = self.slots.entry(id).or_insert_with(|| {
             let mut slot = SlotState::new(id, address, address);
-            slot.intent = if self.leave_margins.is_empty() { Intent::Keep } else { Intent::Vacate };
+            slot.intent = if self.leave_terms.is_empty() { Intent::Keep } else { Intent::Vacate };
             slot
         });
         slot.start_count += 1;
@@ -93,22 +89,13 @@ impl SlotTable {
         *self = Self { drain_margins, memory_limit_bytes, ..Self::default() };
     }
 
-    /// Returns the leave that `enclave` of `slot` needs. It is not requested while it has an obstacle.
-    pub fn get_pending_leave(&self, slot: &SlotState, enclave: &Enclave) -> Option<PendingLeave> {
-        if let Some(margins) = &self.drain_margins {
-            let margin = margins.get(&slot.id.array).copied().unwrap_or(u8::MAX);
-            return Some(PendingLeave { cause: LeaveCause::Drain, margin, obstacle: None, successor: None });
+    /// Returns why the target of `slot` could not replace an enclave that leaves.
+    pub fn find_build_obstacle(&self, slot: &SlotState) -> Option<String> {
+        match self.build_checks.get(&slot.get_target()?.certificate.measurement) {
+            Some(Ok(())) => None,
+            Some(Err(error)) => Some(format!("its successor cannot start: {}", error.cause)),
+            None => Some("its successor's build is not verified yet".to_owned()),
         }
-        let cause = slot.get_leave_cause(enclave)?;
-        let obstacle = slot.get_target().and_then(|target| {
-            match self.build_checks.get(&target.certificate.measurement) {
-                Some(Ok(())) => None,
-                Some(Err(error)) => Some(format!("its successor cannot start: {}", error.cause)),
-                None => Some("its successor's build is not verified yet".to_owned()),
-            }
-        });
-        let margin = self.leave_margins.get(&slot.id).copied().unwrap_or(u8::MAX);
-        Some(PendingLeave { cause, margin, obstacle, successor: self.describe_successor(slot, enclave) })
     }
 
     /// Sends every enclave what it lacks, and repeats the requests to leave.
@@ -127,24 +114,10 @@ impl SlotTable {
             if let Some((array_id, array)) = slot.get_target().and_then(|target| target.array.as_ref())
                 && enclave.get_array_id().is_none_or(|actual| actual == *array_id)
             {
-                enclave.set_array(array, &slot.dead_members);
+                enclave.set_array(array, Some(&slot.dead_members));
             }
-            enclave.set_leave_request(leave.filter(|leave| leave.obstacle.is_none()).map(|leave| {
-                if leave.successor.is_some() {
-                    return Request::HandOver { margin: leave.margin };
-                }
-                let is_drain = leave.cause == LeaveCause::Drain;
-                let companions = if is_drain { self.list_companions(slot.id) } else { SlotSet::default() };
-                Request::Leave { margin: leave.margin, companions }
-            }));
+            enclave.set_leave_request(leave.and_then(|leave| self.create_leave_request(enclave, leave)));
         }
-    }
-
-    /// Returns this host's other slots of the same array.
-    fn list_companions(&self, id: SlotId) -> SlotSet {
-        let slots = self.slots.range(SlotId { slot: 0, ..id }..=SlotId { slot: u8::MAX, ..id });
-        let companions = slots.filter(|(other, slot)| **other != id && !slot.enclaves.is_empty());
-        companions.map(|(other, _)| Slot(other.slot)).collect()
     }
 
     /// Returns the slots that need a blank enclave and have its build, some of them only after a backoff.
@@ -172,9 +145,9 @@ impl SlotTable {
         let is_planned =
             self.slots.get(&id).is_some_and(|slot| self.get_pending_leave(slot, enclave).is_some());
         let Some(slot) = self.slots.get_mut(&id) else { return };
+        enclave.get_key().into_iter().for_each(|key| slot.record_dead_member(key));
         let Some(index) = slot.enclaves.iter().position(|other| Arc::ptr_eq(other, enclave)) else { return };
         slot.enclaves.remove(index);
-        enclave.get_key().into_iter().for_each(|key| slot.record_dead_member(key));
         slot.reserve_port();
         if !is_planned {
             slot.handle_failure(enclave, status);

@@ -32,6 +32,7 @@ mod replication;
 mod scrub;
 mod sequence;
 mod spares;
+mod stalls;
 mod status;
 mod storage;
 mod swap;

@@ -143,6 +143,11 @@ impl Cluster {
         self.call_member(id, |member, now| member.set_dead_members(now, keys, kind));
     }
 
+    /// Acts as the transport of `id` does once a listed member has a session of protocol version 1.
+    pub fn report_version_1_member(&mut self, id: NodeId) {
+        self.call_member(id, |member, now| member.set_version_1_presence(now, true));
+    }
+
     /// Returns `None` unless `id` is a live candidate.
     pub fn get_prefill_status(&self, id: NodeId) -> Option<PrefillStatus> {
         self.get_slot(id).filter(|_| self.is_alive(id)).and_then(|_| self.get_status(id).prefill)

@@ -16,12 +16,17 @@ use super::Service;
 use super::synchronization::PEER_TIMEOUT;
 use crate::control::{Request, query_hosts};
 use crate::files::{load_json, remove_path, save_json};
-use crate::standby::{Activation, ActivationState, Activations, Heartbeat, Round, Stage, Watch};
+use crate::standby::{
+    Activation, ActivationState, Activations, Heartbeat, Round, Stage, StalledMembers, Watch,
+};
+use crate::supervisor::AwaitedMember;
 use crate::{Layout, SlotId};
 
 /// A death is noticed at most this fraction of the grace period late, within `ROUND_INTERVALS`.
 const ROUNDS_PER_GRACE_PERIOD: u32 = 30;
 const ROUND_INTERVALS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
+/// A stalled member is noticed at most this fraction of the grace period late. Each poll wakes the host's voters.
+const POLLS_PER_GRACE_PERIOD: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Standbys {
@@ -83,12 +88,13 @@ impl Service {
                     (member.host, member.address) = (self.config.name.clone(), activation.address);
                     member.prefill = Some(PrefillKind::Standby);
                 }
-                // The highest margin applies if the array has just taken the enclave in.
-                ActivationState::Cancelled => (member.prefill, member.leave_margin) = (None, None),
+                // No occupancy is named, so an enclave that has become a voter only hands over.
+                ActivationState::Cancelled => {
+                    (member.abandoned_join_segment, member.leave_margin) = (None, None)
+                }
                 // The successor votes from the same seal on, so the array loses nothing.
                 ActivationState::Returning => {
-                    (member.prefill, member.leave_margin) = (Some(PrefillKind::Successor), Some(0));
-                    member.abandoned_join_segment = Some(u64::MAX);
+                    (member.abandoned_join_segment, member.leave_margin) = (None, Some(0));
                 }
             }
         }
@@ -126,6 +132,7 @@ impl Service {
             *self.standbys.watch.lock() = Watch::default();
             return start_time + max_interval;
         };
+        self.supervisor.poll_voters(layout.standby_policy.get_grace_period() / POLLS_PER_GRACE_PERIOD);
         self.run_round(&layout, start_time);
         let interval = layout.standby_policy.get_grace_period() / ROUNDS_PER_GRACE_PERIOD;
         start_time + interval.clamp(min_interval, max_interval)
@@ -135,18 +142,20 @@ impl Service {
         let mut watch = self.standbys.watch.lock();
         watch.expect_reboot(std::mem::take(&mut *self.standbys.rebooting_slots.lock()));
         // Read before the heartbeats, which then show whether these members still run anywhere.
-        let mut awaited = self.supervisor.list_awaited_members();
-        awaited.retain(|&(id, _)| layout.has_slot(id) && !layout.arrays[id.array].standbys.is_empty());
-        let mut heartbeats =
-            self.collect_heartbeats(layout, awaited.iter().map(|(id, _)| id.array).collect());
+        let awaited = self.supervisor.list_awaited_members();
+        let (mut heartbeats, is_complete) = self.collect_heartbeats(layout, &awaited);
         let host_name = self.config.name.as_str();
         let round = Round { layout, host_name, heartbeats: &heartbeats };
-        for (id, key) in awaited.into_iter().filter(|&(id, _)| round.is_member_lost(id)) {
-            self.supervisor.record_dead_member(id, key);
-        }
+        let is_missing = |member: &&AwaitedMember| {
+            layout.has_slot(member.id) && round.is_member_lost(member.id) && (is_complete || !member.is_named)
+        };
+        self.supervisor.set_missing_members(&Vec::from_iter(awaited.iter().filter(is_missing).copied()));
+        let stalled_members = StalledMembers::new(layout, &heartbeats);
+        stalled_members.mark_activities(&mut heartbeats);
+        let round = Round { layout, host_name, heartbeats: &heartbeats };
         watch.record_round(&round, start_time);
-        let live_slots =
-            self.survey_slots(layout, &heartbeats, watch.list_uncertain_slots(&round, Instant::now()));
+        let uncertain_slots = watch.list_uncertain_slots(&round, Instant::now());
+        let live_slots = self.survey_slots(layout, &heartbeats, &stalled_members, uncertain_slots);
         // The member that has answered may be this host's own.
         self.supervisor.refresh_statuses(live_slots.iter().copied());
 
@@ -167,31 +176,38 @@ impl Service {
         }
     }
 
-    /// Asks the hosts of the arrays in which this host has a standby, and those of `other_arrays`.
+    /// Asks the hosts of the arrays in which this host has a standby, and those that may run one of `awaited`.
+    /// Also returns whether all have answered.
     fn collect_heartbeats(
         &self,
         layout: &Layout,
-        other_arrays: BTreeSet<usize>,
-    ) -> BTreeMap<String, Heartbeat> {
+        awaited: &[AwaitedMember],
+    ) -> (BTreeMap<String, Heartbeat>, bool) {
         let own_standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
-        let arrays = own_standbys.map(|(array, _)| array).chain(other_arrays);
-        let names: BTreeSet<_> = arrays.flat_map(|array| layout.arrays[array].iter_hosts()).collect();
+        let indexes =
+            own_standbys.map(|(array, _)| array).chain(awaited.iter().map(|member| member.id.array));
+        let arrays = indexes.filter_map(|index| layout.arrays.get(index));
+        let names: BTreeSet<_> = arrays.flat_map(|array| array.iter_hosts()).collect();
         if names.is_empty() {
-            return BTreeMap::new();
+            return Default::default();
         }
-        let mut clients = self.create_peer_clients();
-        clients.retain(|client| names.contains(client.host.name.as_str()));
+        let (mut clients, needs_all_hosts) =
+            (self.create_peer_clients(), awaited.iter().any(|member| member.is_named));
+        clients.retain(|client| needs_all_hosts || names.contains(client.host.name.as_str()));
         let results = query_hosts(clients, PEER_TIMEOUT, |client| {
             Ok((client.host.name.clone(), client.send_request(Request::GetHeartbeat)?))
         });
-        results.into_iter().flatten().chain([(self.config.name.clone(), self.create_heartbeat())]).collect()
+        let is_complete = results.iter().all(Result::is_ok);
+        let own_heartbeat = (self.config.name.clone(), self.create_heartbeat());
+        (results.into_iter().flatten().chain([own_heartbeat]).collect(), is_complete)
     }
 
-    /// Returns those of `slots` whose member answers a peer. One host per array asks.
+    /// Returns those of `slots` whose member answers a peer and is not stalled. One host per array asks.
     fn survey_slots(
         &self,
         layout: &Layout,
         heartbeats: &BTreeMap<String, Heartbeat>,
+        stalled_members: &StalledMembers,
         slots: Vec<SlotId>,
     ) -> BTreeSet<SlotId> {
         let mut requests = BTreeMap::<String, Vec<SlotId>>::new();
@@ -221,7 +237,10 @@ impl Service {
             .into_iter()
             .flatten()
             .flatten()
-            .map(|(array, answer)| SlotId { array, slot: answer.slot.0 })
+            .map(|(array, answer)| (SlotId { array, slot: answer.slot.0 }, answer.join_segment))
+            .filter_map(|(id, join_segment)| {
+                (!stalled_members.contains(id, Some(join_segment))).then_some(id)
+            })
             .collect()
     }
 

@@ -19,6 +19,10 @@ fn get_id(slot: u8) -> SlotId {
     SlotId { array: 0, slot }
 }
 
+fn create_activity(id: SlotId, port: u16, stage: Stage) -> SlotActivity {
+    SlotActivity { id, port, stage, join_segment: None, stall_report: None }
+}
+
 impl Simulation {
     fn new() -> Self {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1/layout.json");
@@ -28,7 +32,7 @@ impl Simulation {
         let mut heartbeats = BTreeMap::new();
         for (slot, member) in (0..).zip(&mut array.members) {
             member.host = slot.to_string();
-            let slots = vec![SlotActivity { id: get_id(slot), port: 1, stage: Stage::Voter }];
+            let slots = vec![create_activity(get_id(slot), 1, Stage::Voter)];
             heartbeats.insert(slot.to_string(), Heartbeat { is_drained: false, slots });
         }
         let create_standby =
@@ -51,7 +55,7 @@ impl Simulation {
                 watch.update_activations(&round, &(&surveyed & &self.live_slots), activations, self.now);
                 activations.retain(|&id, activation| {
                     if own.find_slot(id).is_none() {
-                        own.slots.push(SlotActivity { id, port: 2, stage: Stage::Filling });
+                        own.slots.push(create_activity(id, 2, Stage::Filling));
                     }
                     let is_kept = activation.state != Cancelled;
                     own.slots.retain(|slot| is_kept || slot.id != id);
@@ -68,7 +72,7 @@ impl Simulation {
     fn set_stage(&mut self, host: u8, slot: u8, stage: Stage) {
         let slots = &mut self.heartbeats.entry(host.to_string()).or_default().slots;
         slots.retain(|activity| activity.id.slot != slot);
-        slots.push(SlotActivity { id: get_id(slot), port: if host == slot { 1 } else { 2 }, stage });
+        slots.push(create_activity(get_id(slot), if host == slot { 1 } else { 2 }, stage));
     }
 
     /// Returns the host, slot and state of each activation on a live host.
@@ -202,7 +206,7 @@ fn a_host_shares_the_repair_budget_with_the_arrays_that_fill_elsewhere() {
     assert_eq!(get_counts(&simulation, "3"), (1, 1));
     for (array, stage) in [(1, Stage::Refilling), (2, Stage::Filling), (3, Stage::Stalled), (4, Stage::Ready)]
     {
-        let activity = SlotActivity { id: SlotId { array, slot: 0 }, port: 3, stage };
+        let activity = create_activity(SlotId { array, slot: 0 }, 3, stage);
         simulation.heartbeats.get_mut("9").unwrap().slots.push(activity);
     }
     assert_eq!(get_counts(&simulation, "3"), (1, 3));

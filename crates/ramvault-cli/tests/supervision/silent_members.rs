@@ -1,0 +1,135 @@
+//! A blank enclave replaces a member only after an observed exit, or after `declare-dead`.
+
+use std::time::Duration;
+
+use ramvault_harness::memory::EnclaveMemory;
+use ramvault_host::{ArrayState, MemberReport, MemberState, SlotStatus};
+use ramvault_protocol::SectorIndex;
+
+use crate::support::deployment::{TestDeployment, TestHost};
+use crate::support::{Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
+
+const DOMAINS: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];
+const SLOW_REFILL: &str = "--refill-seconds=10";
+/// A blank enclave repeats its `Join` at least once a second.
+const OBSERVATION_TIME: Duration = Duration::from_secs(3);
+
+pub fn start_deployment(host_count: usize, options: &[&str]) -> (TestCluster, Vec<TestHost>) {
+    // No refill is slower than 16,000 sectors per second.
+    let sector_count = if options.contains(&SLOW_REFILL) { "160000" } else { "1000" };
+    let arguments = [&["--arrays", "1", "--no-cache", "--sectors", sector_count], options].concat();
+    let (cluster, hosts) = TestDeployment::start(&DOMAINS[..host_count], "").create_volume(&arguments);
+    cluster.write_marker();
+    (cluster, hosts)
+}
+
+pub fn list_slots(cluster: &TestCluster, host: &str) -> Vec<usize> {
+    cluster.cluster().get_layout().get_host_slots(host).iter().map(|id| id.slot.into()).collect()
+}
+
+pub fn list_pids(cluster: &TestCluster, host: &str) -> Vec<u32> {
+    list_slots(cluster, host).into_iter().map(|slot| cluster.get_pid(0, slot)).collect()
+}
+
+fn send_signals(pids: &[u32], signal: Signal) {
+    pids.iter().for_each(|&pid| send_signal(pid, signal));
+}
+
+#[track_caller]
+fn assert_no_unfilled_member(cluster: &TestCluster) {
+    std::thread::sleep(OBSERVATION_TIME);
+    let is_joiner =
+        |member: &SlotStatus| member.report.state == MemberState::Refilling && !member.report.is_blank;
+    assert!(
+        !cluster.get_status().iter_members().any(is_joiner),
+        "a blank enclave has replaced a paused member"
+    );
+}
+
+#[test]
+fn a_move_of_a_silent_host_removes_no_member_before_its_successor_has_filled() {
+    let (cluster, mut hosts) = start_deployment(7, &["--standbys=0", SLOW_REFILL]);
+    let pids = list_pids(&cluster, "h0");
+    send_signals(&pids, Signal::STOP);
+    hosts[0].kill_daemon();
+    // It times out, after it has changed the layout.
+    cluster.run(&["move", "--from", "h0", "--dead", "--timeout-seconds", "1"]);
+    assert_no_unfilled_member(&cluster);
+    assert_eq!(list_slots(&cluster, "h0"), [0; 0]);
+}
+
+#[test]
+fn a_standby_that_sees_too_few_voters_removes_no_paused_member() {
+    let (cluster, mut hosts) = start_deployment(5, &["--grace-seconds=1", SLOW_REFILL]);
+    let pids = list_pids(&cluster, "h0");
+    send_signals(&pids, Signal::STOP);
+    hosts[..2].iter_mut().for_each(TestHost::kill_daemon);
+    hosts[0].start();
+    assert_success(cluster.run(&["discard", "8", "--force"]));
+    wait_until("a standby starts", || cluster.get_status().arrays[0].count_occupied_standbys() > 0);
+    assert_no_unfilled_member(&cluster);
+}
+
+#[test]
+fn a_fourth_loss_while_a_rebooted_host_fills_is_reported() {
+    let (cluster, mut hosts) = start_deployment(5, &[SLOW_REFILL]);
+    let slots = list_slots(&cluster, "h0");
+    hosts[0].kill();
+    hosts[0].start();
+    wait_until("its candidates fill", || {
+        let status = cluster.get_status();
+        slots.iter().all(|&slot| status.arrays[0].members[slot].report.refill_progress > 0.0)
+    });
+    hosts[1].kill();
+    hosts[1].start();
+    wait_until("the array is lost", || cluster.get_status().get_state() == ArrayState::Lost);
+    wait_until("a signer learns of the loss", || {
+        matches!(cluster.attach_with_options(Default::default()), Err(ramvault::Error::Lost { .. }))
+    });
+}
+
+#[test]
+fn declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector() {
+    let (cluster, mut hosts) = start_deployment(5, &["--standbys=0"]);
+    assert_success(cluster.write_sector(8, b"lost"));
+    wait_until("no spare could replace a shard", || {
+        let is_at_rest = |report: &MemberReport| report.stable == report.last && report.stable >= 2;
+        cluster.get_status().iter_members().all(|member| is_at_rest(&member.report))
+    });
+    let declare_dead = |slots: &str| cluster.run(&["declare-dead", "--array", "0", "--slots", slots]);
+    let slots = Vec::from_iter(list_slots(&cluster, "h0").iter().map(usize::to_string)).join(",");
+    assert_refusal(declare_dead("13"), "has no array 0 slot 13");
+    assert_refusal(declare_dead(&slots), "is not dead");
+    let pids = list_pids(&cluster, "h0");
+    send_signals(&pids, Signal::STOP);
+    assert_refusal(declare_dead(&slots), "is not dead");
+
+    hosts[0].kill();
+    let geometry = cluster.cluster().get_layout().arrays[0].genesis.geometry;
+    let memory = EnclaveMemory::open(list_pids(&cluster, "h1")[0], geometry).unwrap();
+    let mut cell = memory.read_cell(SectorIndex(8)).unwrap();
+    cell[100] ^= 1;
+    memory.write_cell(SectorIndex(8), &cell).unwrap();
+    hosts[0].start();
+    wait_until("three candidates lack only that sector", || {
+        let status = cluster.get_status();
+        let reports = status.iter_members().map(|member| &member.report).filter(|report| report.is_blank);
+        reports.filter(|report| report.refill_progress == 1.0 && report.damaged_count == 1).count() == 3
+    });
+    assert_success(declare_dead(&slots));
+    wait_until("all slots vote", || cluster.get_status().arrays[0].count_voters() == 13);
+    cluster.assert_marker();
+}
+
+#[test]
+fn standbys_end_a_pause_at_the_spare_limit_although_the_paused_members_host_answers() {
+    let (cluster, _hosts) = start_deployment(7, &["--grace-seconds=1", "--spare-limit=16"]);
+    let (volume, pids) = (cluster.attach(), list_pids(&cluster, "h0"));
+    send_signals(&pids, Signal::STOP);
+    for sector in 100..164 {
+        volume.write(sector, b"value").wait().unwrap();
+    }
+    volume.wait_erased(100, volume.discard(100).wait().unwrap()).wait().unwrap();
+    cluster.wait_until_healthy();
+    cluster.assert_marker();
+}

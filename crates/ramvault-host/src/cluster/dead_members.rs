@@ -1,0 +1,66 @@
+//! The operator's declaration that members are dead, for candidates that cannot fill while a record lists them.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+
+use super::{Cluster, POLL_INTERVAL};
+use crate::control::{ChangeRequest, Request};
+use crate::{ArrayStatus, SlotId};
+
+impl Cluster {
+    /// Has blank enclaves replace the present members of `slots`, and returns once the array has admitted them.
+    pub fn declare_dead_members(&self, slots: &[SlotId], timeout: Duration) -> Result<()> {
+        let (start, status, layout) = (Instant::now(), self.get_status(), self.get_layout());
+        let mut declarations = Vec::new();
+        for &id in slots {
+            ensure!(layout.has_slot(id), "the volume has no {id}");
+            let array = &status.arrays[id.array];
+            let host = self.deployment().get_host(&array.members[usize::from(id.slot)].host)?;
+            declarations.push((id, find_silent_occupancy(array, id)?, self.hosts.create_client(host)));
+        }
+        for &(slot, join_segment, ref client) in &declarations {
+            let is_declared: bool =
+                client.send_request(Request::Change(ChangeRequest::DeclareDead { slot, join_segment }))?;
+            ensure!(
+                is_declared,
+                "the enclave of {slot} on host {} has changed; see `ramvault status`",
+                client.host.name
+            );
+        }
+        for (id, join_segment, _) in declarations {
+            while self.get_status().arrays[id.array].find_join_segment(id.slot) <= Some(join_segment) {
+                ensure!(
+                    start.elapsed() < timeout,
+                    "no enclave has joined {id} after {timeout:?}; see `ramvault status`"
+                );
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the join segment of the member of `id`, or refuses if anything shows that it is alive or needed.
+fn find_silent_occupancy(array: &ArrayStatus, id: SlotId) -> Result<u64> {
+    let member = &array.members[usize::from(id.slot)];
+    let has_session = array.members.iter().any(|peer| peer.report.connected_members.contains(&id.slot));
+    ensure!(!has_session, "the member of {id} is not dead: it has a session with another enclave");
+    ensure!(
+        member.pid.is_none() || member.report.is_blank,
+        "the member of {id} is not dead: host {} runs it",
+        member.host
+    );
+    ensure!(
+        member.has_answered(),
+        "{id} has no enclave that could replace its member; start host {}, or run `ramvault move --dead`",
+        member.host
+    );
+    ensure!(
+        array.state <= crate::ArrayState::Degraded,
+        "array {} has only {} reachable voters, too few to refill from",
+        id.array,
+        array.count_voters()
+    );
+    array.find_join_segment(id.slot).with_context(|| format!("{id} is vacant"))
+}

@@ -1,0 +1,98 @@
+//! The one rule by which a host ends an enclave.
+//!
+//! A voter gives up its slot without a successor only for a drain, or if a command has named its occupancy in
+//! the layout. A layout that merely omits it or describes another enclave may be old or wrong.
+
+use ramvault_enclave::control::Request;
+use ramvault_protocol::{ArrayId, PrefillKind, Role, Slot, SlotSet};
+
+use super::enclave::Enclave;
+use super::leave::{LeaveCause, PendingLeave};
+use super::slot::SlotState;
+use super::table::SlotTable;
+use crate::{Layout, SlotId};
+
+/// No array has this margin.
+const UNATTAINABLE_MARGIN: u8 = u8::MAX;
+
+/// What the layout permits for the previous enclave of a slot.
+pub(super) struct LeaveTerms {
+    array_id: ArrayId,
+    margin: u8,
+    /// The occupancy that may end before its successor has filled.
+    vacating_join_segment: Option<u64>,
+}
+
+impl LeaveTerms {
+    pub fn new(layout: &Layout, id: SlotId, array_id: ArrayId, host_name: &str) -> Self {
+        let member = layout.get_member(id);
+        // On the same host, the supervisor decides whether a successor fits beside the member.
+        let needs_successor = member.host != host_name && member.prefill == Some(PrefillKind::Successor);
+        let vacating_join_segment = member.abandoned_join_segment.filter(|_| !needs_successor);
+        Self { array_id, margin: layout.get_leave_margin(id), vacating_join_segment }
+    }
+}
+
+/// Returns a request that an enclave obeys only if it does not vote when the request arrives.
+pub(super) fn create_cancellation() -> Request {
+    Request::Leave { margin: UNATTAINABLE_MARGIN, companions: SlotSet::default() }
+}
+
+fn is_voter(enclave: &Enclave) -> bool {
+    enclave.read_last_status(|status| status.member.role) == Some(Role::Voter)
+}
+
+impl SlotTable {
+    /// Returns whether the layout names the occupancy of `enclave`, and lets it leave without a successor.
+    pub fn may_vacate_slot(&self, enclave: &Enclave) -> bool {
+        self.leave_terms.get(&enclave.label.id).is_some_and(|terms| {
+            enclave.get_array_id() == Some(terms.array_id)
+                && terms.vacating_join_segment.is_some_and(|named| enclave.get_join_segment() == Some(named))
+        })
+    }
+
+    /// Returns the leave that `enclave` of `slot` needs. It is not requested while it has an obstacle.
+    pub fn get_pending_leave(&self, slot: &SlotState, enclave: &Enclave) -> Option<PendingLeave> {
+        if let Some(margins) = &self.drain_margins {
+            let margin = margins.get(&slot.id.array).copied().unwrap_or(UNATTAINABLE_MARGIN);
+            return Some(PendingLeave { cause: LeaveCause::Drain, margin, obstacle: None, successor: None });
+        }
+        let (cause, successor) = (slot.get_leave_cause(enclave)?, self.describe_successor(slot, enclave));
+        let terms = self.leave_terms.get(&slot.id);
+        let is_foreign = enclave.get_array_id() != terms.map(|terms| terms.array_id);
+        // Only a running command ends a legacy enclave.
+        let is_permitted = successor.is_some() || enclave.is_legacy() || self.may_vacate_slot(enclave);
+        let obstacle = match is_voter(enclave) {
+            true if is_foreign => {
+                Some("it votes in an array that the host's layout does not list".to_owned())
+            }
+            true if !is_permitted => {
+                Some("it has no successor, and no command has named it; run `ramvault upgrade`".to_owned())
+            }
+            _ => self.find_build_obstacle(slot),
+        };
+        let margin = terms.map_or(UNATTAINABLE_MARGIN, |terms| terms.margin);
+        Some(PendingLeave { cause, margin, obstacle, successor })
+    }
+
+    /// The enclave's role may change before the request arrives, so each request is safe for a voter.
+    pub fn create_leave_request(&self, enclave: &Enclave, leave: PendingLeave) -> Option<Request> {
+        let (margin, companions) = (leave.margin, SlotSet::default());
+        Some(match leave {
+            PendingLeave { obstacle: Some(_), .. } => return None,
+            PendingLeave { cause: LeaveCause::Drain, .. } => {
+                Request::Leave { margin, companions: self.list_companions(enclave.label.id) }
+            }
+            PendingLeave { successor: Some(_), .. } => Request::HandOver { margin },
+            _ if self.may_vacate_slot(enclave) => Request::Leave { margin, companions },
+            _ => create_cancellation(),
+        })
+    }
+
+    /// Returns this host's other slots of the same array.
+    fn list_companions(&self, id: SlotId) -> SlotSet {
+        let slots = self.slots.range(SlotId { slot: 0, ..id }..=SlotId { slot: u8::MAX, ..id });
+        let companions = slots.filter(|(other, slot)| **other != id && !slot.enclaves.is_empty());
+        companions.map(|(other, _)| Slot(other.slot)).collect()
+    }
+}

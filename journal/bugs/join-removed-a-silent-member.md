@@ -1,0 +1,33 @@
+# A blank enclave removed a member that was only silent
+
+Found by model testers of freshness and healing, on real processes.
+
+## Symptom
+
+Up to three members paused for seconds, and wiped themselves when they resumed. One restart during the refill lost the array.
+
+## Cause
+
+A `Join` removes any member that misses one probe. Two paths sent one for a live member:
+
+- In an array without standbys, every new enclave did, also on a cloned or a replacement machine.
+- A host that saw fewer than 10 voters recorded an awaited member as dead, so that its enclave would report the loss. An adopted enclave without a status counted as no member.
+
+## Fix
+
+Every enclave gets the keys that its host saw exit, and is a candidate for any other member. The keys are not stored, because a cloned disk would declare live members dead.
+A suspected loss now only changes what the candidate reports (`SetMissingMember`), and each round of heartbeats can withdraw it. That also covers a candidate that has begun to fill, so a fourth loss after a reboot is reported.
+
+With 3 dead members and one corrupt cell, no candidate can finish: a silent slot prevents the proof that the sector is lost. Swapping after a timeout would destroy that sector if the members are only cut off.
+So the operator decides, with `declare-dead`. It names each occupancy, and refuses while any enclave has a session with the member.
+
+## Tests
+
+`a_move_of_a_silent_host_removes_no_member_before_its_successor_has_filled`, `a_standby_that_sees_too_few_voters_removes_no_paused_member`, `a_fourth_loss_while_a_rebooted_host_fills_is_reported`,
+`declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector` and `an_enclave_joins_without_an_observed_exit_only_beside_a_member_of_version_1`.
+
+## Cost, and what remains
+
+After a reboot, `stable` and `wait_erased` wait for the whole prefill, and with a reduced spare limit so can writes.
+A member of 0.1.0 serves no candidate, so while the array has one, an enclave on the slot's own host still joins without an observed exit.
+A hostile host can lie about an exit. That reaches only a member that is silent.

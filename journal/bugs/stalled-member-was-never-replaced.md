@@ -1,0 +1,26 @@
+# A paused or half-connected member was never replaced
+
+The paused case was a documented limit. A model tester of histories found the other on real processes.
+
+## Symptom
+
+`wait_erased` never finished, and with a reduced spare limit all writes stopped, while a member was paused on a host that answered, or reached only one other host.
+
+## Cause
+
+A slot counted as working if its host's last status showed a voter, or if one peer heard it. A voter that heard the member also refused its standby, which needs 10 holders.
+
+## Fix
+
+Each voter reports the members that hold `stable` back: silent ones, and those whose log stays below `commit`. Heartbeats carry the reports, and a member that most slots report counts as down.
+Voters accept a standby for such a member. All of this is a hint, and the swap needs the same proofs as before.
+
+A first design went by `applied`. A voter that holds for one standby reports a low `applied` too, so every slot would have got a standby.
+
+## Tests
+
+`standbys_end_a_pause_at_the_spare_limit_although_the_paused_members_host_answers` and `a_standby_ends_a_pause_at_the_spare_limit_although_a_few_voters_hear_the_incumbent`.
+
+## Cost
+
+A host wakes each enclave of an array with standbys six times per grace period.
