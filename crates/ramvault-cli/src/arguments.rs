@@ -4,11 +4,13 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use ramvault::{Credential, Options, Volume};
+use ramvault::{Credential, Error, Options, Volume};
 use ramvault_host::{Cluster, ClusterDirectory};
 
 /// How long members get to notice that the previous command's connections have closed.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_millis(800);
+const SIGNER_CONNECTED: &str =
+    "a signer is connected to the volume, and attaching would fence it; pass --force to do that";
 
 /// Selects a cluster.
 #[derive(clap::Args)]
@@ -48,8 +50,26 @@ impl AttachArguments {
         options: Options,
     ) -> anyhow::Result<Volume> {
         self.check_signer(cluster)?;
-        let result = Volume::attach_with_options(credential, &cluster.get_addresses(), options).await;
-        result.context("cannot attach")
+        self.attach_after_check(cluster, credential, options).await
+    }
+
+    /// Without `force`, it also spares a signer that has attached since [`Self::check_signer`].
+    pub async fn attach_after_check(
+        &self,
+        cluster: &Cluster,
+        credential: &Credential,
+        options: Options,
+    ) -> anyhow::Result<Volume> {
+        let addresses = cluster.get_addresses();
+        if self.force {
+            return Volume::attach_with_options(credential, &addresses, options)
+                .await
+                .context("cannot attach");
+        }
+        let result = Volume::attach_if_unused(credential, &addresses, options).await;
+        let has_signer =
+            result.as_ref().is_err_and(Error::is_retryable) && cluster.get_status().is_signer_connected();
+        result.context(if has_signer { SIGNER_CONNECTED } else { "cannot attach" })
     }
 
     /// Also refreshes the cluster's addresses.
@@ -67,9 +87,7 @@ impl AttachArguments {
                 errors[0]
             );
             let obstacle = match status.is_signer_connected() {
-                true => {
-                    "a signer is connected to the volume, and attaching would fence it; pass --force to do that"
-                }
+                true => SIGNER_CONNECTED,
                 false if status.can_rule_out_signer() => return Ok(()),
                 false => {
                     "too few members answer to tell whether a signer is connected; pass --force to attach anyway"

@@ -131,7 +131,20 @@ fn a_rotation_without_a_majority_changes_nothing_and_blocks_no_later_one() {
     assert_refusal(run_command(directory.path(), &["rotate-key"]), "is retired");
     fs::copy(other.path().join("keys/control.key"), &key_path).unwrap();
     assert_success(run_command(directory.path(), &["rotate-key"]));
-    assert!(hosts.iter().all(|host| get_key_generation(host) == 2));
+    // The other directory took two generations, because its first attempt was pending.
+    assert!(hosts.iter().all(|host| get_key_generation(host) == 3));
+}
+
+#[test]
+fn the_key_of_a_refused_rotation_is_retired_by_the_next_one() {
+    let TestDeployment { directory, mut hosts } = TestDeployment::start(&DOMAINS, "");
+    hosts[..3].iter_mut().for_each(TestHost::kill);
+    assert_refusal(run_command(directory.path(), &["rotate-key"]), "only 2 of 5 hosts");
+    hosts[..3].iter_mut().for_each(TestHost::start);
+    let copy = copy_directory(directory.path(), "control.key");
+    fs::copy(directory.path().join("keys/rotation.json"), copy.path().join("keys/rotation.json")).unwrap();
+    assert_success(run_command(directory.path(), &["rotate-key"]));
+    assert_refusal(run_command(copy.path(), &["down", "--yes", "--force"]), "is retired");
 }
 
 #[test]
@@ -157,7 +170,8 @@ fn a_killed_rotation_never_locks_its_directory_out() {
 #[test]
 fn of_concurrent_rotations_one_key_controls_every_host() {
     let TestDeployment { directory: mut winner, hosts } = TestDeployment::start(&DOMAINS, "");
-    for generation in 1..=8 {
+    let mut generation = 0;
+    for _ in 0..8 {
         let mut directories = vec![
             copy_directory(winner.path(), "control.key"),
             copy_directory(winner.path(), "control.key"),
@@ -176,7 +190,10 @@ fn of_concurrent_rotations_one_key_controls_every_host() {
         let winners: Vec<_> = (0..outputs.len()).filter(|&index| outputs[index].status.success()).collect();
         assert!(winners.len() <= 1, "{outputs:?}");
         winner = directories.swap_remove(winners.first().copied().unwrap_or(0));
+        generation += 1;
         if winners.is_empty() {
+            // A pending rotation takes a generation of its own.
+            generation += u64::from(winner.path().join("keys/rotation.json").exists());
             assert_success(run_command(winner.path(), &["rotate-key"]));
         }
         // It asks every host with the winner's key.

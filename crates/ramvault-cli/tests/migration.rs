@@ -8,7 +8,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use ramvault::{
-    Error, InvalidArgument, Lifecycle, OnlineMigrationSpec, Options, Sector, SectorState, Volume, block_on,
+    Error, InvalidArgument, Lifecycle, MigrationError, MigrationSpec, OnlineMigrationSpec, Options, Sector,
+    SectorState, Volume, block_on, migrate_unused_volume,
 };
 use support::updates::UpdateLoad;
 use support::{
@@ -327,6 +328,31 @@ fn updates_continue_through_an_online_migration_under_a_hostile_host() {
     assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
     assert_success(source.run(&["down", "--yes"]));
     load.verify_with(|| target.attach());
+}
+
+#[test]
+fn a_target_with_fewer_cache_lines_than_a_batch_or_a_connected_signer_is_refused() {
+    let source = TestCluster::start(1, CAPACITY);
+    let target = TestCluster::start_with(&["--arrays", "1", "--sectors", "600", "--cache-lines", "32"]);
+    let [old, new] = [&source, &target]
+        .map(|volume| (volume.cluster().load_credential().unwrap(), volume.cluster().get_addresses()));
+    let signer = source.attach();
+    let result = signer.migrate_to(&OnlineMigrationSpec::new(&new.0, &new.1));
+    assert!(
+        matches!(result, Err(MigrationError::TargetCacheTooSmall { expected: 64, actual: 32 })),
+        "{result:?}"
+    );
+    let result = migrate_unused_volume(&MigrationSpec {
+        source: (&old.0, &old.1),
+        target: (&new.0, &new.1),
+        discarded_sectors: Default::default(),
+        attach_timeout: TIMEOUT,
+        report_progress: &|_, _, _| (),
+    });
+    assert!(matches!(result, Err(MigrationError::SignerConnected { .. })), "{result:?}");
+    let options = Options { attach_timeout: Duration::from_secs(1), ..Options::default() };
+    assert!(block_on(Volume::attach_if_unused(&old.0, &old.1, options)).is_err());
+    signer.write(0, b"still serving").wait().unwrap();
 }
 
 fn create_bench(source: &TestCluster, target: &TestCluster, arguments: &[&str]) -> Command {

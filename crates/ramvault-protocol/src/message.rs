@@ -68,8 +68,7 @@ pub enum Body {
     Attach(Attach),
     /// An unsealed voter's answer to an `Attach` that does not name the lifecycle of its record.
     WrongLifecycle,
-    /// The owner asks for a record with this lifecycle.
-    ChangeLifecycle(Lifecycle),
+    ChangeLifecycle(ChangeLifecycle),
     /// A blank enclave asks to end the occupancy of `slot` that began in segment `replaces`. A member
     /// is removed for it only while the array can lose `margin` more.
     Join {
@@ -245,6 +244,15 @@ pub struct Attach {
     pub spares_version_1_owner: bool,
     /// The request is void under any other lifecycle.
     pub lifecycle: Lifecycle,
+}
+
+/// The owner asks for a record with this lifecycle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeLifecycle {
+    pub lifecycle: Lifecycle,
+    /// That of the receiver's last `Presence`. Only protocol version 3 has it, after the rest of the message.
+    #[serde(skip)]
+    pub challenge: Option<Timestamp>,
 }
 
 /// One slot's part of an entry, or only the spares of a part that the slot has acknowledged.

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::message::{
-    Ack, Attach, Ballot, Body, Entry, Fetch, PrefillPosition, PrefillRequest, Presence, Progress, Write,
+    Ack, Attach, Ballot, Body, ChangeLifecycle, Entry, Fetch, PrefillPosition, PrefillRequest, Presence,
+    Progress, Write,
 };
 use ramvault_protocol::{
     ArrayId, Content, Identity, Lifecycle, Message, MessageError, NodeKey, Occupancy, Owner, PrefillStage,
@@ -18,6 +19,8 @@ use ramvault_protocol::{
 const FIXTURE_1: &str = include_str!("fixtures/messages-1.txt");
 /// The same messages in version 2, and then those that version 1 cannot express.
 const FIXTURE_2: &str = include_str!("fixtures/messages-2.txt");
+/// The same messages in version 3, in which `ChangeLifecycle` has a challenge.
+const FIXTURE_3: &str = include_str!("fixtures/messages-3.txt");
 
 fn create_shard_batch() -> ShardBatch {
     let contents = [
@@ -146,7 +149,10 @@ fn create_version_2_messages() -> Vec<Message> {
             lifecycle: Lifecycle::Importing { source: volume_id },
         }),
         Body::WrongLifecycle,
-        Body::ChangeLifecycle(Lifecycle::Retired { successor: None }),
+        Body::ChangeLifecycle(ChangeLifecycle {
+            lifecycle: Lifecycle::Retired { successor: None },
+            challenge: None,
+        }),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2 },
         Body::Ack(Ack { stamp: 51, progress, gap: None, is_spare_memory_full: false, counts_shards: true }),
         Body::FetchDeclined { request_id: 1000, progress },
@@ -178,6 +184,16 @@ fn create_version_2_messages() -> Vec<Message> {
     messages
 }
 
+fn create_version_3_messages() -> Vec<Message> {
+    let mut messages = create_version_2_messages();
+    for message in &mut messages {
+        if let Body::ChangeLifecycle(request) = &mut message.body {
+            request.challenge = Some(Duration::new(81, 82));
+        }
+    }
+    messages
+}
+
 fn format_line(version: u16, message: &Message) -> String {
     let mut bytes = SecretBytes::default();
     let shard_bytes = message.encode_head(version, &mut bytes).unwrap();
@@ -189,9 +205,11 @@ fn format_line(version: u16, message: &Message) -> String {
 
 #[test]
 fn every_message_keeps_its_encoding() {
-    for (version, messages, fixture) in
-        [(1, create_version_1_messages(), FIXTURE_1), (2, create_version_2_messages(), FIXTURE_2)]
-    {
+    for (version, messages, fixture) in [
+        (1, create_version_1_messages(), FIXTURE_1),
+        (2, create_version_2_messages(), FIXTURE_2),
+        (3, create_version_3_messages(), FIXTURE_3),
+    ] {
         let actual: String = messages.iter().map(|message| format_line(version, message)).collect();
         assert!(
             actual == fixture,
@@ -202,7 +220,7 @@ fn every_message_keeps_its_encoding() {
 
 #[test]
 fn the_fixture_lists_every_variant() {
-    for (version, fixture) in [(1, FIXTURE_1), (2, FIXTURE_2)] {
+    for (version, fixture) in [(1, FIXTURE_1), (2, FIXTURE_2), (3, FIXTURE_3)] {
         // Segment 7, the first variant index beyond the fixture, and zeros for any fields.
         let names = BTreeSet::from_iter(fixture.lines().filter_map(|line| line.split(' ').next()));
         for field_bytes in 0..256 {

@@ -59,10 +59,23 @@ pub struct MigrationSpec<'a> {
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 pub fn migrate_volume(spec: &MigrationSpec<'_>) -> Result<MigrationReport, MigrationError> {
+    run_migration(spec, true)
+}
+
+/// Like [`migrate_volume`], but fails instead of fencing a connected signer.
+pub fn migrate_unused_volume(spec: &MigrationSpec<'_>) -> Result<MigrationReport, MigrationError> {
+    run_migration(spec, false)
+}
+
+fn run_migration(
+    spec: &MigrationSpec<'_>,
+    may_fence_signer: bool,
+) -> Result<MigrationReport, MigrationError> {
     let migration = Migration {
         source: spec.source.0.describe_volume(),
         target: spec.target.0.describe_volume(),
         discarded_sectors: spec.discarded_sectors.clone(),
+        may_fence_signer,
         window: WINDOW,
         retry_delay: RETRY_DELAY,
         lifecycle_attempt_count: 1,

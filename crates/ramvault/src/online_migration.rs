@@ -85,6 +85,7 @@ impl Volume {
                 source: attachment.description.clone(),
                 target: spec.target.0.describe_volume(),
                 discarded_sectors: Default::default(),
+                may_fence_signer: true,
                 window,
                 retry_delay: RETRY_DELAY,
                 lifecycle_attempt_count: LIFECYCLE_TIMEOUT.div_duration_f64(options.operation_timeout).ceil()

@@ -7,7 +7,7 @@ use std::time::Instant;
 use prometheus_client::registry::Registry;
 use ramvault_protocol::migration::VolumeDescription;
 use ramvault_protocol::volume::{
-    Operation as VolumeOperation, Outcome, UpdateDecision, VolumeState, VolumeStatus,
+    Operation as VolumeOperation, Outcome, UpdateDecision, VolumeConfig, VolumeState, VolumeStatus,
 };
 
 use crate::driver::{Driver, StateConstructor};
@@ -85,6 +85,18 @@ impl Volume {
         options: Options,
     ) -> Result<Self, Error> {
         Self::attach_with_state(credential, addresses, &options, VolumeState::new).await
+    }
+
+    /// Like [`attach_with_options`](Self::attach_with_options), but times out instead of fencing a connected writer.
+    pub async fn attach_if_unused(
+        credential: &Credential,
+        addresses: &Addresses,
+        options: Options,
+    ) -> Result<Self, Error> {
+        let create_state = |layout, config, now| {
+            VolumeState::new(layout, VolumeConfig { may_fence_signer: false, ..config }, now)
+        };
+        Self::attach_with_state(credential, addresses, &options, create_state).await
     }
 
     pub(crate) async fn attach_with_state(

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use indicatif::HumanCount;
-use ramvault::{MigrationError, MigrationReport, MigrationSpec, MigrationStep, migrate_volume};
+use ramvault::{
+    MigrationError, MigrationReport, MigrationSpec, MigrationStep, migrate_unused_volume, migrate_volume,
+};
 
 use self::sector_list::{load_discard_list, save_sector_list};
 use crate::arguments::{AttachArguments, ClusterArguments};
@@ -50,19 +52,21 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let discarded_sectors = arguments.discard_list_path.as_deref().map(load_list).transpose()?;
     let (discarded_sectors, report_progress) =
         (discarded_sectors.unwrap_or_default(), create_progress_reporter());
+    let run_migration = if arguments.source.force { migrate_volume } else { migrate_unused_volume };
     let mut attempt_count = 0;
     let result = loop {
         arguments.source.check_signer(&source).context("cannot attach the source")?;
         target_arguments.check_signer(&target).context("cannot attach the target")?;
         attempt_count += 1;
-        match migrate_volume(&MigrationSpec {
+        match run_migration(&MigrationSpec {
             source: (&source_credential, &source.get_addresses()),
             target: (&target_credential, &target.get_addresses()),
             discarded_sectors: discarded_sectors.clone(),
             attach_timeout: ATTACH_TIMEOUT,
             report_progress: &report_progress,
         }) {
-            Err(MigrationError::OutdatedProbe { .. }) if attempt_count < MAX_ATTEMPTS => {}
+            Err(MigrationError::OutdatedProbe { .. } | MigrationError::SignerConnected { .. })
+                if attempt_count < MAX_ATTEMPTS => {}
             result => break result,
         }
     };

@@ -36,7 +36,7 @@ pub struct RotationReport {
 }
 
 impl Cluster {
-    /// Replaces the keys of `kinds`, or completes an interrupted rotation that replaces them.
+    /// Replaces the keys of `kinds`, and those of an interrupted rotation, which it completes first.
     /// It works with or without a volume.
     pub fn rotate_keys(directory: &ClusterDirectory, kinds: &[KeyKind]) -> Result<RotationReport> {
         directory.load_key_file(KeyKind::Control)?;
@@ -50,14 +50,17 @@ impl Cluster {
             Some(pending) if hosts.can_complete(&pending) => hosts.complete_rotation(pending)?,
             _ => Vec::new(),
         };
-        let remaining_kinds: Vec<_> =
-            kinds.iter().copied().filter(|kind| !replaced_keys.contains(kind)).collect();
-        if !remaining_kinds.is_empty() {
+        // Copies of the directory may hold the pending keys, so those are replaced again.
+        let kinds: Vec<_> = [KeyKind::Control, KeyKind::Status]
+            .into_iter()
+            .filter(|kind| kinds.contains(kind) || replaced_keys.contains(kind))
+            .collect();
+        if !kinds.is_empty() {
             // An earlier rotation may have missed a layout while hosts were down.
             let mut digests = hosts.find_unendorsed_digests()?;
             digests.extend(hosts.get_layout_digests()?);
             digests.truncate(MAX_ENDORSED_DIGEST_COUNT);
-            replaced_keys.extend(hosts.complete_rotation(hosts.begin_rotation(&remaining_kinds, digests)?)?);
+            replaced_keys = hosts.complete_rotation(hosts.begin_rotation(&kinds, digests)?)?;
         }
         let host_errors = hosts.query_claims()?.1;
         let KeySet { generation, control_key, .. } = hosts.keyring.get_current_keys();

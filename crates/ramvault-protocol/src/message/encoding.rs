@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{Body, MAX_MESSAGE_BYTES, Message, version1};
 
 /// The version of [`Message`].
-pub const PROTOCOL_VERSION: u16 = 2;
+pub const PROTOCOL_VERSION: u16 = 3;
 /// The oldest version that a session may have.
 pub const MIN_PROTOCOL_VERSION: u16 = 1;
 
@@ -41,6 +41,9 @@ impl Message {
             1 => append_value(&version1::Message::downgrade(self.clone())?, output),
             _ => append_value(self, output),
         }
+        if let (3.., Body::ChangeLifecycle(request)) = (version, &self.body) {
+            append_value(&request.challenge, output);
+        }
         Some(match &self.body {
             reply_with!(shards) => shards.get_shard_bytes(),
             _ => &[],
@@ -56,10 +59,13 @@ impl Message {
         if bytes.len() > MAX_MESSAGE_BYTES {
             return Err(MessageError::TooLarge { byte_count: bytes.len() });
         }
-        let (mut message, tail) = match version {
+        let (mut message, mut tail) = match version {
             1 => take_value(bytes).map(|(message, tail)| (version1::Message::upgrade(message), tail))?,
             _ => take_value::<Self>(bytes)?,
         };
+        if let (3.., Body::ChangeLifecycle(request)) = (version, &mut message.body) {
+            (request.challenge, tail) = take_value(tail)?;
+        }
         match &mut message.body {
             reply_with!(shards) => shards.set_shard_bytes(tail),
             _ if tail.is_empty() => {}

@@ -60,6 +60,12 @@ pub enum MigrationError<E> {
     )]
     TargetWithoutCacheArray,
     #[error(
+        "the target has {actual} cache lines, expected at least {expected} for the source's largest batch"
+    )]
+    TargetCacheTooSmall { expected: usize, actual: usize },
+    #[error("a signer is connected to the {side}, and the migration would fence it")]
+    SignerConnected { side: Side },
+    #[error(
         "the signer writes faster than the copy: {pending_count} sectors are pending, expected at most {limit} \
          for a cutover"
     )]

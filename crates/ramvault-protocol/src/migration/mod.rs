@@ -14,6 +14,8 @@ mod online;
 mod plan;
 
 use std::collections::BTreeSet;
+use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use self::copy::{Comparison, Source};
@@ -21,8 +23,12 @@ pub use self::error::{MigrationError, Side};
 pub use self::interface::{Attachment, Environment, Step};
 pub use self::online::OnlineMigration;
 use self::plan::Plan;
-use crate::volume::{AttachCondition, VolumeLayout};
-use crate::{Lifecycle, VolumeId};
+use crate::volume::{AttachCondition, ExportCommand, HomeLocation, VolumeLayout};
+use crate::{Lifecycle, SectorIndex, VolumeId};
+
+/// Between two checks of the target during the retirement. It starts low, because a sleep prolongs a cutover.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The public description of the source or the target.
 #[derive(Clone, Debug)]
@@ -37,6 +43,8 @@ pub struct Migration {
     pub target: VolumeDescription,
     /// These become tombstones, and are not read from the source.
     pub discarded_sectors: BTreeSet<u64>,
+    /// If false, a signer that the probe finds connected stops the migration.
+    pub may_fence_signer: bool,
     /// The most sectors that are being read, and also the most that are being written.
     pub window: usize,
     /// The pause before sectors that failed are tried again.
@@ -95,6 +103,8 @@ impl Migration {
         let reader = Source { attachment: &source, epoch };
         let report = Comparison::new(self, environment, Some(reader), &target).run().await?;
 
+        environment.report_progress(Step::Verify, 1, 1);
+        self.check_target_homes::<E>(&target, Step::Verify).await?;
         self.switch_volumes(environment, &source, &target).await?;
         Ok(report)
     }
@@ -104,14 +114,53 @@ impl Migration {
         self.change_lifecycle(environment, target, Step::BeginImport, importing).await
     }
 
-    async fn switch_volumes<E: Environment>(
+    /// A retired source cannot go back, so a home that the target has lost since its copy must stop the retirement.
+    async fn check_target_homes<E: Environment>(&self, target: &E::Attachment, step: Step) -> Result<(), E> {
+        let layout = &self.target.layout;
+        let sectors = (0..layout.home_count())
+            .filter_map(|home| layout.find_sector(HomeLocation { home, index: SectorIndex(0) }));
+        for read in Vec::from_iter(sectors.map(|sector| target.read(sector.into()))) {
+            read.await.map_err(|cause| MigrationError::Interrupted { step, cause })?;
+        }
+        Ok(())
+    }
+
+    /// The source may take long to commit, so this withdraws the request if the target fails meanwhile.
+    async fn retire_source<E: Environment>(
         &self,
         environment: &E,
         source: &E::Attachment,
         target: &E::Attachment,
     ) -> Result<(), E> {
         let retired = Lifecycle::Retired { successor: Some(self.target.id) };
-        self.change_lifecycle(environment, source, Step::Retire, retired).await?;
+        let mut retirement = pin!(self.change_lifecycle(environment, source, Step::Retire, retired));
+        let mut target_failure = pin!(async {
+            let mut interval = MIN_CHECK_INTERVAL;
+            loop {
+                environment.sleep(interval).await;
+                // A sleep may block and a read may be ready at once, so the retirement needs this to be polled.
+                yield_once().await;
+                interval = MAX_CHECK_INTERVAL.min(interval + interval / 4);
+                if let Err(error) = self.check_target_homes::<E>(target, Step::Retire).await {
+                    drop(source.export(ExportCommand::End));
+                    return error;
+                }
+            }
+        });
+        std::future::poll_fn(|context| match retirement.as_mut().poll(context) {
+            Poll::Pending => target_failure.as_mut().poll(context).map(Err),
+            result => result,
+        })
+        .await
+    }
+
+    async fn switch_volumes<E: Environment>(
+        &self,
+        environment: &E,
+        source: &E::Attachment,
+        target: &E::Attachment,
+    ) -> Result<(), E> {
+        self.retire_source(environment, source, target).await?;
         self.change_lifecycle(environment, target, Step::Activate, Lifecycle::Active).await
     }
 
@@ -132,6 +181,15 @@ impl Migration {
         }
         result.map_err(|cause| MigrationError::Interrupted { step, cause })
     }
+}
+
+async fn yield_once() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        context.waker().wake_by_ref();
+        if std::mem::replace(&mut has_yielded, true) { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
 }
 
 async fn attach<E: Environment>(

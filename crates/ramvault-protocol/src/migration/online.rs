@@ -4,12 +4,14 @@
 //! attachment also writes: it retires the source only once `ExportCommand::Freeze` has succeeded.
 
 use std::pin::Pin;
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use super::copy::{Comparison, Source};
 use super::{Attachment, Environment, Migration, MigrationError, Result, Side, Step, attach};
-use crate::volume::{ExportCommand, ExportPhase, ExportStatus, HomeLocation, OperationId, VolumeLayout};
+use crate::volume::{
+    ExportCommand, ExportPhase, ExportStatus, HomeLocation, MAX_BATCH_SECTORS, OperationId, VolumeLayout,
+};
 use crate::{Epoch, Lifecycle, SectorIndex};
 
 /// Calls wait at most this long for the last sectors. Then the source serves them, and a later cutover is tried.
@@ -72,6 +74,11 @@ impl OnlineMigration {
         {
             return Err(MigrationError::TargetWithoutCacheArray);
         }
+        let [expected, actual] =
+            [&migration.source, &migration.target].map(|volume| get_batch_limit(&volume.layout));
+        if actual < expected {
+            return Err(MigrationError::TargetCacheTooSmall { expected, actual });
+        }
         let create_error = |cause| MigrationError::Interrupted { step: Step::Probe(Side::Source), cause };
         source.export(ExportCommand::Start).await.map_err(create_error)?;
         let guard = ExportGuard(source);
@@ -80,6 +87,10 @@ impl OnlineMigration {
         // A signer that is still the owner proves that the probe saw no target that another migration activated.
         source.read(0).await.map_err(create_error)?;
         let may_have_served = condition.lifecycles.contains(&Some(Lifecycle::Active));
+        if may_have_served {
+            // A copy begins only once every array is importing.
+            source.export(ExportCommand::ExcludeEarlierCopy).await.map_err(create_error)?;
+        }
         let target = attach(environment, Side::Target, condition).await?;
         let mut copy = OnlineCopy {
             settings: self,
@@ -106,6 +117,10 @@ impl OnlineMigration {
 
 fn can_batch_any_sectors(layout: &VolumeLayout) -> bool {
     layout.cache_array().is_some() || layout.home_count() == 1
+}
+
+fn get_batch_limit(layout: &VolumeLayout) -> usize {
+    layout.line_count().map_or(MAX_BATCH_SECTORS, |count| MAX_BATCH_SECTORS.min(count as usize))
 }
 
 /// Returns the sectors below `capacity` in groups of at most `group_size`, each within one home of `layout`.
@@ -146,7 +161,8 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         self.copy_all_sectors().await?;
         for _ in 0..MAX_CUTOVER_ATTEMPTS {
             self.catch_up().await?;
-            self.check_target_homes().await?;
+            self.environment.report_progress(Step::Verify, 0, 1);
+            self.settings.migration.check_target_homes::<E>(self.target, Step::Verify).await?;
             if self.try_cutover().await? {
                 return Ok(());
             }
@@ -217,18 +233,6 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         Ok(())
     }
 
-    /// A retired source cannot go back, so a home that the target has lost since its copy must stop the cutover.
-    async fn check_target_homes(&self) -> Result<(), E> {
-        self.environment.report_progress(Step::Verify, 0, 1);
-        let layout = &self.settings.migration.target.layout;
-        let sectors = (0..layout.home_count())
-            .filter_map(|home| layout.find_sector(HomeLocation { home, index: SectorIndex(0) }));
-        for read in Vec::from_iter(sectors.map(|sector| self.target.read(sector.into()))) {
-            read.await.map_err(|cause| MigrationError::Interrupted { step: Step::Verify, cause })?;
-        }
-        Ok(())
-    }
-
     /// Returns false if the pause has expired, and the source serves again.
     async fn try_cutover(&mut self) -> Result<bool, E> {
         let step = Step::Cutover;
@@ -261,15 +265,13 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         self.finish_erasures(step).await
     }
 
-    /// If the target fails an erasure, the caller's operation times out.
     async fn finish_erasures(&mut self, step: Step) -> Result<ExportStatus, E> {
-        let mut erased_ids = Vec::new();
+        let mut results = Vec::new();
         self.erasures.retain_mut(|(id, erasure)| {
             let result = erasure.as_mut().poll(&mut Context::from_waker(Waker::noop()));
-            erased_ids.extend((result == Poll::Ready(true)).then_some(*id));
-            result.is_pending()
+            result.map(|is_erased| results.push((*id, is_erased))).is_pending()
         });
-        self.run_command(step, ExportCommand::FinishErasures(erased_ids)).await
+        self.run_command(step, ExportCommand::FinishErasures(results)).await
     }
 
     async fn list_sectors(&self, step: Step, limit: usize) -> Result<Vec<u64>, E> {

@@ -58,17 +58,21 @@ impl Migration {
         source.check_lifecycles(Side::Source, Lifecycle::Retired { successor: Some(self.target.id) })?;
         let source_epoch = source.iter_arrays().map(|array| array.epoch).max().unwrap_or(0);
         let (target, epoch) = self.probe_target(environment, source_epoch).await?;
-        let (source_epoch, target_epoch) = (epoch + 1, epoch + 2);
+        // A signer that attaches to the source after its probe takes the same epoch, and so is not fenced.
+        let (source_epoch, target_epoch) = (source_epoch + 1, epoch + 2);
 
         let importing = Lifecycle::Importing { source: self.source.id };
         if source.leading_lifecycle.is_retired() && target.leading_lifecycle != importing {
             let has_importing_home = target.iter_arrays().any(|array| array.lifecycle == importing);
-            return Ok(match has_importing_home && target.leading_lifecycle == Lifecycle::Active {
-                true => Plan::ActivateHomes { target: target.create_condition(epoch + 1) },
-                false => Plan::Complete,
-            });
+            if !has_importing_home || target.leading_lifecycle != Lifecycle::Active {
+                return Ok(Plan::Complete);
+            }
+            self.check_signer(Side::Target, &target)?;
+            return Ok(Plan::ActivateHomes { target: target.create_condition(epoch + 1) });
         }
         self.check_target(&target)?;
+        self.check_signer(Side::Source, &source)?;
+        self.check_signer(Side::Target, &target)?;
         self.check_source_homes(&mut source)?;
         Ok(Plan::Copy {
             source: source.create_condition(source_epoch),
@@ -103,6 +107,13 @@ impl Migration {
             return Err(MigrationError::EpochExhausted { epoch });
         }
         Ok((target, epoch))
+    }
+
+    fn check_signer<E>(&self, side: Side, survey: &Survey<E>) -> std::result::Result<(), MigrationError<E>> {
+        match self.may_fence_signer || survey.iter_arrays().all(|array| !array.is_owner_connected) {
+            true => Ok(()),
+            false => Err(MigrationError::SignerConnected { side }),
+        }
     }
 
     fn check_target<E>(&self, target: &Survey<E>) -> std::result::Result<(), MigrationError<E>> {

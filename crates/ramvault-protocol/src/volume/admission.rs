@@ -244,6 +244,7 @@ impl<C> VolumeState<C> {
         if let VolumeStatus::Failed(error) = &self.status {
             return Err(error.clone());
         }
+        self.check_not_retiring()?;
         self.check_availability(self.layout.get_deciding_array(home))?;
         // Their loads count too, because a load outlives a cancelled operation.
         let limit = self.config.max_open_operations;

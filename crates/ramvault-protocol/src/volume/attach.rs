@@ -179,6 +179,7 @@ impl<C> VolumeState<C> {
     fn find_blocking_array(&self) -> Option<usize> {
         match self.attach.first_array {
             None => self.find_unreachable_array(),
+            Some(_) if self.find_unretired_array().is_some() => self.find_unretired_array(),
             Some(first) if !self.arrays[first].is_attached || self.attach.unread_line_count > 0 => {
                 Some(first)
             }

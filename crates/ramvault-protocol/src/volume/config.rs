@@ -26,6 +26,8 @@ pub enum WriteRouting {
 pub struct VolumeConfig {
     /// How long attach may take before it fails. Each line that it reads restarts this timeout.
     pub attach_timeout: Duration,
+    /// If false, the attach waits while a signer is connected, and so times out.
+    pub may_fence_signer: bool,
     /// How long an operation may stay open. It fails at most 1/16 of this later.
     pub operation_timeout: Duration,
     /// More operations are refused as overloaded.
@@ -58,6 +60,7 @@ impl Default for VolumeConfig {
     fn default() -> Self {
         Self {
             attach_timeout: Duration::from_secs(8),
+            may_fence_signer: true,
             operation_timeout: Duration::from_secs(5),
             max_open_operations: 16_384,
             max_open_writes: 16_384,

@@ -1,6 +1,6 @@
 //! The source's part of an online migration: which sectors the copy lacks, and when calls wait.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::{InvalidArgument, OperationId, Outcome, Overload, VolumeError, VolumeState, VolumeStatus};
@@ -12,18 +12,20 @@ use crate::{SectorIndex, Timestamp};
 pub enum ExportCommand {
     /// From now on, a write makes its sector pending. A volume has one export at a time.
     Start,
+    /// No earlier attempt has copied a sector, so `WaitErased` skips the target until the first `TakeSectors`.
+    ExcludeEarlierCopy,
     /// Returns up to `limit` pending sectors, which stay pending.
     ListSectors { limit: usize },
     /// These, and the sectors of the returned erasures, are no longer pending. The caller must read and copy them
     /// before its next command.
     TakeSectors { sectors: Vec<u64>, max_erasure_count: usize },
-    /// Lets the `WaitErased` operations complete, because the target has erased their sectors too.
-    FinishErasures(Vec<OperationId>),
+    /// Says for each `WaitErased` whether the target has erased its sector too. If not, `TakeSectors` returns it again.
+    FinishErasures(Vec<(OperationId, bool)>),
     /// Holds calls for at most `timeout`.
     Pause { timeout: Duration },
     /// Holds calls for good, if the export is paused, no operation is open and no sector is pending.
     Freeze,
-    /// Stops holding calls. A frozen volume fails instead, because its retirement may still commit.
+    /// Stops holding calls and asking for a retirement. A frozen volume fails, because its retirement may still commit.
     End,
 }
 
@@ -53,10 +55,12 @@ pub struct ExportStatus {
 pub(super) struct Export {
     phase: ExportPhase,
     has_taken_sectors: bool,
+    has_no_earlier_copy: bool,
     pending_sectors: SectorSet,
     /// Where the next list starts, so that hot sectors do not starve the others.
     next_listed_sector: u32,
     erasures: VecDeque<(OperationId, u64)>,
+    taken_erasures: BTreeMap<OperationId, u64>,
 }
 
 impl Export {
@@ -77,6 +81,7 @@ impl Export {
         self.has_taken_sectors = true;
         let erasures: Vec<_> = self.erasures.drain(..self.erasures.len().min(max_erasure_count)).collect();
         if !erasures.is_empty() {
+            self.taken_erasures.extend(erasures.iter().copied());
             sectors.extend(erasures.iter().map(|&(_, sector)| sector));
             sectors.sort_unstable();
             sectors.dedup();
@@ -107,7 +112,18 @@ impl<C> VolumeState<C> {
             (ExportCommand::TakeSectors { sectors, max_erasure_count }, _) => {
                 status = export.take_sectors(sectors, max_erasure_count);
             }
-            (ExportCommand::FinishErasures(ids), _) => ids.into_iter().for_each(|id| self.scheduler.wake(id)),
+            (ExportCommand::ExcludeEarlierCopy, _) => {
+                export.has_no_earlier_copy = true;
+                export.erasures.drain(..).for_each(|(id, _)| self.scheduler.wake(id));
+            }
+            (ExportCommand::FinishErasures(results), _) => {
+                for (id, is_erased) in results {
+                    match export.taken_erasures.remove(&id).filter(|_| self.scheduler.is_open(id)) {
+                        Some(_) if is_erased => self.scheduler.wake(id),
+                        sector => export.erasures.extend(sector.map(|sector| (id, sector))),
+                    }
+                }
+            }
             (ExportCommand::Pause { timeout }, ExportPhase::Serving) => {
                 export.phase = ExportPhase::Paused { deadline: self.now.saturating_add(timeout) };
             }
@@ -132,17 +148,32 @@ impl<C> VolumeState<C> {
         Ok(())
     }
 
-    /// An open `WaitErased` then times out, because the target may still have the old value.
+    /// Once this export has copied, an open `WaitErased` fails, because the target may still have the old value.
     fn end_export(&mut self) {
+        self.withdraw_lifecycle_call();
+        let Some(export) = self.export.take() else { return };
+        for (id, _) in export.erasures.into_iter().chain(export.taken_erasures) {
+            if !export.has_taken_sectors {
+                self.scheduler.wake(id);
+            } else if self.scheduler.is_open(id) {
+                self.expire_operation(id, VolumeError::Overloaded(Overload::LifecycleChange));
+            }
+        }
+        self.run_woken_operations();
         let is_fenced = matches!(self.status, VolumeStatus::Failed(VolumeError::Fenced { .. }));
-        if self.export.take().is_some_and(|export| export.phase == ExportPhase::Frozen) && !is_fenced {
+        if export.phase == ExportPhase::Frozen && !is_fenced {
             self.fail_volume(InvalidArgument::UnfinishedCutover.into());
         }
     }
 
     /// Blocks a `WaitErased` until the target has no older value of `sector` either.
     pub(super) fn wait_for_target_erasure(&mut self, id: OperationId, sector: u32) {
-        if let Some(export) = self.export.as_mut().filter(|export| export.has_taken_sectors) {
+        if let Some(export) =
+            self.export.as_mut().filter(|export| export.has_taken_sectors || !export.has_no_earlier_copy)
+        {
+            if export.erasures.len() >= 2 * self.config.max_open_operations {
+                export.erasures.retain(|&(id, _)| self.scheduler.is_open(id));
+            }
             export.erasures.push_back((id, sector.into()));
             self.scheduler.block(id);
         }

@@ -3,12 +3,16 @@
 //! Without a cache array a signer can attach some homes alone, so each home must refuse by itself.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::{
     InvalidArgument, Outcome, Overload, UnknownCause, VolumeConfig, VolumeError, VolumeLayout, VolumeState,
     VolumeStatus, WriteRouting,
 };
 use crate::{ArrayCommand, Epoch, Lifecycle, Timestamp};
+
+/// A writer stops asking its members for a lifecycle unless the command is repeated.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Makes an attach fail, instead of fence, if the volume has changed since a survey.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,11 +32,23 @@ impl AttachCondition {
     }
 }
 
-/// It continues after its caller's timeout, because an array may still commit it.
+/// It outlives its caller's timeout, because an array may still commit it.
 pub(super) struct LifecycleChange<C> {
-    lifecycle: Lifecycle,
-    remaining_arrays: BTreeSet<usize>,
+    pub lifecycle: Lifecycle,
+    pub remaining_arrays: BTreeSet<usize>,
     caller: Option<(C, Timestamp)>,
+    renewal_time: Timestamp,
+}
+
+impl<C> LifecycleChange<C> {
+    pub fn new(lifecycle: Lifecycle, array_count: usize) -> Self {
+        Self {
+            lifecycle,
+            remaining_arrays: (0..array_count).collect(),
+            caller: None,
+            renewal_time: Timestamp::ZERO,
+        }
+    }
 }
 
 impl<C> VolumeState<C> {
@@ -82,17 +98,33 @@ impl<C> VolumeState<C> {
         if let Err(error) = self.check_lifecycle_change(lifecycle) {
             return self.push_completion(context, Err(error));
         }
-        if self.lifecycle_change.is_none() {
-            self.commands.push_back((self.get_first_array(), ArrayCommand::ChangeLifecycle(lifecycle)));
-        }
-        let remaining_arrays = (0..self.layout.array_count()).collect();
-        let change = self.lifecycle_change.get_or_insert(LifecycleChange {
-            lifecycle,
-            remaining_arrays,
-            caller: None,
-        });
+        let change =
+            self.lifecycle_change.get_or_insert(LifecycleChange::new(lifecycle, self.layout.array_count()));
         change.caller =
             Some((context, deadline.unwrap_or(self.now.saturating_add(self.config.operation_timeout))));
+        self.request_lifecycle_change();
+    }
+
+    /// Returns the change that at least one array has committed, and so cannot be withdrawn.
+    pub(super) fn get_committed_change(&self) -> Option<&LifecycleChange<C>> {
+        self.lifecycle_change.as_ref().filter(|change| change.remaining_arrays.len() < self.arrays.len())
+    }
+
+    pub(super) fn get_lifecycle_renewal_time(&self) -> Option<Timestamp> {
+        let awaited = self.lifecycle_change.as_ref().filter(|change| change.caller.is_some());
+        let change = awaited.or(self.get_committed_change())?;
+        (!matches!(self.status, VolumeStatus::Failed(_))).then_some(change.renewal_time)
+    }
+
+    fn request_lifecycle_change(&mut self) {
+        // An active home of an importing volume could serve writes that a repeated copy would replace.
+        let arrays = (self.get_committed_change())
+            .map_or_else(|| [self.get_first_array()].into(), |change| change.remaining_arrays.clone());
+        let Some(change) = &mut self.lifecycle_change else { return };
+        change.renewal_time = self.now.saturating_add(RENEWAL_INTERVAL);
+        let command = ArrayCommand::ChangeLifecycle(change.lifecycle);
+        self.attach_unretired_homes();
+        self.commands.extend(arrays.into_iter().map(|array| (array, command.clone())));
     }
 
     fn get_first_array(&self) -> usize {
@@ -122,15 +154,14 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn handle_lifecycle_changed(&mut self, array: usize) {
-        let is_first = array == self.get_first_array();
+        let is_first = self.get_committed_change().is_none();
         let Some(change) = &mut self.lifecycle_change else { return };
-        // An active home of an importing volume could serve writes that a repeated copy would replace.
-        if change.remaining_arrays.remove(&array) && is_first {
-            let command = ArrayCommand::ChangeLifecycle(change.lifecycle);
-            self.commands.extend(change.remaining_arrays.iter().map(|&home| (home, command.clone())));
-        }
+        change.remaining_arrays.remove(&array);
         if change.remaining_arrays.is_empty() {
             self.finish_lifecycle_change();
+        } else if is_first {
+            self.fail_operations_if_retiring();
+            self.request_lifecycle_change();
         }
     }
 
@@ -149,10 +180,19 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn expire_lifecycle_change(&mut self) {
-        let Some(change) = &self.lifecycle_change else { return };
-        if self.get_lifecycle_deadline().is_none_or(|deadline| self.now < deadline) {
-            return;
+        if self.get_lifecycle_deadline().is_some_and(|deadline| deadline <= self.now) {
+            self.withdraw_lifecycle_call();
         }
+        if self.get_lifecycle_renewal_time().is_some_and(|time| time <= self.now) {
+            self.request_lifecycle_change();
+        }
+    }
+
+    /// Ends the caller's wait. Unless an array has committed the change, the members' requests then expire.
+    pub(super) fn withdraw_lifecycle_call(&mut self) {
+        let Some(change) = self.lifecycle_change.as_ref().filter(|change| change.caller.is_some()) else {
+            return;
+        };
         let first_array = self.get_first_array();
         let array = change.remaining_arrays.get(&first_array).or(change.remaining_arrays.first());
         let array = *array.expect("a change without remaining arrays has finished");

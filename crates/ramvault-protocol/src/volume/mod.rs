@@ -32,6 +32,7 @@ mod preload;
 mod probe;
 mod read;
 mod read_cache;
+mod retirement;
 mod routing;
 mod scheduler;
 mod sectors;

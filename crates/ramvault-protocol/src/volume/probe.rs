@@ -1,7 +1,7 @@
 //! The check before an attach: a standby must not fence a signer that reaches more arrays than it does.
 
 use super::attach::Purpose;
-use super::{ArrayName, InvalidArgument, VolumeState, VolumeStatus};
+use super::{ArrayName, VolumeState, VolumeStatus};
 use crate::{ArrayCommand, ArrayProbe, Epoch, Lifecycle};
 
 /// What a signer can learn of a volume without fencing its owner.
@@ -26,7 +26,7 @@ impl<C> VolumeState<C> {
             Purpose::Survey => false,
         };
         if is_refused {
-            return self.fail_volume(InvalidArgument::InactiveVolume { lifecycle: probe.lifecycle }.into());
+            return self.handle_inactive_array(array, probe.lifecycle);
         }
         // Another signer has attached since the check, so the check starts again with that owner.
         if self.attach.first_array == Some(array)
@@ -73,8 +73,14 @@ impl<C> VolumeState<C> {
 
     /// Returns an array that holds the attach back.
     pub(super) fn find_unreachable_array(&self) -> Option<usize> {
+        if let Some(array) = self.find_unretired_array() {
+            return Some(array);
+        }
         let first_array = self.find_first_array();
-        if !self.is_reachable(first_array) {
+        // Members of protocol version 1 do not report their owner's session.
+        let is_in_use =
+            self.iter_probes().any(|probe| probe.is_owner_connected && !probe.has_version_1_member);
+        if !self.is_reachable(first_array) || (is_in_use && !self.config.may_fence_signer) {
             return Some(first_array);
         }
         let mut arrays = 0..self.arrays.len();

@@ -17,8 +17,8 @@ use super::scheduler::{OpenOperation, Scheduler, Step};
 use super::sectors::SectorTable;
 use super::write_back::Eviction;
 use super::{
-    ArraySurvey, Body, Completion, InvalidArgument, OperationId, Outcome, ProbeReport, UnavailableCause,
-    VolumeConfig, VolumeError, VolumeLayout, VolumeVersion,
+    ArraySurvey, Body, Completion, OperationId, Outcome, ProbeReport, UnavailableCause, VolumeConfig,
+    VolumeError, VolumeLayout, VolumeVersion,
 };
 use crate::{ArrayCommand, ArrayEvent, Epoch, Timestamp};
 
@@ -180,9 +180,7 @@ impl<C> VolumeState<C> {
         match event {
             ArrayEvent::Probed(probe) => self.handle_probe(array, probe),
             ArrayEvent::LifecycleChanged => self.handle_lifecycle_changed(array),
-            ArrayEvent::WrongLifecycle(lifecycle) => {
-                self.fail_volume(InvalidArgument::InactiveVolume { lifecycle }.into())
-            }
+            ArrayEvent::WrongLifecycle(lifecycle) => self.handle_inactive_array(array, lifecycle),
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
             ArrayEvent::Fenced { epoch } => self.handle_fenced(array, epoch),
             ArrayEvent::Committed { .. } => {}

@@ -16,6 +16,7 @@ pub struct ArraySurvey {
     pub epoch: Epoch,
     pub lifecycle: Lifecycle,
     pub has_committed_entry: bool,
+    pub is_owner_connected: bool,
     /// The members that speak only protocol version 1, which has no lifecycle.
     pub version_1_slots: SlotSet,
 }
@@ -38,6 +39,7 @@ impl<C> VolumeState<C> {
             epoch: probe.epoch,
             lifecycle: probe.lifecycle,
             has_committed_entry: probe.has_committed_entry,
+            is_owner_connected: probe.is_owner_connected,
             version_1_slots: state.members.version_1,
         })
     }

@@ -21,6 +21,7 @@ impl<C> VolumeState<C> {
         find_earliest([
             attach_deadline,
             self.get_lifecycle_deadline(),
+            self.get_lifecycle_renewal_time(),
             self.get_pause_deadline(),
             self.expiry_deadline,
             call_deadline,

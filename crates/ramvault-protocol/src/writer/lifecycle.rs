@@ -1,52 +1,82 @@
 //! Asks the members for a new lifecycle, and ends an attach that the lifecycle forbids.
 
+use std::time::Duration;
+
 use super::ArrayWriter;
 use super::attach::State;
 use crate::backoff::{compute_backoff, find_earliest};
-use crate::message::Body;
+use crate::message::{Body, ChangeLifecycle};
 use crate::{ArrayEvent, Lifecycle, Slot, Timestamp};
+
+/// How long one command keeps the writer asking. A volume that has failed or given up sends no further one.
+const COMMAND_LIFETIME: Duration = Duration::from_secs(1);
 
 pub(super) struct LifecycleRequest {
     lifecycle: Lifecycle,
-    send_time: Timestamp,
-    send_count: u32,
+    expiry_time: Timestamp,
+    is_granted: bool,
+    inquiry_time: Timestamp,
+    inquiry_count: u32,
+    /// By slot, the challenge of the last request.
+    used_challenges: Vec<Option<Timestamp>>,
 }
 
 impl ArrayWriter {
     pub(super) fn start_lifecycle_change(&mut self, lifecycle: Lifecycle) {
-        self.lifecycle_request = Some(LifecycleRequest { lifecycle, send_time: self.now, send_count: 0 });
+        self.lifecycle_request.take_if(|request| request.lifecycle != lifecycle);
+        let request = self.lifecycle_request.get_or_insert_with(|| LifecycleRequest {
+            lifecycle,
+            expiry_time: self.now,
+            is_granted: false,
+            inquiry_time: self.now,
+            inquiry_count: 0,
+            used_challenges: vec![None; self.links.len()],
+        });
+        request.expiry_time = self.now + COMMAND_LIFETIME;
     }
 
     /// Runs only while this writer is the owner, so a record with the lifecycle has granted its request.
     pub(super) fn drive_lifecycle_change(&mut self) {
-        if self.lifecycle_request.take_if(|request| request.lifecycle == self.record.lifecycle).is_some() {
-            self.events.push_back(ArrayEvent::LifecycleChanged);
-        }
         let retry_timeout = self.get_retry_timeout() * 2;
-        let Some(request) = &mut self.lifecycle_request else { return };
-        let is_due = request.send_time <= self.now;
-        if is_due {
-            request.send_time = self.now + compute_backoff(retry_timeout, request.send_count);
-            request.send_count = request.send_count.saturating_add(1);
+        let Some(request) = self.lifecycle_request.as_mut().filter(|request| !request.is_granted) else {
+            return;
+        };
+        if request.lifecycle == self.record.lifecycle {
+            request.is_granted = true;
+            return self.events.push_back(ArrayEvent::LifecycleChanged);
         }
-        self.send_deadline = find_earliest([self.send_deadline, Some(request.send_time)]);
-        if is_due {
-            let lifecycle = request.lifecycle;
-            self.send_lifecycle_request(lifecycle);
+        if request.expiry_time <= self.now {
+            return;
         }
-    }
-
-    /// A member of protocol version 1 never gets the record. With too many of them the seal could not end.
-    fn send_lifecycle_request(&mut self, lifecycle: Lifecycle) {
+        let is_due = request.inquiry_time <= self.now;
+        if is_due {
+            request.inquiry_time = self.now + compute_backoff(retry_timeout, request.inquiry_count);
+            request.inquiry_count = request.inquiry_count.saturating_add(1);
+        }
+        self.send_deadline = find_earliest([self.send_deadline, Some(request.inquiry_time)]);
+        // A member of protocol version 1 never gets the record. With too many of them the seal could not end.
         let version_2_voters = self.select_slots(|link| link.is_voter && link.presence.is_some());
         let is_supported = version_2_voters.len() >= self.geometry.read_quorum()
             && self.select_slots(|link| link.is_version_1).is_empty();
-        for slot in self.record.get_occupied_slots().iter() {
-            if !version_2_voters.contains(slot) {
-                self.send_to_slot(slot, Body::Inquire { should_check_peers: false });
-            } else if is_supported {
-                self.send_to_slot(slot, Body::ChangeLifecycle(lifecycle));
-            }
+        if is_supported {
+            version_2_voters.iter().for_each(|slot| self.send_lifecycle_request(slot));
+        }
+        for slot in self.record.get_occupied_slots().iter().filter(|_| is_due) {
+            self.send_to_slot(slot, Body::Inquire { should_check_peers: false });
+        }
+    }
+
+    /// Sends one request for each challenge.
+    fn send_lifecycle_request(&mut self, slot: Slot) {
+        if let (Some(request), Some(presence)) =
+            (&mut self.lifecycle_request, self.links[slot.index()].presence)
+            && let (lifecycle, challenge) = (request.lifecycle, presence.challenge)
+            && request.used_challenges[slot.index()].replace(challenge) != Some(challenge)
+        {
+            self.send_to_slot(
+                slot,
+                Body::ChangeLifecycle(ChangeLifecycle { lifecycle, challenge: Some(challenge) }),
+            );
         }
     }
 

@@ -13,7 +13,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use ramvault::{Volume, block_on};
+use ramvault::block_on;
 use ramvault_harness::history::HistoryFile;
 use ramvault_harness::load::{
     HistoryRecorder, OperationKind, Verifier, VolumeTarget, Workload, get_process_cpu_time, run_load,
@@ -38,12 +38,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.attach.check_signer(&cluster)?;
     let history_file = arguments.history.as_deref().map(HistoryFile::open).transpose()?.map(Arc::new);
 
-    let addresses = cluster.get_addresses();
     let options = arguments.create_volume_options();
-    let attach_volume = || {
-        block_on(Volume::attach_with_options(&credential, &addresses, options.clone()))
-            .context("cannot attach")
-    };
+    let attach_volume =
+        || block_on(arguments.attach.attach_after_check(&cluster, &credential, options.clone()));
     // Allocating it after the attach would let the signer warm up before the first second.
     let verifier = Arc::new(Verifier::new(credential.capacity(), rand::random()));
     let attach_start = Instant::now();

@@ -6,7 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ramvault_protocol::Lifecycle;
-use ramvault_protocol::migration::{MigrationError, Side, Step};
+use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
+use ramvault_protocol::volume::{InvalidArgument, SectorContent};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -80,6 +81,22 @@ fn a_migration_continues_after_a_crash_at_any_message() {
         testbed.assert_migrated(TARGET);
     });
     assert_eq!(outcomes, BTreeSet::from([vec![true, false], vec![false, false], vec![false, true]]));
+}
+
+/// Until it is reserved, the target is an empty volume of its own. The documented signer never gets there.
+#[test]
+fn a_signer_that_follows_the_named_successor_never_reads_an_empty_target() {
+    let mut has_read_empty_target = false;
+    interrupt_at_each_message(1, |testbed, migration| {
+        testbed.kill(migration.process);
+        let lifecycle = Lifecycle::Retired { successor: Some(testbed.world.borrow().volumes[TARGET].id) };
+        let is_named = testbed.spend_all(SOURCE) == Err(InvalidArgument::InactiveVolume { lifecycle }.into());
+        let value = testbed.run_signer(TARGET, async |signer| signer.connection.read(0).await);
+        let is_empty = value.is_ok_and(|value| value.content == SectorContent::Unwritten);
+        assert!(!(is_named && is_empty), "the successor of a retired volume is empty");
+        has_read_empty_target |= is_empty;
+    });
+    assert!(has_read_empty_target);
 }
 
 /// The members may still be deciding the last request of the migration that crashed.

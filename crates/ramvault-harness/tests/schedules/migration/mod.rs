@@ -3,6 +3,7 @@
 mod interruptions;
 mod online;
 mod refusals;
+mod retirement;
 mod signer;
 mod testbed;
 mod world;

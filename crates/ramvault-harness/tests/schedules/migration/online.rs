@@ -303,6 +303,41 @@ fn wait_erased_covers_the_copy_in_the_target() {
 }
 
 #[test]
+fn wait_erased_covers_an_earlier_attempts_copy_from_the_start() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let earlier = testbed.run_migration_until(TARGET, Step::Verify);
+    testbed.kill(earlier.process);
+    let member = list_home_members(&testbed, TARGET, 0)[0];
+    testbed.world.borrow_mut().cluster.isolate(&[member]);
+    let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async |signer, _| {
+        signer.connection.discard(0).await.unwrap();
+        let result = signer.connection.wait_erased(0).await;
+        assert!(matches!(result, Err(VolumeError::Unavailable(_))), "a member has the secret: {result:?}");
+        Vec::new()
+    });
+    testbed.wait_for_result(&migration.result).unwrap().0.unwrap();
+}
+
+#[test]
+fn wait_erased_outlasts_a_timeout_of_the_target() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let member = list_home_members(&testbed, TARGET, 0)[0];
+    let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async move |signer, _| {
+        wait_for_copy(signer, 0).await;
+        let world = &signer.connection.process.world;
+        let partition = world.borrow_mut().cluster.isolate(&[member]);
+        let Ok(Outcome::Written(version)) = signer.connection.discard(0).await else { panic!() };
+        let operation = Operation::WaitErased { sector: 0, version };
+        let erasure = signer.connection.submit_with_timeout(operation, Some(Duration::from_secs(120)));
+        signer.sleep(Duration::from_secs(8)).await;
+        world.borrow_mut().cluster.remove_rule(partition);
+        Vec::from_iter(erasure.await.err())
+    });
+    let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
+    assert_eq!((result.err(), errors), (None, Vec::new()));
+}
+
+#[test]
 fn a_home_that_the_target_loses_after_its_copy_leaves_the_source_serving() {
     let mut testbed = start_testbed(true, 1, 0);
     // Only the check before the cutover follows the last batch of an idle volume.

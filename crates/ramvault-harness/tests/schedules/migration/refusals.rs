@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ramvault_harness::simulator::{ClusterConfig, Corruption, Envelope, MessageKind, NodeId};
-use ramvault_protocol::message::{Attach, Body};
+use ramvault_protocol::message::{Attach, Body, ChangeLifecycle};
 use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
 use ramvault_protocol::volume::{
     ArrayName, InvalidArgument, Overload, SectorContent, VolumeError, WriteRouting,
@@ -18,8 +18,8 @@ use super::world::VolumeShape;
 use super::{TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
 
-const RETIRED: Lifecycle = Lifecycle::Retired { successor: None };
-const RETIRED_ERROR: VolumeError =
+pub const RETIRED: Lifecycle = Lifecycle::Retired { successor: None };
+pub const RETIRED_ERROR: VolumeError =
     VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle: RETIRED });
 
 fn list_epochs(testbed: &Testbed, volume: usize) -> Vec<u32> {
@@ -27,7 +27,7 @@ fn list_epochs(testbed: &Testbed, volume: usize) -> Vec<u32> {
     world.arrays[volume].iter().map(|&array| world.cluster.get_record(array).get_epoch()).collect()
 }
 
-fn list_members(testbed: &Testbed, volume: usize, array: usize) -> Vec<NodeId> {
+pub fn list_members(testbed: &Testbed, volume: usize, array: usize) -> Vec<NodeId> {
     let world = testbed.world.borrow();
     world.cluster.get_members(world.arrays[volume][array])
 }
@@ -86,6 +86,18 @@ fn a_write_to_the_target_after_the_probe_is_not_overwritten() {
     });
     assert_eq!(testbed.wait_for_result(&migration.result), Err(MigrationError::TargetNotEmpty));
     assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 2]);
+}
+
+#[test]
+fn a_signer_that_attaches_after_the_probe_stops_a_migration_to_a_target_with_a_higher_epoch() {
+    let mut testbed = start_testbed(true, 1, 0);
+    (0..5).for_each(|_| testbed.run_signer(TARGET, async |_| Ok(())).unwrap());
+    let migration = testbed.run_migration_until(TARGET, Step::CheckTarget);
+    testbed.pause_during(migration.process, |testbed| testbed.spend_all(SOURCE)).unwrap();
+    let epochs = list_epochs(&testbed, SOURCE);
+    let result = testbed.wait_for_result(&migration.result);
+    assert!(matches!(result, Err(MigrationError::OutdatedProbe { side: Side::Source, .. })), "{result:?}");
+    assert_eq!(list_epochs(&testbed, SOURCE), epochs);
 }
 
 #[test]
@@ -169,7 +181,10 @@ fn the_owner_of_a_retired_array_cannot_activate_it() {
     let cluster = &mut testbed.world.borrow_mut().cluster;
     let record = cluster.get_record(0).clone();
     for member in cluster.get_members(0) {
-        let message = Message { segment: record.segment, body: Body::ChangeLifecycle(Lifecycle::Active) };
+        let message = Message {
+            segment: record.segment,
+            body: Body::ChangeLifecycle(ChangeLifecycle { lifecycle: Lifecycle::Active, challenge: None }),
+        };
         cluster.deliver(Envelope { from: NodeId::from_key(record.owner.unwrap().key), to: member, message });
     }
     cluster.run_for(SETTLING_TIME);

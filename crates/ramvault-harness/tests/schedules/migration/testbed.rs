@@ -121,6 +121,7 @@ pub fn create_migration(world: &World, target: usize) -> Migration {
         source: world.volumes[SOURCE].clone(),
         target: world.volumes[target].clone(),
         discarded_sectors: BTreeSet::new(),
+        may_fence_signer: true,
         // Below the capacity, so that the window fills.
         window: 3,
         retry_delay: Duration::from_secs(1),

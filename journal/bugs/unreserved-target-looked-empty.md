@@ -1,0 +1,8 @@
+# A migration's target answers as an empty volume until it is reserved
+
+Argued by a model's reading of the documents, and reproduced in the simulator: a signer that attaches to the target before the reservation reads every wallet as never written.
+
+No array can prevent that. Until the reservation the target has received exactly the messages of a new volume, which must serve, and the host can delay the reservation at will. Nothing is lost: the attach stops the migration, and a write makes it refuse that target.
+So the signer must choose its volume by proof, and the documented rule was too weak: it sent the signer on after any `Retired`, also one without a successor or with another. It now requires that the old volume names the new one.
+
+`a_signer_that_follows_the_named_successor_never_reads_an_empty_target` crashes a migration at every message. It finds the empty target, and never once the source names it.
