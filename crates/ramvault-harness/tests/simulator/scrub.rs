@@ -35,3 +35,41 @@ fn a_range_whose_scrub_was_cancelled_is_scrubbed_next() {
     };
     assert_eq!(scrub_without_replies(), scrub_without_replies());
 }
+
+const SCRUB_PERIOD: Duration = Duration::from_secs(20);
+
+/// Corrupts every sector of slot 5 after `add_fault`, and requires their repair within two scrub periods.
+fn assert_scrub_coverage(sector_count: u32, corruption: &Corruption, add_fault: impl Fn(&mut Cluster)) {
+    let mut config = ClusterConfig::new(10, 3);
+    (config.sector_counts, config.member.scrub_period) = (vec![sector_count], SCRUB_PERIOD);
+    let mut cluster = Cluster::new(config);
+    let (writer, member) = (cluster.attach(0), cluster.get_members(0)[5]);
+    (0..sector_count).for_each(|sector| cluster.write(writer, sector, 1));
+    cluster.wait_until_stable(writer);
+    add_fault(&mut cluster);
+    (0..sector_count).for_each(|sector| cluster.corrupt(member, sector, corruption.clone()));
+    cluster.run_for(2 * SCRUB_PERIOD);
+    assert!(cluster.get_status(member).counters.repairs >= sector_count.into(), "{corruption:?}");
+    assert!(cluster.get_down_slots(0).is_empty(), "{corruption:?}");
+}
+
+#[test]
+fn the_ranges_of_silent_slots_are_scrubbed() {
+    for corruption in [Corruption::FlipBit(0), Corruption::FlipBitAndRetag(0)] {
+        for (sector_count, slots) in [(16, [0, 7]), (16, [12, 0]), (16, [2, 3]), (14, [0, 1]), (1, [0, 1])] {
+            assert_scrub_coverage(sector_count, &corruption, |cluster| {
+                let members = cluster.get_members(0);
+                cluster.isolate(&slots.map(|slot| members[slot]));
+            });
+        }
+    }
+}
+
+/// Slot 0 answers every peer, so none takes its ranges, and it finishes no gather.
+#[test]
+fn bad_tags_are_found_in_the_ranges_of_a_member_without_a_quorum() {
+    assert_scrub_coverage(16, &Corruption::FlipBit(0), |cluster| {
+        let scrubber = cluster.get_members(0)[0];
+        cluster.drop_messages(move |sent| sent.from == scrubber && sent.get_kind() == MessageKind::Fetch);
+    });
+}

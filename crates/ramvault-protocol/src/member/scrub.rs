@@ -1,4 +1,7 @@
-//! Checks tags, versions and parity in the background. Each member takes every `slot_count`-th range.
+//! Checks tags, versions and parity in the background.
+//!
+//! Each member checks all its own tags. It decodes every `slot_count`-th range, and those that follow such a range
+//! and belong to slots that do not answer.
 
 use std::time::Duration;
 
@@ -6,30 +9,45 @@ use rand::RngExt;
 
 use super::Member;
 use super::fetch::Purpose;
-use crate::Timestamp;
 use crate::backoff::is_due;
 use crate::gather::{Gather, Resolution};
 use crate::message::Body;
+use crate::{Slot, Timestamp};
 
 #[derive(Default)]
 pub(super) struct Scrub {
     pub deadline: Option<Timestamp>,
     interval: Duration,
-    own_range_count: u32,
-    next_index: u32,
+    /// The length of a pass. Position `p` belongs to slot `p % slot_count`, and covers range `p % range_count`.
+    position_count: u32,
+    own_position_count: u32,
+    /// The index of the own position that `position` equals or follows.
+    own_index: u32,
+    /// The position of the open gather, or else of the next one.
+    position: u32,
+    next_local_range: u32,
 }
 
 impl Member {
     pub(super) fn start_scrub(&mut self) {
-        let slot_count = self.geometry.slot_count() as u32;
-        let own_range_count = self.ranges.count().saturating_sub(self.slot.0.into()).div_ceil(slot_count);
-        if own_range_count > 0 {
-            let interval = (self.config.scrub_period / own_range_count).max(self.config.min_scrub_interval);
-            let deadline = Some(self.now + self.draw_jitter(interval));
+        // Even an array with one range needs a scrubber that survives `loss_tolerance` losses.
+        let position_count = self.ranges.count().max(self.geometry.loss_tolerance() as u32 + 1);
+        let own_position_count =
+            position_count.saturating_sub(self.slot.0.into()).div_ceil(self.geometry.slot_count() as u32);
+        let interval =
+            (self.config.scrub_period / own_position_count.max(1)).max(self.config.min_scrub_interval);
+        let deadline = Some(self.now + self.draw_jitter(interval));
+        self.scrub = Scrub { deadline, interval, position_count, own_position_count, ..Scrub::default() };
+        if own_position_count > 0 {
             // A random start covers every range even if the slot restarts more often than a pass ends.
-            let next_index = self.random.random_range(0..own_range_count);
-            self.scrub = Scrub { deadline, interval, own_range_count, next_index };
+            let own_index = self.random.random_range(0..own_position_count);
+            self.set_scrub_index(own_index);
         }
+    }
+
+    fn set_scrub_index(&mut self, own_index: u32) {
+        self.scrub.own_index = own_index;
+        self.scrub.position = own_index * self.geometry.slot_count() as u32 + u32::from(self.slot.0);
     }
 
     pub(super) fn handle_scrub_timeout(&mut self) {
@@ -37,26 +55,44 @@ impl Member {
             return;
         }
         self.scrub.deadline = Some(self.now + self.scrub.interval);
-        if self.is_voter() && !self.has_gather(Purpose::Scrub) {
-            let range = self.scrub.next_index * self.geometry.slot_count() as u32 + u32::from(self.slot.0);
+        if !self.is_voter() {
+            return;
+        }
+        self.check_local_tags();
+        if self.scrub.own_position_count > 0 && !self.has_gather(Purpose::Scrub) {
             self.send_record_to_silent_slots();
-            // Each source checks its own tags as it answers.
-            let sources = self.record.get_occupied_slots();
-            self.start_gather(
-                Purpose::Scrub,
-                self.sequence.stable(),
-                self.ranges.list_sectors(range),
-                sources.into(),
-            );
+            self.start_scrub_gather();
         }
     }
 
+    /// Needs no peer, so it also covers the ranges of a slot that answers but cannot finish its own gathers.
+    fn check_local_tags(&mut self) {
+        for _ in 0..self.ranges.count().div_ceil(self.scrub.own_position_count.max(1)) {
+            let range = self.scrub.next_local_range;
+            self.scrub.next_local_range = (range + 1) % self.ranges.count();
+            self.report_bad_tags(&self.storage.list_bad_tags(&self.ranges.list_sectors(range)));
+        }
+    }
+
+    fn start_scrub_gather(&mut self) {
+        let sectors = self.ranges.list_sectors(self.scrub.position % self.ranges.count());
+        let sources = self.record.get_occupied_slots();
+        self.start_gather(Purpose::Scrub, self.sequence.stable(), sectors, sources.into());
+    }
+
+    /// A gather that timed out, or that a new record cancelled, never gets here, and so is repeated.
     pub(super) fn finish_scrub(&mut self, gather: &Gather, resolutions: &[Resolution]) {
-        // A gather that timed out, or that a new record cancelled, is repeated and not left to the next pass.
-        self.scrub.next_index = (self.scrub.next_index + 1) % self.scrub.own_range_count;
         self.counters.scrubbed_ranges += 1;
         for (slot, sectors) in gather.list_faults(&self.code, resolutions.iter().enumerate()) {
             self.send_to_slot(slot, Body::RepairHint { sectors });
+        }
+        let next_position = (self.scrub.position + 1) % self.scrub.position_count;
+        let next_slot = Slot((next_position % self.geometry.slot_count() as u32) as u8);
+        if next_slot == self.slot || gather.get_answered_slots().contains(next_slot) {
+            self.set_scrub_index((self.scrub.own_index + 1) % self.scrub.own_position_count);
+        } else {
+            self.scrub.position = next_position;
+            self.start_scrub_gather();
         }
     }
 }

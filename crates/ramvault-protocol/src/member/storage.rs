@@ -284,6 +284,12 @@ impl Storage {
         !checked.has_bad_tag && !matches!(checked.shards.content, Content::Data { primary: None, .. })
     }
 
+    /// Returns those of `sectors` whose committed primary or spare has a bad tag.
+    pub fn list_bad_tags(&self, sectors: &[SectorIndex]) -> Vec<SectorIndex> {
+        let has_bad_tag = |&sector: &SectorIndex| self.read_cell(sector, self.get_cell(sector)).has_bad_tag;
+        sectors.iter().copied().filter(has_bad_tag).collect()
+    }
+
     /// Returns the committed version of `sector`, with its spare if that still exists.
     #[inline(always)]
     fn read_cell<'a>(&'a self, sector: SectorIndex, cell: &'a [u8]) -> CheckedShards<'a> {
