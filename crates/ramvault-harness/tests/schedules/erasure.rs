@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use ramvault_harness::simulator::NodeId;
 use ramvault_harness::simulator::ReadValue::Discarded;
+use ramvault_harness::simulator::{Corruption, NodeId};
 use ramvault_protocol::CellLayout;
+use ramvault_protocol::message::Body;
 
 use crate::script::*;
 
@@ -81,4 +82,61 @@ fn erasure_waits_for_a_member_that_missed_the_discard() {
     script.wait_until("the erasure completes", |cluster| cluster.is_stable(writer, erasure));
     assert_eq!(find_holders(&mut script, &key_shards), []);
     script.resume_service(Discarded);
+}
+
+/// Discards `SECTOR`, and stops `member` from learning `stable` once it has applied the discard.
+fn discard_and_isolate(script: &mut Script, member: NodeId) {
+    let (writer, version) = (script.writer, script.get_next_version());
+    script.begin_batch(writer, &[(SECTOR, None)]);
+    script.heal();
+    script.wait_until_stable(writer);
+    script.isolate(&[member]);
+    assert!(script.get_status(member).stable < version);
+}
+
+fn count_sector_shards(script: &Script, member: NodeId) -> usize {
+    list_shards(script, member).iter().filter(|held| held.sector.0 == SECTOR && held.bytes.is_some()).count()
+}
+
+#[test]
+fn a_discard_erases_the_spare_of_a_cell_whose_version_was_changed() {
+    let mut script = Script::start_with_all_spares();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.isolate(&founders[12..]);
+    script.write(writer, SECTOR, V2);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(count_sector_shards(&script, founders[0]), 2);
+    script.corrupt(founders[0], SECTOR, Corruption::FlipBit(8 * CellLayout::VERSION.start + 40));
+    discard_and_isolate(&mut script, founders[0]);
+    assert_eq!(count_sector_shards(&script, founders[0]), 0);
+}
+
+#[test]
+fn a_late_write_erases_a_damaged_cell_that_it_cannot_replace() {
+    let mut script = Script::start();
+    let (writer, member) = (script.writer, script.founders[0]);
+    let old_shard = script.copy_cell(member, SECTOR).split_off(CellLayout::HEADER_BYTES + 1);
+    script.deliver_late_write_over_damage(member);
+    script.wait_until_stable(writer);
+    assert_eq!(script.get_status(member).damaged_count, 1);
+    assert!(!script.copy_cell(member, SECTOR).ends_with(&old_shard), "the table has the old shard");
+}
+
+/// The member decodes a range for a joiner, so the discard does not cancel its gather.
+#[test]
+fn a_member_with_a_damaged_cell_buffers_no_old_shard_of_a_delayed_answer() {
+    let mut script = Script::start();
+    let (writer, geometry) = (script.writer, script.get_config().geometry);
+    script.hold_messages(move |envelope| {
+        matches!(&envelope.message.body, Body::FetchReply { shards, .. } if shards.iter(geometry).any(|write| write.sector.0 == SECTOR))
+    });
+    script.restart_member(0, 12);
+    script.wait_until_held("a source answers the decoder", |_| true);
+    let decoder = script.iter_held().next().unwrap().to;
+    script.begin_batch(writer, &[(SECTOR, None)]);
+    script.wait_until_stable(writer);
+    script.corrupt(decoder, SECTOR, Corruption::FlipBit(SHARD_BIT));
+    let answer = script.take_held(|held| held.to == decoder).swap_remove(0);
+    script.deliver(answer);
+    assert_eq!(count_sector_shards(&script, decoder), 0);
 }

@@ -301,9 +301,8 @@ fn a_sector_is_not_reported_as_corrupt_while_a_silent_member_can_complete_it() {
     assert_eq!(cluster.read(writer, 0), ReadValue::Written(1));
 }
 
-/// The oracle must accept this: the member got the old shard while it could not tell that it was old.
 #[test]
-fn an_old_answer_that_arrives_at_a_damaged_cell_lasts_only_as_long_as_its_gather() {
+fn an_old_answer_that_arrives_at_a_damaged_cell_is_not_buffered() {
     let mut config = ClusterConfig::new(4, 2);
     config.member.scrub_period = Duration::from_secs(1);
     let mut cluster = Cluster::new(config);
@@ -325,9 +324,5 @@ fn an_old_answer_that_arrives_at_a_damaged_cell_lasts_only_as_long_as_its_gather
     let answer = cluster.take_held(|_| true).remove(0);
     cluster.deliver(answer);
     cluster.corrupt(member, 0, Corruption::Replace(cell));
-    assert!(list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
-    cluster.heal();
-    cluster.wait_until("the gather ends", |cluster| {
-        !list_versions(cluster, member, ShardLocation::Buffer).contains(&old_version)
-    });
+    assert!(!list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
 }

@@ -32,6 +32,8 @@ pub(super) struct GatherTask {
     pub gather: Gather,
     pub purpose: Purpose,
     pub deadline: Timestamp,
+    /// This member's committed version of each sector. The host could damage the cells before a late answer.
+    own_versions: Vec<Version>,
     start_time: Timestamp,
     attempt_count: u32,
 }
@@ -145,6 +147,7 @@ impl Member {
     ) {
         let gather = Gather::new(self.geometry, self.create_request_id(), position, sectors);
         let mut task = GatherTask {
+            own_versions: self.storage.list_versions(&gather.request.sectors),
             gather,
             purpose,
             deadline: self.now + self.get_fetch_timeout(0),
@@ -164,6 +167,7 @@ impl Member {
         for task in &mut self.gathers {
             if let Some(index) = task.gather.find_index(sector) {
                 task.gather.supersede(index, version);
+                task.own_versions[index] = version.max(task.own_versions[index]);
             }
         }
     }
@@ -182,9 +186,11 @@ impl Member {
 
     pub(super) fn handle_fetch_reply(&mut self, from: Slot, request_id: u64, mut shards: ShardBatch) {
         let Some(task_index) = self.find_gather(request_id) else { return };
-        let gather = &mut self.gathers[task_index].gather;
+        let GatherTask { gather, own_versions, .. } = &mut self.gathers[task_index];
         // The reply may have been delayed past a write that this member has applied since.
-        self.storage.supersede_answer(&gather.request, &mut shards);
+        for (index, &version) in own_versions.iter().enumerate().take(shards.len()) {
+            shards.supersede(self.geometry, index, version, gather.request.position);
+        }
         if gather.add_reply(from, shards) {
             let task = self.gathers.swap_remove(task_index);
             let latency = self.now.saturating_sub(task.start_time).min(MAX_FETCH_LATENCY);

@@ -62,6 +62,11 @@ impl Spares {
         }
     }
 
+    /// Returns the version of the spare of `sector`. It scans every block.
+    pub fn search_version(&self, sector: SectorIndex) -> Option<Version> {
+        self.blocks.iter().rev().find(|(_, block)| block.find(sector).is_some()).map(|(&version, _)| version)
+    }
+
     pub fn has_any_through(&self, version: Version) -> bool {
         self.blocks.first_key_value().is_some_and(|(&oldest, _)| oldest <= version)
     }

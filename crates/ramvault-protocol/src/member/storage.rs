@@ -11,7 +11,6 @@ use super::cell::{
 use super::cell_block::CellBlock;
 use super::spares::Spares;
 use super::table::{Cells, TableMemory};
-use crate::message::Fetch;
 use crate::{Content, Limits, SectorIndex, SectorShards, ShardBatch, Version};
 
 /// The writes of an entry that has not been applied. Both blocks have the same sectors.
@@ -204,9 +203,12 @@ impl Storage {
         if version <= self.newest_version {
             match self.read_primary(sector, self.get_cell(sector)) {
                 None if origin == Origin::Repair => {}
+                None if self.find_spare_version(sector) > Some(version) => return Outcome::Superseded,
                 None => {
                     // The cell may now lack this write, so it must stay invalid if the host undoes its change.
                     self.counters[sector.0 as usize] = INVALID_COUNTER;
+                    self.remove_spare(sector);
+                    wipe(self.get_cell_mut(sector));
                     return Outcome::BlockedByDamage;
                 }
                 Some((stored, _)) if stored < version => {}
@@ -217,8 +219,28 @@ impl Storage {
                 Some(_) => return Outcome::Superseded,
             }
         }
-        self.spares.remove(cell::peek_version(self.get_cell(sector)), sector);
+        self.remove_spare(sector);
         if is_missing { Outcome::StoredWithoutShards } else { Outcome::Stored }
+    }
+
+    /// Returns the version of the one committed write of `sector` that the log can have.
+    fn find_spare_version(&self, sector: SectorIndex) -> Option<Version> {
+        let cell = self.get_cell(sector);
+        let version = cell::peek_version(cell);
+        if self.spares.find(version, sector).is_some() {
+            Some(version)
+        } else if self.spares.len() > 0 && self.read_primary(sector, cell).is_none() {
+            // The host may have changed `version`.
+            self.spares.search_version(sector)
+        } else {
+            None
+        }
+    }
+
+    fn remove_spare(&mut self, sector: SectorIndex) {
+        if let Some(version) = self.find_spare_version(sector) {
+            self.spares.remove(version, sector);
+        }
     }
 
     /// Returns the outcome of each write.
@@ -322,17 +344,23 @@ impl Storage {
         (shards, damaged)
     }
 
-    /// Erases the shards in a peer's answer to `request` that this table has replaced.
-    pub fn supersede_answer(&self, request: &Fetch, shards: &mut ShardBatch) {
-        let table = self.get_cells();
-        for (index, &sector) in request.sectors.iter().enumerate().take(shards.len()) {
-            if let Some(version) = shards.get_version(index)
-                && cell::peek_version(table.get(sector)) > version
-                && let Some(newer) = self.find_newer_version(sector, version)
-            {
-                shards.supersede(self.geometry, index, newer, request.position);
+    /// Returns the committed version of each of the ascending `sectors`. It is 0 for a cell with a bad tag, unless
+    /// the log has that write.
+    pub fn list_versions(&self, sectors: &[SectorIndex]) -> Vec<Version> {
+        let (table, mut upcoming) = (self.get_cells(), sectors.iter().copied());
+        let read_version = |(index, &sector): (usize, &SectorIndex)| {
+            table.prefetch(index, &mut upcoming);
+            Some(self.read_primary(sector, table.get(sector))?.0)
+        };
+        let mut versions: Vec<_> = sectors.iter().enumerate().map(read_version).collect();
+        if versions.contains(&None) {
+            for (version, spare) in self.spares.iter_after(Version(0)) {
+                if let Ok(index) = sectors.binary_search(&spare.sector) {
+                    versions[index] = Some(version);
+                }
             }
         }
+        versions.into_iter().map(Option::unwrap_or_default).collect()
     }
 
     /// Returns the logged writes above `after`, in order of version. Superseded writes are not logged.
