@@ -198,7 +198,7 @@ impl Member {
             self.storage.get_cells().prefetch(index, &mut upcoming);
             if write.content == Content::Unknown {
                 if self.storage.invalidate_unwritten(write.sector) {
-                    self.catch_up.incomplete_through = refill.base;
+                    self.repair.add_unknown_sector(write.sector, refill.base);
                     self.mark_damaged(write.sector);
                 }
             } else if write.version > refill.base && self.prefill.is_none() {

@@ -1,0 +1,68 @@
+//! Damage that a new member meets while it fills its table does not outlast the repair.
+
+use ramvault_codec::Geometry;
+use ramvault_harness::simulator::ReadValue::Written;
+use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, NodeId};
+use ramvault_protocol::{PrefillKind, Role};
+
+use crate::script::*;
+
+fn finish_handover(script: &mut Script, slot: usize, successor: NodeId) {
+    let incumbent = script.get_members(0)[slot];
+    script.request_handover(incumbent, 0);
+    script.wait_until_role(successor, Role::Voter);
+    script.set_route(0, slot, successor);
+}
+
+/// Isolates slot 12 during a write that no writer can resend. Returns that member.
+fn create_laggard(script: &mut Script) -> NodeId {
+    let (writer, laggard) = (script.writer, script.founders[12]);
+    script.isolate(&[laggard]);
+    script.write(writer, 1, V1);
+    script.run_for(SETTLING_TIME);
+    script.kill(writer);
+    laggard
+}
+
+/// The laggard needs the successors' logs, because the 4 remaining founders are fewer than a decode quorum.
+#[test]
+fn successors_that_copied_a_corrupt_cell_serve_catch_up() {
+    for (data_count, parity_count) in [(10, 3), (7, 6)] {
+        let geometry = Geometry::new(data_count, parity_count, 32).unwrap();
+        let mut script = Script::start_with(|config| config.geometry = geometry);
+        let founders = script.founders.clone();
+        create_laggard(&mut script);
+        for (slot, &incumbent) in founders[..8].iter().enumerate() {
+            script.corrupt(incumbent, SECTOR, Corruption::FlipBit(SHARD_BIT));
+            let successor = script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor);
+            finish_handover(&mut script, slot, successor);
+            let status = script.get_status(successor);
+            assert_eq!((status.counters.repairs, status.damaged_count), (1, 0));
+        }
+        script.run_for(SETTLING_TIME);
+        founders[8..11].iter().for_each(|&member| script.kill(member));
+        assert!(!script.has_exceeded_limit(0));
+        script.resume_service(Written(V1));
+    }
+}
+
+/// Replaces slots 0 to 7 while too few cells of `SECTOR` are intact to name its version.
+fn refill_without_a_version(script: &mut Script) {
+    let founders = script.founders.clone();
+    script.declare_sector_lost(0, SECTOR);
+    founders[..8].iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    for slot in 0..8 {
+        let joiner = script.cycle_member(slot);
+        assert_eq!(script.get_status(joiner).damaged_count, 1);
+    }
+}
+
+#[test]
+fn joiners_serve_catch_up_once_a_sector_of_unknown_version_is_overwritten() {
+    let mut script = Script::start();
+    create_laggard(&mut script);
+    refill_without_a_version(&mut script);
+    let writer = script.attach(0);
+    script.write(writer, SECTOR, V2);
+    script.resume_service(Written(V2));
+}

@@ -1,0 +1,17 @@
+# One unknown cell ended a member's catch-up service for ever
+
+Found by a model tester of the array protocol. Three successors each copied one corrupt cell and repaired it. Three other members restarted, and a paused one resumed. It never caught up, no seal finished, and the volume was unreadable, with never more than 3 slots down.
+
+## Cause
+
+A member that fills its table and is told that a sector's version is unknown may lack a write in its log. A peer would take that omission for a superseded write, so the member refused catch-up below its base.
+Nothing ended that refusal. After the repair the member counted as undamaged, and still supplied no shard of any sector to a lagging peer.
+
+## Fix
+
+The member keeps the set of sectors whose version is unknown, and refuses only while it is not empty. A repair or an overwrite removes a sector, because both log a write that is at least as new as any that was missed.
+Each such sector is damaged, so a member that refuses counts as down. Within the fault limit no voter has one, since a member repairs before it votes.
+
+Members of earlier releases keep the bug until they are upgraded.
+
+Tests: `successors_that_copied_a_corrupt_cell_serve_catch_up` and `joiners_serve_catch_up_once_a_sector_of_unknown_version_is_overwritten`.
