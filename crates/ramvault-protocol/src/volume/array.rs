@@ -105,7 +105,6 @@ impl<C> VolumeState<C> {
         }
         self.arrays[array].commits.advance_to(token, &mut self.scheduler);
         let mut releases = ArrayWrites::new();
-        let mut should_wake_waiters = false;
         while let Some(write) = self.arrays[array].open_writes.pop_front_if(|write| write.token <= token) {
             match write.kind {
                 WriteKind::Line(value) => self.handle_line_commit(write.entry, value),
@@ -113,17 +112,14 @@ impl<C> VolumeState<C> {
                 WriteKind::WriteBack(version) => {
                     self.close_write_back(array);
                     self.release_line(write.entry, version, &mut releases);
-                    should_wake_waiters = true;
+                    self.lines.should_wake_waiters = true;
                 }
                 // It allows a direct write, which needs no line.
-                WriteKind::Release => should_wake_waiters = true,
+                WriteKind::Release => self.lines.should_wake_waiters = true,
             }
             self.sectors.unpin(write.entry);
         }
         self.send_releases(releases);
         self.resume_write_back(array);
-        if should_wake_waiters {
-            self.wake_line_waiters();
-        }
     }
 }

@@ -12,6 +12,7 @@ pub(super) struct LinePool {
     pub dirty_count: usize,
     /// Writes that can go nowhere but to the cache array, and found no line.
     pub waiters: Vec<OperationId>,
+    pub should_wake_waiters: bool,
     pub quota: usize,
     /// How many lines are reserved for each home.
     pub reserved_count: usize,
@@ -26,6 +27,7 @@ impl LinePool {
             free_lines: Vec::new(),
             dirty_count: 0,
             waiters: Vec::new(),
+            should_wake_waiters: false,
             quota: layout.compute_line_quota(),
             reserved_count,
             free_reserved_count: reserved_count * layout.home_count(),
@@ -72,9 +74,14 @@ impl<C> VolumeState<C> {
         self.evict_lines();
     }
 
-    pub(super) fn wake_line_waiters(&mut self) {
-        for id in self.lines.waiters.drain(..) {
-            self.scheduler.wake(id);
+    /// Retries every write that waits for a line, if one has been freed. That is too slow to follow each commit,
+    /// so it runs at the latest when the outputs are polled.
+    pub fn wake_line_waiters(&mut self) {
+        if std::mem::take(&mut self.lines.should_wake_waiters) && !self.lines.waiters.is_empty() {
+            for id in self.lines.waiters.drain(..) {
+                self.scheduler.wake(id);
+            }
+            self.run_woken_operations();
         }
     }
 

@@ -213,10 +213,12 @@ impl<C> VolumeState<C> {
     }
 
     pub fn poll_command(&mut self) -> Option<(usize, ArrayCommand)> {
+        self.wake_line_waiters();
         self.commands.pop_front().or_else(|| self.poll_confirmation())
     }
 
     pub fn poll_completion(&mut self) -> Option<Completion<C>> {
+        self.wake_line_waiters();
         self.completions.pop_front()
     }
 

@@ -227,3 +227,16 @@ fn a_write_that_the_cache_array_acknowledged_is_readable_although_its_home_is_lo
         world.run_arrays(signer, &[0, CACHE]);
     }
 }
+
+/// Open: one batch can need every line of so small a cache array (`journal/bugs/small-cache-reserves-no-lines.md`).
+#[test]
+#[should_panic(expected = "a lost home has every line")]
+fn a_lost_home_cannot_pin_every_line_of_64() {
+    let mut world = World::new(1024, 2, Some(64), VolumeConfig::default());
+    let signer = world.attach_signer();
+    world.write_batch(signer, &world.find_sectors(0)[..64]);
+    world.deliver_event(signer, 0, create_loss_event());
+    let batch = world.write_batch(signer, &world.find_sectors(1)[..2]);
+    world.run_arrays(signer, &[1, CACHE]);
+    assert!(matches!(world.get_result(batch), Some(Ok(_))), "a lost home has every line");
+}

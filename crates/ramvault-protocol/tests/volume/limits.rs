@@ -128,3 +128,35 @@ fn a_scan_does_not_evict_the_hot_set() {
     let state = &world.signers[signer].state;
     assert_eq!((state.get_counters().home_read_count, state.get_resident_count()), (5_000, 100));
 }
+
+#[cfg(feature = "inspection")]
+#[test]
+fn the_events_of_one_iteration_retry_each_waiting_batch_once() {
+    use std::cell::Cell;
+
+    use ramvault_protocol::Cap;
+
+    const HOME_COUNT: usize = 8;
+    const BATCH_COUNT: u64 = 1_000;
+    thread_local!(static RETRY_COUNT: Cell<u64> = const { Cell::new(0) });
+    Cap::set_observer(|cap| RETRY_COUNT.set(RETRY_COUNT.get() + u64::from(cap == Cap::CacheLines)));
+
+    let mut world = World::new(2 * BATCH_COUNT, HOME_COUNT, Some(256), VolumeConfig::default());
+    let signer = world.attach_signer();
+    let batches =
+        Vec::from_iter((0..BATCH_COUNT).map(|index| world.write_batch(signer, &[2 * index, 2 * index + 1])));
+    RETRY_COUNT.set(0);
+    for array in [HOME_COUNT].into_iter().chain(0..HOME_COUNT) {
+        while let Some(command) = world.signers[signer].connections[array].ordered_commands.pop_front() {
+            world.execute_command(signer, array, command);
+        }
+        for event in std::mem::take(&mut world.signers[signer].connections[array].events) {
+            world.signers[signer].state.handle_event(world.now, array, event);
+        }
+        world.drain_outputs(signer);
+        let retry_count = RETRY_COUNT.take();
+        assert!(retry_count <= BATCH_COUNT, "array {array} caused {retry_count} retries");
+    }
+    world.run_all_arrays(signer);
+    batches.into_iter().for_each(|batch| _ = world.get_written_version(batch));
+}

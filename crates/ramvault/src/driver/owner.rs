@@ -114,6 +114,8 @@ impl Owner {
             }
             if !inputs.is_empty() || !reports.is_empty() || deadline <= now {
                 self.apply_reports(now, &mut reports);
+                // Before the inputs too, so that the writes that wait for a line get the freed ones.
+                self.volume.wake_line_waiters();
                 // Before the inputs, so that an update whose deadline has passed sends nothing.
                 if deadline <= now {
                     self.volume.handle_timeout(now);

@@ -1,0 +1,17 @@
+# With 64 cache lines or fewer, a lost home can keep them all (open)
+
+A model tester of the library created a volume with `--cache-lines 64`, wrote one batch of 64 sectors of home 0, and destroyed that home. Every batch on home 1 then failed with "no cache line became free". Single writes still worked.
+
+## Cause
+
+A lost home's lines are its sectors' only copies, so they stay. Lines are reserved for each home only beyond the 64 that one batch can need.
+
+## Options
+
+| option | why it was not taken |
+|---|---|
+| Reserve lines anyway | A batch that works today would wait for ever, without any fault |
+| Refuse so small a cache array | It helps no existing volume, and refuses a documented value |
+| Send a batch directly to its home | It helps only batches within one home |
+
+The default is at least 1,024 lines. `a_lost_home_cannot_pin_every_line_of_64` is expected to fail.
