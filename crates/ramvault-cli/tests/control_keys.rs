@@ -293,3 +293,38 @@ fn the_log_names_who_asked() {
         "{entry}"
     );
 }
+
+#[test]
+fn a_lost_key_is_replaced_also_from_a_directory_with_an_older_layout() {
+    let (cluster, mut hosts) = start_cluster();
+    let (layout_path, keys_path) =
+        (cluster.directory().join("layout.json"), cluster.directory().join("keys"));
+    let old_layout = fs::read(&layout_path).unwrap();
+    assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "60"]));
+    fs::write(&layout_path, old_layout).unwrap();
+    for name in ["control.key", "control.pub", "status.key"] {
+        fs::remove_file(keys_path.join(name)).unwrap();
+    }
+    assert_success(cluster.run(&["keygen", "control"]));
+    for host in &mut hosts {
+        host.kill_daemon();
+        fs::copy(keys_path.join("control.pub"), host.directory().path().join("keys/control.pub")).unwrap();
+    }
+    hosts.iter_mut().for_each(TestHost::start);
+    assert_success(cluster.run(&["rotate-key"]));
+    assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "90"]));
+}
+
+#[test]
+#[should_panic(expected = "a retired key erased the host")]
+fn an_isolated_host_that_missed_a_rotation_refuses_the_old_key() {
+    let (cluster, mut hosts) = start_cluster();
+    let copy = copy_directory(cluster.directory(), "control.key");
+    assert_success(run_command(copy.path(), &["status"]));
+    hosts[0].kill_daemon();
+    assert_success(cluster.run(&["rotate-key"]));
+    hosts.iter_mut().for_each(TestHost::kill_daemon);
+    hosts[0].start();
+    run_command(copy.path(), &["down", "--yes", "--force"]);
+    assert!(!hosts[0].directory().find_enclaves("h0").unwrap().is_empty(), "a retired key erased the host");
+}

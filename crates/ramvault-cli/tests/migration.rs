@@ -355,6 +355,36 @@ fn a_target_with_fewer_cache_lines_than_a_batch_or_a_connected_signer_is_refused
     signer.write(0, b"still serving").wait().unwrap();
 }
 
+#[test]
+fn a_cutover_outlasts_an_outage_of_more_than_a_minute() {
+    let (source, target) = (TestCluster::start(1, 64), TestCluster::start(1, 64));
+    let options = Options {
+        attach_timeout: TIMEOUT,
+        operation_timeout: Duration::from_secs(60),
+        polling: false,
+        ..Options::default()
+    };
+    let signer = source.attach_with_options(options).unwrap();
+    let pids = [0, 1, 2, 3].map(|slot| source.get_pid(1, slot));
+    let report_progress = |step, _, _| {
+        if step == ramvault::MigrationStep::Retire {
+            pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+            std::thread::spawn(move || {
+                std::thread::sleep(Duration::from_secs(61));
+                pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+            });
+        }
+    };
+    let (credential, addresses) =
+        (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
+    let spec = OnlineMigrationSpec {
+        report_progress: &report_progress,
+        ..OnlineMigrationSpec::new(&credential, &addresses)
+    };
+    signer.migrate_to(&spec).unwrap();
+    signer.write(0, b"still serving").wait().unwrap();
+}
+
 fn create_bench(source: &TestCluster, target: &TestCluster, arguments: &[&str]) -> Command {
     let mut command = source.command("bench");
     command

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ramvault_protocol::migration::{self, Environment, Migration, Side, VolumeDescription};
 use ramvault_protocol::volume::{
-    ArraySurvey, AttachCondition, Operation as VolumeOperation, Outcome, VolumeError, VolumeState,
-    VolumeStatus,
+    ArraySurvey, AttachCondition, Operation as VolumeOperation, Outcome, UnknownCause, VolumeError,
+    VolumeState, VolumeStatus,
 };
 
 use crate::{
@@ -144,7 +144,10 @@ impl Environment for Volumes<'_> {
     }
 
     fn is_permanent(error: &Error) -> bool {
-        error.is_fenced() || matches!(error, Error::InvalidArgument(_) | Error::Closed)
+        match error {
+            Error::OutcomeUnknown { cause: UnknownCause::Timeout(cause) } => cause.is_lost(),
+            _ => error.is_fenced() || matches!(error, Error::InvalidArgument(_) | Error::Closed),
+        }
     }
 }
 

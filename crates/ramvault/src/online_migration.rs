@@ -15,8 +15,6 @@ const MAX_BATCH_SIZE: usize = 1024;
 const BATCHES_PER_WINDOW: usize = 4;
 /// A window takes at most 1 / this of `max_open_operations` from the callers.
 const OPEN_OPERATIONS_DIVISOR: usize = 4;
-/// How long the retirement, and then the activation, is repeated. Giving up stops the signer.
-const LIFECYCLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The arguments of [`Volume::migrate_to`].
 pub struct OnlineMigrationSpec<'a> {
@@ -88,8 +86,8 @@ impl Volume {
                 may_fence_signer: true,
                 window,
                 retry_delay: RETRY_DELAY,
-                lifecycle_attempt_count: LIFECYCLE_TIMEOUT.div_duration_f64(options.operation_timeout).ceil()
-                    as usize,
+                // Giving up would stop the signer, so only a permanent error or `close` ends a cutover.
+                lifecycle_attempt_count: usize::MAX,
             },
             source_epoch: source.0.epoch(),
             batch_size,

@@ -219,7 +219,11 @@ impl HostSet {
         let errors: Vec<_> =
             results.iter().filter_map(|result| Some(format!("{:#}", result.as_ref().err()?))).collect();
         errors.is_empty().then_some(()).with_context(|| {
-            format!("not every host was erased, so the credential is kept: {}", errors.join("; "))
+            format!(
+                "not every host was erased, so the credential is kept: {}. Run `down` again. If a host is gone for \
+                 good, remove it from hosts.toml first",
+                errors.join("; ")
+            )
         })
     }
 }

@@ -323,3 +323,21 @@ fn protocol_1_works_in_both_directions_until_the_key_is_rotated() {
     fixture.host.append_key_sets(&[fixture.create_key_set(&key).0]);
     assert!(matches!(erase_as_old_command(), Err(ChannelError::Handshake)));
 }
+
+#[test]
+#[should_panic(expected = "another host's files answered")]
+fn a_host_cannot_answer_in_the_name_of_another() {
+    let mut fixture = Fixture::new();
+    let directory = copy_keys(&fixture.root, "other", &["platform.key", "control.pub"]);
+    fixture.host = Keyring::load_for_host(&directory, "other").unwrap();
+    let (address, _server) = fixture.start_server();
+    let result = create_client(address, &fixture.operator).send_request::<()>(Request::GetRecentStatus);
+    assert!(result.is_err(), "another host's files answered for host {LOCAL_HOST_NAME}");
+}
+
+#[test]
+#[should_panic(expected = "an unsigned value was accepted")]
+fn a_shared_key_of_control_protocol_1_verifies_values() {
+    let chain = KeyChain::new(PublicKey::from_secret(&ControlKey::generate()), None);
+    assert!(chain.verify_value(&7u64, None).is_err(), "an unsigned value was accepted");
+}

@@ -30,7 +30,7 @@ pub trait Environment {
 
     fn report_progress(&self, step: Step, completed_count: u64, total_count: u64);
 
-    /// Returns whether the attachment was fenced or refused, so that all its later operations fail too.
+    /// Returns whether the attachment was fenced or refused, or sent to a lost array, so that a repetition fails too.
     fn is_permanent(error: &Self::Error) -> bool;
 }
 

@@ -9,9 +9,7 @@ use std::time::Duration;
 
 use super::copy::{Comparison, Source};
 use super::{Attachment, Environment, Migration, MigrationError, Result, Side, Step, attach};
-use crate::volume::{
-    ExportCommand, ExportPhase, ExportStatus, HomeLocation, MAX_BATCH_SECTORS, OperationId, VolumeLayout,
-};
+use crate::volume::{ExportCommand, ExportPhase, ExportStatus, HomeLocation, OperationId, VolumeLayout};
 use crate::{Epoch, Lifecycle, SectorIndex};
 
 /// Calls wait at most this long for the last sectors. Then the source serves them, and a later cutover is tried.
@@ -70,15 +68,7 @@ impl OnlineMigration {
     ) -> Result<(E::Attachment, u64), E> {
         let migration = &self.migration;
         migration.check_arguments()?;
-        if can_batch_any_sectors(&migration.source.layout) && !can_batch_any_sectors(&migration.target.layout)
-        {
-            return Err(MigrationError::TargetWithoutCacheArray);
-        }
-        let [expected, actual] =
-            [&migration.source, &migration.target].map(|volume| get_batch_limit(&volume.layout));
-        if actual < expected {
-            return Err(MigrationError::TargetCacheTooSmall { expected, actual });
-        }
+        migration.check_batch_limits()?;
         let create_error = |cause| MigrationError::Interrupted { step: Step::Probe(Side::Source), cause };
         source.export(ExportCommand::Start).await.map_err(create_error)?;
         let guard = ExportGuard(source);
@@ -113,14 +103,6 @@ impl OnlineMigration {
         std::mem::forget(guard);
         Ok((target, copied_count))
     }
-}
-
-fn can_batch_any_sectors(layout: &VolumeLayout) -> bool {
-    layout.cache_array().is_some() || layout.home_count() == 1
-}
-
-fn get_batch_limit(layout: &VolumeLayout) -> usize {
-    layout.line_count().map_or(MAX_BATCH_SECTORS, |count| MAX_BATCH_SECTORS.min(count as usize))
 }
 
 /// Returns the sectors below `capacity` in groups of at most `group_size`, each within one home of `layout`.

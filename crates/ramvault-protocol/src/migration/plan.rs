@@ -4,7 +4,7 @@
 //! fails instead of fencing a later migration or the target's signer.
 
 use super::{Environment, Migration, MigrationError, Result, Side, Step, VolumeDescription};
-use crate::volume::{ArraySurvey, AttachCondition};
+use crate::volume::{ArraySurvey, AttachCondition, MAX_BATCH_SECTORS, VolumeLayout};
 use crate::{Epoch, Lifecycle};
 
 pub(super) enum Plan {
@@ -71,6 +71,10 @@ impl Migration {
             return Ok(Plan::ActivateHomes { target: target.create_condition(epoch + 1) });
         }
         self.check_target(&target)?;
+        // An earlier release may have retired the source for such a target, which is then the only way on.
+        if !source.leading_lifecycle.is_retired() {
+            self.check_batch_limits()?;
+        }
         self.check_signer(Side::Source, &source)?;
         self.check_signer(Side::Target, &target)?;
         self.check_source_homes(&mut source)?;
@@ -139,6 +143,16 @@ impl Migration {
         }
     }
 
+    /// The signer's batches must keep working on the target.
+    pub(super) fn check_batch_limits<E>(&self) -> std::result::Result<(), MigrationError<E>> {
+        let layouts = [&self.source.layout, &self.target.layout];
+        if layouts.map(can_batch_any_sectors) == [true, false] {
+            return Err(MigrationError::TargetWithoutCacheArray);
+        }
+        let [expected, actual] = layouts.map(get_batch_limit);
+        if actual < expected { Err(MigrationError::TargetCacheTooSmall { expected, actual }) } else { Ok(()) }
+    }
+
     /// A home may be missing only if all its sectors are discarded and a cache array can retire it.
     fn check_source_homes<E>(&self, source: &mut Survey<E>) -> std::result::Result<(), MigrationError<E>> {
         let Some(cause) = source.failure.take() else { return Ok(()) };
@@ -153,6 +167,14 @@ impl Migration {
         let sectors: Vec<_> = (0..layout.capacity()).filter(is_unreadable).collect();
         if sectors.is_empty() { Ok(()) } else { Err(MigrationError::UnreadableSectors { sectors, cause }) }
     }
+}
+
+fn can_batch_any_sectors(layout: &VolumeLayout) -> bool {
+    layout.cache_array().is_some() || layout.home_count() == 1
+}
+
+fn get_batch_limit(layout: &VolumeLayout) -> usize {
+    layout.line_count().map_or(MAX_BATCH_SECTORS, |count| MAX_BATCH_SECTORS.min(count as usize))
 }
 
 /// Fails unless the leading array answers.

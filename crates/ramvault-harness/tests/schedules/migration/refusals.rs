@@ -78,6 +78,13 @@ fn an_unsuitable_target_is_refused_before_any_signer_is_fenced() {
 }
 
 #[test]
+fn an_offline_migration_refuses_a_target_that_cannot_take_the_signers_batches() {
+    let shapes = [true, false].map(|has_cache| VolumeShape { capacity: CAPACITY, home_count: 2, has_cache });
+    let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
+    assert_refusal(&mut testbed, TARGET, MigrationError::TargetWithoutCacheArray);
+}
+
+#[test]
 fn a_write_to_the_target_after_the_probe_is_not_overwritten() {
     let mut testbed = start_testbed(true, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Attach(Side::Target));

@@ -30,11 +30,16 @@ impl HostSet {
         let reports = query_hosts(clients, ROTATION_TIMEOUT, query_signed_layouts);
 
         let (chain, array) = (self.keyring.get_chain(), &base.arrays[0]);
+        let has_retired_signature = |layout: &Layout| {
+            chain.get_retired_chain().is_some_and(|retired| retired.verify_layout(layout).is_ok())
+        };
+        // After the control key was lost, no key verifies any layout, and the hosts' may be newer than the directory's.
+        let is_key_lost = chain.verify_layout(base).is_err() && !has_retired_signature(base);
         let is_unendorsed = |layout: &Layout| {
             layout.has_same_volume(base)
                 && layout.generation >= base.generation
                 && chain.verify_layout(layout).is_err()
-                && chain.get_retired_chain().is_some_and(|retired| retired.verify_layout(layout).is_ok())
+                && (is_key_lost || has_retired_signature(layout))
         };
         let mut candidates = BTreeMap::new();
         for (host_name, layouts) in reports.into_iter().flatten() {

@@ -1,0 +1,9 @@
+# Three limits of the hosts' authentication (open)
+
+Argued by a model's reading of the documents. Each is reproduced by a test that is expected to fail.
+
+| limit | why it is open | test |
+|---|---|---|
+| A host that also controls the network can answer in another's name, and so lie to `status` or `down` | Every host is installed with the same files, so nothing distinguishes them. A key per host needs a new enrollment step, and was not built. It gains little while each host holds the simulated platform key, with which it can pass for any enclave. | `a_host_cannot_answer_in_the_name_of_another` |
+| A host that missed a rotation accepts the old key until any host or command reaches it | It has received nothing since the rotation, so it cannot know. Requiring a majority's confirmation before each change was rejected, because it would lock the operator out in an outage. `rotate-key` names such hosts. | `an_isolated_host_that_missed_a_rotation_refuses_the_old_key` |
+| Under a control key of 0.1.0, no layout's signature is verified | Every host holds that secret and could sign, and hosts of 0.1.0 drop signatures. One `rotate-key` ends it. | `a_shared_key_of_control_protocol_1_verifies_values` |
