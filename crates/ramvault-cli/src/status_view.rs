@@ -84,6 +84,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     }));
     lines.extend(format_lifecycles(status));
     lines.extend(format_isolation_warnings(status));
+    lines.extend(status.find_deployment_fault().map(|fault| format!("warning: {fault}")));
     lines.extend(status.hosts.iter().filter_map(|host| Some(format!("warning: {}", host.error.as_ref()?))));
     lines.extend(status.iter_members().filter_map(|member| {
         Some(format!("warning: {} does not start: {}", member.get_id(), member.crash_loop_cause.as_ref()?))
@@ -93,6 +94,13 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
             .iter_members()
             .filter_map(|member| Some(format!("{} {}", member.get_id(), member.pending_leave.as_ref()?))),
     );
+    lines.extend(status.hosts.iter().filter_map(|host| {
+        Some(format!(
+            "warning: another process listens at {}, a standby of host {}; run `ramvault assign-standbys`",
+            host.blocked_standbys.first()?,
+            host.name
+        ))
+    }));
     lines.extend(format_standby_warning(status));
     lines.extend(format_memory_warning(status));
     lines.join("\n") + "\n"

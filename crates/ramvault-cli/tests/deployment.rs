@@ -246,3 +246,13 @@ fn requests_without_the_control_key_or_for_another_volume_change_nothing() {
     assert_refusal(create_command("create", other.path()).output().unwrap(), "serves another volume");
     assert!(cluster.wait_until_healthy().iter_members().all(|member| member.restart_count == 0));
 }
+
+#[test]
+fn the_slots_of_a_dead_host_move_only_where_their_spares_fit() {
+    // Three members fit in 80 MiB only without their spares.
+    let arguments = ["--arrays", "1", "--no-cache", "--sectors", "50000", "--spare-limit", "6250"];
+    let domains = ["a", "b", "c", "d", "e", "f", "g"];
+    let (cluster, mut hosts) = TestDeployment::start(&domains, "memory_mib = 80").create_volume(&arguments);
+    hosts[0].kill();
+    assert_refusal(cluster.run(&["move", "--from", "h0", "--dead"]), "does not fit in memory");
+}

@@ -312,3 +312,55 @@ fn a_one_way_partition_heals_on_standbys_and_shows_in_their_metrics() {
         assert!(assert_success(run_command(&fleet, "read", &["7"])).starts_with(b"marker"));
     });
 }
+
+#[test]
+fn a_member_behind_a_firewall_on_a_standby_counts_as_down() {
+    run_in_namespaces(|| {
+        let fleet = create_fleet(&["a", "b", "c", "d", "e", "f"]);
+        let cluster = create_volume(&fleet);
+        assert_success(run_command(&fleet, "assign-standbys", &["--grace-seconds", "1"]));
+        fleet.machines[0].power_off().unwrap();
+        let status = wait_for_status(&cluster, |status| {
+            status.is_healthy() && status.iter_members().all(|member| member.host != "h0")
+        });
+        assert_success(run_command(&fleet, "assign-standbys", &["--grace-seconds", "86400"]));
+        let member = &status.arrays[0].members[0];
+        let rule = format!("tcp dport {} tcp flags & (syn | ack) == syn drop", member.address.port());
+        fleet
+            .machines
+            .iter()
+            .find(|machine| machine.name == member.host)
+            .unwrap()
+            .add_input_rule(&rule)
+            .unwrap();
+        wait_for_status(&cluster, |status| !status.arrays[0].members[0].disconnected_hosts.is_empty());
+    });
+}
+
+#[test]
+fn status_fails_until_the_hosts_have_a_layout_again() {
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&VOLUME_ARGUMENTS);
+    for host in &mut hosts {
+        host.kill_daemon();
+        std::fs::remove_file(host.directory().get_host_path(&host.name).join("state.json")).unwrap();
+    }
+    hosts.iter_mut().for_each(|host| host.start());
+    let status = wait_for_status(cluster.cluster(), ClusterStatus::is_healthy);
+    assert_eq!(status.arrays[0].count_free_standbys(), 0);
+    let output = cluster.run(&["status"]);
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains("has no layout"));
+    assert_success(cluster.run(&["assign-standbys"]));
+    wait_until("status succeeds", || cluster.run(&["status"]).status.success());
+}
+
+#[test]
+fn a_standby_whose_port_is_taken_is_not_free_and_can_be_replaced() {
+    let (cluster, _hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&VOLUME_ARGUMENTS);
+    let address = cluster.get_status().arrays[0].standbys[0].address;
+    let _listener = std::net::TcpListener::bind(address).unwrap();
+    assert!(!cluster.get_status().arrays[0].standbys[0].is_free);
+    assert_success(cluster.run(&["assign-standbys"]));
+    wait_for_status(cluster.cluster(), |status| {
+        status.arrays.iter().all(|array| array.count_free_standbys() == 2)
+    });
+}

@@ -1,6 +1,8 @@
 //! `upgrade`, `move` and `restart-host` end a member only with its array's permission.
 
 mod support;
+#[path = "planned_work/voter_locations.rs"]
+mod voter_locations;
 
 use std::net::TcpListener;
 use std::path::Path;
@@ -9,6 +11,7 @@ use ramvault_host::ClusterStatus;
 use support::deployment::{TestDeployment, TestHost};
 use support::updates::UpdateLoad;
 use support::{ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
+use voter_locations::{SLOW_REFILL_RATE, start_with_spare_host};
 
 /// `create` adds the standbys in a second generation.
 const CREATED_GENERATION: u64 = 2;
@@ -317,4 +320,82 @@ fn a_host_is_not_drained_while_a_process_that_it_does_not_know_has_a_slot_port()
     assert_refusal(drain_host(), &format!("another process listens at {address}"));
     drop(listener);
     assert_success(drain_host());
+}
+
+#[test]
+fn a_running_daemon_restores_the_deleted_files_of_its_drain() {
+    let (cluster, hosts) = start_deployment(5);
+    assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
+    delete_drain_files(&hosts[0]);
+    assert_success(cluster.run(&["restart-host", "h0"]));
+    assert_drained(&cluster);
+}
+
+/// Nothing on the machine then tells the new daemon of the drain (journal/bugs/deleted-files-ended-a-drain.md).
+#[test]
+#[should_panic(expected = "the drain has ended without a reboot")]
+fn a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs() {
+    let (cluster, mut hosts) = start_deployment(5);
+    assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
+    hosts[0].kill_daemon();
+    delete_drain_files(&hosts[0]);
+    hosts[0].start();
+    assert_drained(&cluster);
+}
+
+fn delete_drain_files(host: &TestHost) {
+    for path in host.directory().get_drain_paths(&host.name).unwrap() {
+        std::fs::remove_file(path).unwrap();
+    }
+}
+
+fn assert_drained(cluster: &TestCluster) {
+    let mut host = None;
+    wait_until("h0 answers", || host.insert(cluster.get_status().hosts.remove(0)).error.is_none());
+    assert!(host.unwrap().is_drained, "the drain has ended without a reboot");
+}
+
+#[test]
+fn the_upgrade_of_a_paused_voter_needs_the_margin() {
+    let (cluster, _hosts) = start_deployment(5);
+    let binary = sign_second_release(&cluster, Path::new(ENCLAVE));
+    // No voter that answers is left to cause the refusal, as when only a paused one is outdated.
+    let pids = list_pids(&cluster.get_status());
+    pids.iter().flatten().for_each(|&pid| send_signal(pid, Signal::STOP));
+    let output = cluster.run(&["upgrade", &binary, "--timeout-seconds", "1"]);
+    pids.iter().flatten().for_each(|&pid| send_signal(pid, Signal::CONT));
+    assert_refusal(output, "pass --margin 2");
+}
+
+#[test]
+fn a_build_that_no_voter_runs_replaces_one_joiner_per_array() {
+    let (cluster, _hosts) =
+        start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g", "h"], SLOW_REFILL_RATE);
+    let (path, versions) = (cluster.directory().join("broken"), ramvault_channel::VersionRange::SUPPORTED);
+    support::compile_fake_enclave(&path, versions.min, versions.max);
+    cluster.kill_slots(&[0, 1, 2]);
+    let output = cluster.run(&["upgrade", &sign_second_release(&cluster, &path), "--timeout-seconds", "1"]);
+    cluster.get_status();
+    let layout = cluster.cluster().get_layout();
+    assert_eq!(
+        layout.iter_members().filter(|(_, member)| member.certificate.release == 2).count(),
+        1,
+        "{output:?}"
+    );
+}
+
+#[test]
+fn a_daemon_is_not_restarted_with_an_address_on_which_it_cannot_listen() {
+    let (cluster, hosts) = start_deployment(5);
+    let path = hosts[0].directory().get_deployment_path();
+    let (text, listener) =
+        (std::fs::read_to_string(&path).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let used_address = listener.local_addr().unwrap();
+    for setting in [
+        format!("metrics_address = \"{used_address}\""),
+        format!("ports = [2000, 2001]\nrelay_port = {}", used_address.port()),
+    ] {
+        std::fs::write(&path, text.replace("\"h0\"\n", &format!("\"h0\"\n{setting}\n"))).unwrap();
+        assert_refusal(cluster.run(&["restart-host", "h0", "--timeout-seconds", "5"]), "could not listen on");
+    }
 }

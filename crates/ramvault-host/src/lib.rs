@@ -45,7 +45,7 @@ pub use logging::{close_log, initialize_logging};
 pub use standby::{StandbyLayout, StandbyPolicy};
 pub use status::{
     ArrayState, ArrayStatus, ClusterStatus, HostStatus, LifecycleState, LifecycleStatus, MemberReport,
-    MemberState, SlotStatus, StandbyStatus,
+    MemberState, SlotHosts, SlotStatus, StandbyStatus,
 };
 pub use supervisor::{AddressTranslator, Enclave, LeaveCause, PendingLeave, SuccessorStatus, Supervisor};
 pub use system::{PortReservation, raise_descriptor_limit};

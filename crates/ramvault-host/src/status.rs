@@ -4,6 +4,7 @@ mod array;
 mod collection;
 mod handover;
 mod lifecycle;
+mod slot_hosts;
 mod standby;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,8 @@ pub use lifecycle::{LifecycleState, LifecycleStatus};
 use ramvault_enclave::control::{EnclaveStatus, MemoryLock, PeerAnswer};
 use ramvault_protocol::{Epoch, MemberStatus, Release, Role, Slot, VolumeId};
 use serde::{Deserialize, Serialize};
+pub(crate) use slot_hosts::Presence;
+pub use slot_hosts::SlotHosts;
 pub use standby::StandbyStatus;
 
 use crate::control::HostReport;
@@ -50,6 +53,9 @@ pub struct HostStatus {
     pub is_drained: bool,
     #[serde(default)]
     pub supports_standbys: bool,
+    /// Its free standbys on whose ports another process listens.
+    #[serde(default)]
+    pub blocked_standbys: Vec<SocketAddr>,
     /// Where its relay listens, if it has one.
     pub relay_port: Option<u16>,
     pub available_memory_bytes: u64,
@@ -78,6 +84,8 @@ pub struct ArrayStatus {
     pub members: Vec<SlotStatus>,
     #[serde(default)]
     pub standbys: Vec<StandbyStatus>,
+    #[serde(default)]
+    pub slot_hosts: SlotHosts,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -280,6 +288,7 @@ impl HostStatus {
                 layout_generation: report.layout_generation,
                 is_drained: report.is_drained,
                 supports_standbys: report.supports_standbys,
+                blocked_standbys: report.blocked_standbys.clone(),
                 relay_port: report.relay_port,
                 available_memory_bytes: report.available_memory_bytes,
                 cpu_seconds: report.cpu_seconds,
@@ -327,10 +336,8 @@ impl ClusterStatus {
         let members: Vec<_> = layout.iter_members().map(take_answer).collect();
 
         let mut observations = BTreeMap::<usize, Observations>::new();
-        let own_members =
-            layout.iter_members().zip(&members).filter(|((_, member), status)| member.host == status.host);
         let slots_by_address: BTreeMap<_, _> =
-            own_members.map(|((id, member), _)| (member.address, id)).collect();
+            members.iter().map(|member| (member.address, member.get_id())).collect();
         for (host, id) in
             failed_probes.iter().filter_map(|(host, address)| Some((host, slots_by_address.get(address)?)))
         {
@@ -339,9 +346,7 @@ impl ClusterStatus {
         for &(array, answer) in peer_answers {
             observations.entry(array).or_default().peer_answers.push(answer);
         }
-        for displaced in
-            answers.into_values().filter(|status| status.pid.is_some() && !status.report.is_blank)
-        {
+        for displaced in answers.values().filter(|status| status.pid.is_some() && !status.report.is_blank) {
             observations.entry(displaced.array).or_default().displaced_slots.insert(Slot(displaced.slot));
         }
         let mut members = members.into_iter();
@@ -350,16 +355,19 @@ impl ClusterStatus {
             let mut seen = observations.remove(&index).unwrap_or_default();
             seen.silent_hosts
                 .extend(hosts.iter().filter(|host| host.error.is_some()).map(|host| host.name.clone()));
-            ArrayStatus {
+            let status = ArrayStatus {
                 standbys,
                 ..ArrayStatus::new(array.role, array.genesis.geometry.read_quorum(), members, &seen)
-            }
+            };
+            let other_answers: Vec<_> = answers.values().filter(|answer| answer.array == index).collect();
+            ArrayStatus { slot_hosts: SlotHosts::new(array, &status, &other_answers, &hosts), ..status }
         });
+        let arrays = arrays.collect();
         Self {
             volume: VolumeId(layout.volume_id).to_string(),
             capacity: layout.capacity,
             standby_policy: layout.standby_policy,
-            arrays: arrays.collect(),
+            arrays,
             hosts,
         }
     }

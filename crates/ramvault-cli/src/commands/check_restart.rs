@@ -28,7 +28,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .arrays
         .iter()
         .enumerate()
-        .filter(|(_, array)| array.members.iter().any(|member| is_restarted(&member.host)));
+        .filter(|(_, array)| !array.slot_hosts.list_slots(is_restarted).is_empty());
     let weakest = affected.map(|(index, array)| (array.get_tolerance_without(is_restarted), index)).min();
     let Some((tolerance, index)) = weakest else {
         println!("safe: no enclave would restart");

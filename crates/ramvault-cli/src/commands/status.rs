@@ -3,7 +3,7 @@
 use std::io::IsTerminal;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use ramvault_host::{ArrayState, ClusterStatus};
 
 use crate::arguments::ClusterArguments;
@@ -39,7 +39,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         if !arguments.watch || !has_reader {
             ensure!(status.get_state() == ArrayState::Healthy, "the cluster is {}", status.get_state());
             ensure!(status.is_healthy(), "all members vote, but a host that holds slots does not answer");
-            return Ok(());
+            return status.find_deployment_fault().map_or(Ok(()), |fault| Err(anyhow!(fault)));
         }
         std::thread::sleep(WATCH_INTERVAL);
     }

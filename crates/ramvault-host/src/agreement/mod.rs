@@ -81,6 +81,17 @@ impl Acceptor {
         }
     }
 
+    /// Returns whether a vote in `phase` on the generation after `base` is still stored.
+    pub fn has_vote(&self, base: &Layout, phase: &Phase) -> bool {
+        let has_ballot = match phase {
+            Phase::Prepare(ballot) => self.promised == *ballot,
+            Phase::Accept(proposal) => {
+                self.accepted.as_ref().is_some_and(|own| own.ballot == proposal.ballot)
+            }
+        };
+        has_ballot && self.base_generation == base.generation
+    }
+
     /// Takes over the highest votes of `peers`, if they include every majority that `own_name` was part of.
     /// With all answers it does so regardless, because no further vote can be found.
     pub fn recover_votes(&mut self, base: &Layout, own_name: &str, peers: &[(String, Self)]) {
@@ -125,15 +136,19 @@ pub(crate) enum BallotOutcome {
 }
 
 /// Tries once to decide the generation after `base`. `request_votes` returns the acceptors that answered.
+///
+/// `confirm_votes` then returns those of them that still have their vote, so that a majority had it at one time.
+/// A host that is reinstalled after its vote can recover it only from hosts that have already voted.
 pub(crate) fn run_ballot(
     base: &Layout,
     ballot: Ballot,
     layout: Option<Arc<Layout>>,
     mut request_votes: impl FnMut(Phase) -> Vec<(String, Vote)>,
+    confirm_votes: impl Fn(&Phase, &[String]) -> Vec<String>,
 ) -> BallotOutcome {
-    let mut run_phase = |phase| {
+    let mut run_phase = |phase: Phase| {
         let (mut host_names, mut proposals, mut round) = (Vec::new(), Vec::new(), ballot.round);
-        for (name, vote) in request_votes(phase) {
+        for (name, vote) in request_votes(phase.clone()) {
             match vote {
                 Vote::Granted(accepted) => {
                     host_names.push(name);
@@ -143,7 +158,7 @@ pub(crate) fn run_ballot(
                 Vote::Decided(layout) => return Err(BallotOutcome::Decided(layout)),
             }
         }
-        match is_majority(base, host_names.iter().map(String::as_str)) {
+        match is_majority(base, confirm_votes(&phase, &host_names).iter().map(String::as_str)) {
             true => Ok(proposals.into_iter().max_by_key(|proposal| proposal.ballot)),
             false => Err(BallotOutcome::NoMajority { round }),
         }

@@ -54,9 +54,23 @@ impl Simulation {
             let vote = (choice < 9 && !acceptor.is_recovering).then(|| acceptor.cast_vote(phase.clone()));
             vote.filter(|_| choice != 8).map(|vote| (index.to_string(), vote))
         };
-        let outcome = run_ballot(&self.base, Ballot { round, proposer_id }, Some(layout), |phase| {
-            (0..HOST_COUNT).filter_map(|index| request_vote(index, &phase)).collect()
-        });
+        self.run_ballot(Ballot { round, proposer_id }, layout, request_vote)
+    }
+
+    fn run_ballot(
+        &self,
+        ballot: Ballot,
+        layout: Arc<Layout>,
+        request_vote: impl Fn(usize, &Phase) -> Option<(String, Vote)>,
+    ) -> BallotOutcome {
+        let request_votes = |phase| (0..HOST_COUNT).filter_map(|index| request_vote(index, &phase)).collect();
+        let confirm_votes = |phase: &Phase, names: &[String]| {
+            let has_vote = |name: &&String| {
+                self.acceptors.borrow()[name.parse::<usize>().unwrap()].has_vote(&self.base, phase)
+            };
+            names.iter().filter(has_vote).cloned().collect()
+        };
+        let outcome = run_ballot(&self.base, ballot, Some(layout), request_votes, confirm_votes);
         if let BallotOutcome::Decided(layout) = &outcome {
             self.decisions.borrow_mut().insert(layout.capacity);
         }
@@ -103,4 +117,23 @@ fn a_reinstalled_host_votes_only_after_a_majority_of_the_others_has_answered() {
     assert!(simulation.acceptors.borrow()[3].is_recovering, "host 4 has no votes to report");
     simulation.reinstall_host(4, |peer| peer < 3);
     assert!(!simulation.acceptors.borrow()[4].is_recovering, "9 of 13 votes");
+}
+
+#[test]
+fn a_vote_that_a_reinstallation_erases_during_its_ballot_decides_nothing() {
+    let simulation = Simulation::new(Vec::new());
+    // The two majorities share only host 0, which is reinstalled before any other host has accepted.
+    for (round, majority) in [(1, [0, 1, 3]), (2, [0, 2, 4])] {
+        let layout = Arc::new(Layout { capacity: round, ..simulation.base.clone() });
+        simulation.run_ballot(Ballot { round, proposer_id: round }, layout, |index, phase| {
+            let vote = majority
+                .contains(&index)
+                .then(|| simulation.acceptors.borrow_mut()[index].cast_vote(phase.clone()));
+            if (round, index) == (1, 0) && matches!(phase, Phase::Accept(_)) {
+                simulation.reinstall_host(0, |_| true);
+            }
+            Some((index.to_string(), vote?))
+        });
+    }
+    assert_eq!(*simulation.decisions.borrow(), BTreeSet::from([2]));
 }

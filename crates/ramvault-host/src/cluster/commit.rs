@@ -1,5 +1,7 @@
 //! Decides the next generation of the layout with the hosts, and publishes it.
 
+mod legacy_hosts;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 
 use super::{Cluster, STATUS_TIMEOUT, is_reachable};
-use crate::agreement::{Ballot, BallotOutcome, Phase, Vote, is_acceptor, run_ballot};
+use crate::agreement::{Acceptor, Ballot, BallotOutcome, Phase, Vote, is_acceptor, run_ballot};
 use crate::control::{ChangeRequest, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts};
 use crate::{ClusterStatus, Layout, SlotId};
 
@@ -58,6 +60,7 @@ impl Cluster {
         mut layout: Layout,
         status: &ClusterStatus,
     ) -> Result<()> {
+        self.check_domain_limit(base, &layout, status)?;
         self.remove_excess_standbys(base, &mut layout, status);
         let mut addresses = BTreeSet::new();
         // Another command's generation makes a host drop the ports that it had reserved for this one.
@@ -78,11 +81,16 @@ impl Cluster {
         Ok(())
     }
 
-    /// Sends the current layout to every host that `status` reached. A host that fails fetches it later, so that is
+    /// Sends `layout` to every host that `status` reached. A host that fails fetches it later, so that is
     /// no error, except from release 0.1.0, which would then end its members unchecked.
-    pub(super) fn publish_layout(&self, status: &ClusterStatus, checked_slots: Vec<SlotId>) -> Result<()> {
-        let (layout, clients) =
-            (self.get_layout(), self.hosts.create_clients(|host| is_reachable(status, &host.name)));
+    pub(super) fn publish_layout(
+        &self,
+        layout: Arc<Layout>,
+        status: &ClusterStatus,
+        checked_slots: Vec<SlotId>,
+    ) -> Result<()> {
+        self.check_legacy_hosts(&layout, status)?;
+        let clients = self.hosts.create_clients(|host| is_reachable(status, &host.name));
         let is_legacy: Vec<_> =
             clients.iter().map(|client| is_legacy_host(status, &client.host.name)).collect();
         let results = query_hosts(clients, REQUEST_TIMEOUT, move |client| {
@@ -96,7 +104,7 @@ impl Cluster {
             .try_for_each(|(result, _)| result)
     }
 
-    /// Returns the decided layout after it has adopted and published it. Without `layout`, there may be none.
+    /// Returns the decided layout after it has published and adopted it. Without `layout`, there may be none.
     fn decide_layout(
         &self,
         base: &Arc<Layout>,
@@ -107,15 +115,18 @@ impl Cluster {
         loop {
             // Each ballot signs again, because the key may have been rotated since the last one.
             layout.iter_mut().try_for_each(|layout| self.hosts.keyring.sign_layout(Arc::make_mut(layout)))?;
+            // An acceptor applies `base`, and a host of release 0.1.0 then fetches it from there.
+            self.check_legacy_hosts(base, status)?;
             let mut errors = Vec::new();
             let request_votes = |phase| self.request_votes(base, phase, status, &mut errors);
-            match run_ballot(base, ballot, layout.clone(), request_votes) {
+            let confirm_votes =
+                |phase: &Phase, names: &[String]| self.confirm_votes(base, phase, names, status);
+            match run_ballot(base, ballot, layout.clone(), request_votes, confirm_votes) {
                 BallotOutcome::Undecided => return Ok(None),
                 BallotOutcome::Decided(decided) => {
-                    // The files are a cache, and the decision stands without them.
-                    let saved = self.adopt_layout(decided.clone());
-                    self.publish_layout(status, Vec::new())?;
-                    return saved.map(|()| Some(decided));
+                    // Saved last, so that the directory never has a generation that no host knows.
+                    self.publish_layout(decided.clone(), status, Vec::new())?;
+                    return self.adopt_layout(decided.clone()).map(|()| Some(decided));
                 }
                 BallotOutcome::NoMajority { round }
                     if round > ballot.round || start.elapsed() < AGREEMENT_TIMEOUT =>
@@ -162,6 +173,25 @@ impl Cluster {
             }
         }
         votes
+    }
+
+    /// Returns those of `names` that still have their vote in `phase`.
+    fn confirm_votes(
+        &self,
+        base: &Layout,
+        phase: &Phase,
+        names: &[String],
+        status: &ClusterStatus,
+    ) -> Vec<String> {
+        let clients = self
+            .hosts
+            .create_clients(|host| names.contains(&host.name) && !is_legacy_host(status, &host.name));
+        let results = query_hosts(clients, VOTE_TIMEOUT, |client| {
+            Ok((client.host.name.clone(), client.send_request::<Acceptor>(Request::GetVotes)?))
+        });
+        let confirmed = results.into_iter().flatten().filter(|(_, acceptor)| acceptor.has_vote(base, phase));
+        let legacy_names = names.iter().filter(|name| is_legacy_host(status, name)).cloned();
+        confirmed.map(|(name, _)| name).chain(legacy_names).collect()
     }
 
     fn check_vote(&self, base: &Layout, vote: Vote) -> Result<Vote> {

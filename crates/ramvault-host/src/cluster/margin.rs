@@ -1,24 +1,77 @@
 //! The margin: how many further losses an array must survive while members are out for planned work.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Result, ensure};
 
 use super::Cluster;
-use crate::{Layout, SlotId};
+use crate::{ClusterStatus, Layout, SlotHosts, SlotId};
+
+/// Returns where the slots other than `absent_slots` vote or may vote, with `layout` as the next generation.
+fn locate_remaining_slots(
+    layout: &Layout,
+    status: &ClusterStatus,
+    array: usize,
+    absent_slots: &[u8],
+) -> SlotHosts {
+    let slot_hosts = status.arrays[array].slot_hosts.with_layout(&layout.arrays[array]);
+    slot_hosts.filter_entries(|slot, _, _| !absent_slots.contains(&slot))
+}
+
+/// Returns the margin for a slot that is empty or given up. Should its member vote after all, it must still be
+/// able to leave a healthy array, or the layout would never take effect.
+pub(super) fn get_attainable_margin(
+    layout: &Layout,
+    status: &ClusterStatus,
+    id: SlotId,
+    explicit: Option<u8>,
+) -> u8 {
+    let (_, count) =
+        status.find_largest_domain(&locate_remaining_slots(layout, status, id.array, &[id.slot]));
+    explicit.unwrap_or(count).min(layout.arrays[id.array].get_max_leave_margin())
+}
 
 impl Cluster {
     /// Returns the margin for taking `slots` out of `array`, or refuses if even a healthy array lacks it.
     pub(super) fn plan_margin(
         &self,
         layout: &Layout,
+        status: &ClusterStatus,
         array: usize,
         slots: &[u8],
         explicit: Option<u8>,
     ) -> Result<u8> {
+        let remaining = locate_remaining_slots(layout, status, array, slots);
+        self.check_margin(layout, status, array, slots.len(), &remaining, explicit)
+    }
+
+    /// Like [`Self::plan_margin`], for all slots of a host. One that may also vote elsewhere counts there too.
+    pub(super) fn plan_drain_margin(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        array: usize,
+        host_name: &str,
+        explicit: Option<u8>,
+    ) -> Result<u8> {
+        let slot_hosts = &status.arrays[array].slot_hosts;
+        let remaining = slot_hosts.clone().filter_entries(|_, host, _| host != host_name);
+        match slot_hosts.list_slots(|host| host == host_name).len() {
+            0 => Ok(layout.arrays[array].get_max_leave_margin()),
+            absent_count => self.check_margin(layout, status, array, absent_count, &remaining, explicit),
+        }
+    }
+
+    fn check_margin(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        array: usize,
+        absent_count: usize,
+        remaining: &SlotHosts,
+        explicit: Option<u8>,
+    ) -> Result<u8> {
         let geometry = layout.arrays[array].genesis.geometry;
         let (member_count, read_quorum) = (geometry.slot_count(), geometry.read_quorum());
-        let remaining_count = member_count - slots.len();
+        let remaining_count = member_count - absent_count;
         let situation = format!(
             "array {array} would have {remaining_count} of {member_count} members and needs {read_quorum}"
         );
@@ -29,7 +82,11 @@ impl Cluster {
             // Its only failure domain can never be lost.
             None if self.deployment().local => return Ok(max_margin),
             None => {
-                let (domain, count) = self.find_largest_domain(layout, array, slots)?;
+                // The domain of a host that `hosts.toml` does not list is unknown.
+                for location in status.charge_domains(remaining) {
+                    self.deployment().get_host(&location.host)?;
+                }
+                let (domain, count) = status.find_largest_domain(remaining);
                 (count, format!("the {count} in failure domain {domain}"))
             }
         };
@@ -38,27 +95,5 @@ impl Cluster {
             "{situation}, so it could lose {max_margin} more, but not {reason}; pass --margin {max_margin} to accept that risk"
         );
         Ok(margin)
-    }
-
-    /// Returns the margin for a member that is down or given up. Should it vote after all, it must still be able
-    /// to leave a healthy array, or the layout would never take effect.
-    pub(super) fn get_attainable_margin(
-        &self,
-        layout: &Layout,
-        id: SlotId,
-        explicit: Option<u8>,
-    ) -> Result<u8> {
-        let (_, count) = self.find_largest_domain(layout, id.array, &[id.slot])?;
-        Ok(explicit.unwrap_or(count).min(layout.arrays[id.array].get_max_leave_margin()))
-    }
-
-    fn find_largest_domain(&self, layout: &Layout, array: usize, absent_slots: &[u8]) -> Result<(&str, u8)> {
-        let mut counts = BTreeMap::new();
-        for slot in (0..layout.arrays[array].members.len() as u8).filter(|slot| !absent_slots.contains(slot))
-        {
-            let host = self.get_current_host(layout, SlotId { array, slot });
-            *counts.entry(self.deployment().get_host(&host)?.domain.as_str()).or_insert(0) += 1;
-        }
-        Ok(counts.into_iter().rev().max_by_key(|&(_, count)| count).unwrap_or_default())
     }
 }

@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use ramvault_protocol::MemoryPlan;
+use ramvault_protocol::{MemoryPlan, PrefillKind};
 use ramvault_transport::MAX_SESSION_SILENCE;
 
 use super::capacity::{compute_member_bytes, describe_target};
-use super::replace::{Replacement, has_no_member, has_session, is_down};
+use super::margin::get_attainable_margin;
+use super::replace::{Replacement, has_no_member, has_session, is_down, supports_prefill};
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
 use crate::control::Request;
 use crate::placement::{Location, Planner};
-use crate::{ClusterStatus, HostConfig, Layout, MemberLayout, MemberState, SlotId, SlotStatus};
+use crate::status::Presence;
+use crate::{ClusterStatus, HostConfig, Layout, MemberLayout, MemberState, SlotHosts, SlotId, SlotStatus};
 
 pub struct MoveOptions {
     pub source: String,
@@ -38,7 +40,7 @@ impl Cluster {
         } else {
             check_source(&status, &source, options.is_dead)?;
         }
-        let targets = self.plan_move(&layout, &status, &source, options)?;
+        let targets = self.place_slots(&layout, &status, &source, &options.targets)?;
         if !options.is_dead {
             self.check_move_margins(&layout, &status, &targets, options.margin)?;
         }
@@ -54,7 +56,7 @@ impl Cluster {
             self.hosts
                 .distribute_build(measurement, |host| targets.values().any(|name| *name == host.name))?;
         }
-        self.publish_layout(&status, Vec::new())?;
+        self.publish_layout(layout.clone(), &status, Vec::new())?;
 
         let move_slot = |layout: &mut Layout, slot: SlotId, status: &ClusterStatus| -> Result<()> {
             let target = self.hosts.create_client(self.deployment().get_host(&targets[&slot])?);
@@ -72,9 +74,11 @@ impl Cluster {
                 move_slot(&mut next_layout, id, &status)?;
             }
             for &id in &slots {
-                let margin = self.get_attainable_margin(&next_layout, id, options.margin)?;
+                let margin = get_attainable_margin(&next_layout, &status, id, options.margin);
+                // The member may be alive behind a partition, so it stays listed until its successor has filled.
+                let prefill = supports_prefill(&status, id.array).then_some(PrefillKind::Successor);
                 let member = next_layout.get_member_mut(id);
-                (member.leave_margin, member.join_margin, member.prefill) = (Some(margin), None, None);
+                (member.leave_margin, member.join_margin, member.prefill) = (Some(margin), None, prefill);
             }
             if !slots.is_empty() {
                 self.commit_layout(&layout, next_layout, &status)?;
@@ -85,12 +89,18 @@ impl Cluster {
         } else {
             // The last successors of an interrupted move are no longer among `slots`.
             let is_awaited = &|member: &SlotStatus| member.report.state == MemberState::Refilling;
-            let replacement =
-                Replacement { slots: &slots, margin: options.margin, timeout: options.timeout, is_awaited };
+            let replacement = Replacement {
+                slots: &slots,
+                margin: options.margin,
+                release: None,
+                timeout: options.timeout,
+                is_awaited,
+            };
             self.replace_members(layout.generation, replacement, progress, move_slot)?;
-            if is_reachable(&status, &source) {
-                self.wait_for_empty_host(&source, options.timeout)?;
-            }
+        }
+        match is_reachable(&status, &source) {
+            true => self.wait_for_empty_host(&source, options.timeout)?,
+            false => self.wait_for_abandoned_members(&source, options.timeout)?,
         }
         self.refresh_standbys(None, Some(&source))?;
         Ok(slots.len())
@@ -130,21 +140,23 @@ impl Cluster {
         targets: &BTreeMap<SlotId, String>,
         margin: Option<u8>,
     ) -> Result<()> {
-        let mut layout = layout.clone();
+        let (mut layout, mut planned) = (layout.clone(), status.clone());
         let mut members: Vec<_> =
             status.iter_members().filter(|member| targets.contains_key(&member.get_id())).collect();
         members.sort_by_key(|member| !is_down(status, member));
         for member in members {
             let id = member.get_id();
             match is_down(status, member) {
-                true => self.plan_join_margin(&layout, status, member, margin).with_context(|| {
+                true => self.plan_join_margin(&layout, &planned, member, margin).with_context(|| {
                     format!("cannot move {id}, which does not answer but may hold its shards")
                 }),
                 false => self
-                    .plan_margin(&layout, id.array, &[id.slot], margin)
+                    .plan_margin(&layout, &planned, id.array, &[id.slot], margin)
                     .with_context(|| format!("cannot move {id}")),
             }?;
             layout.get_member_mut(id).host = targets[&id].clone();
+            let slot_hosts = &mut planned.arrays[id.array].slot_hosts;
+            *slot_hosts = std::mem::take(slot_hosts).filter_entries(|slot, _, _| slot != id.slot);
         }
         Ok(())
     }
@@ -178,35 +190,72 @@ impl Cluster {
         Ok(())
     }
 
-    /// Returns the new host of every slot of `source`, or refuses before anything has changed.
-    fn plan_move(
-        &self,
-        layout: &Layout,
-        status: &ClusterStatus,
-        source: &str,
-        options: &MoveOptions,
-    ) -> Result<BTreeMap<SlotId, String>> {
-        let place_slots = |get_bytes| self.place_slots(layout, status, source, &options.targets, get_bytes);
-        match place_slots(MemoryPlan::get_total_bytes) {
-            // A member without room for all its spares protects the array better than none.
-            Err(_) if options.is_dead => place_slots(MemoryPlan::get_resting_bytes),
-            result => result,
+    /// An earlier run may have moved a slot whose member still votes on the silent host `name`.
+    fn wait_for_abandoned_members(&self, name: &str, timeout: Duration) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            let (status, layout) = (self.get_status(), self.get_layout());
+            let abandoned = layout.iter_members().find(|(id, member)| {
+                let array = &status.arrays[id.array];
+                array.lists_abandoned_member(id.slot, member)
+                    && array.slot_hosts.list_slots(|host| host == name).contains(&id.slot)
+            });
+            let Some((id, _)) = abandoned else { return Ok(()) };
+            ensure!(
+                start.elapsed() < timeout,
+                "{id} may still vote on host {name} after {timeout:?}, so keep its machine running; start its daemon, \
+                 and run the command again"
+            );
+            std::thread::sleep(POLL_INTERVAL);
         }
     }
 
+    /// Refuses a generation that adds a slot to a full domain. Slots may have healed there since the move was planned.
+    pub(super) fn check_domain_limit(
+        &self,
+        base: &Layout,
+        layout: &Layout,
+        status: &ClusterStatus,
+    ) -> Result<()> {
+        for (id, member) in
+            layout.iter_members().filter(|(id, member)| member.host != base.get_member(*id).host)
+        {
+            let (array, slot_hosts) = (&layout.arrays[id.array], &status.arrays[id.array].slot_hosts);
+            let domain = status.locate_host(&member.host).domain;
+            let is_charged =
+                slot_hosts.list_slots(|host| status.locate_host(host).domain == domain).contains(&id.slot);
+            let siblings = list_siblings(status, slot_hosts.with_layout(array));
+            let count = siblings.iter().filter(|location| location.domain == domain).count();
+            ensure!(
+                is_charged || count <= self.hosts.get_domain_limit(array.genesis.geometry),
+                "cannot move {id}: failure domain {domain} has no room for it any more; run the command again"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the new host of every slot of `source`, or refuses before anything has changed.
     fn place_slots(
         &self,
         layout: &Layout,
         status: &ClusterStatus,
         source: &str,
         target_names: &[String],
-        get_bytes: fn(MemoryPlan) -> u64,
     ) -> Result<BTreeMap<SlotId, String>> {
-        let member_bytes = compute_member_bytes(layout, get_bytes);
+        let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
+        // It drops the standbys from its layout, so its enclave would remove a member that runs on one.
+        let is_too_old = |name: &str| {
+            layout.iter_standbys().next().is_some()
+                && status.hosts.iter().any(|host| host.name == name && host.has_old_build())
+        };
         for name in target_names {
             let name = &self.deployment().get_host(name)?.name;
             ensure!(name != source, "host {name} is both the source and a target");
             ensure!(is_reachable(status, name), "target host {name} is unreachable; see `ramvault status`");
+            ensure!(
+                !is_too_old(name),
+                "the daemon of target host {name} predates standbys; install this release there"
+            );
             ensure!(
                 !is_drained(status, name),
                 "target host {name} is drained; see `ramvault restart-host --undrain`"
@@ -215,7 +264,10 @@ impl Cluster {
         let is_target = |host: &&HostConfig| {
             let is_named = target_names.iter().any(|name| name.eq_ignore_ascii_case(&host.name));
             let is_available = is_reachable(status, &host.name) && !is_drained(status, &host.name);
-            host.name != source && is_available && (is_named || target_names.is_empty())
+            host.name != source
+                && is_available
+                && !is_too_old(&host.name)
+                && (is_named || target_names.is_empty())
         };
         let hosts = self.deployment().hosts.iter().filter(is_target);
         let candidates: Vec<_> =
@@ -227,18 +279,8 @@ impl Cluster {
         let mut targets = BTreeMap::new();
         for (array, array_layout) in layout.arrays.iter().enumerate() {
             planner.domain_limit = self.hosts.get_domain_limit(array_layout.genesis.geometry);
-            let members = layout.iter_members().filter(|(id, _)| id.array == array && !slots.contains(id));
-            let standbys = status.arrays[array]
-                .standbys
-                .iter()
-                .filter(|standby| standby.slot.is_some() && standby.host != source);
-            let mut siblings = Vec::new();
-            for host in members.map(|(_, member)| &member.host).chain(standbys.map(|standby| &standby.host)) {
-                siblings.push(Location {
-                    host: host.clone(),
-                    domain: self.deployment().get_host(host)?.domain.clone(),
-                });
-            }
+            let mut slot_hosts =
+                status.arrays[array].slot_hosts.clone().filter_entries(|_, host, _| host != source);
             for &id in slots.iter().filter(|id| id.array == array) {
                 // A slot that runs on a standby stays there if it may, and needs no further room.
                 let current_host = self.get_current_host(layout, id);
@@ -246,15 +288,31 @@ impl Cluster {
                     targets.insert(id, current_host);
                     continue;
                 }
+                // The slot's own standby stays reserved in its domain.
+                let others = slot_hosts
+                    .clone()
+                    .filter_entries(|slot, _, presence| slot != id.slot || presence == Presence::Standby);
                 let location = planner
-                    .place_member(&siblings, member_bytes[array])
+                    .place_member(&list_siblings(status, others), member_bytes[array])
                     .with_context(|| format!("cannot move {id}"))?;
-                targets.insert(id, location.host.clone());
-                siblings.push(location);
+                slot_hosts.add_host(id.slot, &location.host, Presence::Member);
+                targets.insert(id, location.host);
             }
         }
         Ok(targets)
     }
+}
+
+/// An occupied standby counts even in its slot's own domain, because another slot may occupy it later.
+fn list_siblings(status: &ClusterStatus, slot_hosts: SlotHosts) -> Vec<Location> {
+    let charge_entries = |is_standby: bool| {
+        status.charge_domains(
+            &slot_hosts
+                .clone()
+                .filter_entries(|_, _, presence| (presence == Presence::Standby) == is_standby),
+        )
+    };
+    [charge_entries(false), charge_entries(true)].concat()
 }
 
 fn check_source(status: &ClusterStatus, source: &str, is_dead: bool) -> Result<()> {

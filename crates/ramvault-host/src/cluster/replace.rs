@@ -6,9 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use ramvault_protocol::PrefillKind;
+use ramvault_protocol::{PrefillKind, Release};
 
 use super::commit::{CONFLICT_MESSAGE, is_legacy_host};
+use super::margin::get_attainable_margin;
 use super::{Cluster, CrashLoopMonitor, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostReport, Request};
 use crate::{ArrayStatus, ClusterStatus, HostStatus, Layout, MemberState, SlotId, SlotStatus};
@@ -19,6 +20,8 @@ const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct Replacement<'a> {
     pub slots: &'a [SlotId],
     pub margin: Option<u8>,
+    /// The release that the slots get, unless they keep theirs.
+    pub release: Option<Release>,
     /// The longest time without a change of the layout.
     pub timeout: Duration,
     /// Selects the members that must have settled at the end, besides `slots`.
@@ -62,17 +65,20 @@ pub(super) fn is_down(status: &ClusterStatus, member: &SlotStatus) -> bool {
     member.crash_loop_cause.is_some() || (!member.is_voter() && asks_permission && !member.is_legacy)
 }
 
-/// Returns how the successor of `member` fills before it joins. Hosts and enclaves from before standbys cannot
-/// take part.
+/// Hosts and enclaves from before standbys cannot take part in a prefill.
+pub(super) fn supports_prefill(status: &ClusterStatus, array: usize) -> bool {
+    !status.arrays[array].members.iter().any(SlotStatus::has_old_build)
+        && !status.hosts.iter().any(HostStatus::has_old_build)
+}
+
+/// Returns how the successor of `member` fills before it joins.
 fn choose_prefill(status: &ClusterStatus, member: &SlotStatus, is_moved: bool) -> Option<PrefillKind> {
-    let has_old_member = status.arrays[member.array].members.iter().any(SlotStatus::has_old_build);
-    let has_old_host = status.hosts.iter().any(HostStatus::has_old_build);
     let kind = match member.is_voter() {
         true => Some(PrefillKind::Successor),
         // No copy may reach it, so it leaves without waiting for one. On the same host it would keep its port.
         false => (is_moved && !is_empty(status, member)).then_some(PrefillKind::Standby),
     };
-    kind.filter(|_| !has_old_member && !has_old_host)
+    kind.filter(|_| supports_prefill(status, member.array))
 }
 
 /// Returns the members of `array` beside which all others have settled.
@@ -102,6 +108,24 @@ fn select_slots(
     BTreeSet::from_iter(down.chain(next).map(SlotStatus::get_id)).into_iter().collect()
 }
 
+/// Until a voter runs `release`, keeps each array at one slot with it, because the build may not start.
+fn limit_untested_release(
+    selected: &mut Vec<SlotId>,
+    layout: &Layout,
+    status: &ClusterStatus,
+    release: Release,
+) {
+    if status
+        .iter_members()
+        .any(|member| member.is_voter() && member.has_answered() && member.release == release)
+    {
+        return;
+    }
+    let upgraded = layout.iter_members().filter(|(_, member)| member.certificate.release == release);
+    let mut trial_slots: BTreeMap<_, _> = upgraded.map(|(id, _)| (id.array, id)).collect();
+    selected.retain(|&id| *trial_slots.entry(id.array).or_insert(id) == id);
+}
+
 impl Cluster {
     /// Applies `change` to each slot, one voter per array at a time, and returns when the successors vote.
     /// Arrays advance independently. `base_generation` is the generation that the caller has planned for.
@@ -112,7 +136,7 @@ impl Cluster {
         progress: Progress,
         mut change: impl FnMut(&mut Layout, SlotId, &ClusterStatus) -> Result<()>,
     ) -> Result<()> {
-        let Replacement { slots, margin, timeout, is_awaited } = replacement;
+        let Replacement { slots, margin, release, timeout, is_awaited } = replacement;
         let mut pending: BTreeSet<_> = slots.iter().copied().collect();
         let (mut generation, mut last_change) = (base_generation, Instant::now());
         let (mut joiners, mut crash_loops) = (JoinerMonitor::default(), CrashLoopMonitor::default());
@@ -120,16 +144,26 @@ impl Cluster {
             let (status, base) = (self.get_status(), self.get_layout());
             ensure!(base.generation == generation, CONFLICT_MESSAGE);
             progress("replacing members", (slots.len() - pending.len()) as u64, slots.len() as u64);
-            let selected = select_slots(&base, &status, &pending, |member| {
-                self.plan_join_margin(&base, &status, member, margin).is_ok()
+            // Without a prefill the successor removes a silent member, and voters of 0.1.0 ignore its margin.
+            let mut selected = select_slots(&base, &status, &pending, |member| {
+                self.plan_join_margin(&base, &status, member, margin).is_ok_and(|join_margin| {
+                    supports_prefill(&status, member.array)
+                        || is_empty(&status, member)
+                        || status.arrays[member.array].loss_tolerance >= join_margin.into()
+                })
             });
+            release.inspect(|&release| limit_untested_release(&mut selected, &base, &status, release));
             if !selected.is_empty() {
                 let mut layout = Layout::clone(&base);
                 for id in selected {
-                    layout.get_member_mut(id).leave_margin =
-                        Some(self.get_attainable_margin(&layout, id, margin)?);
                     let member = &status.arrays[id.array].members[usize::from(id.slot)];
                     let join_margin = self.plan_join_margin(&base, &status, member, margin);
+                    if join_margin.is_err() {
+                        // A slot may have healed into another domain since the command began.
+                        self.plan_margin(&layout, &status, id.array, &[id.slot], margin)?;
+                    }
+                    layout.get_member_mut(id).leave_margin =
+                        Some(get_attainable_margin(&layout, &status, id, margin));
                     change(&mut layout, id, &status)?;
                     let planned = layout.get_member_mut(id);
                     planned.join_margin = join_margin.ok().or(planned.leave_margin);
@@ -155,6 +189,7 @@ impl Cluster {
             }
             crash_loops.check_members(blockers.iter().copied())?;
             joiners.check_progress(&status)?;
+            self.replace_legacy_members(&base, &status)?;
             if last_change.elapsed() >= timeout {
                 let cause = blockers
                     .first()
@@ -165,7 +200,6 @@ impl Cluster {
                     pending.len()
                 );
             }
-            self.replace_legacy_members(&base, &status)?;
             std::thread::sleep(POLL_INTERVAL);
         }
     }
@@ -187,16 +221,24 @@ impl Cluster {
         };
         let others = status.arrays[member.array].members.iter().filter(is_silent).map(|other| other.slot);
         let slots = Vec::from_iter(BTreeSet::from_iter(others.chain([member.slot])));
-        self.plan_margin(layout, member.array, &slots, margin)
+        self.plan_margin(layout, status, member.array, &slots, margin)
     }
 
     /// An enclave of release 0.1.0 cannot ask to leave, so a newer host ends it on this check alone.
     fn replace_legacy_members(&self, layout: &Layout, status: &ClusterStatus) -> Result<()> {
         let replaceable = status.arrays.iter().flat_map(|array| iter_replaceable(layout, array));
         let has_legacy_members = status.iter_members().any(|member| member.is_legacy);
-        let slots: Vec<_> =
-            replaceable.filter(|member| !is_settled(layout, member)).map(SlotStatus::get_id).collect();
-        if has_legacy_members && !slots.is_empty() { self.publish_layout(status, slots) } else { Ok(()) }
+        // After a move the status shows the successor, so the build on the previous host is unknown.
+        let is_displaced = |member: &SlotStatus| {
+            let slot_hosts = &status.arrays[member.array].slot_hosts;
+            !member.is_voter() && slot_hosts.list_slots(|host| host != member.host).contains(&member.slot)
+        };
+        let is_selected = |member: &&SlotStatus| {
+            let lacks_prefill = layout.get_member(member.get_id()).prefill.is_none();
+            !is_settled(layout, member) && (has_legacy_members || (lacks_prefill && is_displaced(member)))
+        };
+        let slots: Vec<_> = replaceable.filter(is_selected).map(SlotStatus::get_id).collect();
+        if slots.is_empty() { Ok(()) } else { self.publish_layout(self.get_layout(), status, slots) }
     }
 
     fn describe_blocker(&self, status: &ClusterStatus, member: &SlotStatus) -> String {

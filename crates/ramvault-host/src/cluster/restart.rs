@@ -51,7 +51,10 @@ impl Cluster {
         let (mut is_requested, mut must_back_off) = (false, false);
         loop {
             let status = self.get_status();
-            let margins = self.plan_drain(name, margin)?;
+            let margins = self.plan_drain(&status, name, margin).inspect_err(|_| {
+                // The lease ends the drain if this request is lost.
+                is_requested.then(|| send_change::<()>(client, ChangeRequest::CancelDrain));
+            })?;
             // Only the members' permission is binding. This check keeps a drain that cannot finish from holding
             // members out of other arrays.
             let shortage = find_shortage(&status, name, &margins);
@@ -112,17 +115,14 @@ impl Cluster {
     }
 
     /// Covers every array, because the host may still run a member whose slot has moved.
-    fn plan_drain(&self, name: &str, margin: Option<u8>) -> Result<BTreeMap<usize, u8>> {
+    fn plan_drain(
+        &self,
+        status: &ClusterStatus,
+        name: &str,
+        margin: Option<u8>,
+    ) -> Result<BTreeMap<usize, u8>> {
         let layout = self.get_layout();
-        let slots = layout.iter_members().map(|(id, _)| id);
-        let host_slots: Vec<_> = slots.filter(|&id| self.get_current_host(&layout, id) == name).collect();
-        let plan_array = |array: usize| {
-            let slots: Vec<_> = host_slots.iter().filter(|id| id.array == array).map(|id| id.slot).collect();
-            match slots.is_empty() {
-                true => Ok((array, layout.arrays[array].get_max_leave_margin())),
-                false => Ok((array, self.plan_margin(&layout, array, &slots, margin)?)),
-            }
-        };
+        let plan_array = |array| Ok((array, self.plan_drain_margin(&layout, status, array, name, margin)?));
         (0..layout.arrays.len())
             .map(plan_array)
             .collect::<Result<_>>()

@@ -10,10 +10,9 @@ use ramvault_protocol::MemoryPlan;
 use super::capacity::{compute_member_bytes, describe_target};
 use super::{Cluster, is_drained, is_reachable};
 use crate::control::{ChangeRequest, Request};
-use crate::placement::{Candidate, Location, Planner};
-use crate::{
-    ClusterStatus, Deployment, HostConfig, Layout, SlotStatus, StandbyLayout, StandbyPolicy, StandbyStatus,
-};
+use crate::placement::{Candidate, Planner};
+use crate::status::Presence;
+use crate::{ClusterStatus, HostConfig, Layout, SlotStatus, StandbyLayout, StandbyPolicy, StandbyStatus};
 
 /// The settings that [`Cluster::assign_standbys`] changes. `None` keeps the layout's value.
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,6 +41,8 @@ impl Cluster {
         if let Some(obstacle) = find_obstacle(&base, &status).filter(|_| policy.count > 0) {
             bail!("cannot assign standbys: {obstacle}");
         }
+        // A host that has lost its layout gets it even if nothing changes.
+        self.publish_layout(base.clone(), &status, Vec::new())?;
         let (layout, new_hosts) = self.plan_standbys(&base, &status, policy, None);
         let mut port_counts = BTreeMap::new();
         new_hosts.iter().for_each(|(_, host)| *port_counts.entry(host.clone()).or_default() += 1);
@@ -86,10 +87,10 @@ impl Cluster {
                 // A slot that is down may occupy it unseen, or before this layout takes effect.
                 let may_be_needed = has_missing_member || is_drained(status, &standby.host);
                 let may_be_occupied = has_missing_member && !is_reachable(status, &standby.host);
-                (array_status.find_occupant(standby).is_some()
-                    || may_be_occupied
-                    || (may_be_needed && standby_policy.count > 0))
-                    && Some(standby.host.as_str()) != retired_host
+                let is_used = array_status.find_occupant(standby).is_some()
+                    || (may_be_needed && standby_policy.count > 0);
+                // The standby is the only record that a voter may run on a silent host, even a retired one.
+                may_be_occupied || (is_used && Some(standby.host.as_str()) != retired_host)
             });
         }
         self.remove_excess_standbys(base, &mut layout, status);
@@ -101,7 +102,7 @@ impl Cluster {
         let member_bytes = compute_member_bytes(&layout, MemoryPlan::get_total_bytes);
         let create_candidate = |host| describe_standby_host(host, &member_bytes, &layout, status);
         let candidates = self.deployment().hosts.iter().filter(is_eligible).map(create_candidate).collect();
-        let new_hosts = place_standbys(&layout, status, self.deployment(), candidates, &member_bytes);
+        let new_hosts = place_standbys(&layout, status, candidates, &member_bytes);
         (layout, new_hosts)
     }
 
@@ -117,6 +118,9 @@ impl Cluster {
         let is_dropped =
             |(array, standby): &(usize, &StandbyLayout)| !layout.arrays[*array].standbys.contains(standby);
         let mut dropped: Vec<_> = base.iter_standbys().filter(is_dropped).collect();
+        dropped.retain(|(_, standby)| {
+            status.hosts.iter().all(|host| !host.blocked_standbys.contains(&standby.address))
+        });
         let mut take_address = |array: Option<usize>, host: &str| {
             let is_match = |(other, standby): &(usize, &StandbyLayout)| {
                 standby.host == host && array.is_none_or(|array| array == *other)
@@ -182,8 +186,10 @@ impl Cluster {
         let get_domain = |host: &str| self.deployment().get_host(host).ok().map(|host| &host.domain);
         for (index, (array, array_status)) in layout.arrays.iter_mut().zip(&status.arrays).enumerate().rev() {
             let domain_limit = self.hosts.get_domain_limit(array.genesis.geometry);
-            let mut domains: Vec<_> =
-                array.members.iter().filter_map(|member| get_domain(&member.host)).collect();
+            let members = array_status.slot_hosts.with_layout(array);
+            let members =
+                status.charge_domains(&members.filter_entries(|_, _, presence| presence == Presence::Member));
+            let mut domains: Vec<_> = members.iter().map(|location| &location.domain).collect();
             let mut by_priority = array.standbys.clone();
             by_priority.sort_by_key(|standby| array_status.find_occupant(standby).is_none());
             by_priority.retain(|standby| {
@@ -240,16 +246,16 @@ fn describe_standby_host(
 fn place_standbys(
     layout: &Layout,
     status: &ClusterStatus,
-    deployment: &Deployment,
     candidates: Vec<Candidate>,
     member_bytes: &[u64],
 ) -> Vec<(usize, String)> {
-    let locate_host = |name: &str| {
-        let domain = deployment.get_host(name).map_or(name, |host| &host.domain);
-        Location { host: name.to_owned(), domain: domain.to_owned() }
-    };
-    let mut siblings: Vec<Vec<_>> =
-        layout.arrays.iter().map(|array| array.iter_hosts().map(locate_host).collect()).collect();
+    let arrays = layout.arrays.iter().zip(&status.arrays).map(|(array, array_status)| {
+        let members =
+            array_status.slot_hosts.clone().filter_entries(|_, _, presence| presence != Presence::Standby);
+        let standbys = array.standbys.iter().map(|standby| status.locate_host(&standby.host));
+        Vec::from_iter(status.charge_domains(&members).into_iter().chain(standbys))
+    });
+    let mut siblings: Vec<_> = arrays.collect();
     let (mut planner, mut new_hosts) = (Planner { candidates, domain_limit: 0 }, Vec::new());
     let count_free = |index: usize| {
         let is_kept = |standby: &&StandbyStatus| {

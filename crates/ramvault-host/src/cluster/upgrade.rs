@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-use super::replace::{Replacement, is_down};
+use super::replace::{Replacement, is_empty};
 use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostClient, Request};
 use crate::{ArrayStatus, Build, ClusterStatus, Layout, SlotId};
@@ -52,8 +52,8 @@ impl Cluster {
         });
         let slots: Vec<_> = outdated.map(|(id, _)| id).collect();
         for member in status.iter_members().filter(|member| slots.contains(&member.get_id())) {
-            if !is_down(&status, member) {
-                self.plan_margin(&layout, member.array, &[member.slot], options.margin)?;
+            if !is_empty(&status, member) {
+                self.plan_margin(&layout, &status, member.array, &[member.slot], options.margin)?;
             }
         }
         self.directory().store_executable(build.executable())?;
@@ -61,11 +61,12 @@ impl Cluster {
 
         progress("uploading the build", 0, 1);
         self.hosts.distribute_build(certificate.measurement, |host| is_reachable(&status, &host.name))?;
-        self.publish_layout(&status, Vec::new())?;
+        self.publish_layout(layout.clone(), &status, Vec::new())?;
         // Raising `min_release` cuts off any member that still runs an older build.
         let replacement = Replacement {
             slots: &slots,
             margin: options.margin,
+            release: Some(release),
             timeout: options.timeout,
             is_awaited: &|_| true,
         };

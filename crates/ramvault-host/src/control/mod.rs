@@ -181,5 +181,8 @@ pub(crate) struct HostReport {
     /// The members of its arrays to which the host cannot open a connection.
     #[serde(default)]
     pub unreachable_addresses: Vec<SocketAddr>,
+    /// Its free standbys on whose ports another process listens.
+    #[serde(default)]
+    pub blocked_standbys: Vec<SocketAddr>,
     pub slots: Vec<SlotStatus>,
 }

@@ -35,6 +35,7 @@ impl ArrayStatus {
             lifecycle: None,
             members,
             standbys: Vec::new(),
+            slot_hosts: Default::default(),
         };
         array.lifecycle = array.find_newest_member().and_then(|member| member.report.lifecycle.clone());
         array.adopt_peer_answers(&seen.peer_answers);
@@ -58,12 +59,6 @@ impl ArrayStatus {
 
     pub fn count_healthy(&self) -> usize {
         self.members.iter().filter(|member| member.is_healthy()).count()
-    }
-
-    /// Returns the `loss_tolerance` that remains without the hosts for which `is_lost` is true.
-    pub fn get_tolerance_without(&self, is_lost: impl Fn(&str) -> bool) -> i32 {
-        let lost_voters = self.members.iter().filter(|member| member.is_healthy() && is_lost(&member.host));
-        self.loss_tolerance - lost_voters.count() as i32
     }
 
     /// Returns the segment in which the occupant of `slot` joined, by the newest record that a member reports.

@@ -12,7 +12,7 @@ use crate::{ArrayLayout, SlotId, StandbyLayout};
 pub struct StandbyStatus {
     pub host: String,
     pub address: SocketAddr,
-    /// Its host answers and is not drained, and no slot occupies it.
+    /// Its host answers, has a layout and is not drained, and nothing occupies its port.
     pub is_free: bool,
     /// The slot whose enclave runs there, as a member or while it fills.
     pub slot: Option<u8>,
@@ -39,8 +39,12 @@ pub(super) fn describe_standbys(
     let describe_standby = |standby: &StandbyLayout| {
         let occupant = array_answers()
             .find(|answer| answer.host == standby.host && answer.address.port() == standby.address.port());
-        let is_available =
-            |host: &HostStatus| host.name == standby.host && host.error.is_none() && !host.is_drained;
+        let is_available = |host: &HostStatus| {
+            host.name == standby.host
+                && host.layout_generation.is_some()
+                && !host.is_drained
+                && !host.blocked_standbys.contains(&standby.address)
+        };
         StandbyStatus {
             host: standby.host.clone(),
             address: standby.address,

@@ -17,7 +17,7 @@ use crate::control::HostReport;
 use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure, ProbePorts, run_probes};
 use crate::status::{OwnHost, StatusSources};
 use crate::system::get_available_memory;
-use crate::{ArrayLayout, ArrayState, ClusterStatus, Enclave, HostConfig, Layout, SlotId};
+use crate::{ArrayLayout, ArrayState, ClusterStatus, Enclave, HostConfig, Layout, PortReservation, SlotId};
 
 /// Below the time that a report waits for a silent enclave.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
@@ -67,6 +67,10 @@ impl OwnHost for Service {
             available_memory_bytes: get_available_memory(),
             cpu_seconds: self.supervisor.get_cpu_seconds(),
             layout_generation: layout.as_ref().map(|layout| layout.generation),
+            blocked_standbys: layout
+                .as_ref()
+                .map(|layout| self.list_blocked_standbys(layout))
+                .unwrap_or_default(),
             newer_layout: layout.filter(|layout| layout.generation > known_generation),
             is_drained: self.is_drained(),
             supports_standbys: true,
@@ -115,8 +119,11 @@ impl Service {
     /// proof of that: a member behind a one-way firewall still dials out, but no signer reaches it.
     fn find_unreachable_addresses(&self, layout: &Layout) -> Vec<SocketAddr> {
         let members = self.iter_own_arrays(layout).flat_map(|array| &array.members);
-        let peers = members.filter(|member| member.host != self.config.name);
-        let addresses: Vec<_> = peers.map(|member| member.address).take(MAX_PROBE_COUNT).collect();
+        let standbys = self.iter_own_arrays(layout).flat_map(|array| &array.standbys);
+        let addresses = (members.map(|member| (&member.host, member.address)))
+            .chain(standbys.map(|standby| (&standby.host, standby.address)));
+        let peers = addresses.filter(|(host, _)| **host != self.config.name);
+        let addresses: Vec<_> = peers.map(|(_, address)| address).take(MAX_PROBE_COUNT).collect();
         let mut cache = self.health.probes.lock();
         cache.retain(|_, (time, _)| time.elapsed() < PROBE_LIFETIME);
         let (cached, expired): (Vec<_>, Vec<_>) =
@@ -134,6 +141,15 @@ impl Service {
             }
         }
         unreachable
+    }
+
+    fn list_blocked_standbys(&self, layout: &Layout) -> Vec<SocketAddr> {
+        let standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
+        let is_blocked = |address: &SocketAddr| {
+            PortReservation::reserve_address(SocketAddr::new(self.relay.ip, address.port())).is_err()
+                && !self.supervisor.has_slot_at(address.port())
+        };
+        standbys.map(|(_, standby)| standby.address).filter(is_blocked).collect()
     }
 
     /// Closes the previous ports of `check_id`, and listens on the next `count` ports that enclaves would get.

@@ -1,7 +1,7 @@
 //! Drains the host before a reboot, and restarts its daemon.
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -13,11 +13,11 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use super::Service;
-use crate::Deployment;
 use crate::control::{Keyring, LEASE_DURATION};
 use crate::files::{load_json, remove_path, save_json_with_checksum};
 use crate::supervisor::SocketNames;
 use crate::system::query_program;
+use crate::{ClusterDirectory, Deployment, HostConfig};
 
 #[derive(Default)]
 pub(super) enum Drain {
@@ -46,15 +46,18 @@ fn read_boot_id() -> Result<String> {
     std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))
 }
 
+impl ClusterDirectory {
+    /// The second copy is outside the host's directory, so that clearing that does not end a drain.
+    pub fn get_drain_paths(&self, host_name: &str) -> Result<[PathBuf; 2]> {
+        let name = SocketNames::new(self, host_name)?.get_file_name("drain.json");
+        Ok([self.get_host_path(host_name).join("drain.json"), Path::new("/dev/shm").join(name)])
+    }
+}
+
 /// The caller of each method that changes the drain holds `change_lock`.
 impl Service {
-    /// The second copy is outside the host's directory, so that clearing that does not end a drain.
     fn get_drain_paths(&self) -> Result<[PathBuf; 2]> {
-        let name = SocketNames::new(&self.directory, &self.config.name)?.get_file_name("drain.json");
-        Ok([
-            self.directory.get_host_path(&self.config.name).join("drain.json"),
-            Path::new("/dev/shm").join(name),
-        ])
+        self.directory.get_drain_paths(&self.config.name)
     }
 
     /// Any user can create a file in `/dev/shm`.
@@ -150,6 +153,17 @@ impl Service {
         }
     }
 
+    /// Writes the files of a held drain again if they were deleted.
+    pub(super) fn restore_drain_files(&self) -> Result<()> {
+        if !matches!(*self.drain.lock(), Drain::Held) {
+            return Ok(());
+        }
+        // No enclave runs, so none needs a margin.
+        let file = DrainFile { boot_id: read_boot_id()?, margins: Vec::new() };
+        let mut missing_paths = self.get_drain_paths()?.into_iter().rev().filter(|path| !path.exists());
+        missing_paths.try_for_each(|path| save_json_with_checksum(&path, &file, 0o600))
+    }
+
     pub(super) fn undrain_host(&self) -> Result<()> {
         self.remove_drain_files()?;
         *self.drain.lock() = Drain::Inactive;
@@ -164,7 +178,10 @@ impl Service {
             "this host's enclaves would exit with it, as under `up --hostile`"
         );
         let program = &get_program_path();
-        Deployment::load(&self.directory.get_deployment_path())?.get_host(&self.config.name)?;
+        self.check_listen_addresses(
+            Deployment::load(&self.directory.get_deployment_path())?.get_host(&self.config.name)?,
+        )?;
+        self.restore_drain_files()?;
         Keyring::load_for_host(&self.directory, &self.config.name)?;
         // Every release that has this command adopts running enclaves.
         let output = query_program(program, &["restart-host", "--help"])
@@ -175,6 +192,49 @@ impl Service {
                 "{} runs release 0.1.0, which exits with its host; `upgrade` it first",
                 member.get_id()
             );
+        }
+        Ok(())
+    }
+
+    /// Fails unless a daemon with `config` can listen once this one has closed its ports.
+    fn check_listen_addresses(&self, config: &HostConfig) -> Result<()> {
+        let enclave_ip = self.directory.find_enclave_ip(&config.name);
+        let get_port = |address: &String| address.rsplit_once(':')?.1.parse().ok();
+        let own_ports = [
+            get_port(&self.config.address),
+            self.config.metrics_address.as_ref().and_then(get_port),
+            self.config.relay_port,
+        ];
+        config.resolve_advertised_ip()?;
+        let control_address = config.resolve_address(enclave_ip)?;
+        let relay_address =
+            config.relay_port.map(|port| SocketAddr::new(control_address.ip(), port).to_string());
+        let mut used_addresses = Vec::new();
+        for address in [Some(control_address.to_string()), config.metrics_address.clone(), relay_address]
+            .iter()
+            .flatten()
+        {
+            let bind_address = |address: SocketAddr| {
+                let overlaps = |other: &SocketAddr| {
+                    other.port() == address.port()
+                        && (other.ip() == address.ip()
+                            || other.ip().is_unspecified()
+                            || address.ip().is_unspecified())
+                };
+                ensure!(!used_addresses.iter().any(overlaps), "hosts.toml names its port twice");
+                let port = if own_ports.contains(&Some(address.port())) { 0 } else { address.port() };
+                Ok(TcpListener::bind((address.ip(), port)).map(|_| address)?)
+            };
+            let bind_any = || {
+                address
+                    .to_socket_addrs()?
+                    .map(bind_address)
+                    .reduce(Result::or)
+                    .context("it has no IP address")?
+            };
+            let bound =
+                bind_any().with_context(|| format!("the new daemon could not listen on {address}"))?;
+            used_addresses.push(bound);
         }
         Ok(())
     }

@@ -23,7 +23,8 @@ struct SavedRelay {
 }
 
 pub(super) struct RelayListener {
-    ip: IpAddr,
+    /// Where the host and its enclaves listen.
+    pub ip: IpAddr,
     /// Unset until the host has a port for it, and `None` if the host stops before that.
     listener: OnceLock<Option<TcpListener>>,
 }

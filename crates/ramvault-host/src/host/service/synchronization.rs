@@ -64,6 +64,9 @@ impl Service {
         self.recover_votes();
         let _guard = self.change_lock.lock();
         self.expire_drain();
+        if let Err(error) = self.restore_drain_files() {
+            tracing::error!(error = format!("{error:#}"), "cannot save the drain");
+        }
         if self.is_layout_unsaved.load(Relaxed) {
             self.save_layout();
         }

@@ -38,10 +38,11 @@ fn derive_state(members: &[SlotStatus]) -> (ArrayState, i32) {
 fn each_silent_voter_lowers_the_tolerance_and_none_loses_the_array() {
     let mut members = create_members();
     assert_eq!(derive_state(&members), (ArrayState::Healthy, 3));
-    assert_eq!(
-        derive_status(&members, &Observations::default()).get_tolerance_without(|host| host == "4"),
-        2
-    );
+    let mut status = derive_status(&members, &Observations::default());
+    members.iter().for_each(|member| {
+        status.slot_hosts.add_host(member.slot, &member.host, crate::status::Presence::Member)
+    });
+    assert_eq!(status.get_tolerance_without(|host| host == "4"), 2);
     for index in 0..13 {
         members[index].report = MemberReport::default();
         let expected = if index < 3 { ArrayState::Degraded } else { ArrayState::Unavailable };

@@ -1,0 +1,135 @@
+//! Commands count a slot wherever it votes or may vote, which the layout alone does not tell.
+
+use std::cell::Cell;
+use std::fs;
+use std::num::NonZeroU32;
+
+use ramvault_host::{Build, Cluster, ClusterDirectory, MoveOptions, StandbyPolicy, VolumeOptions};
+use ramvault_protocol::MemberConfig;
+
+use crate::support::deployment::{TestDeployment, TestHost};
+use crate::support::{
+    ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until,
+};
+
+/// In sectors per second. No enclave finishes its copy during a test.
+pub const SLOW_REFILL_RATE: Option<NonZeroU32> = NonZeroU32::new(64);
+/// Only domain a has 3 members. h3 has one, and h13 none.
+const RACKS: [&str; 14] = ["a", "a", "a", "b", "b", "c", "c", "d", "d", "e", "e", "f", "f", "g"];
+
+/// Creates one array with no standby, and with no slot on the last host.
+pub fn start_with_spare_host(
+    domains: &[&str],
+    max_refill_rate: Option<NonZeroU32>,
+) -> (TestCluster, Vec<TestHost>) {
+    let deployment = TestDeployment::start(domains, "");
+    let path = deployment.directory.path().join("hosts.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.rsplit_once("[[host]]").unwrap().0).unwrap();
+    let options = VolumeOptions {
+        array_count: 1,
+        cache_geometry: None,
+        member_config: MemberConfig { max_refill_rate, ..MemberConfig::default() },
+        standby_policy: StandbyPolicy { count: 0, grace_seconds: 3600 },
+        ..VolumeOptions::default()
+    };
+    let directory = ClusterDirectory::new(deployment.directory.path());
+    let build = Build::sign(ENCLAVE.as_ref(), 1, &directory.load_release_key().unwrap()).unwrap();
+    Cluster::create(&directory, &options, &build, &|_, _, _| ()).unwrap();
+    fs::write(&path, text).unwrap();
+    (TestCluster::adopt(deployment.directory), deployment.hosts)
+}
+
+/// Returns while slot 0 votes on h0, and the layout gives it to `target`.
+fn begin_move(cluster: &TestCluster, target: &str) {
+    let arguments = ["move", "--from", "h0", "--to", target, "--margin", "2", "--timeout-seconds", "1"];
+    wait_until("the handover has begun", || {
+        cluster.run(&arguments);
+        cluster.get_status().arrays[0].members[0].get_successor().is_some()
+    });
+}
+
+#[test]
+fn a_domain_with_a_moved_voter_gets_neither_a_fourth_slot_nor_a_standby() {
+    let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g"], SLOW_REFILL_RATE);
+    begin_move(&cluster, "h6");
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "6"]));
+    assert!(cluster.get_status().arrays[0].standbys.iter().all(|standby| standby.host != "h0"));
+
+    hosts[4].kill();
+    let arguments = ["move", "--from", "h4", "--to", "h0,h1", "--dead", "--timeout-seconds", "1"];
+    assert_refusal(cluster.run(&arguments), "already holds 3 members");
+}
+
+#[test]
+fn a_drain_counts_a_moved_voter_in_its_old_domain() {
+    let (cluster, _hosts) = start_with_spare_host(&RACKS, SLOW_REFILL_RATE);
+    begin_move(&cluster, "h13");
+    assert_refusal(cluster.run(&["restart-host", "h3", "--drain"]), "the 3 in failure domain a");
+}
+
+#[test]
+fn a_drain_counts_a_healed_slot_in_the_domain_to_which_it_returns() {
+    let (cluster, mut hosts) = start_with_spare_host(&RACKS, None);
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "1", "--grace-seconds", "1"]));
+    hosts[0].kill();
+    wait_until("the slot has healed", || {
+        let status = cluster.get_status();
+        status.is_healthy() && status.arrays[0].members[0].host == "h13"
+    });
+    assert_refusal(cluster.run(&["restart-host", "h3", "--drain"]), "the 3 in failure domain a");
+}
+
+#[test]
+fn a_silent_host_whose_moved_members_vote_is_not_empty() {
+    let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f"], SLOW_REFILL_RATE);
+    hosts[0].kill_daemon();
+    let arguments = ["move", "--from", "h0", "--to", "h5", "--dead", "--timeout-seconds", "1"];
+    assert_refusal(cluster.run(&arguments), "are voters after");
+    assert_refusal(cluster.run(&["check-restart", "h0"]), "unsafe");
+    assert_refusal(cluster.run(&arguments), "may still vote on host h0");
+}
+
+#[test]
+fn members_that_were_given_up_stay_listed_until_their_successors_have_filled() {
+    let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f"], SLOW_REFILL_RATE);
+    let status = cluster.get_status();
+    hosts[0].kill_daemon();
+    for member in status.iter_members().filter(|member| member.host == "h0") {
+        send_signal(member.pid.unwrap(), Signal::STOP);
+    }
+    cluster.run(&["move", "--from", "h0", "--to", "h5", "--dead", "--timeout-seconds", "1"]);
+    let mut successor = None;
+    wait_until("a successor fills", || {
+        successor.insert(cluster.get_status().arrays[0].members[0].report.clone()).refill_progress > 0.0
+    });
+    assert_eq!(successor.unwrap().join_segments, [Some(0); 13]);
+}
+
+#[test]
+fn status_fails_while_a_domain_has_more_members_than_an_array_can_lose() {
+    let (cluster, _hosts) = crate::start_deployment(5);
+    let path = cluster.directory().join("hosts.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("domain = \"b\"", "domain = \"a\"")).unwrap();
+    let output = cluster.run(&["status"]);
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stdout).contains("failure domain a has 6 members of array 0"));
+}
+
+#[test]
+fn a_move_stops_when_healed_slots_have_filled_its_target() {
+    let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g"], None);
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "2", "--grace-seconds", "1"]));
+    // The first report of progress follows the plan, and precedes the first generation.
+    let failing_host = Cell::new(Some(&mut hosts[4]));
+    let kill_host = |_: &str, _, _| {
+        let Some(host) = failing_host.take() else { return };
+        host.kill();
+        wait_until("its slots have healed", || cluster.get_status().is_healthy());
+    };
+    let (source, targets) = ("h0".to_owned(), vec!["h6".to_owned()]);
+    let options = MoveOptions { source, targets, is_dead: false, margin: Some(2), timeout: TIMEOUT };
+    let error = cluster.cluster().move_slots(&options, &kill_host).unwrap_err();
+    assert!(error.to_string().contains("failure domain g has no room"), "{error:#}");
+    assert_eq!(cluster.get_status().arrays[0].count_occupied_standbys(), 2);
+}

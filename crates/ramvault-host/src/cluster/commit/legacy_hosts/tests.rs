@@ -1,0 +1,228 @@
+//! Commands against mock hosts, which stand in for the daemons and members of release 0.1.0.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::agreement::Acceptor;
+use crate::control::{ChangeRequest, Keyring, Request, accept_request};
+use crate::files::save_json;
+use crate::format_tests::open_fixture;
+use crate::system::shut_down_listener;
+use crate::{
+    Cluster, ClusterDirectory, Layout, MemberReport, MoveOptions, SlotId, SlotStatus, StandbyLayout,
+};
+
+/// The last one has no slot, and each other has one of each array.
+const HOST_COUNT: usize = 14;
+const FIRST_SLOT: SlotId = SlotId { array: 0, slot: 0 };
+
+struct MockState {
+    legacy_hosts: Vec<String>,
+    layout: Arc<Layout>,
+    /// No request changes them.
+    members: Vec<SlotStatus>,
+    acceptors: BTreeMap<String, Acceptor>,
+    checked_slots: Vec<SlotId>,
+    refuses_layouts: bool,
+}
+
+impl MockState {
+    fn handle_request(&mut self, name: &str, request: Request) -> Result<Value, String> {
+        let is_current = !self.legacy_hosts.iter().any(|host| host == name);
+        let acceptor = self.acceptors.entry(name.to_owned()).or_default();
+        Ok(match request {
+            Request::GetStatus { .. } => json!({
+                "pid": 1, "available_memory_bytes": 1u64 << 40, "cpu_seconds": 0, "newer_layout": self.layout,
+                "version": is_current.then_some("0.2.0"), "supports_standbys": is_current,
+                "slots": Vec::from_iter(self.members.iter().filter(|member| member.host == name)),
+            }),
+            Request::GetLayout { .. } => json!(self.layout),
+            Request::ApplyLayout { layout, .. }
+                if self.refuses_layouts && layout.is_newer_than(&self.layout) =>
+            {
+                return Err("the connection broke".to_owned());
+            }
+            Request::ApplyLayout { layout, checked_slots, .. } => {
+                self.layout = layout;
+                self.checked_slots.extend(checked_slots.unwrap());
+                Value::Null
+            }
+            Request::Change(ChangeRequest::CastVote { base, phase }) => {
+                acceptor.advance_generation(base.generation);
+                self.layout = base;
+                json!(acceptor.cast_vote(phase))
+            }
+            Request::GetVotes => json!(acceptor),
+            Request::HasBuild { .. } => true.into(),
+            Request::ReserveSlot { slot } => json!(SocketAddr::from(([127, 0, 0, 1], 1 + slot.array as u16))),
+            _ => json!([]),
+        })
+    }
+}
+
+struct MockHosts {
+    state: Arc<Mutex<MockState>>,
+    listeners: Vec<Arc<TcpListener>>,
+    directory: ClusterDirectory,
+    _root: TempDir,
+}
+
+impl MockHosts {
+    /// All members vote, and are of release 0.1.0.
+    fn start(legacy_hosts: impl IntoIterator<Item = usize>) -> Self {
+        let (cluster, root) = open_fixture();
+        let (directory, mut layout) = (cluster.directory().clone(), Layout::clone(&cluster.get_layout()));
+        for (slot, member) in layout.arrays.iter_mut().flat_map(|array| array.members.iter_mut().enumerate())
+        {
+            member.host = format!("h{slot}");
+        }
+        let legacy_hosts: Vec<_> = legacy_hosts.into_iter().map(|index| format!("h{index}")).collect();
+        let members = layout.iter_members().map(|(id, member)| {
+            serde_json::from_value(json!({
+                "array": id.array, "slot": id.slot, "host": member.host, "address": member.address, "pid": 1,
+                "release": member.certificate.release, "restart_count": 0, "resident_bytes": 0, "state": "voter",
+                "is_legacy": !legacy_hosts.contains(&member.host), "join_segments": vec![0; 13],
+            }))
+            .unwrap()
+        });
+        let state = Arc::new(Mutex::new(MockState {
+            members: members.collect(),
+            legacy_hosts,
+            layout: Arc::new(layout.clone()),
+            acceptors: BTreeMap::new(),
+            checked_slots: Vec::new(),
+            refuses_layouts: false,
+        }));
+        let (mut text, mut listeners) = ("format_version = 1\n".to_owned(), Vec::new());
+        for name in (0..HOST_COUNT).map(|index| format!("h{index}")) {
+            let listener = Arc::new(TcpListener::bind("127.0.0.1:0").unwrap());
+            let address = listener.local_addr().unwrap();
+            text += &format!("[[host]]\nname = {name:?}\ndomain = {name:?}\naddress = \"{address}\"\n");
+            listeners.push(listener.clone());
+            let (keyring, state) = (Keyring::load_for_host(&directory, &name).unwrap(), state.clone());
+            std::thread::spawn(move || {
+                for stream in listener.incoming().map_while(Result::ok) {
+                    if let Ok((mut channel, _, envelope)) = accept_request(stream, &name, &keyring) {
+                        let response = state.lock().handle_request(&name, envelope.request);
+                        channel.send_json(&response).ok();
+                    }
+                }
+            });
+        }
+        std::fs::write(directory.get_deployment_path(), text).unwrap();
+        let build_path = directory.get_executable_path(layout.get_member(FIRST_SLOT).certificate.measurement);
+        crate::files::write_atomically(&build_path, b"", 0o600).unwrap();
+        let hosts = Self { state, listeners, directory, _root: root };
+        hosts.save_layout(|_| ());
+        hosts
+    }
+
+    /// Gives the operator an edited copy of the hosts' layout.
+    fn save_layout(&self, edit: impl FnOnce(&mut Layout)) {
+        let mut layout = Layout::clone(&self.get_layout());
+        edit(&mut layout);
+        save_json(&self.directory.get_layout_path(), &layout, 0o600).unwrap();
+    }
+
+    fn get_layout(&self) -> Arc<Layout> {
+        self.state.lock().layout.clone()
+    }
+
+    fn pause_slots(&self, slots: &[u8]) {
+        for member in self.state.lock().members.iter_mut().filter(|member| slots.contains(&member.slot)) {
+            member.report = MemberReport::default();
+        }
+    }
+
+    /// Returns the error of a move from h0, which cannot finish because no successor ever starts.
+    fn run_move(&self, targets: &[&str]) -> String {
+        let targets = targets.iter().map(ToString::to_string).collect();
+        let options = MoveOptions {
+            source: "h0".to_owned(),
+            targets,
+            is_dead: false,
+            margin: None,
+            timeout: Duration::ZERO,
+        };
+        let result = Cluster::open(self.directory.path()).unwrap().move_slots(&options, &|_, _, _| ());
+        format!("{:#}", result.unwrap_err())
+    }
+}
+
+impl Drop for MockHosts {
+    fn drop(&mut self) {
+        self.listeners.iter().for_each(|listener| shut_down_listener(listener));
+    }
+}
+
+#[test]
+fn an_unpublished_layout_reaches_no_legacy_host_while_its_array_lacks_the_margin() {
+    // In the second case h1 would fetch it from an acceptor.
+    for legacy_hosts in [0..HOST_COUNT, 1..2] {
+        let hosts = MockHosts::start(legacy_hosts);
+        let generation = hosts.get_layout().generation;
+        hosts.save_layout(|layout| {
+            layout.generation += 1;
+            layout.arrays[0].members[1].certificate.release += 1;
+        });
+        let members = hosts.state.lock().members.clone();
+        hosts.pause_slots(&[2, 3, 4]);
+        let error = hosts.run_move(&[]);
+        assert_eq!(hosts.get_layout().generation, generation, "{error}");
+        assert!(error.contains("end array 0 slot 1, and array 0 lacks the margin of 2"), "{error}");
+
+        hosts.state.lock().members = members;
+        let error = hosts.run_move(&[]);
+        assert!(hosts.get_layout().generation > generation, "{error}");
+    }
+}
+
+#[test]
+fn a_generation_that_no_host_has_taken_is_not_saved() {
+    let hosts = MockHosts::start(0..HOST_COUNT);
+    hosts.state.lock().refuses_layouts = true;
+    let error = hosts.run_move(&[]);
+    assert!(error.contains("the connection broke"), "{error}");
+    assert_eq!(
+        Layout::load(&hosts.directory.get_layout_path()).unwrap().generation,
+        hosts.get_layout().generation
+    );
+}
+
+#[test]
+fn the_last_legacy_member_under_a_current_host_is_ended_for_its_move() {
+    let hosts = MockHosts::start([]);
+    for member in hosts.state.lock().members.iter_mut().filter(|member| member.get_id() != FIRST_SLOT) {
+        (member.is_legacy, member.report.supports_standbys) = (false, true);
+    }
+    let error = hosts.run_move(&[]);
+    assert!(hosts.state.lock().checked_slots.contains(&FIRST_SLOT), "{error}");
+}
+
+#[test]
+fn a_silent_member_among_legacy_voters_moves_only_with_the_margin() {
+    for (paused_slots, expected_host) in [(&[0, 1, 2][..], "h0"), (&[0, 1], "h13")] {
+        let hosts = MockHosts::start([]);
+        hosts.state.lock().members[0].is_legacy = false;
+        hosts.pause_slots(paused_slots);
+        let error = hosts.run_move(&[]);
+        assert_eq!(hosts.get_layout().get_member(FIRST_SLOT).host, expected_host, "{error}");
+    }
+}
+
+#[test]
+fn a_legacy_host_gets_no_slot_of_a_volume_with_standbys() {
+    let hosts = MockHosts::start([HOST_COUNT - 1]);
+    let standby = StandbyLayout { host: "h5".to_owned(), address: ([127, 0, 0, 1], 9).into() };
+    hosts.save_layout(|layout| layout.arrays[0].standbys.push(standby));
+    let error = hosts.run_move(&["h13"]);
+    assert!(error.contains("h13 predates standbys"), "{error}");
+    let error = hosts.run_move(&[]);
+    assert_eq!(hosts.get_layout().get_member(FIRST_SLOT).host, "h1", "{error}");
+}

@@ -1,0 +1,167 @@
+//! Where each slot votes or may vote. Placement, margins, drains, `check-restart` and `status` all count by it.
+//!
+//! The layout alone does not tell: a moved voter stays on its old host until the swap, and a slot on a standby
+//! returns to its own host with no command.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::{ArrayStatus, ClusterStatus, HostStatus, SlotStatus};
+use crate::placement::Location;
+use crate::{ArrayLayout, MemberLayout};
+
+/// Why a slot counts on a host. A later variant overrides an earlier one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Presence {
+    /// The host does not answer, and no other host reports the slot's member.
+    Unknown,
+    /// An enclave of the slot occupies a standby of the host.
+    Standby,
+    /// The layout gives the host the slot, or the host still runs it after a move.
+    Member,
+}
+
+/// By slot, the hosts on which it votes or may vote.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SlotHosts(BTreeMap<u8, BTreeMap<String, Presence>>);
+
+impl SlotHosts {
+    /// `other_answers` are the array's enclaves that `array.members` omits.
+    pub(super) fn new(
+        layout: &ArrayLayout,
+        array: &ArrayStatus,
+        other_answers: &[&SlotStatus],
+        hosts: &[HostStatus],
+    ) -> Self {
+        let mut slot_hosts = Self::default().with_layout(layout);
+        for (member, planned) in array.members.iter().zip(&layout.members) {
+            let (slot, newest_segment) = (member.slot, array.find_join_segment(member.slot));
+            let mut is_located = false;
+            let answers = other_answers.iter().copied().filter(|answer| answer.slot == slot).chain([member]);
+            for answer in answers {
+                let own_segment = answer.report.join_segments.get(usize::from(slot)).copied().flatten();
+                if own_segment.is_some() && !answer.report.is_blank {
+                    // A replaced member never votes again.
+                    if own_segment < newest_segment {
+                        continue;
+                    }
+                    is_located = true;
+                }
+                let is_standby = array.find_standby(answer).is_some();
+                slot_hosts.add_host(
+                    slot,
+                    &answer.host,
+                    if is_standby { Presence::Standby } else { Presence::Member },
+                );
+            }
+            // The layout does not name the host that a slot was moved from.
+            let may_be_displaced =
+                array.lists_abandoned_member(slot, planned) || member.report.may_have_incumbent;
+            for host in hosts.iter().filter(|host| !is_located && host.error.is_some()) {
+                if may_be_displaced || layout.standbys.iter().any(|standby| standby.host == host.name) {
+                    slot_hosts.add_host(slot, &host.name, Presence::Unknown);
+                }
+            }
+        }
+        slot_hosts
+    }
+
+    pub(crate) fn add_host(&mut self, slot: u8, host: &str, presence: Presence) {
+        let current = self.0.entry(slot).or_default().entry(host.to_owned()).or_insert(presence);
+        *current = presence.max(*current);
+    }
+
+    /// Adds the hosts that `layout` gives the slots.
+    pub(crate) fn with_layout(&self, layout: &ArrayLayout) -> Self {
+        let mut result = self.clone();
+        (0..)
+            .zip(&layout.members)
+            .for_each(|(slot, member)| result.add_host(slot, &member.host, Presence::Member));
+        result
+    }
+
+    /// Keeps the entries whose slot, host and presence `is_kept` accepts.
+    pub(crate) fn filter_entries(mut self, is_kept: impl Fn(u8, &str, Presence) -> bool) -> Self {
+        for (&slot, hosts) in &mut self.0 {
+            hosts.retain(|host, presence| is_kept(slot, host, *presence));
+        }
+        self
+    }
+
+    /// Returns the slots that vote or may vote on a host that `is_selected` accepts.
+    pub fn list_slots(&self, is_selected: impl Fn(&str) -> bool) -> Vec<u8> {
+        let selected = self.0.iter().filter(|(_, hosts)| hosts.keys().any(|host| is_selected(host)));
+        selected.map(|(&slot, _)| slot).collect()
+    }
+}
+
+impl ArrayStatus {
+    /// Returns whether the member that the last change of `planned` gave up still has `slot`.
+    pub(crate) fn lists_abandoned_member(&self, slot: u8, planned: &MemberLayout) -> bool {
+        self.find_join_segment(slot).is_some_and(|segment| Some(segment) <= planned.abandoned_join_segment)
+    }
+
+    /// Returns the `loss_tolerance` that remains without the hosts for which `is_lost` is true.
+    pub fn get_tolerance_without(&self, is_lost: impl Fn(&str) -> bool) -> i32 {
+        let slots = self.slot_hosts.list_slots(is_lost);
+        let lost_voters =
+            self.members.iter().filter(|member| member.is_healthy() && slots.contains(&member.slot));
+        self.loss_tolerance - lost_voters.count() as i32
+    }
+}
+
+impl ClusterStatus {
+    /// A host that `hosts.toml` does not list is a failure domain of its own.
+    pub(crate) fn locate_host(&self, name: &str) -> Location {
+        let host = self.hosts.iter().find(|host| host.name == name && !host.domain.is_empty());
+        Location { host: name.to_owned(), domain: host.map_or(name, |host| &host.domain).to_owned() }
+    }
+
+    /// Charges each slot once to every failure domain in which it votes or may vote.
+    pub(crate) fn charge_domains(&self, slot_hosts: &SlotHosts) -> Vec<Location> {
+        let charge_slot = |hosts: &BTreeMap<String, Presence>| {
+            let locations = hosts.keys().map(|host| self.locate_host(host));
+            BTreeMap::from_iter(locations.map(|location| (location.domain.clone(), location))).into_values()
+        };
+        slot_hosts.0.values().flat_map(charge_slot).collect()
+    }
+
+    /// Returns the first of the failure domains with the most slots, and their count.
+    pub(crate) fn find_largest_domain(&self, slot_hosts: &SlotHosts) -> (String, u8) {
+        let mut counts = BTreeMap::new();
+        for location in self.charge_domains(slot_hosts) {
+            *counts.entry(location.domain).or_insert(0) += 1;
+        }
+        counts.into_iter().rev().max_by_key(|&(_, count)| count).unwrap_or_default()
+    }
+
+    /// Describes a risk that the arrays' states do not show.
+    pub fn find_deployment_fault(&self) -> Option<String> {
+        let lacks_layout = |host: &&HostStatus| {
+            host.version.is_some()
+                && host.layout_generation.is_none()
+                && self.iter_members().any(|member| member.host == host.name)
+        };
+        if let Some(host) = self.hosts.iter().find(lacks_layout) {
+            return Some(format!(
+                "host {} has no layout, so it restarts no enclave; `ramvault assign-standbys` sends it one",
+                host.name
+            ));
+        }
+        // A local cluster has one host, and no domain limit.
+        let mut arrays = self.arrays.iter().enumerate().filter(|_| self.hosts.len() > 1);
+        arrays.find_map(|(index, array)| {
+            let known = array.slot_hosts.clone().filter_entries(|_, _, presence| presence != Presence::Unknown);
+            let (domain, count) = self.find_largest_domain(&known);
+            let limit = array.loss_tolerance + (array.members.len() - array.count_healthy()) as i32;
+            (i32::from(count) > limit).then(|| {
+                format!(
+                    "failure domain {domain} has {count} members of array {index}, which survives the loss of only \
+                     {limit}; `ramvault move` a host's slots out of it"
+                )
+            })
+        })
+    }
+}
