@@ -1,6 +1,7 @@
 //! The example wallet signer on real clusters. The test plays its callers and the host.
 
 mod process;
+mod refusals;
 #[path = "../support/mod.rs"]
 mod support;
 mod transfers;
@@ -177,14 +178,21 @@ fn invalid_payments_change_nothing_and_a_deleted_wallet_stays_deleted() {
         let answer = gateway.call(&create_payment(first_key + index, 1, address.clone()));
         assert_eq!(answer["ok"]["counter"], index + 1);
     }
-    let invalid_requests = [
+    // The first was made, and the second can succeed later.
+    let failing_requests = [
         (create_payment(first_key, 1, address.clone()), "older than"),
+        (json!({ "delete": { "wallet": 0 } }), "has balance"),
+    ];
+    for (request, expected) in failing_requests {
+        let answer = gateway.call(&request);
+        assert!(answer["failed"].as_str().is_some_and(|text| text.contains(expected)), "{request}: {answer}");
+    }
+    let invalid_requests = [
         (create_payment(first_key + 1, 2, address.clone()), "another payment"),
         (create_payment(u64::MAX, OPENING_BALANCE, address), "exceeds balance"),
         (create_payment(u64::MAX, 1, json!({ "address": "x".repeat(65) })), "the limit is 64"),
         (create_payment(u64::MAX, 1, json!({ "wallet": 0 })), "cannot pay itself"),
         (create_payment(u64::MAX, 1, json!({ "wallet": 9 })), "does not exist"),
-        (json!({ "delete": { "wallet": 0 } }), "has balance"),
         (json!({ "show": { "wallet": 64 } }), "invalid argument"),
         (json!({ "deliver": "0".repeat(100_000) }), "exceeds 4096 bytes"),
         (json!({ "mint": {} }), "unknown variant"),

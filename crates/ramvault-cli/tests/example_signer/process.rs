@@ -1,12 +1,15 @@
 //! One running instance of the example signer.
 
 use std::collections::VecDeque;
+use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Child, ChildStdout, Command, Output, Stdio};
 use std::sync::LazyLock;
 use std::time::Instant;
 
+use aho_corasick::AhoCorasick;
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde_json::Value;
 
@@ -80,6 +83,33 @@ impl SignerProcess {
             "the signer panicked before it answered {request}"
         );
         Some((request, Value::Null))
+    }
+
+    /// Makes one attempt.
+    pub fn call_once(&mut self, request: &Value) -> Value {
+        self.send_request(request);
+        self.receive_answer().unwrap().1
+    }
+
+    /// Returns how often `pattern` occurs in the process's writable memory, stacks and free blocks included.
+    pub fn count_copies(&self, pattern: &[u8]) -> usize {
+        let pid = self.child.id();
+        let memory = File::open(format!("/proc/{pid}/mem")).unwrap();
+        let searcher = AhoCorasick::new([pattern]).unwrap();
+        let count_in_mapping = |line: &str| {
+            let mut bounds = line.split(['-', ' ']).map(|bound| u64::from_str_radix(bound, 16).unwrap());
+            let (start, end) = (bounds.next().unwrap(), bounds.next().unwrap());
+            let mut bytes = vec![0; (end - start) as usize];
+            memory.read_exact_at(&mut bytes, start).unwrap();
+            searcher.find_iter(&bytes).count()
+        };
+        // A stopped process keeps its mappings.
+        self.send_signal(Signal::STOP);
+        waitid(WaitId::Pid(Pid::from_child(&self.child)), WaitIdOptions::STOPPED).unwrap();
+        let mappings = std::fs::read_to_string(format!("/proc/{pid}/maps")).unwrap();
+        let copy_count = mappings.lines().filter(|line| line.contains(" rw-p ")).map(count_in_mapping).sum();
+        self.send_signal(Signal::CONT);
+        copy_count
     }
 
     /// Repeats `request`, at a standby if this signer has exited, until the answer is final.

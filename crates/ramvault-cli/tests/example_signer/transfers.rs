@@ -329,6 +329,52 @@ fn a_pending_transfer_applies_once_across_a_migration() {
 }
 
 #[test]
+fn a_settled_transfer_keeps_its_result_until_it_is_fetched() {
+    let partitions = start_partitions(2, &[]);
+    let assert_retry = |request: &Value| {
+        let answer = partitions[0].signer.lock().call_once(request);
+        assert!(answer.get("retry").is_some(), "{request} got {answer}");
+    };
+    let create_payment = |key: u64| json!({ "pay": { "wallet": WALLETS[0], "idempotency_key": key, "amount": 1, "to": { "address": "shop" } } });
+    let transfer = create_transfer(WALLETS[0], 0, 30, 1, INVALID_WALLETS[0]);
+    route_request(&partitions, 0, &transfer);
+    for key in 1..32 {
+        assert_eq!(partitions[0].call(&create_payment(key))["ok"]["counter"], key);
+    }
+    assert_retry(&create_payment(32));
+    assert!(partitions[0].call(&transfer).get("refunded").is_some());
+    assert_eq!(partitions[0].call(&create_payment(32))["ok"]["counter"], 32);
+
+    let transfer = create_transfer(WALLETS[1], 0, OPENING_BALANCE, 1, WALLETS[0]);
+    let deletion = json!({ "delete": { "wallet": WALLETS[1] } });
+    route_request(&partitions, 0, &transfer);
+    assert_retry(&deletion);
+    assert_eq!(partitions[0].call(&transfer)["ok"]["counter"], 1);
+    assert_eq!(partitions[0].call(&deletion), json!({ "ok": "erased" }));
+}
+
+#[test]
+fn a_deleted_key_leaves_no_copy_in_the_signers_memory() {
+    let partitions = start_partitions(2, &[]);
+    let partition = &partitions[0];
+    drop(partition.take_signer());
+    let volume = partition.cluster.attach();
+    let seeds = WALLETS.map(|wallet| volume.read(wallet).wait().unwrap().data().unwrap()[8..40].to_vec());
+    drop(volume);
+    let payees =
+        [json!({ "address": "shop" }), json!({ "remote": { "partition": 1, "wallet": WALLETS[0] } })];
+    for ((wallet, seed), to) in WALLETS.into_iter().zip(seeds).zip(payees) {
+        let payment =
+            json!({ "pay": { "wallet": wallet, "idempotency_key": 0, "amount": OPENING_BALANCE, "to": to } });
+        route_request(&partitions, 0, &payment);
+        assert_eq!(partition.call(&payment)["ok"]["counter"], 1);
+        assert!(partition.signer.lock().count_copies(&seed) > 0, "the search misses the cached sector");
+        assert_eq!(partition.call(&json!({ "delete": { "wallet": wallet } })), json!({ "ok": "erased" }));
+        assert_eq!(partition.signer.lock().count_copies(&seed), 0, "copies of the key of wallet {wallet}");
+    }
+}
+
+#[test]
 fn a_link_refuses_volumes_that_could_not_settle_a_transfer() {
     let [first, second] = [(); 2].map(|()| TestCluster::start(1, 64));
     let uncached = TestCluster::start_with(&["--arrays", "1", "--sectors", "64", "--no-cache"]);

@@ -35,7 +35,7 @@ pub struct Channel {
     pub key: Zeroizing<[u8; 32]>,
     pub partition: u64,
     peer_partition: u64,
-    /// The only volume that may receive `key`.
+    /// The only volume that may receive `key`, by the id that it had when it was first linked.
     pub peer_volume_id: VolumeId,
     outgoing: [OutgoingSlot; SLOT_COUNT],
     incoming: [IncomingSlot; SLOT_COUNT],
@@ -130,6 +130,7 @@ impl Channel {
         } else {
             payer.refund(transfer.idempotency_key);
         }
+        payer.unfetched_keys.insert(transfer.idempotency_key);
         Ok(())
     }
 

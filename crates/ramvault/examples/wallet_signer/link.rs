@@ -1,16 +1,21 @@
 //! Provisioning: gives each pair of volumes a channel. Sector `p` of a volume is its channel to partition `p`.
+//! Its own partition's sector holds its first volume id, which identifies it after a migration too.
 //!
 //! The keys and the partition numbers are stored in the volumes, where the host cannot change them.
 
 use anyhow::{Context, bail, ensure};
-use ramvault::{Addresses, Credential, SectorState, Version, Volume, VolumeId};
+use ramvault::{Addresses, Credential, Sector, SectorState, Version, Volume, VolumeId};
 
 use crate::channel::Channel;
 use crate::wallet::{encode_sector, generate_key};
 
+const IDENTITY_TAG: [u8; 8] = *b"volume/1";
+
 struct Partition {
     number: u64,
     volume_id: VolumeId,
+    /// The id that this volume, or the one that was migrated to it, had when it was first linked.
+    first_volume_id: VolumeId,
     volume: Volume,
 }
 
@@ -27,11 +32,11 @@ pub async fn link_volumes(volumes: &[(Credential, Addresses)]) -> anyhow::Result
             partitions.iter().all(|other| other.volume_id != volume_id),
             "volume {volume_id} is listed twice"
         );
-        let partition = Partition { number, volume_id, volume: Volume::attach(credential, addresses).await? };
+        let volume = Volume::attach(credential, addresses).await?;
+        let first_volume_id = decode_identity(&volume.read(number).await?).unwrap_or(volume_id);
+        let partition = Partition { number, volume_id, first_volume_id, volume };
         // A sector that is in use must fail the call before any volume has half of a channel.
-        for peer_number in 0..volumes.len() as u64 {
-            partition.read_channel(peer_number).await?;
-        }
+        partition.check_reserved_sectors(volumes.len() as u64).await?;
         partitions.push(partition);
     }
     for (index, second) in partitions.iter().enumerate() {
@@ -46,10 +51,11 @@ async fn link_pair(first: &Partition, second: &Partition) -> anyhow::Result<()> 
     match (first.read_channel(second.number).await?, second.read_channel(first.number).await?) {
         (None, None) => {
             let key = generate_key()?;
+            second.record_identity().await?;
             first.create_channel(&key, second).await?;
             second.create_channel(&key, first).await
         }
-        (Some(channel), None) if channel.peer_volume_id == second.volume_id => {
+        (Some(channel), None) if channel.peer_volume_id == second.first_volume_id => {
             second.create_channel(&channel.key, first).await
         }
         // This compares the keys, because a migration changes a volume's id.
@@ -58,13 +64,41 @@ async fn link_pair(first: &Partition, second: &Partition) -> anyhow::Result<()> 
     }
 }
 
+fn decode_identity(sector: &Sector) -> Option<VolumeId> {
+    postcard::from_bytes(sector.data()?.strip_prefix(&IDENTITY_TAG)?).ok()
+}
+
 impl Partition {
+    async fn check_reserved_sectors(&self, partition_count: u64) -> anyhow::Result<()> {
+        let mut is_linked = false;
+        for peer_number in (0..partition_count).filter(|&peer_number| peer_number != self.number) {
+            is_linked |= self.read_channel(peer_number).await?.is_some();
+        }
+        // Partition 0 has no identity, nor has one that an earlier release linked, so a wallet can be there.
+        if !is_linked && decode_identity(&self.volume.read(self.number).await?).is_none() {
+            self.read_channel(self.number).await?;
+        }
+        Ok(())
+    }
+
+    async fn record_identity(&self) -> anyhow::Result<()> {
+        let identity = encode_sector(&(IDENTITY_TAG, self.first_volume_id))?;
+        let write_if_unwritten =
+            |sector: &Sector| (sector.state() == SectorState::Unwritten).then_some(identity);
+        self.volume.update(self.number, write_if_unwritten).await?;
+        Ok(())
+    }
+
     async fn read_channel(&self, peer_number: u64) -> anyhow::Result<Option<Channel>> {
         let number = self.number;
         let sector = self.volume.read(peer_number).await?;
         if sector.state() == SectorState::Unwritten {
             return Ok(None);
         }
+        ensure!(
+            decode_identity(&sector).is_none(),
+            "the volume at index {number} is partition {peer_number}"
+        );
         let channel = Channel::decode(sector.data().unwrap_or_default())
             .with_context(|| format!("sector {peer_number} of partition {number} is in use"))?;
         ensure!(
@@ -76,7 +110,7 @@ impl Partition {
     }
 
     async fn create_channel(&self, key: &[u8; 32], peer: &Partition) -> anyhow::Result<()> {
-        let channel = Channel::new((*key).into(), self.number, peer.number, peer.volume_id);
+        let channel = Channel::new((*key).into(), self.number, peer.number, peer.first_volume_id);
         self.volume.write_if(peer.number, Version::UNWRITTEN, &encode_sector(&channel)?).await?;
         Ok(())
     }

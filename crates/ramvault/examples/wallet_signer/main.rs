@@ -12,15 +12,17 @@ mod wallet;
 use std::io::{BufRead, Read, Write};
 
 use anyhow::{Context, bail, ensure};
-use ramvault::{Addresses, Credential, Error, Volume};
+use ramvault::{Addresses, Credential, Error, InvalidArgument, Lifecycle, Volume};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use message::Envelope;
 use signer::{PaymentResult, Signer};
-use wallet::{LimitReached, Payment};
+use wallet::{AttemptFailed, LimitReached, Payment};
 
 const MAX_REQUEST_BYTES: usize = 4096;
+/// Several times the stack that a request uses.
+const WIPED_STACK_BYTES: usize = 256 << 10;
 const USAGE: &str = "usage: wallet_signer CREDENTIAL_FILE ADDRESSES_FILE
        wallet_signer link CREDENTIAL_FILE ADDRESSES_FILE CREDENTIAL_FILE ADDRESSES_FILE...";
 
@@ -60,28 +62,49 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
     // previous signer, so a wrong failover decision costs time, never a counter.
     let mut signer = None;
     while let Some(line) = read_line(&mut std::io::stdin().lock())? {
-        let result = ramvault::block_on(handle_request(&line, &mut signer, credential, addresses));
-        let volume_error = result.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
-        let answer = match (&result, volume_error) {
-            (Ok(answer), _) => answer.clone(),
-            (Err(error), None) if error.is::<LimitReached>() => json!({ "retry": error.to_string() }),
-            (
-                Err(error),
-                None | Some(Error::InvalidArgument(_) | Error::InvalidConfiguration(_) | Error::Lost { .. }),
-            ) => {
-                json!({ "refused": error.to_string() })
-            }
-            // This includes an unknown outcome. Every request is idempotent, so the caller repeats it here
-            // or at a standby, as it does when a signer dies without answering.
-            (Err(error), Some(_)) => json!({ "retry": error.to_string() }),
+        let result = run_request(&line, &mut signer, credential, addresses);
+        // Deriving a key pair and signing leave copies of the key on the stack.
+        zeroize::zeroize_stack::<WIPED_STACK_BYTES>();
+        let answer = match &result {
+            Ok(answer) => answer.clone(),
+            Err(error) => json!({ classify_error(error): error.to_string() }),
         };
         writeln!(std::io::stdout(), "{answer}")?;
-        if volume_error.is_some_and(Error::is_fenced) {
+        match result.as_ref().err().and_then(|error| error.downcast_ref::<Error>()) {
             // Attaching again would fence the successor in turn.
-            bail!("another signer took over");
+            Some(error) if error.is_fenced() => bail!("another signer took over"),
+            Some(Error::InvalidArgument(
+                cause @ InvalidArgument::InactiveVolume { lifecycle: Lifecycle::Retired { .. } },
+            )) => bail!("{cause}"),
+            _ => {}
         }
     }
     Ok(())
+}
+
+/// Not inlined, so that its stack frame is among those that the caller wipes.
+#[inline(never)]
+fn run_request(
+    line: &[u8],
+    signer: &mut Option<Signer>,
+    credential: &Credential,
+    addresses: &Addresses,
+) -> anyhow::Result<Value> {
+    ramvault::block_on(handle_request(line, signer, credential, addresses))
+}
+
+/// `refused` is final, so it rests only on the request or on committed sectors. An error about the volume's
+/// state says nothing about an earlier attempt, and the host can cause most of them.
+fn classify_error(error: &anyhow::Error) -> &'static str {
+    match error.downcast_ref::<Error>() {
+        None if error.is::<LimitReached>() => "retry",
+        None if error.is::<AttemptFailed>() => "failed",
+        None | Some(Error::InvalidArgument(InvalidArgument::SectorOutOfRange { .. })) => "refused",
+        Some(Error::Lost { .. } | Error::InvalidArgument(InvalidArgument::BatchAcrossHomes)) => "failed",
+        // This includes an unknown outcome. Every request is idempotent, so the caller repeats it here
+        // or at a standby, as it does when a signer dies without answering.
+        Some(_) => "retry",
+    }
 }
 
 /// Keeps at most one byte more than `MAX_REQUEST_BYTES` of a line. Returns `None` at the end of `input`.
@@ -114,6 +137,7 @@ async fn handle_request(
         Request::Pay(payment) => match signer.sign_payment(&payment).await? {
             PaymentResult::Signed(signed) => json!({ "ok": signed }),
             PaymentResult::Pending(request) => format_messages([request])?,
+            PaymentResult::Refused(reason) => json!({ "refused": reason }),
             PaymentResult::Refunded => {
                 json!({ "refunded": "the payee does not exist, or its balance would overflow" })
             }

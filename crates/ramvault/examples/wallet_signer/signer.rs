@@ -5,13 +5,17 @@ use ramvault::{BatchWrite, Sector, SectorState, SectorUpdate, Volume};
 
 use crate::channel::{Channel, get_wallet_index};
 use crate::message::Envelope;
-use crate::wallet::{Payee, Payment, PaymentState, SignedPayment, Summary, Wallet, encode_sector};
+use crate::wallet::{
+    AttemptFailed, LimitReached, Payee, Payment, PaymentState, SignedPayment, Summary, Wallet, encode_sector,
+};
 
 pub enum PaymentResult {
     Signed(SignedPayment),
     /// The payer is debited, and the payee's signer must get this request.
     Pending(Envelope),
     Refunded,
+    /// No attempt of this payment was made, and none will be.
+    Refused(String),
 }
 
 pub struct Signer {
@@ -35,23 +39,30 @@ impl Signer {
 
     /// Debits a wallet and signs the payment with its next counter. A repeat gets the same signature.
     pub async fn sign_payment(&self, payment: &Payment) -> anyhow::Result<PaymentResult> {
-        let indexes = match payment.to {
-            Payee::Address(_) => vec![payment.wallet],
-            Payee::Wallet(payee_index) => {
-                ensure!(payee_index != payment.wallet, "wallet {payee_index} cannot pay itself");
-                vec![payment.wallet, payee_index]
-            }
-            Payee::Remote { partition, .. } => vec![payment.wallet, partition],
-        };
+        payment.validate_payee()?;
+        let (payer_index, capacity) = (payment.wallet, self.volume.capacity());
+        ensure!(
+            payer_index < capacity,
+            AttemptFailed(format!(
+                "wallet {payer_index} is out of range: the capacity is {capacity} sectors"
+            ))
+        );
+        let mut indexes = vec![payer_index];
+        if let Payee::Wallet(index) | Payee::Remote { partition: index, .. } = payment.to
+            && index != payer_index
+            && index < capacity
+        {
+            indexes.push(index);
+        }
         let input = payment.clone();
         let update = self.volume.update_many(&indexes, move |sectors| apply_payment(&input, sectors));
         // The result arrives with the commit, after which no signer can use this counter again. Signing here
         // also keeps that slow step off the volume's thread.
-        let (payer, request) = update.await??.value;
-        Ok(match (payer.find_state(payment)?, request) {
-            (Some(PaymentState::Paid { counter }), _) => PaymentResult::Signed(payer.sign(payment, counter)?),
-            (Some(PaymentState::Refunded), _) => PaymentResult::Refunded,
-            (_, request) => PaymentResult::Pending(request.expect("a pending transfer has a slot")),
+        let (payer, result) = update.await??.value;
+        Ok(match payer.find_state(payment)? {
+            Some(PaymentState::Paid { counter }) => PaymentResult::Signed(payer.sign(payment, counter)?),
+            Some(PaymentState::Refunded) => PaymentResult::Refunded,
+            _ => result.expect("a pending transfer has a slot"),
         })
     }
 
@@ -78,15 +89,24 @@ impl Signer {
         let sector = self.volume.read(index).await?;
         let version = match sector.data() {
             Some(data) => {
-                let Summary { balance, pending_amount, .. } = Wallet::decode(data)?.summarize()?;
-                ensure!(pending_amount.is_none(), "wallet {index} has a pending transfer");
-                ensure!(balance == 0, "wallet {index} has balance {balance}, expected 0");
+                let wallet = Wallet::decode(data)?;
+                let Summary { balance, pending_amount, .. } = wallet.summarize()?;
+                // Not refusals: a delayed attempt deletes the wallet once it is empty.
+                ensure!(
+                    pending_amount.is_none(),
+                    AttemptFailed(format!("wallet {index} has a pending transfer"))
+                );
+                ensure!(
+                    balance == 0,
+                    AttemptFailed(format!("wallet {index} has balance {balance}, expected 0"))
+                );
+                wallet.check_results_fetched(u64::MAX)?;
                 let discard = BatchWrite { sector: index, expected: Some(sector.version()), data: None };
                 self.volume.write_batch(&[discard]).await?
             }
             // An earlier attempt got this far, and may have crashed before the erasure was complete.
             None if sector.state() == SectorState::Discarded => sector.version(),
-            None => bail!("wallet {index} does not exist"),
+            None => bail!(AttemptFailed(format!("wallet {index} does not exist"))),
         };
         // `sector` shares the library's copy of the key, which is wiped when its last holder drops it.
         drop(sector);
@@ -94,34 +114,65 @@ impl Signer {
     }
 }
 
-/// Returns the payer, and the request to send if the payment is pending. Both sectors commit or neither does.
+/// Returns the payer, and the result if the payment is pending or refused. Both sectors commit or neither does.
 fn apply_payment(
     payment: &Payment,
     sectors: &mut [SectorUpdate],
-) -> anyhow::Result<(Box<Wallet>, Option<Envelope>)> {
-    // Boxed, so that the key is not copied with the result.
-    let mut payer = Box::new(decode_wallet(payment.wallet, sectors[0].current())?);
-    let mut request = None;
-    match (payer.find_state(payment)?, &payment.to) {
+) -> anyhow::Result<(Wallet, Option<PaymentResult>)> {
+    let (payer_sector, other_sectors) = sectors.split_first_mut().expect("an update has a sector");
+    // Without a wallet, there is no receipt of an earlier attempt and no record of a refusal.
+    let decode_payer = || {
+        decode_wallet(payment.wallet, payer_sector.current())
+            .map_err(|error| AttemptFailed(error.to_string()))
+    };
+    let mut payer = decode_payer()?;
+    let result = match payer.find_state(payment)? {
         // A receipt settles an earlier unknown outcome: this update succeeds only if that write has committed.
-        (Some(PaymentState::Paid { .. } | PaymentState::Refunded), _) => return Ok((payer, None)),
-        (_, &Payee::Remote { partition, wallet: payee_index }) => {
-            let mut channel = decode_channel(partition, sectors[1].current())?;
-            request = channel.start_transfer(&mut payer, payment, payee_index)?;
-            sectors[1].write(&encode_sector(&channel)?);
-        }
-        (_, local_payee) => {
-            payer.debit(payment)?;
-            payer.assign_counter(payment.idempotency_key);
-            if let &Payee::Wallet(payee_index) = local_payee {
-                let mut payee = decode_wallet(payee_index, sectors[1].current())?;
-                payee.credit(payment.amount)?;
-                sectors[1].write(&encode_sector(&payee)?);
+        Some(PaymentState::Paid { .. } | PaymentState::Refunded) => {
+            if !payer.unfetched_keys.remove(&payment.idempotency_key) {
+                return Ok((payer, None));
             }
+            None
         }
+        state => match start_payment(&mut payer, payment, other_sectors.first_mut()) {
+            Ok(request) => request.map(PaymentResult::Pending),
+            Err(error) if error.is::<LimitReached>() => return Err(error),
+            Err(error) if state.is_some() => bail!(AttemptFailed(error.to_string())),
+            Err(error) => {
+                // This undoes the debit, if the error came after it.
+                payer = decode_payer()?;
+                payer.record_refusal(payment, &error.to_string())?;
+                Some(PaymentResult::Refused(error.to_string()))
+            }
+        },
+    };
+    payer_sector.write(&encode_sector(&payer)?);
+    Ok((payer, result))
+}
+
+/// `other_sector` is the payee or the channel, and is written only on success. Returns a transfer's request.
+fn start_payment(
+    payer: &mut Wallet,
+    payment: &Payment,
+    other_sector: Option<&mut SectorUpdate>,
+) -> anyhow::Result<Option<Envelope>> {
+    if let Payee::Remote { partition, wallet: payee_index } = payment.to {
+        let sector =
+            other_sector.with_context(|| format!("this volume has no channel to partition {partition}"))?;
+        let mut channel = decode_channel(partition, sector.current())?;
+        let request = channel.start_transfer(payer, payment, payee_index)?;
+        sector.write(&encode_sector(&channel)?);
+        return Ok(request);
     }
-    sectors[0].write(&encode_sector(&payer)?);
-    Ok((payer, request))
+    payer.debit(payment)?;
+    payer.assign_counter(payment.idempotency_key);
+    if let Payee::Wallet(payee_index) = payment.to {
+        let sector = other_sector.with_context(|| format!("wallet {payee_index} does not exist"))?;
+        let mut payee = decode_wallet(payee_index, sector.current())?;
+        payee.credit(payment.amount)?;
+        sector.write(&encode_sector(&payee)?);
+    }
+    Ok(None)
 }
 
 fn apply_message(envelope: &Envelope, sectors: &mut [SectorUpdate]) -> anyhow::Result<Option<Envelope>> {

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
+use aws_lc_rs::digest;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -10,15 +11,22 @@ use zeroize::Zeroizing;
 /// With addresses of `MAX_ADDRESS_BYTES`, this many receipts still fit in a sector.
 pub const MAX_RECEIPTS: usize = 32;
 const MAX_ADDRESS_BYTES: usize = 64;
+/// This many fit beside the longest receipts.
+pub const MAX_REFUSALS: usize = 16;
 /// Tells a wallet from a sector that another program wrote.
 const FORMAT_TAG: [u8; 8] = *b"wallet/1";
 /// The counter in the receipt of a pending or refunded transfer. Payments count from 1.
 const NO_COUNTER: u64 = 0;
 
-/// Too many transfers are pending. The request changed nothing, and can succeed once some are settled.
+/// The request changed nothing, and can succeed once earlier transfers have ended.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct LimitReached(pub String);
+
+/// This attempt changed nothing, but another attempt of the same request may have, or may later.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct AttemptFailed(pub String);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,6 +36,25 @@ pub struct Payment {
     pub idempotency_key: u64,
     pub amount: u64,
     pub to: Payee,
+}
+
+impl Payment {
+    /// Makes the checks that depend on no sector, and so have the same result for every attempt.
+    pub fn validate_payee(&self) -> anyhow::Result<()> {
+        match &self.to {
+            Payee::Address(address) if address.len() > MAX_ADDRESS_BYTES => {
+                bail!("address has {} bytes, the limit is {MAX_ADDRESS_BYTES}", address.len())
+            }
+            Payee::Wallet(index) if *index == self.wallet => bail!("wallet {index} cannot pay itself"),
+            _ => Ok(()),
+        }
+    }
+
+    /// The digest leaves the idempotency key free for a corrected payment. A collision only refuses that one too.
+    fn compute_id(&self) -> anyhow::Result<(u64, [u8; 8])> {
+        let digest = digest::digest(&digest::SHA256, &postcard::to_vec(self)?);
+        Ok((self.idempotency_key, digest.as_ref()[..8].try_into()?))
+    }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -66,34 +93,39 @@ pub struct Summary {
     pub pending_amount: Option<u64>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Wallet {
+    #[serde(skip_deserializing)]
     format_tag: [u8; 8],
-    seed: Zeroizing<[u8; 32]>,
+    /// Boxed and filled in place, because each move of an inline array leaves a copy that nothing wipes.
+    #[serde(skip_deserializing)]
+    seed: Box<Zeroizing<[u8; 32]>>,
     balance: u64,
     counter: u64,
     /// Each payment and the counter that it used, for the highest idempotency keys.
     receipts: BTreeMap<u64, (Payment, u64)>,
-    /// The receipts of pending transfers. As the last field, it decodes as empty from a sector's zero padding.
+    /// The receipts of pending transfers. This field and the next ones decode as empty from the zero padding
+    /// of an earlier release's sector.
     pending_keys: BTreeSet<u64>,
+    /// The receipts of settled transfers whose result no repeat has fetched.
+    pub unfetched_keys: BTreeSet<u64>,
+    /// The ids of the refused payments that the receipts do not yet rule out.
+    refusals: BTreeSet<(u64, [u8; 8])>,
 }
 
 impl Wallet {
     pub fn generate(balance: u64) -> anyhow::Result<Self> {
-        let (receipts, pending_keys) = Default::default();
-        Ok(Self {
-            format_tag: FORMAT_TAG,
-            seed: generate_key()?,
-            balance,
-            counter: 0,
-            receipts,
-            pending_keys,
-        })
+        let mut wallet = Self { format_tag: FORMAT_TAG, balance, ..Self::default() };
+        aws_lc_rs::rand::fill(&mut **wallet.seed)?;
+        Ok(wallet)
     }
 
     pub fn decode(data: &[u8]) -> anyhow::Result<Self> {
-        ensure!(data.starts_with(&FORMAT_TAG), "the sector does not hold a wallet");
-        Ok(postcard::from_bytes(data)?)
+        let (seed, fields) = (data.strip_prefix(&FORMAT_TAG).and_then(<[u8]>::split_first_chunk::<32>))
+            .context("the sector does not hold a wallet")?;
+        let mut wallet = Self { format_tag: FORMAT_TAG, ..postcard::from_bytes(fields)? };
+        wallet.seed.copy_from_slice(seed);
+        Ok(wallet)
     }
 
     /// Returns `None` if it is certain that `payment` was never made.
@@ -107,31 +139,52 @@ impl Wallet {
                 counter => PaymentState::Paid { counter },
             }));
         }
-        // A key below all receipts may be one whose receipt was dropped. Paying it could pay twice.
-        let may_be_dropped =
-            self.receipts.len() == MAX_RECEIPTS && self.receipts.range(..key).next().is_none();
-        ensure!(!may_be_dropped, "idempotency key {key} is older than the last {MAX_RECEIPTS} payments");
+        ensure!(
+            !self.is_key_expired(key),
+            AttemptFailed(format!("idempotency key {key} is older than the last {MAX_RECEIPTS} payments"))
+        );
         Ok(None)
+    }
+
+    /// A key below all receipts may be one whose receipt was dropped. Paying it could pay twice.
+    fn is_key_expired(&self, key: u64) -> bool {
+        self.receipts.len() == MAX_RECEIPTS && self.receipts.range(..=key).next().is_none()
+    }
+
+    /// Makes `debit` refuse `payment` from now on. An unanswered attempt of it may still wait at a standby.
+    pub fn record_refusal(&mut self, payment: &Payment, reason: &str) -> anyhow::Result<()> {
+        let is_needed = |(key, _): &(u64, _)| !self.is_key_expired(*key) && !self.receipts.contains_key(key);
+        self.refusals =
+            self.refusals.iter().copied().filter(is_needed).chain([payment.compute_id()?]).collect();
+        ensure!(
+            self.refusals.len() <= MAX_REFUSALS,
+            AttemptFailed(format!("{reason}, and the wallet records at most {MAX_REFUSALS} refusals"))
+        );
+        Ok(())
+    }
+
+    /// Fails if a transfer with a key up to `max_key` is settled, and its caller has not fetched the result.
+    pub fn check_results_fetched(&self, max_key: u64) -> anyhow::Result<()> {
+        let Some(key) = self.unfetched_keys.range(..=max_key).next() else { return Ok(()) };
+        let payment = serde_json::to_string(&self.receipts[key].0)?;
+        bail!(LimitReached(format!("repeat this settled transfer first, to fetch its result: {payment}")))
     }
 
     /// Records `payment` as pending, until `assign_counter` or `refund`.
     pub fn debit(&mut self, payment: &Payment) -> anyhow::Result<()> {
-        if let Payee::Address(address) = &payment.to {
-            let length = address.len();
-            ensure!(
-                length <= MAX_ADDRESS_BYTES,
-                "address has {length} bytes, the limit is {MAX_ADDRESS_BYTES}"
-            );
-        }
+        ensure!(
+            !self.refusals.contains(&payment.compute_id()?),
+            "this payment was refused before, so another attempt needs a new idempotency key"
+        );
         ensure!(payment.amount <= self.balance, "amount {} exceeds balance {}", payment.amount, self.balance);
         if self.receipts.len() == MAX_RECEIPTS
-            && let Some(oldest) = self.receipts.first_entry()
+            && let Some(&key) = self.receipts.keys().next()
         {
-            let key = oldest.key();
-            if self.pending_keys.contains(key) {
+            if self.pending_keys.contains(&key) {
                 bail!(LimitReached(format!("the oldest of {MAX_RECEIPTS} receipts, key {key}, is pending")));
             }
-            oldest.remove();
+            self.check_results_fetched(key)?;
+            self.receipts.remove(&key);
         }
         self.balance -= payment.amount;
         self.receipts.insert(payment.idempotency_key, (payment.clone(), NO_COUNTER));
@@ -184,7 +237,7 @@ impl Wallet {
     }
 
     fn derive_key_pair(&self) -> anyhow::Result<Ed25519KeyPair> {
-        Ok(Ed25519KeyPair::from_seed_unchecked(&*self.seed)?)
+        Ok(Ed25519KeyPair::from_seed_unchecked(&**self.seed)?)
     }
 }
 

@@ -75,6 +75,8 @@ fn pending_transfers_beyond_a_limit_are_refused_until_they_settle() {
         let other_action = schedule.add_payment(0, 5, 1, Payee::Remote { partition: 2, wallet: 3 });
         schedule.run_action(0, &other_action, None).unwrap();
         schedule.settle_all_transfers();
+        // The oldest receipt stays until its caller has the result.
+        schedule.run_action(0, &actions[0], None).unwrap();
         schedule.run_action(0, &excess_action, None).unwrap();
     }
 }
@@ -92,6 +94,40 @@ fn the_largest_wallet_and_channel_fit_in_a_sector() {
     encode_sector(&payer).unwrap();
     // Each sequence number and amount can take up to 9 more bytes.
     assert!(postcard::to_vec(&channel).unwrap().len() + 3 * 9 * channel::SLOT_COUNT <= SECTOR_BYTES);
+}
+
+#[test]
+fn the_longest_receipts_and_all_refusals_fit_in_a_sector() {
+    let mut payer = Wallet::generate(u64::MAX).unwrap();
+    let to = Payee::Address("x".repeat(64));
+    let mut payments = (u64::MAX - 100..).map(|idempotency_key| Payment {
+        wallet: u64::MAX,
+        idempotency_key,
+        amount: 1 << 63,
+        to: to.clone(),
+    });
+    for payment in payments.by_ref().take(wallet::MAX_RECEIPTS) {
+        payer.debit(&payment).unwrap();
+        payer.assign_counter(payment.idempotency_key);
+        payer.credit(payment.amount).unwrap();
+    }
+    for payment in payments.by_ref().take(wallet::MAX_REFUSALS) {
+        payer.record_refusal(&payment, "").unwrap();
+    }
+    // Each counter can take up to 9 more bytes.
+    assert!(postcard::to_vec(&payer).unwrap().len() + 9 * (wallet::MAX_RECEIPTS + 1) <= SECTOR_BYTES);
+    assert!(payer.record_refusal(&payments.next().unwrap(), "").unwrap_err().is::<wallet::AttemptFailed>());
+}
+
+#[test]
+fn a_wallet_of_the_second_release_keeps_its_key_and_its_pending_transfer() {
+    let payment = Payment { wallet: 1, idempotency_key: 7, amount: 30, to: REMOTE_PAYEE };
+    let (receipts, pending_keys) = ([1, 7, 1, 7, 30, 2, 1, 3, 0], [1, 7]);
+    let mut data = [b"wallet/1", &[9; 32][..], &[70, 0], &receipts, &pending_keys].concat();
+    data.resize(SECTOR_BYTES, 0);
+    let wallet = Wallet::decode(&data).unwrap();
+    assert_eq!(wallet.find_state(&payment).unwrap(), Some(PaymentState::Pending));
+    assert_eq!(*encode_sector(&wallet).unwrap(), data);
 }
 
 #[test]
@@ -145,4 +181,30 @@ fn a_link_changes_no_volume_if_a_wallet_has_a_channels_sector() {
     let error = block_on(link::link_volumes(&volumes)).unwrap_err();
     assert_eq!(error.to_string(), "sector 0 of partition 1 is in use");
     assert!(volumes[0].0.get_sectors().iter().all(|sector| sector.data().is_none()));
+}
+
+#[test]
+fn an_interrupted_link_continues_after_a_migration() {
+    for call_count in 0.. {
+        let faults = FaultQueue::default();
+        let volumes = [0, 1, 2].map(|id| (Volume::new(id, 8, &faults), ()));
+        faults.replace(std::iter::repeat_n(None, call_count).chain([Some(Fault::AfterCommit)]).collect());
+        let is_complete = block_on(link::link_volumes(&volumes)).is_ok();
+        faults.take();
+        let targets = [0, 1, 2].map(|index| (volumes[index].0.copy_volume(3 + index as u8), ()));
+        block_on(link::link_volumes(&targets)).unwrap();
+        if is_complete {
+            break;
+        }
+    }
+}
+
+#[test]
+fn no_wallet_in_a_partitions_own_sector_prevents_a_later_link() {
+    let volumes = [0, 1, 2].map(|id| (Volume::new(id, 8, &FaultQueue::default()), ()));
+    block_on(link::link_volumes(&volumes[..2])).unwrap();
+    let signer = signer::Signer { volume: volumes[0].0.clone() };
+    block_on(signer.create_wallet(0, 1)).unwrap();
+    block_on(link::link_volumes(&volumes)).unwrap();
+    assert_eq!(block_on(signer.show_wallet(0)).unwrap().balance, 1);
 }

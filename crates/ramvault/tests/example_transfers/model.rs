@@ -85,6 +85,11 @@ impl Volume {
         self.sectors.borrow().clone()
     }
 
+    /// Returns a copy with another `id`, as a migration makes.
+    pub fn copy_volume(&self, id: u8) -> Self {
+        Self { id, sectors: RefCell::new(self.get_sectors()).into(), ..self.clone() }
+    }
+
     /// Sets the state that [`Fault::Fenced`] sees.
     pub fn fork_signer(&self) {
         self.fenced_sectors.replace(self.get_sectors());

@@ -12,7 +12,7 @@ use crate::link::link_volumes;
 use crate::message::{Envelope, Message, MessageKind};
 use crate::model::{FAULTS, Fault, FaultQueue, InjectedFault, Volume};
 use crate::signer::{PaymentResult, Signer};
-use crate::wallet::{LimitReached, Payee, Payment, PaymentState};
+use crate::wallet::{AttemptFailed, LimitReached, Payee, Payment, PaymentState};
 
 const PARTITION_COUNT: u64 = 3;
 /// Sectors 0 to 2 are for the channels. Wallet 6 is created late.
@@ -43,6 +43,8 @@ pub struct Schedule {
     signers: Vec<Signer>,
     pub ledger: Ledger,
     pub messages: Vec<Envelope>,
+    /// The ledger's indexes of the payments that got `refused`.
+    refused_indexes: BTreeSet<usize>,
     /// The paths that this schedule has reached.
     pub coverage: BTreeSet<String>,
 }
@@ -63,7 +65,15 @@ impl Schedule {
             ledger.check_partition(partition, &signer.volume);
         }
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { random, faults, signers, ledger, messages: Vec::new(), coverage: BTreeSet::new() }
+        Self {
+            random,
+            faults,
+            signers,
+            ledger,
+            messages: Vec::new(),
+            refused_indexes: BTreeSet::new(),
+            coverage: BTreeSet::new(),
+        }
     }
 
     pub fn add_payment(&mut self, partition: u64, wallet: u64, amount: u64, to: Payee) -> Action {
@@ -97,6 +107,11 @@ impl Schedule {
                             PaymentState::Pending
                         }
                         PaymentResult::Refunded => PaymentState::Refunded,
+                        PaymentResult::Refused(reason) => {
+                            self.refused_indexes.insert(*index);
+                            self.coverage.insert(reason.replace(char::is_numeric, ""));
+                            return;
+                        }
                     };
                     released_state = Some((*index, state));
                 })
@@ -118,6 +133,15 @@ impl Schedule {
         assert!(fault.is_none() || result.is_err(), "a signer answered after {fault:?}");
         let is_refused = result.as_ref().is_err_and(|error| !error.is::<InjectedFault>());
         assert!(!(is_refused && has_changed), "a refused request changed a sector");
+        if let (Action::Pay(index), Err(error)) = (action, &result)
+            && is_refused
+            && !(error.is::<LimitReached>() || error.is::<AttemptFailed>())
+        {
+            self.refused_indexes.insert(*index);
+        }
+        for &index in &self.refused_indexes {
+            assert_eq!(self.ledger.entries[index].state, None, "refused payment {index} was made");
+        }
         let step = match action {
             Action::Pay(_) => "pay",
             Action::Deliver(envelope) => match envelope.unverified.kind {
