@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ramvault_enclave::control::PeerAnswer;
 use ramvault_protocol::{Slot, SlotSet};
 
-use super::{ArrayState, ArrayStatus, MemberState, SlotStatus};
+use super::{ArrayState, ArrayStatus, LifecycleState, MemberState, SlotStatus};
 use crate::ArrayRole;
 
 /// What the hosts observed of one array, besides each member's own answer.
@@ -50,6 +50,10 @@ impl ArrayStatus {
             _ if lost_count + read_quorum > slot_count => ArrayState::Lost,
             _ => ArrayState::Unavailable,
         };
+        if array.state > ArrayState::Degraded {
+            // A retirement that was proposed can still commit once a quorum returns.
+            array.lifecycle.take_if(|lifecycle| lifecycle.state == LifecycleState::Active);
+        }
         array
     }
 

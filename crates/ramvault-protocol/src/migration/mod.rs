@@ -24,7 +24,7 @@ pub use self::interface::{Attachment, Environment, Step};
 pub use self::online::OnlineMigration;
 use self::plan::Plan;
 use crate::volume::{AttachCondition, ExportCommand, HomeLocation, VolumeLayout};
-use crate::{Lifecycle, SectorIndex, VolumeId};
+use crate::{Epoch, Lifecycle, SectorIndex, VolumeId};
 
 /// Between two checks of the target during the retirement. It starts low, because a sleep prolongs a cutover.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
@@ -74,7 +74,9 @@ impl Migration {
     /// Returns once the source is retired and the target is active. The caller may drop the future at any point.
     pub async fn run<E: Environment>(&self, environment: &E) -> Result<MigrationReport, E> {
         match self.create_plan(environment).await? {
-            Plan::Copy { source, target } => return self.copy_and_switch(environment, source, target).await,
+            Plan::Copy { source, target, reservation_epoch } => {
+                return self.copy_and_switch(environment, source, target, reservation_epoch).await;
+            }
             Plan::ActivateHomes { target } => {
                 let target = attach(environment, Side::Target, target).await?;
                 self.change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active).await?;
@@ -88,15 +90,24 @@ impl Migration {
         &self,
         environment: &E,
         source_condition: AttachCondition,
-        target_condition: AttachCondition,
+        mut target_condition: AttachCondition,
+        reservation_epoch: Option<Epoch>,
     ) -> Result<MigrationReport, E> {
         // The target comes first, so that its refusal fences no signer of the source.
         let may_have_served = target_condition.lifecycles.contains(&Some(Lifecycle::Active));
-        let target = attach(environment, Side::Target, target_condition).await?;
+        let epoch = reservation_epoch.unwrap_or(target_condition.epoch);
+        let mut target =
+            attach(environment, Side::Target, AttachCondition { epoch, ..target_condition.clone() }).await?;
         if may_have_served {
             Comparison::new(self, environment, None, &target).run().await?;
         }
         self.begin_import(environment, &target).await?;
+        if reservation_epoch.is_some() {
+            // No signer can attach now, so the importer's higher epoch fences none.
+            target_condition.lifecycles.fill(Some(Lifecycle::Importing { source: self.source.id }));
+            drop(target);
+            target = attach(environment, Side::Target, target_condition).await?;
+        }
 
         let epoch = source_condition.epoch;
         let source = attach(environment, Side::Source, source_condition).await?;

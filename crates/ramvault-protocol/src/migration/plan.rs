@@ -11,6 +11,8 @@ pub(super) enum Plan {
     Copy {
         source: AttachCondition,
         target: AttachCondition,
+        /// The target's own next epoch, for a reservation that must not outbid a signer.
+        reservation_epoch: Option<Epoch>,
     },
     /// The target's leading array is active, so a signer may have written, and nothing may be copied.
     ActivateHomes {
@@ -71,16 +73,21 @@ impl Migration {
             return Ok(Plan::ActivateHomes { target: target.create_condition(epoch + 1) });
         }
         self.check_target(&target)?;
+        self.check_signer(Side::Source, &source)?;
+        self.check_signer(Side::Target, &target)?;
         // An earlier release may have retired the source for such a target, which is then the only way on.
         if !source.leading_lifecycle.is_retired() {
             self.check_batch_limits()?;
         }
-        self.check_signer(Side::Source, &source)?;
-        self.check_signer(Side::Target, &target)?;
         self.check_source_homes(&mut source)?;
         Ok(Plan::Copy {
             source: source.create_condition(source_epoch),
             target: target.create_condition(target_epoch),
+            reservation_epoch: target
+                .iter_arrays()
+                .map(|array| array.epoch + 1)
+                .max()
+                .filter(|_| !self.may_fence_signer),
         })
     }
 

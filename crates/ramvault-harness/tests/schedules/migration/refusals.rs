@@ -108,6 +108,19 @@ fn a_signer_that_attaches_after_the_probe_stops_a_migration_to_a_target_with_a_h
 }
 
 #[test]
+fn a_migration_that_may_not_fence_spares_a_signer_that_attaches_to_the_target_after_the_probe() {
+    let mut testbed = start_testbed(true, 1, 0);
+    testbed.may_fence_signer = false;
+    let migration = testbed.run_migration_until(TARGET, Step::Attach(Side::Target));
+    testbed.pause_during(migration.process, |testbed| testbed.run_signer(TARGET, async |_| Ok(()))).unwrap();
+    let result = testbed.wait_for_result(&migration.result);
+    assert!(matches!(result, Err(MigrationError::OutdatedProbe { side: Side::Target, .. })), "{result:?}");
+    assert_eq!(list_epochs(&testbed, TARGET).into_iter().max(), Some(1));
+    testbed.migrate(TARGET).unwrap();
+    testbed.assert_migrated(TARGET);
+}
+
+#[test]
 fn a_member_of_protocol_version_1_stops_a_migration_and_a_retirement() {
     for (volume, side) in [(SOURCE, Side::Source), (TARGET, Side::Target)] {
         let mut testbed = start_testbed(true, 1, 0);

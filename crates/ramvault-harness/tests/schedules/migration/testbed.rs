@@ -36,6 +36,8 @@ pub struct RunningMigration<T = MigrationResult> {
 pub struct Testbed {
     /// For the signers that start from now on.
     pub write_routing: WriteRouting,
+    /// For the offline migrations that start from now on.
+    pub may_fence_signer: bool,
     executor: Executor,
     ledger: Rc<RefCell<Ledger>>,
     /// The arrays that have been importing.
@@ -136,6 +138,7 @@ impl Testbed {
         let mut testbed = Self {
             executor,
             write_routing: WriteRouting::Automatic,
+            may_fence_signer: true,
             ledger: Rc::default(),
             imported_arrays: BTreeSet::new(),
             convert_held_message: None,
@@ -242,7 +245,11 @@ impl Testbed {
 
     pub fn start_migration(&mut self, target: usize, discarded_sectors: &[u64]) -> RunningMigration {
         let discarded_sectors = discarded_sectors.iter().copied().collect();
-        let migration = Migration { discarded_sectors, ..create_migration(&self.world.borrow(), target) };
+        let migration = Migration {
+            discarded_sectors,
+            may_fence_signer: self.may_fence_signer,
+            ..create_migration(&self.world.borrow(), target)
+        };
         let step = Rc::new(RefCell::new(None));
         let environment_step = step.clone();
         let (process, result) = self.spawn(async move |process| {

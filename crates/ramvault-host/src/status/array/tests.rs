@@ -160,3 +160,13 @@ fn a_joiner_whose_last_replies_may_be_delayed_is_no_loss() {
         (MemberState::Refilling, 0.9, true);
     assert_eq!(derive_state(&members).0, ArrayState::Unavailable);
 }
+
+#[test]
+fn an_array_without_a_quorum_is_not_reported_as_active() {
+    let mut members = create_members();
+    members.iter_mut().for_each(|member| member.report.lifecycle = Some(ramvault::Lifecycle::Active.into()));
+    for index in 0..4 {
+        members[index].report = MemberReport::default();
+        assert_eq!(derive_status(&members, &Observations::default()).lifecycle.is_some(), index < 3);
+    }
+}
