@@ -14,4 +14,4 @@ Cost: 256 KiB of zeroing per request.
 
 ## Test
 
-`a_deleted_key_leaves_no_copy_in_the_signers_memory` searches the writable memory of the process.
+`a_deleted_key_leaves_no_copy_in_the_signers_memory` searches the writable memory of the process. The tester's script deleted a wallet without fetching its transfer's result, which now gets `retry`, so a copy of it repeats the payment first.

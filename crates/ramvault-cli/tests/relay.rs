@@ -2,7 +2,8 @@
 
 mod support;
 
-use std::net::Ipv4Addr;
+use std::io::{Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
 
 use ramvault::{Addresses, Options, Relay};
 use support::deployment::TestDeployment;
@@ -84,5 +85,27 @@ fn a_signer_without_a_relay_interval_connects_to_no_relay() {
         let volume = cluster.attach();
         wait_until("the default options use a relay", || relays.iter().any(has_connection));
         volume
+    });
+}
+
+#[test]
+fn peers_without_a_key_neither_fill_a_relay_nor_keep_its_connections() {
+    let (cluster, _hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    let addresses = load_addresses(&cluster);
+    let relay = &addresses.relays[0];
+    let mut members = addresses.homes[0].iter().filter_map(|address| address.as_tcp());
+    let port = members.find(|address| address.ip() == relay.address.ip()).unwrap().port();
+    let encode_header = |id: u32, port: u16, length: u16| {
+        [&id.to_le_bytes()[..], &port.to_le_bytes(), &length.to_le_bytes()].concat()
+    };
+    let mut connections = Vec::from_iter((0..40).map(|_| TcpStream::connect(relay.address).unwrap()));
+    let newest = connections.last_mut().unwrap();
+    newest.write_all(&encode_header(u32::MAX, 1, 0)).unwrap();
+    newest.read_exact(&mut [0; 8]).expect("the newest connection's marker has an answer");
+
+    // It always has a stream, whose handshake never ends.
+    let mut ids = 0..;
+    wait_until("the relay closes the connection", || {
+        newest.write_all(&[encode_header(ids.next().unwrap(), port, 1), vec![1]].concat()).is_err()
     });
 }

@@ -6,6 +6,7 @@
 
 mod chunk;
 mod client;
+mod frame_scanner;
 mod server;
 mod socket;
 

@@ -10,6 +10,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use socket2::Socket;
 
 use crate::chunk::{ChunkEvent, ChunkReader, MAX_CHUNK_BYTES, append_header};
+use crate::frame_scanner::FrameScanner;
 use crate::socket::BufferedSocket;
 use crate::{MAX_STREAMS, READ_BUFFER_BYTES};
 
@@ -28,13 +29,17 @@ const MAX_UNSENT_BYTES: u32 = 64 << 10;
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(3);
 /// A client probes each session every 20 s.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// A member closes a stream that does not authenticate, so this ends a connection that is no signer's.
+/// It also limits the time until a member has authenticated the client.
 const EMPTY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Until a member has authenticated the client, further streams are closed, and further input stays unread.
+const MAX_UNAUTHENTICATED_STREAMS: usize = 1024;
+const MAX_UNAUTHENTICATED_BYTES: usize = 1 << 20;
 const CLIENT_TOKEN: Token = Token(usize::MAX);
 
 struct Member {
     socket: BufferedSocket,
     has_unanswered_input: bool,
+    scanner: FrameScanner,
 }
 
 struct Session<F> {
@@ -51,15 +56,21 @@ struct Session<F> {
     reply_deadline: Instant,
     idle_deadline: Instant,
     empty_deadline: Instant,
+    is_authenticated: bool,
+    /// The totals since the connection began.
+    opened_stream_count: usize,
+    received_bytes: usize,
 }
 
 /// Connects a client's streams to members until the client leaves. `find_member` returns the address of the
-/// member at a port, and no other address is dialed.
+/// member at a port, and no other address is dialed. Calls `admit_peer` once a member has authenticated the
+/// client, and ends if that returns false.
 pub fn serve_relay_connection(
-    connection: TcpStream,
+    connection: &TcpStream,
     find_member: impl Fn(u16) -> Option<SocketAddr>,
+    admit_peer: impl FnOnce() -> bool,
 ) -> io::Result<()> {
-    let (socket, poll, now) = (Socket::from(connection), Poll::new()?, Instant::now());
+    let (socket, poll, now) = (Socket::from(connection.try_clone()?), Poll::new()?, Instant::now());
     socket.set_nonblocking(true)?;
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
@@ -77,9 +88,16 @@ pub fn serve_relay_connection(
         reply_deadline: now,
         idle_deadline: now + IDLE_TIMEOUT,
         empty_deadline: now + EMPTY_TIMEOUT,
+        is_authenticated: false,
+        opened_stream_count: 0,
+        received_bytes: 0,
     };
     let (mut events, mut buffer) = (Events::with_capacity(256), vec![0; READ_BUFFER_BYTES]);
+    let mut admit_peer = Some(admit_peer);
     loop {
+        if admit_peer.take_if(|_| session.is_authenticated).is_some_and(|admit_peer| !admit_peer()) {
+            return Ok(());
+        }
         match session.run_iteration(&mut events, &mut buffer) {
             Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset) => {
                 return Ok(());
@@ -94,7 +112,7 @@ impl<F: Fn(u16) -> Option<SocketAddr>> Session<F> {
     fn run_iteration(&mut self, events: &mut Events, buffer: &mut [u8]) -> io::Result<()> {
         self.wait_for_events(events)?;
         let now = Instant::now();
-        if !self.members.is_empty() {
+        if self.is_authenticated && !self.members.is_empty() {
             self.empty_deadline = now + EMPTY_TIMEOUT;
         }
         for event in &*events {
@@ -114,20 +132,29 @@ impl<F: Fn(u16) -> Option<SocketAddr>> Session<F> {
         // Before the next packet, whose members the finished answers would otherwise wait for.
         let result = self.write_client(now);
         // Also after a failed write, because a client closes right after its last commit.
-        if self.client.is_readable {
+        if self.can_read_client() {
             self.read_client(now, buffer)?;
+        } else if self.client.is_closing {
+            return Err(ErrorKind::UnexpectedEof.into());
         }
         result?;
         self.write_client(now)?;
         if now >= self.idle_deadline.min(self.empty_deadline) {
-            return Err(io::Error::new(ErrorKind::TimedOut, "the connection has no stream or no input"));
+            return Err(io::Error::new(
+                ErrorKind::TimedOut,
+                "the connection has no authenticated stream or no input",
+            ));
         }
         Ok(())
     }
 
+    fn can_read_client(&self) -> bool {
+        self.client.is_readable && (self.is_authenticated || self.received_bytes < MAX_UNAUTHENTICATED_BYTES)
+    }
+
     fn wait_for_events(&mut self, events: &mut Events) -> io::Result<()> {
         let can_read_members = !self.readable_ids.is_empty() && self.client.get_backlog_bytes() == 0;
-        let timeout = if self.client.is_readable || can_read_members {
+        let timeout = if self.can_read_client() || can_read_members {
             Duration::ZERO
         } else if self.output.is_empty() {
             self.idle_deadline.min(self.empty_deadline).saturating_duration_since(Instant::now())
@@ -144,6 +171,7 @@ impl<F: Fn(u16) -> Option<SocketAddr>> Session<F> {
     fn read_client(&mut self, now: Instant, buffer: &mut [u8]) -> io::Result<()> {
         let mut input = self.client.receive_bytes(buffer)?;
         self.idle_deadline = now + IDLE_TIMEOUT;
+        self.received_bytes += input.len();
         while let Some((id, event)) = self.reader.read_event(&mut input) {
             match event {
                 ChunkEvent::Open { port } => self.open_stream(id, port)?,
@@ -163,8 +191,13 @@ impl<F: Fn(u16) -> Option<SocketAddr>> Session<F> {
             return Err(io::Error::other(format!("stream {id} is open, or {MAX_STREAMS} streams are")));
         }
         let connect = |address| BufferedSocket::connect(address, self.poll.registry(), Token(id as usize));
-        match (self.find_member)(port).map(connect) {
-            Some(Ok(socket)) => _ = self.members.insert(id, Member { socket, has_unanswered_input: false }),
+        self.opened_stream_count += 1;
+        let is_allowed = self.is_authenticated || self.opened_stream_count <= MAX_UNAUTHENTICATED_STREAMS;
+        match is_allowed.then_some(port).and_then(&self.find_member).map(connect) {
+            Some(Ok(socket)) => {
+                let member = Member { socket, has_unanswered_input: false, scanner: FrameScanner::default() };
+                self.members.insert(id, member);
+            }
             _ => append_header(&mut self.output, id, 0, 0),
         }
         Ok(())
@@ -210,6 +243,7 @@ impl<F: Fn(u16) -> Option<SocketAddr>> Session<F> {
                 Ok(bytes) => {
                     append_header(&mut self.output, id, 0, bytes.len());
                     self.output.extend_from_slice(bytes);
+                    self.is_authenticated = self.is_authenticated || member.scanner.find_sealed_frame(bytes);
                     member.has_unanswered_input = false;
                     self.awaited_ids.retain(|other| *other != id);
                     if member.socket.is_readable {

@@ -31,7 +31,7 @@ pub(crate) struct BufferedSocket {
     /// Whether `receive_bytes` may return something without a further event.
     pub(crate) is_readable: bool,
     /// No further event will come, so a short read does not end the reading.
-    is_closing: bool,
+    pub(crate) is_closing: bool,
 }
 
 impl BufferedSocket {

@@ -4,7 +4,7 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 
 use crate::support::enclave::read_process_number;
-use crate::support::{TIMEOUT, TestCluster};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 fn get_metrics_address(cluster: &TestCluster) -> SocketAddr {
     cluster.cluster().deployment().hosts[0].metrics_address.as_ref().unwrap().parse().unwrap()
@@ -67,4 +67,22 @@ fn idle_connections_are_limited_and_closed_and_do_not_prevent_a_scrape() {
     assert!(count_descriptors(host_pid) <= initial_count + 64 + 16 + 8);
     streams.iter().for_each(wait_until_closed);
     cluster.wait_until_healthy();
+}
+
+#[test]
+fn connections_without_a_key_do_not_lock_out_an_operator() {
+    let cluster = TestCluster::start(1, 64);
+    let address: SocketAddr = cluster.cluster().deployment().hosts[0].address.parse().unwrap();
+    let mut streams = Vec::new();
+    wait_until("`status` succeeds at a full control port", || {
+        streams.extend((0..100).map(|_| TcpStream::connect(address).unwrap()));
+        streams.retain(|stream| {
+            stream.set_nonblocking(true).unwrap();
+            stream.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+        });
+        // A success counts only if the newest connections are still open, and so have not timed out.
+        cluster.run(&["status"]).status.success()
+            && streams.iter().filter(|stream| stream.peek(&mut [0]).is_err()).count() >= 56
+            && streams[streams.len() - 1].peek(&mut [0]).is_err()
+    });
 }

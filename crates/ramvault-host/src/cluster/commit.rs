@@ -16,6 +16,7 @@ use crate::{ClusterStatus, Layout, SlotId};
 /// Covers a reinstalled host's recovery of its votes, which it tries every 5 s.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const VOTE_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_LINK_BYTES_PER_SECOND: usize = 100_000;
 /// Competing commands wait a random time up to this before their next ballot.
 const MAX_BALLOT_BACKOFF: Duration = Duration::from_millis(300);
 
@@ -163,7 +164,8 @@ impl Cluster {
         let mut votes: Vec<_> =
             legacy_clients.into_iter().map(|client| (client.host.name, Vote::Granted(None))).collect();
         let request = ChangeRequest::CastVote { base: base.clone(), phase };
-        let results = query_hosts(clients, VOTE_TIMEOUT, move |client| {
+        let timeout = compute_vote_timeout(base, clients.len());
+        let results = query_hosts(clients, timeout, move |client| {
             Ok((client.host.name.clone(), client.send_request(Request::Change(request.clone()))?))
         });
         for result in results {
@@ -186,7 +188,8 @@ impl Cluster {
         let clients = self
             .hosts
             .create_clients(|host| names.contains(&host.name) && !is_legacy_host(status, &host.name));
-        let results = query_hosts(clients, VOTE_TIMEOUT, |client| {
+        let timeout = compute_vote_timeout(base, clients.len());
+        let results = query_hosts(clients, timeout, |client| {
             Ok((client.host.name.clone(), client.send_request::<Acceptor>(Request::GetVotes)?))
         });
         let confirmed = results.into_iter().flatten().filter(|(_, acceptor)| acceptor.has_vote(base, phase));
@@ -209,6 +212,12 @@ impl Cluster {
             preempted => preempted,
         })
     }
+}
+
+/// The command's link carries up to two layouts for each host at once.
+fn compute_vote_timeout(base: &Layout, host_count: usize) -> Duration {
+    let total_bytes = 2 * host_count * serde_json::to_vec(base).expect("a layout serializes").len();
+    REQUEST_TIMEOUT.min(VOTE_TIMEOUT + Duration::from_secs((total_bytes / MIN_LINK_BYTES_PER_SECOND) as u64))
 }
 
 /// Returns whether the host answered as release 0.1.0, which ends a member as soon as a layout changes its slot.

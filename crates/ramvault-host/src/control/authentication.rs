@@ -5,6 +5,7 @@
 //! host, the volume and the request. Both sides send the rotations that the other lacks.
 
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::channel::Protocol;
 use super::{
     Access, ChannelError, ControlChannel, Digest, Envelope, HANDSHAKE_TIMEOUT, KeySet, Keyring, PublicKey,
+    REQUEST_TIMEOUT,
 };
 
 /// The most that an unauthenticated peer can make the other side buffer. It fits a whole key chain.
@@ -130,19 +132,21 @@ impl HostConnection {
     }
 }
 
-/// Reads one request, and returns it only if its signature grants the access that it needs.
+/// Reads one request, and returns it only if its signature grants the access that it needs. Calls `admit_peer`
+/// once the caller has proved a key, and fails if that returns false.
 pub(crate) fn accept_request(
-    stream: TcpStream,
+    stream: Arc<TcpStream>,
     host_name: &str,
     keyring: &Keyring,
+    admit_peer: &dyn Fn() -> bool,
 ) -> Result<(ControlChannel, Caller, Envelope), ChannelError> {
     let preshared_key = keyring.get_preshared_key().map(|key| key.expose_bytes());
     let (mut channel, protocol) = ControlChannel::accept(stream, preshared_key, HANDSHAKE_TIMEOUT)?;
     let result = match protocol {
-        Protocol::Preshared => receive_preshared_request(&mut channel, keyring),
+        Protocol::Preshared => receive_preshared_request(&mut channel, keyring, admit_peer),
         Protocol::Signed { known_generation } => {
             send_host_hello(&mut channel, host_name, keyring, known_generation)?;
-            receive_signed_request(&mut channel, keyring)
+            receive_signed_request(&mut channel, keyring, admit_peer)
         }
     };
     if let Err(error @ (ChannelError::Unauthorized { .. } | ChannelError::Malformed(_))) = &result {
@@ -168,12 +172,32 @@ pub(super) fn send_host_hello(
     })
 }
 
+/// Ends the limits on an unauthenticated peer, and returns the limit on its envelope. Only the operator sends
+/// layouts, so the other keys cannot make the host buffer as much or wait as long.
+fn finish_authentication(
+    channel: &mut ControlChannel,
+    access: Access,
+    admit_peer: &dyn Fn() -> bool,
+) -> Result<usize, ChannelError> {
+    if !admit_peer() {
+        return Err(ChannelError::Io(std::io::ErrorKind::ConnectionAborted.into()));
+    }
+    if access != Access::Change {
+        return Ok(MAX_HELLO_BYTES);
+    }
+    channel.reset_timeout(REQUEST_TIMEOUT);
+    Ok(MAX_ENVELOPE_BYTES)
+}
+
 fn receive_preshared_request(
     channel: &mut ControlChannel,
     keyring: &Keyring,
+    admit_peer: &dyn Fn() -> bool,
 ) -> Result<(Caller, Envelope), ChannelError> {
-    // A replayed first handshake message gets this far, so the handshake's timeout still applies.
-    let envelope = channel.receive_json_up_to(MAX_ENVELOPE_BYTES)?;
+    // A replayed first handshake message gets this far, so only the first chunk proves the key.
+    let first_chunk = channel.receive_chunk()?;
+    let max_bytes = finish_authentication(channel, Access::Change, admit_peer)?;
+    let envelope = serde_json::from_slice(&channel.complete_message(first_chunk, max_bytes)?)?;
     let key = PublicKey::from_secret(keyring.get_preshared_key().ok_or(ChannelError::Handshake)?);
     let requester = "unknown (control protocol 1)".to_owned();
     Ok((Caller { requester, key_fingerprint: key.get_fingerprint() }, envelope))
@@ -182,6 +206,7 @@ fn receive_preshared_request(
 fn receive_signed_request(
     channel: &mut ControlChannel,
     keyring: &Keyring,
+    admit_peer: &dyn Fn() -> bool,
 ) -> Result<(Caller, Envelope), ChannelError> {
     let hello: CallerHello = channel.receive_json_up_to(MAX_HELLO_BYTES)?;
     keyring.append_key_sets(&hello.key_sets);
@@ -199,8 +224,7 @@ fn receive_signed_request(
     let access = keyring
         .get_access(hello.key)
         .ok_or_else(|| create_refusal("the two sides have different control keys"))?;
-    // Only the operator sends layouts, so the other keys cannot make the host buffer as much.
-    let max_bytes = if access == Access::Change { MAX_ENVELOPE_BYTES } else { MAX_HELLO_BYTES };
+    let max_bytes = finish_authentication(channel, access, admit_peer)?;
     let bytes = channel.receive_bytes_up_to(max_bytes)?;
     if Digest::compute(&bytes) != hello.envelope_digest {
         return Err(create_refusal("the signature is for another request"));

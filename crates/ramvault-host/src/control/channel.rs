@@ -6,6 +6,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_channel::generate_random_bytes;
@@ -56,12 +57,13 @@ impl From<io::Error> for ChannelError {
 
 /// A stream whose deadline covers all operations together, so a slow peer cannot extend it.
 struct DeadlineStream {
-    stream: TcpStream,
+    stream: Arc<TcpStream>,
     deadline: Instant,
 }
 
 impl DeadlineStream {
-    fn new(stream: TcpStream, deadline: Instant) -> io::Result<Self> {
+    fn new(stream: impl Into<Arc<TcpStream>>, deadline: Instant) -> io::Result<Self> {
+        let stream = stream.into();
         stream.set_nodelay(true)?;
         Ok(Self { stream, deadline })
     }
@@ -82,8 +84,7 @@ impl DeadlineStream {
     }
 
     fn write_frame(&mut self, body: &[u8]) -> io::Result<()> {
-        self.stream.set_write_timeout(self.get_timeout()?)?;
-        self.stream.write_all(&[&(body.len() as u16).to_be_bytes(), body].concat())
+        self.write_all(&[&(body.len() as u16).to_be_bytes(), body].concat())
     }
 
     fn read_frame(&mut self) -> io::Result<Vec<u8>> {
@@ -98,7 +99,18 @@ impl DeadlineStream {
 impl Read for DeadlineStream {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.stream.set_read_timeout(self.get_timeout()?)?;
-        self.stream.read(buffer)
+        (&*self.stream).read(buffer)
+    }
+}
+
+impl Write for DeadlineStream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.stream.set_write_timeout(self.get_timeout()?)?;
+        (&*self.stream).write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -152,7 +164,7 @@ impl ControlChannel {
 
     /// Without `preshared_key`, it refuses callers of protocol 1.
     pub(super) fn accept(
-        stream: TcpStream,
+        stream: impl Into<Arc<TcpStream>>,
         preshared_key: Option<&[u8; 32]>,
         timeout: Duration,
     ) -> Result<(Self, Protocol), ChannelError> {
@@ -202,16 +214,33 @@ impl ControlChannel {
     }
 
     pub(super) fn receive_bytes_up_to(&mut self, max_bytes: usize) -> Result<Vec<u8>, ChannelError> {
-        let (mut message, mut buffer) = (Vec::new(), vec![0; MAX_FRAME_BYTES]);
-        loop {
-            match self.session.read_message(&self.stream.read_frame()?, &mut buffer)? {
-                0 => return Ok(message),
-                length if message.len() + length > max_bytes => {
-                    return Err(ChannelError::TooLarge { max_bytes });
-                }
-                length => message.extend_from_slice(&buffer[..length]),
+        let first_chunk = self.receive_chunk()?;
+        self.complete_message(first_chunk, max_bytes)
+    }
+
+    pub(super) fn receive_chunk(&mut self) -> Result<Vec<u8>, ChannelError> {
+        let frame = self.stream.read_frame()?;
+        let mut chunk = vec![0; frame.len()];
+        let length = self.session.read_message(&frame, &mut chunk)?;
+        chunk.truncate(length);
+        Ok(chunk)
+    }
+
+    /// Receives the rest of the message that starts with `chunk`.
+    pub(super) fn complete_message(
+        &mut self,
+        mut chunk: Vec<u8>,
+        max_bytes: usize,
+    ) -> Result<Vec<u8>, ChannelError> {
+        let mut message = Vec::new();
+        while !chunk.is_empty() {
+            if message.len() + chunk.len() > max_bytes {
+                return Err(ChannelError::TooLarge { max_bytes });
             }
+            message.append(&mut chunk);
+            chunk = self.receive_chunk()?;
         }
+        Ok(message)
     }
 
     pub fn send_json(&mut self, message: &impl Serialize) -> Result<(), ChannelError> {

@@ -40,7 +40,7 @@ impl Fixture {
         let (address, keyring) = (listener.local_addr().unwrap(), self.host.clone());
         let serve = move || {
             let (mut channel, caller, envelope) =
-                accept_request(listener.accept()?.0, LOCAL_HOST_NAME, &keyring)?;
+                accept_request(listener.accept()?.0.into(), LOCAL_HOST_NAME, &keyring, &|| true)?;
             let has_payload = matches!(envelope.request, Request::InstallBuild);
             let payload = if has_payload { channel.receive_bytes()? } else { Vec::new() };
             channel.send_json(&Ok::<(), String>(()))?;
@@ -161,6 +161,30 @@ fn a_recorded_connection_cannot_be_replayed() {
     stream.write_all(&recorder.join().unwrap()).unwrap();
     stream.shutdown(Shutdown::Write).ok();
     assert!(matches!(server.join().unwrap(), Err(ChannelError::Handshake)));
+}
+
+#[test]
+fn an_operators_envelope_may_outlast_the_handshake_timeout() {
+    let fixture = Fixture::new();
+    let (server_address, server) = fixture.start_server();
+    let link = TcpListener::bind("127.0.0.1:0").unwrap();
+    let client = create_client(link.local_addr().unwrap(), &fixture.operator);
+    let command = thread::spawn(move || client.send_request::<()>(Request::EraseVolume));
+    let (inbound, outbound) = (link.accept().unwrap().0, TcpStream::connect(server_address).unwrap());
+    thread::scope(|scope| {
+        scope.spawn(|| (io::copy(&mut &outbound, &mut &inbound), inbound.shutdown(Shutdown::Write)));
+        // Two handshake messages, and the two chunks of the caller's hello.
+        for _ in 0..4 {
+            let mut length = [0; 2];
+            (&inbound).read_exact(&mut length).unwrap();
+            let body = (&inbound).take(u16::from_be_bytes(length).into());
+            io::copy(&mut length.chain(body), &mut &outbound).unwrap();
+        }
+        thread::sleep(HANDSHAKE_TIMEOUT + Duration::from_millis(500));
+        io::copy(&mut &inbound, &mut &outbound).ok();
+    });
+    server.join().unwrap().map(drop).unwrap();
+    command.join().unwrap().unwrap();
 }
 
 #[test]

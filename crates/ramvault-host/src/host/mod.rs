@@ -87,9 +87,14 @@ impl Host {
         host.spawn_task("control", move |service, is_stopping| {
             set_nice_offset(STATUS_NICE_OFFSET);
             let service = service.clone();
-            accept_connections(&listener, ("control", MAX_CONTROL_CONNECTIONS), is_stopping, move |stream| {
-                service.serve_connection(stream);
-            });
+            accept_connections(
+                &listener,
+                ("control", MAX_CONTROL_CONNECTIONS),
+                is_stopping,
+                move |stream, admit_peer| {
+                    service.serve_connection(stream, admit_peer);
+                },
+            );
         })?;
         host.spawn_task("relay", Service::serve_relay)?;
         host.spawn_periodic_task("health", LOSS_CHECK_INTERVAL, Service::check_for_lost_arrays)?;

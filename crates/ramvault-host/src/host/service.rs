@@ -97,9 +97,9 @@ impl Service {
         self.exit_request.wait();
     }
 
-    pub fn serve_connection(&self, stream: TcpStream) {
+    pub fn serve_connection(&self, stream: Arc<TcpStream>, admit_peer: &dyn Fn() -> bool) {
         let peer = stream.peer_addr().map(|address| address.to_string()).unwrap_or_default();
-        match self.answer_request(stream, &peer) {
+        match self.answer_request(stream, &peer, admit_peer) {
             // A port probe, or a command that gave up waiting.
             Ok(()) | Err(ChannelError::Io(_)) => {}
             Err(error) => {
@@ -109,8 +109,14 @@ impl Service {
         }
     }
 
-    fn answer_request(&self, stream: TcpStream, peer: &str) -> Result<(), ChannelError> {
-        let (mut channel, caller, envelope) = accept_request(stream, &self.config.name, &self.keyring)?;
+    fn answer_request(
+        &self,
+        stream: Arc<TcpStream>,
+        peer: &str,
+        admit_peer: &dyn Fn() -> bool,
+    ) -> Result<(), ChannelError> {
+        let (mut channel, caller, envelope) =
+            accept_request(stream, &self.config.name, &self.keyring, admit_peer)?;
         let Caller { requester, key_fingerprint: key } = caller;
         if envelope.request.get_access() == Access::Change {
             tracing::info!(request = envelope.request.get_name(), requester, key, peer, "control request");

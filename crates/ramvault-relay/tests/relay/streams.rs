@@ -11,7 +11,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::support::{BlockingStream, TIMEOUT, TestRelay, bind_listener, read_to_end, wait_until};
+use crate::support::{
+    BlockingStream, SEALED_FRAME, TIMEOUT, TestRelay, bind_listener, read_to_end, wait_until,
+};
 
 fn start_relay() -> (TestRelay, TcpListener) {
     let (listener, address) = bind_listener();
@@ -20,10 +22,27 @@ fn start_relay() -> (TestRelay, TcpListener) {
 
 /// Returns the client's end and the member's.
 fn open_stream(relay: &TestRelay, listener: &TcpListener) -> (BlockingStream, TcpStream) {
-    let client = relay.dial_address(listener.local_addr().unwrap());
+    let mut client = relay.dial_address(listener.local_addr().unwrap());
+    let member = accept_stream(listener);
+    client.read_exact(&mut [0; SEALED_FRAME.len()]).unwrap();
+    (client, member)
+}
+
+/// Reads a stream's first byte, and answers as a member does that has authenticated the client.
+fn accept_stream(listener: &TcpListener) -> TcpStream {
     let (mut member, _) = listener.accept().unwrap();
     member.read_exact(&mut [0]).unwrap();
-    (client, member)
+    member.write_all(&SEALED_FRAME).unwrap();
+    member
+}
+
+/// Returns a connection to the relay, and the member's end of its authenticated stream 0.
+fn open_connection(relay: &TestRelay, listener: &TcpListener) -> (TcpStream, TcpStream) {
+    let mut connection = TcpStream::connect(relay.address).unwrap();
+    connection.write_all(&encode_chunk(0, listener.local_addr().unwrap().port(), b"x")).unwrap();
+    let member = accept_stream(listener);
+    connection.read_exact(&mut encode_chunk(0, 0, &SEALED_FRAME)).unwrap();
+    (connection, member)
 }
 
 fn encode_chunk(id: u32, port: u16, bytes: &[u8]) -> Vec<u8> {
@@ -139,9 +158,9 @@ fn a_relay_closes_a_connection_that_opens_more_than_4096_streams() {
     let (other_client, other_member) = open_stream(&relay, &listener);
     let port = listener.local_addr().unwrap().port();
     let (marker, expected) = (encode_chunk(u32::MAX, 1, b""), encode_chunk(u32::MAX, 0, b""));
-    let mut connection = TcpStream::connect(relay.address).unwrap();
+    let (mut connection, _member) = open_connection(&relay, &listener);
     connection.set_read_timeout(Some(TIMEOUT)).unwrap();
-    let opens = Vec::from_iter((0..4096).flat_map(|id| encode_chunk(id, port, b"x")));
+    let opens = Vec::from_iter((1..4096).flat_map(|id| encode_chunk(id, port, b"x")));
     connection.write_all(&[opens, marker.clone()].concat()).unwrap();
     // The close of a refused stream would precede the answer to the marker.
     let mut actual = [0; 8];
@@ -153,6 +172,20 @@ fn a_relay_closes_a_connection_that_opens_more_than_4096_streams() {
     other_client.send_bytes(b"intact");
     drop(other_client);
     assert_eq!(read_to_end(other_member), b"intact");
+}
+
+#[test]
+fn an_unauthenticated_connection_opens_at_most_1024_streams() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
+    let (relay, listener) = start_relay();
+    let port = listener.local_addr().unwrap().port();
+    let mut connection = TcpStream::connect(relay.address).unwrap();
+    let opens = Vec::from_iter((0..=1024).flat_map(|id| encode_chunk(id, port, b"x")));
+    connection.write_all(&[opens, encode_chunk(u32::MAX, 1, b"")].concat()).unwrap();
+    let mut actual = [0; 8];
+    connection.read_exact(&mut actual).unwrap();
+    assert_eq!(actual[..], encode_chunk(1024, 0, b""));
 }
 
 #[test]
@@ -172,8 +205,7 @@ fn a_client_without_markers_is_served_as_in_release_0_1_0() {
 #[test]
 fn a_client_that_reads_no_answer_loses_its_connection() {
     let (relay, listener) = start_relay();
-    let mut connection = TcpStream::connect(relay.address).unwrap();
-    connection.write_all(&encode_chunk(1, listener.local_addr().unwrap().port(), b"hello")).unwrap();
+    let (mut connection, _member) = open_connection(&relay, &listener);
     let markers = encode_chunk(2, 1, b"").repeat(1 << 17);
     assert!((0..256).any(|_| connection.write_all(&markers).is_err()));
 }

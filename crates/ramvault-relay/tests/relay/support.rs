@@ -12,6 +12,8 @@ use ramvault_relay::{Relay, RelayDialer, serve_relay_connection};
 use ramvault_transport::{Priority, Stream, StreamDialer};
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// A length and a kind. A member sends such a frame only to a client that has authenticated.
+pub const SEALED_FRAME: [u8; 5] = [1, 0, 0, 0, 4];
 
 pub fn bind_listener() -> (TcpListener, SocketAddr) {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
@@ -56,7 +58,7 @@ impl TestRelay {
                 thread::spawn(move || {
                     drop(lock.read());
                     let find_member = |port| (drop(lock.read()), (port == member.port()).then_some(member)).1;
-                    let _ = serve_relay_connection(connection, find_member);
+                    let _ = serve_relay_connection(&connection, find_member, || true);
                     handle.shutdown(std::net::Shutdown::Both)
                 });
             }

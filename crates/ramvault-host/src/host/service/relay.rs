@@ -82,11 +82,17 @@ impl Service {
     /// Returns after `stop_relay`.
     pub fn serve_relay(self: &Arc<Self>, is_stopping: &AtomicBool) {
         let (Some(listener), service) = (self.relay.listener.wait(), Arc::clone(self)) else { return };
-        accept_connections(listener, ("relay", MAX_RELAY_CONNECTIONS), is_stopping, move |stream| {
-            if let Err(error) = serve_relay_connection(stream, |port| service.find_relayed_member(port)) {
-                tracing::info!(%error, "a relay connection failed");
-            }
-        });
+        accept_connections(
+            listener,
+            ("relay", MAX_RELAY_CONNECTIONS),
+            is_stopping,
+            move |stream, admit_peer| {
+                let find_member = |port| service.find_relayed_member(port);
+                if let Err(error) = serve_relay_connection(&stream, find_member, admit_peer) {
+                    tracing::info!(%error, "a relay connection failed");
+                }
+            },
+        );
     }
 
     pub fn stop_relay(&self) {

@@ -108,7 +108,9 @@ impl MockHosts {
             let (keyring, state) = (Keyring::load_for_host(&directory, &name).unwrap(), state.clone());
             std::thread::spawn(move || {
                 for stream in listener.incoming().map_while(Result::ok) {
-                    if let Ok((mut channel, _, envelope)) = accept_request(stream, &name, &keyring) {
+                    if let Ok((mut channel, _, envelope)) =
+                        accept_request(stream.into(), &name, &keyring, &|| true)
+                    {
                         let response = state.lock().handle_request(&name, envelope.request);
                         channel.send_json(&response).ok();
                     }
