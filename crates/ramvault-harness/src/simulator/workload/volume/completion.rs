@@ -79,9 +79,11 @@ impl VolumeWorkload {
                 self.coverage.add("erasures", 1);
             }
             (_, Err(VolumeError::Corrupt(cause))) => {
-                let has_corruption =
-                    (0..cluster.get_array_count()).any(|array| cluster.get_oracle(array).has_corruption());
-                assert!(has_corruption, "durability: {request:?} failed without any corruption: {cause}");
+                let is_exempt = (0..cluster.get_array_count()).any(|array| {
+                    cluster.get_oracle(array).has_exempt_sector()
+                        && cluster.get_oracle(array).has_corruption()
+                });
+                assert!(is_exempt, "durability: {request:?} failed within the fault limit: {cause}");
             }
             (_, Err(_)) => {}
             (_, Ok(outcome)) => panic!("{request:?} completed with {outcome:?}"),
