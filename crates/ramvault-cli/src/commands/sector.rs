@@ -4,7 +4,7 @@ use std::io::Read;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use ramvault::{Operation, Options, SECTOR_BYTES, SectorState, Volume, block_on};
+use ramvault::{Error, Options, SECTOR_BYTES, SectorState, Volume, block_on};
 
 use crate::arguments::AttachArguments;
 use crate::output::write_output;
@@ -24,7 +24,7 @@ pub struct Arguments {
 
 /// Prints 4,096 bytes. A sector without data is zeros, and standard error says which kind it is.
 pub fn run_read(arguments: Arguments) -> anyhow::Result<()> {
-    let sector = run_operation(&arguments, Volume::read)?;
+    let sector = run_operation(&arguments, |volume, sector| volume.read(sector).wait())?;
     match sector.state() {
         SectorState::Unwritten => eprintln!("sector {} was never written", arguments.sector),
         SectorState::Discarded => eprintln!("sector {} is discarded", arguments.sector),
@@ -40,16 +40,20 @@ pub fn run_write(arguments: Arguments) -> anyhow::Result<()> {
         .read_to_end(&mut payload)
         .context("cannot read standard input")?;
     ensure!(payload.len() <= SECTOR_BYTES, "standard input exceeds the sector size of {SECTOR_BYTES} bytes");
-    run_operation(&arguments, |volume, sector| volume.write(sector, &payload)).map(drop)
+    // Only a volume that has read a sector as corrupt sends its overwrite to the damaged home at once.
+    run_operation(&arguments, |volume, sector| match volume.read(sector).wait() {
+        Ok(_) | Err(Error::Corrupt { .. }) => volume.write(sector, &payload).wait().map(drop),
+        Err(error) => Err(error),
+    })
 }
 
 pub fn run_discard(arguments: Arguments) -> anyhow::Result<()> {
-    run_operation(&arguments, Volume::discard).map(drop)
+    run_operation(&arguments, |volume, sector| volume.discard(sector).wait()).map(drop)
 }
 
 fn run_operation<T>(
     arguments: &Arguments,
-    submit: impl FnOnce(&Volume, u64) -> Operation<T>,
+    submit: impl FnOnce(&Volume, u64) -> Result<T, Error>,
 ) -> anyhow::Result<T> {
     let cluster = arguments.attach.cluster.open()?;
     let credential = cluster.load_credential()?;
@@ -62,5 +66,5 @@ fn run_operation<T>(
         ..Options::default()
     };
     let volume = block_on(arguments.attach.attach(&cluster, &credential, options))?;
-    Ok(submit(&volume, sector).wait()?)
+    Ok(submit(&volume, sector)?)
 }

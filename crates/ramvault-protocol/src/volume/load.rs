@@ -82,6 +82,9 @@ impl<C> VolumeState<C> {
             match self.verify_loaded_value(key, result) {
                 Ok(value) => self.set_loaded_value(key, value),
                 Err(error) => {
+                    if matches!(error, VolumeError::Corrupt(_)) {
+                        self.corrupt_sectors.insert(SectorIndex(self.sectors[key].sector));
+                    }
                     for id in mem::take(&mut self.sectors[key].load_waiters) {
                         if self.scheduler.is_open(id) {
                             self.fail_operation(id, error.clone());

@@ -20,6 +20,7 @@ use super::{
     ArraySurvey, Body, Completion, OperationId, Outcome, ProbeReport, UnavailableCause, VolumeConfig,
     VolumeError, VolumeLayout, VolumeVersion,
 };
+use crate::sector_set::SectorSet;
 use crate::{ArrayCommand, ArrayEvent, Epoch, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +83,8 @@ pub struct VolumeState<C> {
     pub(super) requested_confirmations: Vec<usize>,
     /// The loads that operations have started. The background load and eviction have their own limits.
     pub(super) open_load_count: usize,
+    /// The sectors that read as `Corrupt`. Their next write goes to the home at once, which ends its damage.
+    pub(super) corrupt_sectors: SectorSet,
     /// The sum of the open operations' `write_count`.
     pub(super) awaited_write_count: usize,
     /// When to look for expired operations next.
@@ -116,6 +119,7 @@ impl<C> VolumeState<C> {
             scheduler: Scheduler::new(),
             requested_confirmations: Vec::new(),
             open_load_count: 0,
+            corrupt_sectors: SectorSet::default(),
             awaited_write_count: 0,
             expiry_deadline: None,
             zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes())),

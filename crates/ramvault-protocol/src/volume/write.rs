@@ -5,6 +5,7 @@ use super::header::encode_value;
 use super::scheduler::Step;
 use super::sectors::EntryKey;
 use super::{OperationId, Outcome, SectorContent, SectorValue, VolumeError, VolumeState, VolumeVersion};
+use crate::SectorIndex;
 
 impl<C> VolumeState<C> {
     /// Runs with the lock of every target, so a version that matched cannot change before the send.
@@ -67,7 +68,9 @@ impl<C> VolumeState<C> {
             if is_cached {
                 let entry = &mut self.sectors[key];
                 writes.push((entry.line.expect("allocate_lines gave the target a line"), Some(plaintext)));
-                entry.is_write_through = is_discard || should_bypass_cache;
+                entry.is_write_through = is_discard
+                    || should_bypass_cache
+                    || self.corrupt_sectors.contains(SectorIndex(entry.sector));
                 // The line's earlier body can no longer be loaded. This write's commit queues it again.
                 if entry.value.is_none() {
                     self.dequeue_write_back(key);
@@ -77,6 +80,7 @@ impl<C> VolumeState<C> {
             } else {
                 writes.push((self.sectors[key].location.index, Some(plaintext)));
                 self.add_open_write(array, key, WriteKind::Direct);
+                self.corrupt_sectors.remove(SectorIndex(self.sectors[key].sector));
                 self.counters.direct_write_count += 1;
             }
             if let Some(export) = &mut self.export {

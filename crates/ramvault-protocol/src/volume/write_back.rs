@@ -39,6 +39,7 @@ impl<C> VolumeState<C> {
         self.sectors.release_value(superseded);
         self.queue_write_back(key, version);
         if self.sectors[key].is_write_through {
+            self.corrupt_sectors.remove(crate::SectorIndex(self.sectors[key].sector));
             self.send_immediate_write_backs(self.sectors[key].location.home);
         }
     }

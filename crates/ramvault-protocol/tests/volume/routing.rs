@@ -1,6 +1,7 @@
 //! When `automatic` routing bypasses the cache array.
 
-use ramvault_protocol::volume::VolumeConfig;
+use ramvault_protocol::ReadError;
+use ramvault_protocol::volume::{VolumeConfig, VolumeError};
 
 use crate::world::{CACHE, SECOND, World};
 
@@ -82,4 +83,17 @@ fn behind_relays_a_backlog_sends_only_sectors_without_a_line_directly() {
         world.run_all_arrays(signer);
         assert_eq!((get_write_counts(&world, signer), world.get_used_line_count()), (expected_counts, 11));
     }
+}
+
+#[test]
+fn the_overwrite_of_a_corrupt_sector_reaches_its_home_without_an_eviction() {
+    let mut world = World::new(1, 1, Some(64), VolumeConfig::default());
+    let signer = world.attach_signer();
+    world.arrays[0].read_fault = Some((0, ReadError::Corrupt));
+    let read = world.read(signer, 0);
+    world.run_all_arrays(signer);
+    assert!(matches!(world.get_result(read), Some(Err(VolumeError::Corrupt(_)))));
+    world.commit_writes(signer, [0]);
+    world.run_all_arrays(signer);
+    assert_eq!(world.arrays[0].iter_plaintexts().count(), 1);
 }

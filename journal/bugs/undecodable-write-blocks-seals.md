@@ -1,0 +1,15 @@
+# Open: an undecodable write and silent members block every seal
+
+Shown on real processes by a model tester of the array protocol. A write is on 8 holders, 3 of them are paused, and a fourth has a flipped bit. Ten voters answer, but no signer can attach until a paused member returns or a `Join` replaces them. Nothing is lost.
+
+That takes four faults in one write, so its own sector must refuse. The bug is that the other sectors do too.
+
+Ten promises cannot tell an acknowledged write whose other holders are silent from one that never committed. Each way to finish the seal was examined, and none built:
+
+| option | result |
+|---|---|
+| Roll the write back | It loses an acknowledged write, and the old value returns. |
+| Force the level without the silent members | If the write never committed, that destroys the old value, with only one corrupt cell. If it did, the silent holders erase it [after a second record](forced-level-forgot-its-writes.md). |
+| Keep both versions of the sector across records, until the silent members answer | Sound, but records, cells, reads and catch-up all assume one committed version. |
+
+`an_undecodable_write_and_three_silent_holders_do_not_block_an_attach` is expected to fail.
