@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ramvault_harness::simulator::{Cluster, ClusterConfig, Envelope, ReadValue};
+use ramvault_harness::simulator::{Cluster, ClusterConfig, Envelope, NodeId, ReadValue};
 use ramvault_protocol::{Role, Timestamp};
 
 /// In simulated time, so the limit does not depend on the machine.
@@ -16,6 +16,23 @@ struct DistantCluster {
 }
 
 impl DistantCluster {
+    /// Delays only the messages of the members of `slots`. Returns an attached writer too.
+    fn start_with_distant_slots(slots: &[usize], round_trip: Duration) -> (Self, NodeId) {
+        let mut cluster = Cluster::new(ClusterConfig::new(10, 3));
+        let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+        cluster.write(writer, 0, 1);
+        cluster.wait_until_stable(writer);
+        let distant_members = Vec::from_iter(slots.iter().map(|&slot| members[slot]));
+        cluster
+            .hold_messages(move |sent| sent.involves_any(&distant_members) && !sent.involves_any(&[writer]));
+        (Self { cluster, round_trip, in_flight: VecDeque::new() }, writer)
+    }
+
+    fn run_for(&mut self, duration: Duration) {
+        let end_time = self.cluster.get_time() + duration;
+        self.wait_until("the duration has passed", |cluster| cluster.get_time() >= end_time);
+    }
+
     fn wait_until(&mut self, description: &str, condition: impl Fn(&Cluster) -> bool) {
         let Self { cluster, round_trip, in_flight } = self;
         let start = cluster.get_time();
@@ -64,5 +81,25 @@ fn seals_and_refills_finish_when_the_round_trip_exceeds_every_first_timeout() {
         let token = distant.cluster.begin_read(successor, 0);
         distant.wait_until("a read ends", |cluster| cluster.get_read_value(successor, token).is_some());
         assert_eq!(distant.cluster.get_read_value(successor, token), Some(ReadValue::Written(2)));
+    }
+}
+
+/// Every catch-up reply reports a later `commit` than the member knew when it asked.
+#[test]
+fn a_distant_member_without_a_path_to_the_writer_does_not_block_erasure_under_load() {
+    let (mut distant, writer) = DistantCluster::start_with_distant_slots(&[3], Duration::from_millis(60));
+    let member = distant.cluster.get_members(0)[3];
+    distant.cluster.drop_messages(move |sent| sent.involves_any(&[member]) && sent.involves_any(&[writer]));
+    for _ in 0..3 {
+        let token = distant.cluster.begin_wait_stable(writer);
+        for value in 0..600 {
+            distant.cluster.begin_write(writer, value % 8, value.into());
+            distant.run_for(Duration::from_millis(5));
+        }
+        assert!(
+            distant.cluster.is_stable(writer, token),
+            "{:?}",
+            distant.cluster.get_member(member).progress()
+        );
     }
 }
