@@ -73,3 +73,13 @@ fn bad_tags_are_found_in_the_ranges_of_a_member_without_a_quorum() {
         cluster.drop_messages(move |sent| sent.from == scrubber && sent.get_kind() == MessageKind::Fetch);
     });
 }
+
+#[test]
+fn writes_above_stable_are_scrubbed_while_a_slot_is_silent() {
+    assert_scrub_coverage(16, &Corruption::FlipBitAndRetag(0), |cluster| {
+        cluster.isolate(&cluster.get_members(0)[..1]);
+        let writer = cluster.attach(0);
+        (0..16).for_each(|sector| cluster.write(writer, sector, 2));
+        cluster.run_for(Duration::from_secs(1));
+    });
+}

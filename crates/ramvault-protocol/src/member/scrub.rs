@@ -77,7 +77,8 @@ impl Member {
     fn start_scrub_gather(&mut self) {
         let sectors = self.ranges.list_sectors(self.scrub.position % self.ranges.count());
         let sources = self.record.get_occupied_slots();
-        self.start_gather(Purpose::Scrub, self.sequence.stable(), sectors, sources.into());
+        // Newer versions are not decoded, and `stable` stands still while a slot is down.
+        self.start_gather(Purpose::Scrub, self.sequence.applied(), sectors, sources.into());
     }
 
     /// A gather that timed out, or that a new record cancelled, never gets here, and so is repeated.
