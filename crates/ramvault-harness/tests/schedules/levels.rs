@@ -175,3 +175,39 @@ fn a_member_is_damaged_until_it_has_the_spare_that_a_forced_level_skipped() {
     }
     script.resume_service(Written(V2));
 }
+
+/// The orphan's seal needs the spares, so its catch-up finds the bad tag before the write commits.
+#[test]
+fn a_detected_corrupt_provisional_cell_counts_as_damage_until_it_is_rebuilt() {
+    for delayed_kind in [MessageKind::Accept, MessageKind::FetchReply] {
+        let mut script = Script::start_with(omit_spares);
+        let (writer, founders) = (script.writer, script.founders.clone());
+        script.orphan_write(writer, V2, &founders);
+        script.corrupt(founders[0], SECTOR, Corruption::FlipLogBit(SHARD_BIT));
+        let delay = script.hold_messages(match_kind(delayed_kind));
+        script.run_for(SETTLING_TIME);
+        let status = script.get_status(founders[0]);
+        assert!(status.counters.bad_tags > 0 && status.damaged_count == 1, "{delayed_kind:?}");
+
+        script.release(delay);
+        script.run_for(SETTLING_TIME);
+        assert!(script.get_down_slots(0).is_empty() && !script.get_member(founders[0]).is_damaged());
+        founders[1..4].iter().for_each(|&member| script.kill(member));
+        script.resume_service(Written(V2));
+    }
+}
+
+/// Open bug: journal/bugs/undecodable-write-blocks-seals.md.
+#[test]
+#[should_panic(expected = "10 voters answer, but the signer has not attached")]
+fn an_undecodable_write_and_three_silent_holders_do_not_block_an_attach() {
+    let mut script = Script::start_with_all_spares();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.orphan_write(writer, V2, &founders[..8]);
+    script.isolate(&founders[..3]);
+    corrupt_all_shards(&mut script, &founders[3..4]);
+    let successor = script.begin_attach(0);
+    script.run_for(Duration::from_secs(60));
+    assert!(script.is_attached(successor), "10 voters answer, but the signer has not attached");
+    assert_eq!(script.read(successor, 1), Written(V1));
+}

@@ -306,6 +306,17 @@ impl Storage {
         !checked.has_bad_tag && !matches!(checked.shards.content, Content::Data { primary: None, .. })
     }
 
+    /// Returns true if the primary, the spare or a provisional cell of `sector` has a bad tag.
+    pub fn has_bad_tag(&self, sector: SectorIndex) -> bool {
+        let is_bad = |block: &CellBlock, is_spare, version| {
+            block.find(sector).is_some_and(|cell| self.codec.read_log_cell(cell, is_spare, version).is_none())
+        };
+        self.read_cell(sector, self.get_cell(sector)).has_bad_tag
+            || self.provisional.iter().any(|(&version, entry)| {
+                is_bad(&entry.primaries, false, version) || is_bad(&entry.spares, true, version)
+            })
+    }
+
     /// Returns those of `sectors` whose committed primary or spare has a bad tag.
     pub fn list_bad_tags(&self, sectors: &[SectorIndex]) -> Vec<SectorIndex> {
         let has_bad_tag = |&sector: &SectorIndex| self.read_cell(sector, self.get_cell(sector)).has_bad_tag;
