@@ -22,8 +22,7 @@ Each had a failing schedule. The options below were compared by argument and by 
 | The answers plus all that silent slots could hold are too few | A joiner waits only for a slot that could make the difference. |
 | The same, in two consecutive gathers (chosen) | One gather can see four damaged slots although only two were ever down at once. `damage_that_moves_between_the_answers_of_one_gather_proves_no_loss` does that. |
 
-Two gathers are still fooled if the same members are repaired and corrupted again in the same sector between their two answers, and more than parity covers are lacking in both.
-Ruling that out needs a repair counter in each reply. The member then reports the sector as damaged and keeps retrying it, but has ended its hold.
+Two gathers alone are fooled by members that are repaired and corrupted again between their answers, so each answer [carries a counter](bugs/recurring-damage-proved-a-loss.md).
 
 ## Who must promise a forced level
 

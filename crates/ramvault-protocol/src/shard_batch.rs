@@ -103,6 +103,10 @@ impl Item {
 pub struct ShardBatch {
     items: SecretBytes,
     bytes: SecretBytes,
+    /// In a `FetchReply` of protocol version 3: how often the sender has lost a shard again that it may once have
+    /// reported as lacking. Otherwise 0.
+    #[serde(skip)]
+    pub recurrence_count: u64,
 }
 
 /// Encodes only the items, for a message whose shards follow its last field.
@@ -123,6 +127,7 @@ pub(crate) mod without_shards {
 impl ShardBatch {
     pub fn with_capacity(sector_count: usize, byte_count: usize) -> Self {
         Self {
+            recurrence_count: 0,
             items: SecretBytes::with_capacity(sector_count * ITEM_BYTES),
             bytes: SecretBytes::with_capacity(byte_count),
         }
@@ -142,7 +147,7 @@ impl ShardBatch {
             items.extend_from_slice(&Item { offset, ..item }.to_bytes());
             offset += item.count_shards() * shard_bytes;
         }
-        (offset == bytes.len()).then_some(Self { items, bytes })
+        (offset == bytes.len()).then_some(Self { items, bytes, recurrence_count: 0 })
     }
 
     /// Omits the versions and offsets, so it suits only a batch of one version in which nothing was erased.

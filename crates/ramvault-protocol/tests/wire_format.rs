@@ -187,6 +187,9 @@ fn create_version_2_messages() -> Vec<Message> {
 fn create_version_3_messages() -> Vec<Message> {
     let mut messages = create_version_2_messages();
     for message in &mut messages {
+        if let Body::FetchReply { shards, .. } = &mut message.body {
+            shards.recurrence_count = 83;
+        }
         if let Body::ChangeLifecycle(request) = &mut message.body {
             request.challenge = Some(Duration::new(81, 82));
         }

@@ -123,8 +123,9 @@ impl Member {
         if self.sequence.last() < fetch.position {
             return None;
         }
-        let (shards, damaged) = self.storage.read_table(&fetch.sectors, reply_geometry.shard_bytes());
+        let (mut shards, damaged) = self.storage.read_table(&fetch.sectors, reply_geometry.shard_bytes());
         self.report_bad_tags(&damaged);
+        shards.recurrence_count = self.repair.recurrence_count;
         Some(Body::FetchReply { request_id: fetch.request_id, progress: self.get_progress(), shards })
     }
 

@@ -44,6 +44,9 @@ impl Message {
         if let (3.., Body::ChangeLifecycle(request)) = (version, &self.body) {
             append_value(&request.challenge, output);
         }
+        if let (3.., Body::FetchReply { shards, .. }) = (version, &self.body) {
+            append_value(&shards.recurrence_count, output);
+        }
         Some(match &self.body {
             reply_with!(shards) => shards.get_shard_bytes(),
             _ => &[],
@@ -65,6 +68,9 @@ impl Message {
         };
         if let (3.., Body::ChangeLifecycle(request)) = (version, &mut message.body) {
             (request.challenge, tail) = take_value(tail)?;
+        }
+        if let (3.., Body::FetchReply { shards, .. }) = (version, &mut message.body) {
+            (shards.recurrence_count, tail) = take_value(tail)?;
         }
         match &mut message.body {
             reply_with!(shards) => shards.set_shard_bytes(tail),
