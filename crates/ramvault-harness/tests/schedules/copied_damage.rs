@@ -1,9 +1,11 @@
 //! Damage that a new member meets while it fills its table does not outlast the repair.
 
+use std::time::Duration;
+
 use ramvault_codec::Geometry;
 use ramvault_harness::simulator::ReadValue::Written;
-use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, NodeId};
-use ramvault_protocol::{PrefillKind, Role};
+use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, MessageKind, NodeId};
+use ramvault_protocol::{PrefillKind, PrefillStage, Role};
 
 use crate::script::*;
 
@@ -65,4 +67,32 @@ fn joiners_serve_catch_up_once_a_sector_of_unknown_version_is_overwritten() {
     let writer = script.attach(0);
     script.write(writer, SECTOR, V2);
     script.resume_service(Written(V2));
+}
+
+/// The scrub tells only the incumbent, after the successor has copied the shard.
+#[test]
+fn a_successor_repairs_a_copied_wrong_shard_that_its_incumbent_has_repaired() {
+    for has_expired_hold in [false, true] {
+        let mut script = Script::start_with(|config| config.member.scrub_period = Duration::from_secs(20));
+        let founders = script.founders.clone();
+        script.corrupt(founders[0], SECTOR, Corruption::FlipBitAndRetag(0));
+        let successor = script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Successor);
+        script.wait_until("the successor is ready", |cluster| {
+            cluster.get_prefill_status(successor).unwrap().stage == PrefillStage::Ready
+        });
+        assert_eq!(script.get_down_slots(0).len(), 1);
+        script.drop_messages(move |envelope| match envelope.get_kind() {
+            MessageKind::RepairHint => envelope.to == successor,
+            MessageKind::Prefill => has_expired_hold,
+            _ => false,
+        });
+        script.wait_until_healthy(0);
+        script.request_handover(founders[0], 0);
+        script.run_for(SETTLING_TIME);
+
+        script.heal();
+        finish_handover(&mut script, 0, successor);
+        founders[1..4].iter().for_each(|&member| script.kill(member));
+        script.resume_service(Written(V1));
+    }
 }

@@ -35,6 +35,7 @@ mod spares;
 mod stalls;
 mod status;
 mod storage;
+mod suspect_shards;
 mod swap;
 mod table;
 
@@ -136,6 +137,7 @@ pub struct Member {
     /// The last ranges that this member has decoded in this segment.
     sent_ranges: VecDeque<refill_decoder::SentRange>,
     repair: repair::Repair,
+    suspect_shards: suspect_shards::SuspectShards,
     scrub: scrub::Scrub,
 
     request_count: u64,
@@ -206,6 +208,7 @@ impl Member {
             sent_ranges: VecDeque::new(),
             host_refill_limit: None,
             repair: repair::Repair::default(),
+            suspect_shards: suspect_shards::SuspectShards::default(),
             scrub: scrub::Scrub::default(),
             request_count: 0,
             loopback: VecDeque::new(),
@@ -345,7 +348,10 @@ impl Member {
                     (None, Body::Join { slot, replaces, margin }) => {
                         self.handle_join(identity, slot, replaces, margin)
                     }
-                    (None, body) => self.handle_candidate_message(identity, body),
+                    (None, body) => {
+                        self.forward_repair_hints(identity.key, &body);
+                        self.handle_candidate_message(identity, body)
+                    }
                 },
             },
         }

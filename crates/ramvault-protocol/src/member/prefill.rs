@@ -147,6 +147,7 @@ impl Member {
                 self.handle_prefill_reply(from, hold, needs_promise)
             }
             _ if self.refill.is_none() => {}
+            Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
             Body::CatchUpReply { request_id: COPY_REQUEST_ID, progress, through, shards } => {
                 self.store_copied_log(progress, through, &shards)
             }

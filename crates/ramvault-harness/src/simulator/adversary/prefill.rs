@@ -21,10 +21,6 @@ impl Adversary {
         if self.candidates.len() >= MAX_CANDIDATE_COUNT {
             return;
         }
-        // A copy repeats a wrong shard that has a valid tag, also after the incumbent has repaired its own.
-        if kind == PrefillKind::Successor && cluster.get_oracle(array).has_retagged_cell(slot) {
-            return;
-        }
         let candidate = cluster.start_candidate(array, slot, self.release, kind);
         if let Some(range_count) = self.random.choose(&[None, None, None, Some(0), Some(1)]) {
             cluster.limit_refill(candidate, range_count);
@@ -68,11 +64,6 @@ impl Adversary {
         } else if self.may_take_down(cluster, array, slot) {
             cluster.kill(candidate);
         }
-    }
-
-    pub(super) fn has_successor(&self, cluster: &Cluster, array: usize, slot: usize) -> bool {
-        self.iter_successors(cluster)
-            .any(|node| (cluster.get_array(node), get_slot_index(cluster, node)) == (array, slot))
     }
 
     fn iter_successors(&self, cluster: &Cluster) -> impl Iterator<Item = NodeId> {
