@@ -140,3 +140,17 @@ fn a_member_with_a_damaged_cell_buffers_no_old_shard_of_a_delayed_answer() {
     script.deliver(answer);
     assert_eq!(count_sector_shards(&script, decoder), 0);
 }
+
+/// Open bug: journal/bugs/shards-outlive-erasure-outside-the-members.md.
+#[test]
+#[should_panic(expected = "the replaced member still has a shard")]
+fn erasure_covers_a_replaced_member_that_is_cut_off() {
+    let mut script = Script::start();
+    let (writer, replaced) = (script.writer, script.founders[0]);
+    script.isolate(&[replaced]);
+    let joiner = script.start_member(0, 0);
+    script.wait_until_role(joiner, ramvault_protocol::Role::Voter);
+    script.begin_batch(writer, &[(SECTOR, None)]);
+    script.wait_until_stable(writer);
+    assert_eq!(count_sector_shards(&script, replaced), 0, "the replaced member still has a shard");
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ramvault_harness::simulator::ReadValue::{Unavailable, Written};
 use ramvault_harness::simulator::{Envelope, FIRST_RELEASE, MessageKind, NodeId};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{ArrayEvent, Record, Role};
+use ramvault_protocol::{ArrayEvent, Message, Record, Role, Segment};
 
 use crate::script::*;
 
@@ -192,4 +192,20 @@ fn service_resumes_after_a_handover_that_half_the_array_missed() {
     assert_eq!(script.read(successor, SECTOR), Written(V2));
     script.wait_until_role(replacement, Role::Voter);
     script.resume_service(Written(V2));
+}
+
+/// A blank enclave knows only the genesis's `min_release`, and would pass the record on to the voters.
+#[test]
+fn a_blank_enclave_and_a_new_signer_ignore_a_record_that_retires_its_sender() {
+    let mut script = Script::start();
+    let (from, blank) =
+        (script.start_clone(0, 0, FIRST_RELEASE), script.start_clone(0, 1, FIRST_RELEASE + 1));
+    let (writer, segment) = (script.begin_attach(0), Segment(9));
+    let record = Record { segment, min_release: FIRST_RELEASE + 1, ..Record::clone(script.get_record(0)) };
+    for to in [blank, writer] {
+        let message = Message { segment, body: Body::Record(record.clone().into()) };
+        script.deliver(Envelope { from, to, message });
+    }
+    assert_eq!(script.get_status(blank).record.segment, Segment(0));
+    script.wait_until("the signer attaches", |cluster| cluster.is_attached(writer));
 }

@@ -320,8 +320,9 @@ impl Member {
             return;
         }
         let sender = Destination::Node(from.key());
-        let is_retired_build =
-            matches!(from, Peer::Member(member) if member.release < self.record.min_release);
+        let is_retired_by =
+            |record: &Record| matches!(from, Peer::Member(member) if member.release < record.min_release);
+        let is_retired_build = is_retired_by(&self.record);
         match body {
             // A replaced member whose peers have all been replaced too reaches the others only with this message.
             Body::Record(record)
@@ -331,7 +332,10 @@ impl Member {
             {
                 self.send(sender, Body::Record(self.record.clone()));
             }
-            Body::Record(record) if !is_retired_build => self.handle_record(from.key(), record),
+            // A blank enclave knows only the genesis's `min_release`, and passes the record on to the voters.
+            Body::Record(record) if !is_retired_build && !is_retired_by(&record) => {
+                self.handle_record(from.key(), record)
+            }
             Body::Record(_) => self.counters.refused_messages += 1,
             _ if segment < self.record.segment || is_retired_build => {
                 self.counters.refused_messages += 1;

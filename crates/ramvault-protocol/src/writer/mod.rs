@@ -184,6 +184,7 @@ impl ArrayWriter {
         }
         let sender = Destination::Node(member.key);
         match (self.record.find_slot(member.key), body) {
+            (_, Body::Record(record)) if member.release < record.min_release => {}
             (_, Body::Record(record)) => self.learn_record(record),
             _ if segment < self.record.segment => self.send(sender, Body::Record(self.record.clone())),
             _ if segment > self.record.segment => self.send(sender, Body::GetRecord),

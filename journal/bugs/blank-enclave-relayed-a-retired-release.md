@@ -1,0 +1,12 @@
+# A blank enclave passed on a retired release's record
+
+Found by a model reviewer, with state-machine tests. It needs an enclave build that the host can take over, which the brief's host cannot.
+
+A blank enclave knows only the genesis's `min_release`. It believed a forged record from a retired release and repeated it under its own identity. Voters that the record did not list wiped themselves.
+
+Voters refuse a record that lowers `min_release`, so the forgery must name one that retires its own sender. Members and writers now ignore such a record. An honest retired enclave can only have heard it from a member that will send it too, so this costs nothing.
+
+Test: `a_blank_enclave_and_a_new_signer_ignore_a_record_that_retires_its_sender`.
+
+**What remains**, by argument. A forger can list blank enclaves of the current release in a record with the old `min_release`, and replay the signed raise to them. They then decide a record that real voters accept. It can also deceive a new signer.
+No check of a record closes that: a blank enclave's only trusted input is the genesis, which admits the old release. It takes a minimum release in the attested identity and in the credential. The threat model keeps this exclusion.

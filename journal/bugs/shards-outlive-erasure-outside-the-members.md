@@ -1,0 +1,14 @@
+# Open: shards of a deleted value can outlive `wait_erased` outside the members
+
+Argued by a model reviewer. `erasure_covers_a_replaced_member_that_is_cut_off` reproduces one case, and is expected to fail.
+
+No case brings a key back: no read reaches these shards. Plaintext takes the data key and a break into an enclave. The code is systematic, so the reviewer's test then got a sector's first 416 bytes from shards 0 and 9 alone.
+
+| copy | why it stays |
+|---|---|
+| A replaced member or a candidate that is cut off | The host can keep it paused, so no message or timer makes it erase. No answer tells it from a dead one, so waiting for it would block erasure for ever after each crash. |
+| Recorded frames | The host has the bytes. They are useless once both ends have dropped the session's keys, but a paused end keeps them. |
+| A retired volume | A repeated migration reads it, so wiping at retirement would turn a crash into a loss. `down` erases it. |
+| A failed migration's target | It may be unreachable, like the first case. `down` erases it. |
+
+Since the first two cannot be erased, they could only be made useless, by a data key that changes with each deletion. That key would need rollback-proof storage of its own, with the same problem, and is not built.
