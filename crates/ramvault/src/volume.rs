@@ -362,18 +362,19 @@ impl Volume {
     /// assert!(matches!(error, Error::InvalidArgument(InvalidArgument::InactiveVolume { .. })));
     /// # Ok::<(), Error>(()) }).unwrap();
     /// ```
-    pub async fn retire(&self) -> Result<(), Error> {
+    pub fn retire(&self) -> Operation<()> {
         let receiver =
             self.submit(Ok(VolumeOperation::ChangeLifecycle(Lifecycle::Retired { successor: None })));
-        Operation::new(receiver, |outcome| (outcome == Outcome::LifecycleChanged).then_some(())).await
+        Operation::new(receiver, |outcome| (outcome == Outcome::LifecycleChanged).then_some(()))
     }
 
     /// Refuses new operations with [`Error::Closed`], waits for the open ones, and disconnects.
     ///
     /// Closing is optional: an acknowledged write is durable without it. It fails only if an I/O
     /// thread has failed.
-    pub async fn close(&self) -> Result<(), Error> {
-        self.get_driver().start_close().await.map_err(|_| Error::from_thread_failure())
+    pub fn close(&self) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+        let receiver = self.get_driver().start_close();
+        async { receiver.await.map_err(|_| Error::from_thread_failure()) }
     }
 
     /// Returns the current counters.

@@ -214,3 +214,36 @@ fn calls_in_a_forked_child_fail_at_once() {
     }
     assert_eq!(get_first_byte(&volume, 0), None);
 }
+
+#[test]
+fn close_and_retire_take_effect_although_their_futures_are_dropped() {
+    let cluster = TestVolume::start(100);
+    let volume = cluster.attach();
+    drop(volume.close());
+    assert_eq!(volume.read(0).wait().err(), Some(Error::Closed));
+
+    let volume = cluster.attach();
+    drop(volume.retire());
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while !matches!(
+        volume.read(0).wait(),
+        Err(Error::InvalidArgument(InvalidArgument::InactiveVolume { .. }))
+    ) {
+        assert!(Instant::now() < deadline, "the volume did not retire");
+    }
+}
+
+#[test]
+fn an_update_whose_function_ends_after_its_deadline_sends_nothing() {
+    let cluster = TestVolume::start(100);
+    let volume = cluster.attach();
+    volume.write(0, &[1]).wait().unwrap();
+    let deadline = Instant::now() + Duration::from_millis(200);
+    let update = volume.with_deadline(deadline).update_many(&[0], move |sectors| {
+        std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+        sectors[0].write(&[2]);
+        Ok::<(), ()>(())
+    });
+    assert!(matches!(block_on(update), Err(Error::Unavailable { .. })));
+    assert_eq!(get_first_byte(&volume, 0), Some(1));
+}

@@ -246,9 +246,11 @@ impl<C> VolumeState<C> {
         }
         self.check_not_retiring()?;
         self.check_availability(self.layout.get_deciding_array(home))?;
-        // Their loads count too, because a load outlives a cancelled operation.
+        // A load outlives a cancelled operation, so those that no open operation can account for count too.
+        let open_count = self.scheduler.get_open_count();
+        let orphaned_count = self.open_load_count.saturating_sub(open_count + self.awaited_write_count);
         let limit = self.config.max_open_operations;
-        if Cap::OpenOperations.mark_if(self.scheduler.get_open_count().max(self.open_load_count) >= limit) {
+        if Cap::OpenOperations.mark_if(open_count + orphaned_count >= limit) {
             return Err(VolumeError::Overloaded(Overload::OpenOperations { limit }));
         }
         Ok(())

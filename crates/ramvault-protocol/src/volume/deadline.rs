@@ -29,6 +29,15 @@ impl<C> VolumeState<C> {
         }
     }
 
+    /// Returns whether it has failed the operation. A whole lock queue can run between two calls of `handle_timeout`.
+    pub(super) fn expire_operation_if_due(&mut self, id: OperationId) -> bool {
+        let is_due = self.scheduler[id].deadline <= self.now;
+        if is_due {
+            self.expire_operation(id, self.explain_timeout(&self.scheduler[id]));
+        }
+        is_due
+    }
+
     pub(super) fn describe_timeout_after(&self, array: usize, timeout: Duration) -> UnavailableCause {
         let members = self.arrays[array].members;
         UnavailableCause::Timeout { array: self.layout.get_array_name(array), timeout, members }

@@ -67,6 +67,12 @@ impl<C> VolumeState<C> {
         true
     }
 
+    /// The open operations for which the homes' commands may be held back to fill batches. It is 0 while a write waits
+    /// for a line, because the backlog then waits for those very commands.
+    pub fn get_backlog_count(&self) -> usize {
+        if self.lines.waiters.is_empty() { self.get_open_operation_count() } else { 0 }
+    }
+
     pub(super) fn wait_for_lines(&mut self, id: OperationId) {
         self.scheduler[id].is_waiting_for_lines = true;
         self.scheduler.block(id);

@@ -46,6 +46,9 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn run_update_many(&mut self, id: OperationId) {
+        if self.expire_operation_if_due(id) {
+            return;
+        }
         for index in 0..self.scheduler[id].targets.len() {
             self.get_or_load_value(self.scheduler[id].targets[index].entry, id);
         }

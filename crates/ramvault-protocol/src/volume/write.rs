@@ -10,6 +10,9 @@ use crate::SectorIndex;
 impl<C> VolumeState<C> {
     /// Runs with the lock of every target, so a version that matched cannot change before the send.
     pub(super) fn run_write(&mut self, id: OperationId) -> Result<(), VolumeError> {
+        if self.expire_operation_if_due(id) {
+            return Ok(());
+        }
         if let Some((key, conflict)) = self.find_conflict(id) {
             self.complete_after_proof(id, key, Err(conflict));
         } else if !self.scheduler.is_blocked(id)

@@ -240,3 +240,16 @@ fn a_lost_home_cannot_pin_every_line_of_64() {
     world.run_arrays(signer, &[1, CACHE]);
     assert!(matches!(world.get_result(batch), Some(Ok(_))), "a lost home has every line");
 }
+
+/// Open: the standby cannot tell this from its own partition (`journal/bugs/silent-home-blocks-a-takeover.md`).
+#[test]
+#[should_panic(expected = "the standby did not attach")]
+fn a_home_that_answers_no_signer_does_not_hold_a_standby_back() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let (owner, standby) = start_owner_and_standby(&mut world);
+    for signer in [owner, standby] {
+        world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+        world.run_arrays(signer, &[0, CACHE]);
+    }
+    assert_eq!(world.arrays[CACHE].owner_epoch, 2, "the standby did not attach");
+}

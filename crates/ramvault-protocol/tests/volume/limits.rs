@@ -160,3 +160,26 @@ fn the_events_of_one_iteration_retry_each_waiting_batch_once() {
     world.run_all_arrays(signer);
     batches.into_iter().for_each(|batch| _ = world.get_written_version(batch));
 }
+
+#[test]
+fn only_the_loads_of_ended_operations_count_toward_max_open_operations() {
+    let mut world =
+        World::new(64, 2, Some(16), VolumeConfig { max_open_operations: 4, ..VolumeConfig::default() });
+    let signer = world.attach_signer();
+    let updates =
+        [0, 8, 16, 24].map(|first| world.begin_update_many(signer, &Vec::from_iter(first..first + 8)));
+    assert_eq!(updates.map(|update| world.get_result(update)), [None; 4]);
+    updates.into_iter().for_each(|update| world.cancel_update(update));
+    let read = world.read(signer, 63);
+    assert!(matches!(world.get_result(read), Some(Err(VolumeError::Overloaded(_)))));
+}
+
+#[test]
+fn writes_that_wait_for_a_line_delay_no_write_back() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    world.write_batch(signer, &Vec::from_iter(0..16));
+    assert_eq!(world.signers[signer].state.get_backlog_count(), 1);
+    world.write_batch(signer, &[16, 17]);
+    assert_eq!(world.signers[signer].state.get_backlog_count(), 0);
+}

@@ -40,7 +40,8 @@ impl Owner {
                 ) => match function(values) {
                     Ok(decisions) => {
                         let request = Request::Outcome { sender, submit_time };
-                        self.volume.finish_update_many(now, id, decisions, request);
+                        // The functions so far may have taken until a deadline.
+                        self.volume.finish_update_many(self.driver.get_time(), id, decisions, request);
                     }
                     Err(error) => {
                         self.volume.cancel_update(now, id);

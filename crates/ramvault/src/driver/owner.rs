@@ -134,7 +134,7 @@ impl Owner {
                     [self.volume.poll_timeout(), self.close_deadline, self.cutover.get_deadline()];
                 deadline = deadlines.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
             }
-            arrays.send(now, self.volume.get_open_operation_count(), &mut reports);
+            arrays.send(now, self.volume.get_backlog_count(), &mut reports);
             let can_sleep = now >= polling_deadline && reports.is_empty() && mailbox.prepare_sleep();
             arrays.wait_for_input(if can_sleep { deadline } else { Timestamp::ZERO });
             mailbox.finish_sleep();
