@@ -7,6 +7,7 @@ mod support;
 use std::net::{Ipv4Addr, TcpListener};
 
 use ramvault::{Volume, block_on};
+use ramvault_harness::fleet::{check_isolation, create_isolated_command};
 use ramvault_host::{Cluster, ClusterStatus};
 use support::deployment::{TestDeployment, TestHost};
 use support::enclave::read_process_number;
@@ -255,4 +256,26 @@ fn the_slots_of_a_dead_host_move_only_where_their_spares_fit() {
     let (cluster, mut hosts) = TestDeployment::start(&domains, "memory_mib = 80").create_volume(&arguments);
     hosts[0].kill();
     assert_refusal(cluster.run(&["move", "--from", "h0", "--dead"]), "does not fit in memory");
+}
+
+/// A daemon knows only its own volume's reservations (journal/bugs/second-volume-overcommits-memory.md).
+#[test]
+#[should_panic(expected = "the second volume got the memory of the first one's spares")]
+fn a_second_volume_on_a_machine_leaves_the_first_one_room_for_its_spares() {
+    if let Err(error) = check_isolation() {
+        support::privileges::skip_test(&format!("{error:#}"));
+        panic!("skipped, as if the second volume got the memory of the first one's spares");
+    }
+    // Each volume needs 220 MiB, half of it for spares that are not resident.
+    let script = r#"echo "MemAvailable: 250000 kB" >/run/meminfo && mount --bind /run/meminfo /proc/meminfo &&
+        "$@" --dir /run/first && "$@" --dir /run/second"#;
+    let mut command = create_isolated_command("sh");
+    command.args(["-c", script, "sh", support::get_ramvault_path(), "up", "--arrays", "1", "--no-cache"]);
+    let output = command.args(["--sectors", "10000", "--spare-limit", "10000"]).output().unwrap();
+    assert!(!output.status.success(), "the second volume got the memory of the first one's spares");
+    assert!(
+        output.stdout.starts_with(b"healthy")
+            && String::from_utf8_lossy(&output.stderr).contains("does not fit"),
+        "{output:?}"
+    );
 }

@@ -364,3 +364,34 @@ fn a_standby_whose_port_is_taken_is_not_free_and_can_be_replaced() {
         status.arrays.iter().all(|array| array.count_free_standbys() == 2)
     });
 }
+
+#[test]
+fn a_move_is_refused_if_its_target_cannot_reach_its_source() {
+    run_in_namespaces(|| {
+        let fleet = create_fleet(&["a", "b", "c", "d", "e", "f"]);
+        let cluster = create_volume(&fleet);
+        assert_success(run_command(&fleet, "move", &["--from", "h5", "--margin", "2"]));
+        let generation = wait_for_status(&cluster, ClusterStatus::is_healthy).hosts[0].layout_generation;
+        fleet.machines[0].add_input_rule(&format!("ip saddr {} drop", fleet.machines[5].address)).unwrap();
+        let arguments = ["--from", "h0", "--to", "h5", "--margin", "2", "--timeout-seconds", "1"];
+        assert_refusal(run_command(&fleet, "move", &arguments), "host h0 cannot reach host h5");
+        assert_eq!(
+            wait_for_status(&cluster, ClusterStatus::is_healthy).hosts[0].layout_generation,
+            generation
+        );
+    });
+}
+
+/// Each of the two rounds waits 1 s for the paused member (journal/bugs/status-of-a-lost-array-is-late.md).
+#[test]
+#[should_panic(expected = "the status took more than 2 s")]
+fn the_status_of_a_lost_array_with_a_paused_member_takes_at_most_2_s() {
+    let cluster = TestCluster::start(1, 64);
+    cluster.kill_members(&[(0, 0), (0, 1), (0, 2), (0, 3)]);
+    send_signal(cluster.get_pid(1, 0), Signal::STOP);
+    wait_until("the array is lost", || {
+        let (start, state) = (std::time::Instant::now(), cluster.get_status().get_state());
+        assert!(state != ArrayState::Lost || start.elapsed().as_secs() < 2, "the status took more than 2 s");
+        state == ArrayState::Lost
+    });
+}

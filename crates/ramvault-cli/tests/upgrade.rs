@@ -175,3 +175,32 @@ fn a_retired_build_is_refused_and_receives_no_shard() {
     });
     load.verify_with(attach_volume);
 }
+
+#[test]
+fn a_revert_that_races_with_the_end_of_its_upgrade_leaves_no_retired_build_in_the_layout() {
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--no-cache", "--sectors", "64"]);
+    let binary = sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2");
+    assert_success(cluster.run(&["upgrade", &binary, "--keep-min-release"]));
+    // This step follows the revert's check of `min_release`, and precedes its first generation.
+    let once = std::sync::Once::new();
+    let finish_upgrade = |step: &str, _, _| {
+        if step == "replacing members" {
+            once.call_once(|| {
+                // Another operator's directory has a lock of its own.
+                std::fs::remove_file(cluster.directory().join("lock")).unwrap();
+                assert_success(cluster.run(&["upgrade", &binary]));
+            });
+        }
+    };
+    let key = cluster.cluster().directory().load_release_key().unwrap();
+    let options = UpgradeOptions { keep_min_release: false, margin: None, timeout: Duration::from_secs(10) };
+    let result = cluster.cluster().upgrade(
+        &Build::sign(ENCLAVE.as_ref(), 1, &key).unwrap(),
+        &options,
+        &finish_upgrade,
+    );
+    assert!(cluster.cluster().get_layout().iter_members().all(|(_, member)| member.certificate.release == 2));
+    assert_eq!(result.unwrap_err().to_string(), "release 1 is retired: min_release is 2");
+    cluster.kill_member(0, 0);
+    cluster.wait_until_healthy();
+}

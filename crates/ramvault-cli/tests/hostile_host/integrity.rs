@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use ramvault::Error;
 use ramvault_harness::chaos::retry_until_ok;
+use ramvault_host::{Build, UpgradeOptions};
 use ramvault_protocol::{CellLayout, MemberConfig, SectorIndex};
 
 use crate::fixture::*;
@@ -148,4 +149,26 @@ fn undecodable_sector_blocks_no_refill_or_seal_and_an_overwrite_heals_it() {
     fixture.wait_until_stable(HOME);
     let _paused_processes = fixture.pause_members(HOME, &[5, 6, 7]).unwrap();
     assert_sectors(&volume, 0..1, 3);
+}
+
+/// The 4 members count as down for every sector (journal/bugs/lost-sector-blocks-planned-work.md).
+#[test]
+#[should_panic(expected = "a lost sector has blocked the upgrade")]
+fn an_undecodable_sector_blocks_no_upgrade() {
+    let Scenario { fixture, tables, .. } =
+        Scenario::start(NO_SCRUB).expect("skipped, as if a lost sector has blocked the upgrade");
+    for slot in 0..4 {
+        let mut cell = tables[usize::from(slot)][0].clone();
+        cell[CellLayout::HEADER_BYTES] ^= 1;
+        fixture.open_memory(HOME, slot).unwrap().write_cell(SectorIndex(0), &cell).unwrap();
+    }
+    fixture.attach().read(0).wait().unwrap_err();
+    fixture.wait_for_members(HOME, &[0, 1, 2, 3], |member| member.damaged_count == 1);
+    let key = fixture.cluster().directory().load_release_key().unwrap();
+    let build = Build::sign(crate::support::ENCLAVE.as_ref(), 2, &key).unwrap();
+    let options = UpgradeOptions { keep_min_release: true, margin: Some(0), timeout: REFUSAL_TIMEOUT };
+    fixture
+        .cluster()
+        .upgrade(&build, &options, &|_, _, _| ())
+        .expect("a lost sector has blocked the upgrade");
 }

@@ -46,9 +46,13 @@ impl Cluster {
         }
         let mut slot_counts = BTreeMap::new();
         targets.values().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
-        // A faulty firewall on the source is a reason to move, not an obstacle.
+        // A successor copies from its incumbent. But a firewall that cuts the source off is a reason to move.
+        let is_cut_off = status
+            .iter_members()
+            .any(|member| member.host == source && !member.disconnected_hosts.is_empty());
         let peer_names = layout.iter_members().map(|(_, member)| member.host.as_str());
-        self.hosts.check_reachability(&slot_counts, &peer_names.filter(|name| *name != source).collect())?;
+        let peer_names = peer_names.chain([source.as_str()]).filter(|name| *name != source || !is_cut_off);
+        self.hosts.check_reachability(&slot_counts, &peer_names.collect())?;
         let measurements: HashSet<_> =
             targets.keys().map(|&id| layout.get_member(id).certificate.measurement).collect();
         for measurement in measurements {

@@ -108,6 +108,12 @@ fn select_slots(
     BTreeSet::from_iter(down.chain(next).map(SlotStatus::get_id)).into_iter().collect()
 }
 
+pub(super) fn check_min_release(status: &ClusterStatus, release: Release) -> Result<()> {
+    let min_release = status.iter_members().map(|member| member.report.min_release).max().unwrap_or(0);
+    ensure!(release >= min_release, "release {release} is retired: min_release is {min_release}");
+    Ok(())
+}
+
 /// Until a voter runs `release`, keeps each array at one slot with it, because the build may not start.
 fn limit_untested_release(
     selected: &mut Vec<SlotId>,
@@ -143,6 +149,7 @@ impl Cluster {
         loop {
             let (status, base) = (self.get_status(), self.get_layout());
             ensure!(base.generation == generation, CONFLICT_MESSAGE);
+            release.map_or(Ok(()), |release| check_min_release(&status, release))?;
             progress("replacing members", (slots.len() - pending.len()) as u64, slots.len() as u64);
             // Without a prefill the successor removes a silent member, and voters of 0.1.0 ignore its margin.
             let mut selected = select_slots(&base, &status, &pending, |member| {

@@ -4,10 +4,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
-use super::replace::{Replacement, is_empty};
+use super::commit::CONFLICT_MESSAGE;
+use super::replace::{Replacement, check_min_release, is_empty};
 use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostClient, Request};
-use crate::{ArrayStatus, Build, ClusterStatus, Layout, SlotId};
+use crate::{ArrayStatus, Build, ClusterStatus, Layout, MemberLayout, SlotId};
 
 pub struct UpgradeOptions {
     /// Leaves older releases admissible, so that the upgrade can be reverted.
@@ -26,8 +27,7 @@ impl Cluster {
         let (layout, certificate) = (self.get_layout(), build.certificate());
         let release = certificate.release;
         build.check_signer(&layout.arrays[0].genesis.release_key)?;
-        let min_release = status.iter_members().map(|member| member.report.min_release).max().unwrap_or(0);
-        ensure!(release >= min_release, "release {release} is retired: min_release is {min_release}");
+        check_min_release(&status, release)?;
         for (id, member) in layout.iter_members() {
             let host = self.get_current_host(&layout, id);
             ensure!(is_reachable(&status, &host), "host {host} is unreachable; see `ramvault status`");
@@ -70,18 +70,40 @@ impl Cluster {
             timeout: options.timeout,
             is_awaited: &|_| true,
         };
-        self.replace_members(layout.generation, replacement, progress, |layout: &mut Layout, id, status| {
-            let member = layout.get_member_mut(id);
-            member.certificate = certificate.clone();
-            // The occupancy that an unfinished move has named stays named.
-            member.abandoned_join_segment =
-                find_outdated_occupancy(status, id).or(member.abandoned_join_segment);
-            Ok(())
-        })?;
-        if !options.keep_min_release {
-            self.raise_min_release(build, options.timeout, progress)?;
+        let result = self.replace_members(
+            layout.generation,
+            replacement,
+            progress,
+            |layout: &mut Layout, id, status| {
+                let member = layout.get_member_mut(id);
+                member.certificate = certificate.clone();
+                // The occupancy that an unfinished move has named stays named.
+                member.abandoned_join_segment =
+                    find_outdated_occupancy(status, id).or(member.abandoned_join_segment);
+                Ok(())
+            },
+        );
+        let result = result.and_then(|()| match options.keep_min_release {
+            true => Ok(()),
+            false => self.raise_min_release(build, options.timeout, progress),
+        });
+        result.and(self.restore_retired_slots()).map(|()| slots.len())
+    }
+
+    /// One command can raise `min_release` while another gives a slot an older build, which could never join.
+    /// Each calls this after its own step, so the later one sees both.
+    fn restore_retired_slots(&self) -> Result<()> {
+        let (status, base) = (self.get_status(), self.get_layout());
+        let is_retired =
+            |member: &MemberLayout| check_min_release(&status, member.certificate.release).is_err();
+        let Some((_, admitted)) = base.iter_members().find(|(_, member)| !is_retired(member)) else {
+            return Ok(());
+        };
+        let mut layout = Layout::clone(&base);
+        for (id, _) in base.iter_members().filter(|(_, member)| is_retired(member)) {
+            layout.get_member_mut(id).certificate = admitted.certificate.clone();
         }
-        Ok(slots.len())
+        if layout.has_same_plan(&base) { Ok(()) } else { self.commit_layout(&base, layout, &status) }
     }
 
     fn raise_min_release(&self, build: &Build, timeout: Duration, progress: Progress) -> Result<()> {
@@ -90,6 +112,11 @@ impl Cluster {
             |array: &&ArrayStatus| array.members.iter().any(|member| member.report.min_release < release);
         for attempt in 0.. {
             let status = self.get_status();
+            let layout = self.get_layout();
+            ensure!(
+                layout.iter_members().all(|(_, member)| member.certificate.release >= release),
+                CONFLICT_MESSAGE
+            );
             // One proposer per array avoids competing ballots; each attempt asks the next slot.
             let pending = status.arrays.iter().filter(is_pending);
             let proposers: Vec<_> =
