@@ -15,12 +15,15 @@ A slot counted as working if its host's last status showed a voter, or if one pe
 Each voter reports the members that hold `stable` back: silent ones, and those whose log stays below `commit`. Heartbeats carry the reports, and a member that most slots report counts as down.
 Voters accept a standby for such a member. All of this is a hint, and the swap needs the same proofs as before.
 
+An array may have no free standby, so a host also starts a successor beside an enclave that has not answered for two grace periods and 10 s. It kills the old enclave once the successor votes, which frees the port.
+That cannot help a member that is cut off, or a host without memory for a second table.
+
 A first design went by `applied`. A voter that holds for one standby reports a low `applied` too, so every slot would have got a standby.
 
 ## Tests
 
-`standbys_end_a_pause_at_the_spare_limit_although_the_paused_members_host_answers` and `a_standby_ends_a_pause_at_the_spare_limit_although_a_few_voters_hear_the_incumbent`.
+`standbys_end_a_pause_at_the_spare_limit_although_the_paused_members_host_answers`, `a_successor_ends_a_pause_at_the_spare_limit_in_an_array_without_standbys` and `a_standby_ends_a_pause_at_the_spare_limit_although_a_few_voters_hear_the_incumbent`.
 
 ## Cost
 
-A host wakes each enclave of an array with standbys six times per grace period.
+A host wakes each enclave of an array with standbys six times per grace period, and any other once.

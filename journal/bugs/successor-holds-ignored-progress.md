@@ -13,6 +13,7 @@ The incumbent dropped the hold whenever its spares passed three quarters of the 
 ## Fix
 
 It drops the hold of a successor that is behind and has not advanced for 3 s, or for 500 ms under spare pressure.
+The first version went by the successor's `applied`, which stands still while it copies a long log. It now goes by `frontier`.
 
 ## Tests
 

@@ -196,7 +196,8 @@ impl Service {
         while let Some(event) = self.endpoint.poll_event(now) {
             self.handle_event(now, event);
         }
-        if matches!(self.member.role(), Role::Blank | Role::Prefilling) {
+        // An enclave that started beside its incumbent knows that this is alive.
+        if matches!(self.member.role(), Role::Blank | Role::Prefilling) && self.listener_takeover.is_none() {
             let is_version_1 =
                 |(_, member): (_, Identity)| self.endpoint.get_session_version(member.key) == Some(1);
             let has_version_1_member = self.member.record().iter_members().any(is_version_1);
@@ -208,12 +209,10 @@ impl Service {
             self.member.handle_timeout(now);
             self.flush_output(now);
         }
-        if let Some(takeover) = &mut self.listener_takeover {
-            if self.member.role() == Role::Prefilling {
-                takeover.retry_time = None;
-            } else if takeover.try_listen(now, &mut self.endpoint) {
-                self.listener_takeover = None;
-            }
+        if let Some(takeover) = &mut self.listener_takeover
+            && takeover.try_listen(now, self.member.role() == Role::Prefilling, &mut self.endpoint)
+        {
+            self.listener_takeover = None;
         }
         let counters = self.endpoint.get_counters();
         let traffic_bytes = counters.sent_bytes + counters.received_bytes;
@@ -233,6 +232,11 @@ impl Service {
     }
 
     fn handle_event(&mut self, now: Timestamp, event: EndpointEvent) {
+        if let (&EndpointEvent::Connected(slot), Role::Voter) = (&event, self.member.role()) {
+            // In an idle array, nothing else tells a member that it was replaced while it was cut off.
+            let message = Message { segment: self.member.record().segment, body: Body::GetRecord };
+            self.endpoint.send(now, &Transmit { destination: Destination::Address(slot), message });
+        }
         match event {
             EndpointEvent::Message { from, message } => {
                 if matches!(from, Peer::Client(_)) {

@@ -18,6 +18,8 @@ use crate::PortReservation;
 pub(crate) const MAX_PROBE_COUNT: usize = 4096;
 /// The timeout of a probe that decides whether a command refuses.
 pub(crate) const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+/// Below the time that a report waits for a silent enclave.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
 /// TCP repeats a lost SYN only after 1 s, so an unanswered probe starts again at each third of its timeout.
 const ATTEMPT_COUNT: u32 = 3;
 /// Open ports close by themselves after this, in case their command was interrupted.
@@ -70,6 +72,19 @@ pub(crate) fn run_probes(probes: &[Probe], timeout: Duration) -> Result<Vec<Resu
         }
         Ok(results)
     })
+}
+
+/// Probes enclaves' ports. A probe that this machine cannot run, as without free descriptors, has failed.
+pub(crate) fn probe_members(addresses: &[SocketAddr]) -> Vec<Result<(), ProbeFailure>> {
+    let probes = Vec::from_iter(addresses.iter().map(|&address| Probe { address, greeting: None }));
+    let run_chunk = |probes: &[Probe]| {
+        run_probes(probes, PROBE_TIMEOUT).unwrap_or_else(|error| {
+            let error = format!("{error:#}");
+            tracing::warn!(error, "cannot probe other hosts' members");
+            vec![Err(ProbeFailure::Refused(error)); probes.len()]
+        })
+    };
+    probes.chunks(MAX_PROBE_COUNT).flat_map(run_chunk).collect()
 }
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {

@@ -21,7 +21,7 @@ pub(super) fn format_standby_summary(status: &ClusterStatus) -> Option<String> {
         .then(|| format!("free standbys per array: {range}; grace period: {grace_seconds} s"))
 }
 
-/// Returns one line for each host whose slots occupy standbys.
+/// Returns one line for each host whose slots occupy standbys, and one for each slot that cannot return.
 pub(super) fn format_occupied_standbys(status: &ClusterStatus) -> Vec<String> {
     let mut hosts = BTreeMap::<&str, (usize, BTreeSet<&str>)>::new();
     for standby in status.arrays.iter().flat_map(|array| &array.standbys) {
@@ -36,7 +36,17 @@ pub(super) fn format_occupied_standbys(status: &ClusterStatus) -> Vec<String> {
             "host {host} has {slots} on standbys of {standby_hosts}, until it returns or `move --dead` replaces it"
         )
     };
-    hosts.into_iter().map(format_line).collect()
+    let failures = status.arrays.iter().enumerate().flat_map(|(index, array)| {
+        array.standbys.iter().filter_map(move |standby| {
+            let (host, cause) =
+                (standby.layout_host.as_ref()?, standby.layout_host_crash_loop_cause.as_ref()?);
+            Some(format!(
+                "warning: array {index} slot {} cannot return to host {host}: {cause}",
+                standby.slot?
+            ))
+        })
+    });
+    hosts.into_iter().map(format_line).chain(failures).collect()
 }
 
 pub fn format_standby_warning(status: &ClusterStatus) -> Option<String> {

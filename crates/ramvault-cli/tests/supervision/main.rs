@@ -5,10 +5,12 @@ mod support;
 
 mod adoption;
 mod control_socket;
+mod faulty_hosts;
 mod fixture;
 mod leaving;
 mod listeners;
 mod repair_budget;
 mod restarts;
+mod returning_hosts;
 mod silent_members;
 mod wrong_layouts;

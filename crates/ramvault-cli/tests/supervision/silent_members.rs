@@ -6,6 +6,7 @@ use ramvault_harness::memory::EnclaveMemory;
 use ramvault_host::{ArrayState, MemberReport, MemberState, SlotStatus};
 use ramvault_protocol::SectorIndex;
 
+use crate::fixture::is_running;
 use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::{Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 
@@ -130,6 +131,19 @@ fn standbys_end_a_pause_at_the_spare_limit_although_the_paused_members_host_answ
         volume.write(sector, b"value").wait().unwrap();
     }
     volume.wait_erased(100, volume.discard(100).wait().unwrap()).wait().unwrap();
+    cluster.wait_until_healthy();
+    cluster.assert_marker();
+}
+
+#[test]
+fn a_successor_ends_a_pause_at_the_spare_limit_in_an_array_without_standbys() {
+    let (cluster, _hosts) = start_deployment(5, &["--standbys=0", "--grace-seconds=1", "--spare-limit=16"]);
+    let (volume, pids) = (cluster.attach(), list_pids(&cluster, "h0"));
+    send_signals(&pids, Signal::STOP);
+    for sector in 100..164 {
+        volume.write(sector, b"value").wait().unwrap();
+    }
+    wait_until("the replaced members have freed their ports", || !pids.iter().any(|&pid| is_running(pid)));
     cluster.wait_until_healthy();
     cluster.assert_marker();
 }

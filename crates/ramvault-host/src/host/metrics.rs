@@ -25,7 +25,7 @@ const ARRAY_METRICS: [ArrayMetric; 5] = [
     ("array_lost", "1 if the array can never serve again", |array| (array.state == ArrayState::Lost).into()),
 ];
 
-const MEMBER_METRICS: [MemberMetric; 14] = [
+const MEMBER_METRICS: [MemberMetric; 13] = [
     ("member_up", Gauge, "1 if the enclave answered its host", |slot| slot.has_answered().into()),
     ("member_voter", Gauge, "1 if it is a voter that its peers reach, without damaged sectors", |slot| {
         // Each side of a partition sees only itself, so the smaller one must count itself as down.
@@ -55,7 +55,6 @@ const MEMBER_METRICS: [MemberMetric; 14] = [
     ("member_min_release", Gauge, "Lowest release that the array admits", |slot| {
         slot.report.min_release.into()
     }),
-    ("member_restarts_total", Counter, "Restarts since the host started", |slot| slot.restart_count as f64),
 ];
 
 /// The member counters that indicate tampering, by their `kind` label. They are reported even at
@@ -76,6 +75,7 @@ pub(super) fn encode_metrics(service: &Service) -> String {
             .enumerate()
             .filter(|(_, array)| array.members.iter().any(|member| is_own(&member)))
             .collect(),
+        restart_counts: service.supervisor.list_restart_counts(),
         cpu_seconds: service.supervisor.get_cpu_seconds(),
         refused_connection_count: service.refused_connection_count.load(Ordering::Relaxed),
     }));
@@ -90,6 +90,8 @@ struct Snapshot {
     slots: Vec<SlotStatus>,
     /// Those in which this host has a slot, by index.
     arrays: Vec<(usize, ArrayStatus)>,
+    /// Also of the slots whose member runs on another host's standby.
+    restart_counts: Vec<(crate::SlotId, u64)>,
     cpu_seconds: f64,
     refused_connection_count: u64,
 }
@@ -142,6 +144,15 @@ impl Collector for Snapshot {
             let samples = self.slots.iter().map(|slot| (label_slot(slot), get_value(slot)));
             encode_family(name, metric_type, help, samples.collect())?;
         }
+        let samples = self.restart_counts.iter().map(|&(id, count)| {
+            ([label_array(id.array), vec![("slot", id.slot.to_string())]].concat(), count as f64)
+        });
+        encode_family(
+            "member_restarts_total",
+            Counter,
+            "Restarts since the host started",
+            samples.collect(),
+        )?;
         // A silent enclave's counters are unknown, and a zero would look like a reset.
         let answered = self.slots.iter().filter(|slot| slot.has_answered());
         let (mut tamper_samples, mut event_samples) = (Vec::new(), Vec::new());

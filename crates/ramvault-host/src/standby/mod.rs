@@ -87,6 +87,9 @@ pub(crate) struct SlotActivity {
     pub join_segment: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stall_report: Option<StallReport>,
+    /// That of the enclave's record.
+    #[serde(default)]
+    pub min_release: ramvault_protocol::Release,
 }
 
 /// How far a slot's enclave has come, by its last status.

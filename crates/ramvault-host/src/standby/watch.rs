@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use ramvault_protocol::Release;
+
 use super::{Heartbeat, SlotActivity, Stage, StandbyLayout};
 use crate::supervisor::RepairShare;
 use crate::{Layout, SlotId};
@@ -96,6 +98,20 @@ impl Round<'_> {
             && self.iter_slots(id.array).filter(has_voter).count() < array.genesis.geometry.read_quorum()
     }
 
+    /// Returns the highest `min_release` that more enclaves report than half of the array's slots. A host counts
+    /// only for its own addresses in the layout, so that none can claim a value alone.
+    pub fn find_min_release(&self, array: usize) -> Option<Release> {
+        let layout = self.layout.arrays.get(array)?;
+        let members = layout.members.iter().map(|member| (&member.host, member.address));
+        let addresses = members.chain(layout.standbys.iter().map(|standby| (&standby.host, standby.address)));
+        let mut releases = Vec::from_iter(addresses.filter_map(|(host, address)| {
+            let mut activities = self.heartbeats.get(host)?.slots.iter();
+            Some(activities.find(|slot| slot.id.array == array && slot.port == address.port())?.min_release)
+        }));
+        releases.sort_unstable();
+        releases.into_iter().rev().nth(layout.members.len() / 2)
+    }
+
     fn is_free(&self, standby: &StandbyLayout) -> bool {
         self.heartbeats.get(&standby.host).is_some_and(|heartbeat| {
             !heartbeat.is_drained && heartbeat.slots.iter().all(|slot| slot.port != standby.address.port())
@@ -108,7 +124,9 @@ impl Round<'_> {
         let mut has_precedence = true;
         self.iter_holders(id).any(|(host, _, slot)| {
             has_precedence &= host != self.host_name;
-            let is_ahead = has_precedence || own_stage == Some(Stage::Stalled);
+            // The slot's own host may fail again before its enclave has filled, so both continue.
+            let is_standby = host != self.layout.get_member(id).host;
+            let is_ahead = (has_precedence && is_standby) || own_stage == Some(Stage::Stalled);
             slot.stage.is_member() || (is_ahead && slot.stage > Stage::Stalled)
         })
     }

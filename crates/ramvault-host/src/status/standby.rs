@@ -18,6 +18,9 @@ pub struct StandbyStatus {
     pub slot: Option<u8>,
     /// The host to which the layout gives that slot.
     pub layout_host: Option<String>,
+    /// Why that host keeps failing to start the slot's enclave.
+    #[serde(default)]
+    pub layout_host_crash_loop_cause: Option<String>,
 }
 
 /// The hosts' reports, by slot and host.
@@ -50,6 +53,10 @@ pub(super) fn describe_standbys(
             address: standby.address,
             is_free: occupant.is_none() && hosts.iter().any(is_available),
             slot: occupant.map(|answer| answer.slot),
+            layout_host_crash_loop_cause: occupant.and_then(|answer| {
+                let host = array.members.get(usize::from(answer.slot))?.host.clone();
+                answers.get(&(answer.get_id(), host))?.crash_loop_cause.clone()
+            }),
             layout_host: occupant
                 .and_then(|answer| Some(array.members.get(usize::from(answer.slot))?.host.clone())),
         }

@@ -45,6 +45,10 @@ fn compute_hash(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(*compute_digest(bytes).first_chunk().expect("a digest has 32 bytes"))
 }
 
+fn compute_prefix(path: &std::path::Path, host_name: &str) -> String {
+    format!("ramvault/{:016x}/", compute_hash(&[path.as_os_str().as_bytes(), host_name.as_bytes()].join(&0)))
+}
+
 /// An enclave that has not necessarily accepted `socket` yet.
 pub(super) struct FoundEnclave {
     pub socket_name: String,
@@ -56,6 +60,8 @@ pub(super) struct FoundEnclave {
 /// The socket names of one host of one directory. Later releases must keep reading this format.
 pub(crate) struct SocketNames {
     prefix: String,
+    /// That of the path as given. It was `prefix` before the directory moved behind a symbolic link.
+    previous_prefix: Option<String>,
     directory_owner: Option<u32>,
 }
 
@@ -63,9 +69,21 @@ impl SocketNames {
     pub fn new(directory: &ClusterDirectory, host_name: &str) -> Result<Self> {
         // The directory may have been deleted.
         let path = directory.path().canonicalize().or_else(|_| std::path::absolute(directory.path()))?;
-        let hash = compute_hash(&[path.as_os_str().as_bytes(), host_name.as_bytes()].join(&0));
         let directory_owner = path.metadata().ok().map(|metadata| metadata.uid());
-        Ok(Self { prefix: format!("ramvault/{hash:016x}/"), directory_owner })
+        Ok(Self { prefix: compute_prefix(&path, host_name), previous_prefix: None, directory_owner })
+    }
+
+    /// Like `new`, but also finds the enclaves from before the directory moved behind a symbolic link.
+    pub fn new_for_adoption(directory: &ClusterDirectory, host_name: &str) -> Result<Self> {
+        let path = std::path::PathBuf::from_iter(std::path::absolute(directory.path())?.components());
+        Ok(Self {
+            previous_prefix: Some(compute_prefix(&path, host_name)),
+            ..Self::new(directory, host_name)?
+        })
+    }
+
+    pub(super) fn strip_prefix<'a>(&self, name: &'a str) -> Option<&'a str> {
+        name.strip_prefix(&self.prefix).or_else(|| name.strip_prefix(self.previous_prefix.as_ref()?))
     }
 
     /// Returns a name that no other host or directory uses.
@@ -100,7 +118,7 @@ impl SocketNames {
     }
 
     fn parse_enclave_name(&self, name: &str) -> Option<EnclaveLabel> {
-        let mut fields = name.strip_prefix(&self.prefix)?.split('/');
+        let mut fields = self.strip_prefix(name)?.split('/');
         Some(EnclaveLabel {
             id: SlotId { array: fields.next()?.parse().ok()?, slot: fields.next()?.parse().ok()? },
             release: fields.next()?.parse().ok()?,
@@ -119,7 +137,7 @@ impl SocketNames {
         let listing = [read_listing()?, read_listing()?].concat();
         let listing = String::from_utf8_lossy(&listing);
         let names = listing.lines().filter_map(|line| Some(line.split_once(" @")?.1));
-        let names = names.filter(|name| name.starts_with(&self.prefix) && !known_names.contains(*name));
+        let names = names.filter(|name| self.strip_prefix(name).is_some() && !known_names.contains(*name));
         Ok(names.map(str::to_owned).collect::<BTreeSet<_>>().into_iter().filter_map(|name| {
             self.connect_enclave(&name)
                 .with_context(|| format!("cannot connect to enclave @{name}"))

@@ -71,6 +71,10 @@ struct State {
     /// The key of the last `SetMissingMember`. `None` if an earlier host process may have sent one.
     missing_member: Option<Option<NodeKey>>,
     is_adopted: bool,
+    /// When the unanswered `GetStatus` was sent.
+    status_requested_at: Option<Instant>,
+    /// Set by `check_responsiveness`, until the next status.
+    is_unresponsive: bool,
     /// By slot, the addresses that the enclave has been told.
     sent_addresses: Vec<Option<SocketAddr>>,
     /// In the order of their responses. The socket's buffer bounds their number.
@@ -180,6 +184,15 @@ impl Enclave {
             self.process.send_kill_signal();
         }
         !state.is_assignment_sent
+    }
+
+    pub(super) fn check_responsiveness(&self, timeout: Duration) {
+        let mut state = self.state.lock();
+        state.is_unresponsive = state.status_requested_at.is_some_and(|time| time.elapsed() >= timeout);
+    }
+
+    pub(super) fn is_unresponsive(&self) -> bool {
+        self.state.lock().is_unresponsive
     }
 
     pub(super) fn is_adopted(&self) -> bool {
@@ -348,6 +361,7 @@ impl Enclave {
 
     fn send_status_request(&self, state: &mut State) {
         if state.is_assignment_sent && !state.pending_requests.contains(&RequestKind::Status) {
+            state.status_requested_at.get_or_insert_with(Instant::now);
             self.send_request(state, RequestKind::Status, &Request::GetStatus, &[]);
         }
     }

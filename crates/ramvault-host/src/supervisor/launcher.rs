@@ -56,7 +56,9 @@ impl Launcher {
         Ok(Self {
             platform_key: PlatformKey::from_bytes(*directory.load_secret_key(KeyKind::Platform)?),
             build_store: Mutex::new(BuildStore::new(directory.clone())),
-            socket_names: is_independent.then(|| SocketNames::new(directory, host_name)).transpose()?,
+            socket_names: is_independent
+                .then(|| SocketNames::new_for_adoption(directory, host_name))
+                .transpose()?,
             oom_score: is_independent.then(lower_oom_score).transpose()?,
             requires_memory_lock,
             inherited_children: Mutex::new(if is_independent { list_children() } else { Vec::new() }),

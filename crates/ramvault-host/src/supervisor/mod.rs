@@ -1,7 +1,7 @@
 //! The enclaves of one host.
 //!
-//! The supervisor kills an enclave that may hold shards only to erase the volume, or on a command's
-//! request for one that cannot leave. Otherwise it asks the member to leave, and the array decides.
+//! The supervisor kills an enclave that may hold shards only to erase the volume, once a record has replaced it,
+//! or on a command's request for one that cannot leave. Otherwise it asks the member to leave, and the array decides.
 
 mod build_store;
 mod clones;
@@ -17,6 +17,7 @@ mod monitor;
 mod process;
 mod protection;
 mod repair_budget;
+mod replaced_members;
 mod slot;
 mod standby;
 mod status;
@@ -270,6 +271,22 @@ impl Supervisor {
 
     pub(crate) fn has_independent_enclaves(&self) -> bool {
         self.shared.launcher.socket_names.is_some()
+    }
+
+    /// Fails if the next host process would not find every enclave of this one.
+    pub(crate) fn check_adoption(&self) -> Result<()> {
+        let names = SocketNames::new_for_adoption(&self.directory, &self.config.name)?;
+        let enclaves = self.shared.monitor.list_enclaves();
+        ensure!(
+            enclaves
+                .iter()
+                .flat_map(|enclave| &enclave.socket_name)
+                .all(|name| names.strip_prefix(name).is_some()),
+            "{} resolves to another path than when its enclaves started, so the next daemon would not adopt them; \
+             restore the path, or drain the host",
+            self.directory.path().display()
+        );
+        Ok(())
     }
 
     pub(crate) fn get_cpu_seconds(&self) -> f64 {

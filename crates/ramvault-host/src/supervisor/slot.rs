@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_channel::ReleaseCertificate;
-use ramvault_protocol::{ArrayId, NodeKey};
+use ramvault_protocol::{ArrayId, NodeKey, Role};
 
 use super::discovery::EnclaveLabel;
 use super::enclave::Enclave;
@@ -19,6 +19,8 @@ use crate::{ArrayLayout, ArrayRole, PortReservation, SlotId};
 const MIN_HEALTHY_UPTIME: Duration = Duration::from_secs(2);
 /// More consecutive crashes than this are a crash loop.
 const IMMEDIATE_RESTART_COUNT: u32 = 3;
+/// More consecutive exits than this, each before the enclave was a settled voter, are an exit loop.
+const MAX_EARLY_EXIT_COUNT: u32 = 8;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
 /// A member that is forgotten is replaced after a prefill, which only takes longer.
@@ -29,6 +31,11 @@ fn compute_backoff(crash_count: u32) -> Duration {
         None => Duration::ZERO,
         Some(doubling_count) => (FIRST_BACKOFF * (1 << doubling_count.min(16))).min(MAX_BACKOFF),
     }
+}
+
+fn is_settled_voter(enclave: &Enclave) -> bool {
+    enclave.get_uptime() >= MIN_HEALTHY_UPTIME
+        && enclave.read_last_status(|status| status.member.role) == Some(Role::Voter)
 }
 
 pub(super) enum Intent {
@@ -50,6 +57,10 @@ pub(super) struct Target {
 impl Target {
     pub fn is_home(&self) -> bool {
         self.array.as_ref().is_some_and(|(_, array)| array.role == ArrayRole::Home)
+    }
+
+    pub fn has_standbys(&self) -> bool {
+        self.array.as_ref().is_some_and(|(_, array)| !array.standbys.is_empty())
     }
 
     pub fn is_served_by(&self, enclave: &Enclave) -> bool {
@@ -76,6 +87,8 @@ pub(super) struct SlotState {
     /// Consecutive crashes, and the cause of the last.
     crash_count: u32,
     crash_cause: String,
+    /// Unlike `crash_count`, it includes kills, and exits late in a refill.
+    early_exit_count: u32,
 }
 
 impl SlotState {
@@ -93,6 +106,7 @@ impl SlotState {
             dead_members: Vec::new(),
             crash_count: 0,
             crash_cause: String::new(),
+            early_exit_count: 0,
         }
     }
 
@@ -109,7 +123,7 @@ impl SlotState {
         let label = EnclaveLabel::new(self.id, certificate, self.listen_address);
         if self.get_target().is_none_or(|target| target.label != label) {
             (self.crash_count, self.start_time) = (0, Instant::now());
-            self.replacement_method = ReplacementMethod::default();
+            (self.replacement_method, self.early_exit_count) = Default::default();
         }
         self.intent = Intent::Run(Target { certificate: certificate.clone(), label, array });
         self.reserve_port();
@@ -143,8 +157,22 @@ impl SlotState {
         (self.crash_count > IMMEDIATE_RESTART_COUNT && !is_recovered).then_some(&self.crash_cause)
     }
 
+    /// Returns the cause while the slot's enclaves keep exiting, until one is a settled voter.
+    pub fn get_exit_loop_cause(&self) -> Option<&'static str> {
+        let is_recovered = || self.enclaves.iter().any(|enclave| is_settled_voter(enclave));
+        (self.early_exit_count > MAX_EARLY_EXIT_COUNT && !is_recovered())
+            .then_some("its enclaves keep being killed; see the kernel's log for the OOM killer")
+    }
+
     /// Schedules the start that follows an exit that the host did not ask for.
     pub fn handle_failure(&mut self, enclave: &Enclave, status: Option<ExitStatus>) {
+        self.early_exit_count =
+            if is_settled_voter(enclave) { 0 } else { self.early_exit_count.saturating_add(1) };
+        if self.early_exit_count > MAX_EARLY_EXIT_COUNT && self.get_target().is_some_and(Target::has_standbys)
+        {
+            // Each `Join` would begin a new occupancy, for which a standby must start over.
+            self.dead_members.clear();
+        }
         // A kill from outside says nothing about the next start, however often it happens.
         let crash_status = status.filter(|status| status.signal() != Some(libc::SIGKILL));
         match enclave.get_refusal().or(crash_status.map(|status| status.to_string())) {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -9,12 +10,18 @@ use ramvault_enclave::control::EnclaveStatus;
 use ramvault_protocol::{ArrayId, PrefillStage, Role};
 
 use super::slot::SlotState;
-use super::{RepairShare, Supervisor};
+use super::{Enclave, RepairShare, Supervisor};
 use crate::standby::{SlotActivity, Stage, StallReport};
 use crate::system::check_descriptor_limit;
 use crate::{Layout, PortReservation, SlotId};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A stalled member is noticed about this fraction of the grace period late.
+const POLLS_PER_GRACE_PERIOD: u32 = 6;
+/// Further enclaves wait for a later call if they can, because waking hundreds at once delays reads.
+const POLL_BATCH_SIZE: usize = 32;
+/// Added to two grace periods, so that a standby starts before a successor beside the silent enclave does.
+const UNRESPONSIVE_MARGIN: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct StandbyPorts {
@@ -92,12 +99,25 @@ impl Supervisor {
                 stage.unwrap_or(if enclave.is_adopted() { Stage::Voter } else { Stage::Stalled })
             });
             let empty_stage = if startable_ids.contains(&slot.id) { Stage::Filling } else { Stage::Stalled };
-            let stage = stages.max().or(array.map(|_| empty_stage))?;
+            let stage = match stages.clone().max().or(array.map(|_| empty_stage))? {
+                // An enclave that keeps exiting will not finish.
+                Stage::Filling if slot.get_exit_loop_cause().is_some() => Stage::Stalled,
+                // The slot can return from a standby to the successor of an enclave that does not answer.
+                _ if slot.enclaves.iter().any(|enclave| enclave.is_unresponsive())
+                    && stages.clone().any(|stage| stage == Stage::Ready) =>
+                {
+                    Stage::Ready
+                }
+                stage => stage,
+            };
+            let read_min_release =
+                |enclave: &Arc<Enclave>| enclave.read_last_status(|status| status.member.record.min_release);
             let member = slot.get_member_enclave();
             Some(SlotActivity {
                 id: slot.id,
                 port: slot.listen_address.port(),
                 stage,
+                min_release: member.and_then(read_min_release).unwrap_or(0),
                 join_segment: member.and_then(|enclave| enclave.get_join_segment()),
                 stall_report: member
                     .and_then(|enclave| enclave.read_last_status(StallReport::from_status)?),
@@ -114,14 +134,20 @@ impl Supervisor {
         }
     }
 
-    /// Asks each enclave of an array with standbys for a status, if its last one is older than `max_age`.
-    pub(crate) fn poll_voters(&self, max_age: Duration) {
+    /// Asks the enclaves whose last status is old for a new one, and marks those that have long failed to answer.
+    pub(crate) fn poll_enclaves(&self, grace_period: Duration) {
+        let mut request_count = 0;
         for slot in self.shared.table.lock().slots.values() {
-            let array = slot.get_target().and_then(|target| target.array.as_ref());
-            let has_standbys = array.is_some_and(|(_, array)| !array.standbys.is_empty());
-            let due =
-                slot.enclaves.iter().filter(|enclave| has_standbys && !enclave.has_recent_status(max_age));
-            due.for_each(|enclave| enclave.request_status());
+            let has_standbys = slot.get_target().is_some_and(|target| target.has_standbys());
+            let max_age = if has_standbys { grace_period / POLLS_PER_GRACE_PERIOD } else { grace_period };
+            for enclave in &slot.enclaves {
+                enclave.check_responsiveness(2 * grace_period + UNRESPONSIVE_MARGIN);
+                let max_age = if request_count < POLL_BATCH_SIZE { max_age } else { 2 * max_age };
+                if !enclave.has_recent_status(max_age) && enclave.get_uptime() >= max_age {
+                    enclave.request_status();
+                    request_count += 1;
+                }
+            }
         }
     }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::{Enclave, Supervisor};
-use crate::SlotStatus;
 use crate::system::get_resident_bytes;
+use crate::{SlotId, SlotStatus};
 
 /// How long all enclaves together have to answer a status request.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -15,6 +15,11 @@ const STATUS_INTERVAL: Duration = Duration::from_micros(200);
 const MAX_STATUS_SPREAD: Duration = Duration::from_millis(200);
 
 impl Supervisor {
+    pub(crate) fn list_restart_counts(&self) -> Vec<(SlotId, u64)> {
+        let table = self.shared.table.lock();
+        table.slots.values().map(|slot| (slot.id, slot.start_count.saturating_sub(1))).collect()
+    }
+
     /// Asks all enclaves before it waits, so that any number of paused ones costs one timeout.
     pub(crate) fn get_statuses(&self) -> Vec<SlotStatus> {
         let start = Instant::now();

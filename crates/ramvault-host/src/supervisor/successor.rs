@@ -63,7 +63,15 @@ impl SlotState {
     }
 
     fn lacks_successor(&self) -> bool {
-        matches!(&self.enclaves[..], [enclave] if self.awaits_local_successor(enclave))
+        let [enclave] = &self.enclaves[..] else { return false };
+        self.awaits_local_successor(enclave) || self.is_unresponsive_member(enclave)
+    }
+
+    /// Its successor decodes from the other members, and takes the slot only if `enclave` is then still silent.
+    fn is_unresponsive_member(&self, enclave: &Enclave) -> bool {
+        self.get_target().is_some_and(|target| target.is_served_by(enclave))
+            && enclave.is_unresponsive()
+            && !enclave.is_legacy()
     }
 
     pub fn should_start_successor(&self) -> bool {
@@ -110,6 +118,13 @@ impl SlotTable {
             if slot.enclaves.iter().any(|enclave| enclave.kill_if_legacy_successor()) {
                 slot.stop_first("the new build cannot fill before it joins".to_owned());
             }
+            // The next successor needs a new check of the memory.
+            if slot.replacement_method == ReplacementMethod::Prefill
+                && slot.enclaves.len() == 1
+                && !slot.lacks_successor()
+            {
+                slot.replacement_method = ReplacementMethod::Undecided;
+            }
         }
         let is_undecided = |slot: &&SlotState| {
             slot.replacement_method == ReplacementMethod::Undecided && slot.lacks_successor()
@@ -129,7 +144,7 @@ impl SlotTable {
             if used_bytes + table_bytes <= free_bytes {
                 (slot.replacement_method, used_bytes) =
                     (ReplacementMethod::Prefill, used_bytes + table_bytes);
-            } else if used_bytes == 0 {
+            } else if used_bytes == 0 && !slot.is_unresponsive_member(&slot.enclaves[0]) {
                 slot.stop_first(format!(
                     "a second table needs {table_bytes} bytes, and the host has {free_bytes} free"
                 ));

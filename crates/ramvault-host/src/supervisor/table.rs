@@ -19,6 +19,9 @@ use crate::{MemberReport, SlotId, SlotStatus};
 /// A build that is unusable for less time may be on its way from another host, and is no crash loop.
 const BUILD_RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The starter thread passes through its loop every second, unless a call on the file system blocks.
+const STARTER_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Why a build cannot start.
 pub(super) struct BuildError {
     cause: String,
@@ -32,6 +35,8 @@ pub(super) struct SlotTable {
     pub leave_terms: BTreeMap<SlotId, LeaveTerms>,
     /// That of the layout.
     pub generation: Option<u64>,
+    /// When the starter thread last looked for an empty slot.
+    pub starter_progress_time: Option<Instant>,
     pub standby_ports: StandbyPorts,
     pub repair_share: RepairShare,
     /// The host's `memory_mib`.
@@ -72,13 +77,18 @@ impl SlotTable {
 
     /// Returns why `slot` has no working enclave, once that is unlikely to pass by itself.
     pub fn get_crash_loop_cause<'a>(&'a self, slot: &'a SlotState) -> Option<&'a str> {
+        if slot.enclaves.is_empty()
+            && self.starter_progress_time.is_some_and(|time| time.elapsed() >= STARTER_TIMEOUT)
+        {
+            return Some("the thread that starts enclaves is blocked; check the host's file system");
+        }
         match self.get_build_error(slot).filter(|_| slot.enclaves.is_empty()) {
             Some(error) => (error.first_seen_at.elapsed() >= BUILD_RECOVERY_TIMEOUT).then_some(&error.cause),
             None => {
                 let enclave = slot.get_member_enclave();
                 // The failures of a successor say nothing about the incumbent.
                 let is_incumbent = enclave.is_some_and(|enclave| slot.get_leave_cause(enclave).is_some());
-                slot.get_start_failure_cause(enclave).filter(|_| !is_incumbent)
+                slot.get_start_failure_cause(enclave).or(slot.get_exit_loop_cause()).filter(|_| !is_incumbent)
             }
         }
     }
@@ -118,6 +128,7 @@ impl SlotTable {
             }
             enclave.set_leave_request(leave.and_then(|leave| self.create_leave_request(enclave, leave)));
         }
+        slot.remove_surplus_enclaves();
     }
 
     /// Returns the slots that need a blank enclave and have its build, some of them only after a backoff.

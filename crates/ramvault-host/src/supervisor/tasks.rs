@@ -81,6 +81,7 @@ impl Shared {
         let (mut update_time, mut adoption_time) = (Instant::now(), Instant::now() + ADOPTION_INTERVAL);
         let mut order = StartOrder::default();
         while !self.is_stopping.load(Ordering::Relaxed) {
+            self.table.lock().starter_progress_time = Some(Instant::now());
             if Instant::now() >= adoption_time {
                 self.adopt_enclaves().unwrap_or_else(|error| log_adoption_error(&error));
                 self.launcher.reap_inherited_children();

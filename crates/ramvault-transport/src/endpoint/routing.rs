@@ -67,7 +67,9 @@ impl Endpoint {
             if self.context.node.get_slot() == Some(slot) {
                 // A candidate dials the incumbent. The slot's configured address is its own.
                 let hint = key.and_then(|key| dialer.find_hint(key));
-                dialer.requested_address = self.incumbent_address.as_ref().or(hint).cloned();
+                // A hint to another address names a standby, which has replaced the enclave at `incumbent_address`.
+                let remote_hint = hint.filter(|&hint| Some(hint) != dialer.configured_address.as_ref());
+                dialer.requested_address = remote_hint.or(self.incumbent_address.as_ref()).or(hint).cloned();
             } else if self.is_connected(slot)
                 && let Some(address) = address.filter(|address| !self.has_session_at(slot, address))
             {

@@ -14,13 +14,11 @@ use ramvault_protocol::{Role, Slot, SlotSet};
 
 use super::Service;
 use crate::control::HostReport;
-use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure, ProbePorts, run_probes};
+use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure, ProbePorts, probe_members};
 use crate::status::{OwnHost, StatusSources};
 use crate::system::get_available_memory;
 use crate::{ArrayLayout, ArrayState, ClusterStatus, Enclave, HostConfig, Layout, PortReservation, SlotId};
 
-/// Below the time that a report waits for a silent enclave.
-const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
 /// Bounds the probes' cost while commands poll the status.
 const PROBE_LIFETIME: Duration = Duration::from_secs(1);
 /// Every host's scrape asks every other host, so they share one report for this long.
@@ -129,11 +127,7 @@ impl Service {
         let (cached, expired): (Vec<_>, Vec<_>) =
             addresses.into_iter().partition(|address| cache.contains_key(address));
         let mut unreachable: Vec<_> = cached.into_iter().filter(|address| !cache[address].1).collect();
-        let probes: Vec<_> = expired.into_iter().map(|address| Probe { address, greeting: None }).collect();
-        let results = run_probes(&probes, PROBE_TIMEOUT).inspect_err(|error| {
-            tracing::warn!(error = format!("{error:#}"), "cannot probe other hosts' members")
-        });
-        for (Probe { address, .. }, result) in probes.into_iter().zip(results.unwrap_or_default()) {
+        for (&address, result) in expired.iter().zip(probe_members(&expired)) {
             unreachable.extend(result.is_err().then_some(address));
             // A refusal is cheap to repeat, and usually ends within milliseconds, when the enclave has restarted.
             if !matches!(result, Err(ProbeFailure::Refused(_))) {

@@ -177,6 +177,7 @@ impl Service {
             self.supervisor.has_independent_enclaves(),
             "this host's enclaves would exit with it, as under `up --hostile`"
         );
+        self.supervisor.check_adoption()?;
         let program = &get_program_path();
         self.check_listen_addresses(
             Deployment::load(&self.directory.get_deployment_path())?.get_host(&self.config.name)?,

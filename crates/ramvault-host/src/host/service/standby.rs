@@ -16,6 +16,7 @@ use super::Service;
 use super::synchronization::PEER_TIMEOUT;
 use crate::control::{Request, query_hosts};
 use crate::files::{load_json, remove_path, save_json};
+use crate::probe::probe_members;
 use crate::standby::{
     Activation, ActivationState, Activations, Heartbeat, Round, Stage, StalledMembers, Watch,
 };
@@ -25,8 +26,6 @@ use crate::{Layout, SlotId};
 /// A death is noticed at most this fraction of the grace period late, within `ROUND_INTERVALS`.
 const ROUNDS_PER_GRACE_PERIOD: u32 = 30;
 const ROUND_INTERVALS: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(1));
-/// A stalled member is noticed at most this fraction of the grace period late. Each poll wakes the host's voters.
-const POLLS_PER_GRACE_PERIOD: u32 = 6;
 
 #[derive(Default)]
 pub(super) struct Standbys {
@@ -132,7 +131,7 @@ impl Service {
             *self.standbys.watch.lock() = Watch::default();
             return start_time + max_interval;
         };
-        self.supervisor.poll_voters(layout.standby_policy.get_grace_period() / POLLS_PER_GRACE_PERIOD);
+        self.supervisor.poll_enclaves(layout.standby_policy.get_grace_period());
         self.run_round(&layout, start_time);
         let interval = layout.standby_policy.get_grace_period() / ROUNDS_PER_GRACE_PERIOD;
         start_time + interval.clamp(min_interval, max_interval)
@@ -150,8 +149,14 @@ impl Service {
             layout.has_slot(member.id) && round.is_member_lost(member.id) && (is_complete || !member.is_named)
         };
         self.supervisor.set_missing_members(&Vec::from_iter(awaited.iter().filter(is_missing).copied()));
+        for array in self.supervisor.list_outdated_arrays() {
+            if let Some(min_release) = round.find_min_release(array) {
+                self.supervisor.kill_retired_enclaves(layout.arrays[array].genesis.compute_id(), min_release);
+            }
+        }
         let stalled_members = StalledMembers::new(layout, &heartbeats);
         stalled_members.mark_activities(&mut heartbeats);
+        self.mark_unreachable_successors(layout, &mut heartbeats);
         let round = Round { layout, host_name, heartbeats: &heartbeats };
         watch.record_round(&round, start_time);
         let uncertain_slots = watch.list_uncertain_slots(&round, Instant::now());
@@ -176,7 +181,26 @@ impl Service {
         }
     }
 
-    /// Asks the hosts of the arrays in which this host has a standby, and those that may run one of `awaited`.
+    /// A successor fills over connections that it dials, so its stage does not show that signers can reach it.
+    fn mark_unreachable_successors(&self, layout: &Layout, heartbeats: &mut BTreeMap<String, Heartbeat>) {
+        let activations = self.standbys.activations.lock().clone();
+        let mut successors = Vec::new();
+        for (host, heartbeat) in heartbeats {
+            successors.extend(heartbeat.slots.iter_mut().filter(|slot| {
+                let is_returning = slot.stage == Stage::Ready && activations.contains_key(&slot.id);
+                is_returning && layout.has_slot(slot.id) && layout.get_member(slot.id).host == *host
+            }));
+        }
+        let addresses = Vec::from_iter(successors.iter().map(|slot| layout.get_member(slot.id).address));
+        for (successor, result) in successors.into_iter().zip(probe_members(&addresses)) {
+            if result.is_err() {
+                successor.stage = Stage::Stalled;
+            }
+        }
+    }
+
+    /// Asks the hosts of the arrays in which this host has a standby or an outdated enclave, and those that may run
+    /// one of `awaited`.
     /// Also returns whether all have answered.
     fn collect_heartbeats(
         &self,
@@ -186,6 +210,7 @@ impl Service {
         let own_standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
         let indexes =
             own_standbys.map(|(array, _)| array).chain(awaited.iter().map(|member| member.id.array));
+        let indexes = indexes.chain(self.supervisor.list_outdated_arrays());
         let arrays = indexes.filter_map(|index| layout.arrays.get(index));
         let names: BTreeSet<_> = arrays.flat_map(|array| array.iter_hosts()).collect();
         if names.is_empty() {

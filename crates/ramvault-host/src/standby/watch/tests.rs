@@ -20,7 +20,7 @@ fn get_id(slot: u8) -> SlotId {
 }
 
 fn create_activity(id: SlotId, port: u16, stage: Stage) -> SlotActivity {
-    SlotActivity { id, port, stage, join_segment: None, stall_report: None }
+    SlotActivity { id, port, stage, join_segment: None, stall_report: None, min_release: 0 }
 }
 
 impl Simulation {
@@ -210,4 +210,31 @@ fn a_host_shares_the_repair_budget_with_the_arrays_that_fill_elsewhere() {
         simulation.heartbeats.get_mut("9").unwrap().slots.push(activity);
     }
     assert_eq!(get_counts(&simulation, "3"), (1, 3));
+}
+
+#[test]
+fn a_filling_standby_continues_until_the_slots_own_host_has_a_member() {
+    let mut simulation = Simulation::new();
+    simulation.kill_host(0);
+    simulation.run_seconds(GRACE_SECONDS + 1);
+    simulation.set_stage(0, 0, Stage::Filling);
+    simulation.run_seconds(2);
+    assert_eq!(simulation.list_activations(), [(3, 0, Active)]);
+    simulation.set_stage(0, 0, Stage::Voter);
+    simulation.run_seconds(1);
+    assert_eq!(simulation.list_activations(), []);
+}
+
+#[test]
+fn only_a_majority_of_the_slots_hosts_can_report_a_retired_release() {
+    let Simulation { mut layout, mut heartbeats, .. } = Simulation::new();
+    layout.arrays[0].members.iter_mut().for_each(|member| member.address.set_port(1));
+    let forged =
+        (0..13).map(|slot| SlotActivity { min_release: 2, ..create_activity(get_id(slot), 1, Stage::Voter) });
+    heartbeats.get_mut("0").unwrap().slots = forged.collect();
+    for host in 1..7 {
+        heartbeats.get_mut(&host.to_string()).unwrap().slots[0].min_release = 2;
+        let round = Round { layout: &layout, host_name: "12", heartbeats: &heartbeats };
+        assert_eq!(round.find_min_release(0), Some(if host == 6 { 2 } else { 0 }));
+    }
 }

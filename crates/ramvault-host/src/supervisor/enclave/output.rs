@@ -41,6 +41,7 @@ impl Enclave {
                 }
             }
             Response::Status(status) => {
+                (state.status_requested_at, state.is_unresponsive) = (None, false);
                 state.status = Some((Instant::now(), status));
                 if let Some(request) = state.leave_request.take().filter(|_| !state.is_legacy) {
                     self.send_request(state, RequestKind::Other, &request, &[]);

@@ -1,0 +1,69 @@
+//! Kills enclaves that a decided record has replaced, and that cannot learn it. Each keeps its slot's port.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ramvault_protocol::{ArrayId, Release, Role};
+
+use super::leave_rule::create_cancellation;
+use super::slot::SlotState;
+use super::{Enclave, Supervisor};
+use crate::SlotId;
+
+/// Exceeds the interval at which the table is updated.
+const MAX_STATUS_AGE: Duration = Duration::from_secs(2);
+
+fn kill_replaced_enclave(enclave: &Enclave, cause: &str) {
+    let SlotId { array, slot } = enclave.label.id;
+    tracing::warn!(array, slot, pid = enclave.pid(), cause, "killing a replaced member");
+    enclave.process.send_kill_signal();
+}
+
+impl SlotState {
+    /// Ends the enclaves that the slot's voter on this host has made unnecessary.
+    pub fn remove_surplus_enclaves(&self) {
+        let is_voter =
+            |enclave: &Enclave| enclave.read_last_status(|status| status.member.role) == Some(Role::Voter);
+        let Some(voter) =
+            self.get_member_enclave().filter(|voter| is_voter(voter) && !voter.is_unresponsive())
+        else {
+            return;
+        };
+        let others = self.enclaves.iter().filter(|other| other.pid() != voter.pid());
+        for enclave in others.filter(|other| other.get_array_id() == voter.get_array_id()) {
+            match enclave.get_join_segment() {
+                // An enclave has one occupancy in its life, and the voter's began later.
+                Some(segment) if Some(segment) < voter.get_join_segment() && enclave.is_unresponsive() => {
+                    kill_replaced_enclave(enclave, "it does not answer")
+                }
+                None if !self.get_target().is_some_and(|target| target.is_served_by(voter)) => {}
+                None if voter.has_recent_status(MAX_STATUS_AGE) => {
+                    enclave.set_leave_request(Some(create_cancellation()))
+                }
+                None => voter.request_status(),
+                Some(_) => {}
+            }
+        }
+    }
+}
+
+impl Supervisor {
+    /// Returns the arrays of which this host runs an enclave that the layout no longer describes.
+    pub(crate) fn list_outdated_arrays(&self) -> BTreeSet<usize> {
+        let table = self.shared.table.lock();
+        let is_outdated =
+            |slot: &&SlotState| slot.enclaves.iter().any(|enclave| slot.get_leave_cause(enclave).is_some());
+        table.slots.values().filter(is_outdated).map(|slot| slot.id.array).collect()
+    }
+
+    /// A record with `min_release` lists no member of an older release, and its members refuse their sessions.
+    pub(crate) fn kill_retired_enclaves(&self, array_id: ArrayId, min_release: Release) {
+        for enclave in self.shared.table.lock().slots.values().flat_map(|slot| &slot.enclaves) {
+            if enclave.read_last_status(|status| status.array_id == array_id && status.release < min_release)
+                == Some(true)
+            {
+                kill_replaced_enclave(enclave, "its release is retired");
+            }
+        }
+    }
+}
