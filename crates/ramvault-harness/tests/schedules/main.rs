@@ -25,5 +25,6 @@ mod returned_host;
 mod script;
 mod scripted_signer;
 mod signers;
+mod slow_links;
 mod slow_sources;
 mod vacancy;

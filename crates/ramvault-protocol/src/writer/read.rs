@@ -22,6 +22,9 @@ const LABEL_BATCH_FACTOR: usize = 4;
 /// After this many retries, a batch that waits for members beyond its quorum no longer holds the queue back.
 const SUSPECT_RETRY_COUNT: u32 = 4;
 
+/// The answers to a batch of at most this many sectors are too small to fill a link, so it is repeated on a timer.
+const SMALL_BATCH_SECTORS: usize = 4;
+
 struct Read {
     token: u64,
     sector: SectorIndex,
@@ -44,6 +47,9 @@ struct ReadBatch {
     retry_count: u32,
     /// Set once a decode has failed, after which the answers are checked for the slot at fault.
     is_suspect: bool,
+    /// The slots to ask again, each once it has acknowledged a stamp above this one. A link keeps its order, so
+    /// until then the answer may only be queued, and a copy would add to the queue.
+    overdue_slots: Vec<(Slot, u64)>,
 }
 
 #[derive(Default)]
@@ -127,6 +133,7 @@ impl ArrayWriter {
             let batch = self.reads.batches.swap_remove(index);
             self.retry_batch(batch);
         }
+        self.repeat_lost_requests();
         while self.reads.can_start_batch(&self.config) {
             let limit = Cap::ReadSectors.truncate(self.reads.queue.len(), self.config.limits.fetch_sectors);
             let is_label = self.reads.queue[0].is_label;
@@ -149,9 +156,39 @@ impl ArrayWriter {
                 (self.record.get_occupied_slots(), self.get_retry_timeout())
             };
             let retry_time = self.now + timeout;
-            let mut batch = ReadBatch { gather, reads, retry_time, retry_count: 0, is_suspect: false };
+            let mut batch = ReadBatch {
+                gather,
+                reads,
+                retry_time,
+                retry_count: 0,
+                is_suspect: false,
+                overdue_slots: Vec::new(),
+            };
             self.ask_slots(&mut batch.gather, slots);
             self.reads.batches.push(batch);
+        }
+    }
+
+    fn repeat_lost_requests(&mut self) {
+        let mut batches = std::mem::take(&mut self.reads.batches);
+        for batch in batches.iter_mut().filter(|batch| !batch.overdue_slots.is_empty()) {
+            let is_lost =
+                |(slot, stamp): &mut (Slot, u64)| self.links[slot.index()].tally.acknowledged_stamp > *stamp;
+            let lost_slots: SlotSet =
+                batch.overdue_slots.extract_if(.., is_lost).map(|(slot, _)| slot).collect();
+            let slots = lost_slots.difference(batch.gather.get_answered_slots());
+            self.ask_slots(&mut batch.gather, slots);
+        }
+        self.reads.batches = batches;
+    }
+
+    /// Makes `send_writes` send each of `slots` a message, whose acknowledgment follows any queued answer.
+    fn mark_overdue(&mut self, batch: &mut ReadBatch, slots: SlotSet) {
+        for slot in slots.iter() {
+            if batch.overdue_slots.iter().all(|(other, _)| *other != slot) {
+                batch.overdue_slots.push((slot, self.last_stamp));
+                self.links[slot.index()].retry_now(self.now);
+            }
         }
     }
 
@@ -199,7 +236,11 @@ impl ArrayWriter {
         let unasked = occupied.difference(batch.gather.asked);
         let is_hedge = batch.retry_count == 0 && !unasked.is_empty();
         let slots = if is_hedge { unasked } else { occupied.difference(batch.gather.get_answered_slots()) };
-        self.ask_slots(&mut batch.gather, slots);
+        if is_hedge || batch.gather.request.sectors.len() <= SMALL_BATCH_SECTORS {
+            self.ask_slots(&mut batch.gather, slots);
+        } else {
+            self.mark_overdue(&mut batch, slots);
+        }
         batch.retry_count += 1;
         let backoff = compute_backoff(self.get_retry_timeout(), batch.retry_count - 1)
             .max(std::time::Duration::from_nanos(1));
