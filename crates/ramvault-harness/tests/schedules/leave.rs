@@ -1,5 +1,8 @@
 //! A voter gives up its shards only if the array keeps the requested margin.
 
+mod damage;
+mod distance;
+
 use std::time::Duration;
 
 use ramvault_harness::simulator::ReadValue::Written;

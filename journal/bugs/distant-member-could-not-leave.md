@@ -1,0 +1,16 @@
+# A distant member could not leave, and kept sealing its array
+
+Found by a model tester of the core, on real processes. `move` from a host with a round trip of 250 ms timed out after 43 to 84 seals of an array.
+
+Only the leaver's own proposal can contain its leave or handover. Its `Prepare` sealed the others, which yielded for 40 to 80 ms and then decided an unchanged record.
+Each record reset every backoff, so the next attempt ended the same way.
+
+A member now counts, for each proposer, the segments in which another one replaced it after a timeout, and doubles its yield time for each (`member/proposer/preemptions.rs`).
+The yield time is at most 1 to 2 s, and a count expires 30 s after it last rose.
+
+Two other options were not built. A round trip in `Prepare` needs a new message format. Repeating `Prepare` as a heartbeat needs none, but fails on a link with more than 40 ms of jitter.
+
+`a_distant_member_leaves` and `a_distant_member_hands_over` allow 7 seals at 30 to 450 ms. Before the fix, both needed 41 at 120 ms.
+
+Cost: a few seals still fail first. If a preempted proposer dies in a seal within 30 s, the others wait up to 2 s.
+A leave has two round trips between `Level` and `Accept`, and a handover one, so they can still be preempted above about 500 ms and 1 s.
