@@ -2,9 +2,11 @@
 
 mod support;
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use ramvault_harness::fleet::{Fleet, run_program};
+use ramvault_host::Cluster;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use support::privileges::{create_fleet, run_in_namespaces};
 use support::{assert_refusal, get_ramvault_path, wait_until};
@@ -66,6 +68,34 @@ fn operations_under_faults_lose_nothing_and_converge() {
             };
             assert!(steps.iter().any(has_succeeded), "no {kind} succeeded");
         }
+    });
+}
+
+#[test]
+fn an_exit_of_a_voter_without_a_cause_fails_an_operations_run() {
+    run_in_namespaces(|| {
+        let mut command = Command::new(get_ramvault_path());
+        command.args(["chaos", "--operations", "assign-standbys", "--report", "/run/report.html", "--json"]);
+        command
+            .args("--arrays 1 --no-cache --sectors 64 --rate 20 --seconds 120 --dir /run/chaos".split(' '));
+        let process = command.stdout(Stdio::piped()).spawn().unwrap();
+        wait_until("the first round starts", || {
+            std::fs::read_to_string("/run/chaos/steps.log").is_ok_and(|log| log.contains("round at"))
+        });
+        let cluster = Cluster::open(std::path::Path::new("/run/chaos/operator0")).unwrap();
+        wait_until("a voter is killed", || {
+            let pid = cluster.get_status().arrays[0].members[5].pid.and_then(|pid| Pid::from_raw(pid as i32));
+            pid.is_some_and(|pid| kill_process(pid, Signal::KILL).is_ok())
+        });
+        let output = process.wait_with_output().unwrap();
+        let violation = &serde_json::from_slice::<Value>(&output.stdout).unwrap()["violations"][0];
+        assert_eq!(
+            (output.status.code(), &violation["kind"]),
+            (Some(1), &json!("UnexpectedExit")),
+            "{violation}"
+        );
+        let description = violation["description"].as_str().unwrap();
+        assert!(description.contains("slot 5") && description.contains("refilled"), "{description}");
     });
 }
 

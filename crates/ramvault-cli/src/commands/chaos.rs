@@ -27,8 +27,10 @@ use crate::progress::create_progress_bar;
 const DEFAULT_SECTOR_COUNT: u64 = 16_384;
 /// In the private `/run` of `--operations`, so it ends with the run.
 const PRIVATE_DIRECTORY: &str = "/run/chaos";
-/// Short, so that the scrub is at work during the faults of even a short run.
-const SCRUB_PERIOD: Duration = Duration::from_secs(120);
+/// Short, because a round with corrupt shards lasts until the scrub has found them all.
+const MIN_SCRUB_PERIOD: Duration = Duration::from_secs(3);
+/// Bounds the scrub's load on a large volume.
+const MAX_SCRUB_SECTORS_PER_S: u64 = 25_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -147,11 +149,13 @@ fn run_operations(arguments: &Arguments, kinds: &[StepKind]) -> Result<ChaosRepo
 fn run_on_testbed(arguments: &Arguments) -> Result<ChaosReport> {
     let temporary_directory = tempfile::Builder::new().prefix("ramvault-chaos-").tempdir()?;
     let directory = arguments.directory.as_deref().unwrap_or(temporary_directory.path());
+    let sector_count = arguments.sectors.unwrap_or(DEFAULT_SECTOR_COUNT);
+    let scrub_period = Duration::from_secs(sector_count / MAX_SCRUB_SECTORS_PER_S).max(MIN_SCRUB_PERIOD);
     let options = VolumeOptions {
         array_count: arguments.arrays,
-        sector_count: arguments.sectors.unwrap_or(DEFAULT_SECTOR_COUNT),
+        sector_count,
         cache_geometry: (!arguments.no_cache).then_some(Geometry::CACHE),
-        member_config: MemberConfig { scrub_period: SCRUB_PERIOD, ..VolumeOptions::default().member_config },
+        member_config: MemberConfig { scrub_period, ..VolumeOptions::default().member_config },
         ..VolumeOptions::default()
     };
     initialize_logging(Some(&ClusterDirectory::new(directory).get_log_path(LOCAL_HOST_NAME)))?;

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::{Command, Output};
 
+use ramvault_harness::history::ViolationKind;
 use serde_json::Value;
 
 use crate::fixture::*;
@@ -33,6 +34,19 @@ fn seeded_faults_cause_no_violation() {
     assert!(summary["verified_sector_count"].as_u64().unwrap() > 0);
     let report = std::fs::read_to_string(directory.path().join("chaos-report.html")).unwrap();
     assert_eq!(report.matches("<rect x=").count(), faults.len());
+}
+
+#[test]
+fn a_second_exit_in_a_killed_slot_is_a_violation() {
+    let fixture = Fixture::start(&create_options(false, 64));
+    let report = fixture.record_under_load(50, || {
+        fixture.kill_members(HOME, &[5]).unwrap();
+        fixture.get_enclave(HOME, 5).unwrap().kill();
+        fixture.wait_until_healthy(HOME).unwrap();
+    });
+    let violations =
+        Vec::from_iter(report.violations.iter().map(|violation| (violation.kind, &*violation.description)));
+    assert_eq!(violations, [(ViolationKind::UnexpectedExit, "array 0 slot 5 had 2 exits; expected 1")]);
 }
 
 #[test]

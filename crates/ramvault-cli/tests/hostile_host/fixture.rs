@@ -196,6 +196,13 @@ impl Fixture {
 
     /// Runs `inject_faults` under the recorded workload, and asserts that the history passes every check.
     pub fn run_under_load(&self, rate: u64, inject_faults: impl FnOnce()) -> ChaosReport {
+        let report = self.record_under_load(rate, inject_faults);
+        assert_eq!(report.violation_count, 0);
+        assert_eq!(report.verified_sector_count, self.cluster().get_layout().capacity);
+        report
+    }
+
+    pub fn record_under_load(&self, rate: u64, inject_faults: impl FnOnce()) -> ChaosReport {
         let options = ChaosOptions {
             load: LoadPlan { seed: 1, rate, duration: 5 * TIMEOUT },
             executable: crate::support::get_ramvault_path().into(),
@@ -220,8 +227,6 @@ impl Fixture {
             load.join().unwrap().unwrap()
         });
         println!("{report}");
-        assert_eq!(report.violation_count, 0);
-        assert_eq!(report.verified_sector_count, options.sector_count);
         report
     }
 }

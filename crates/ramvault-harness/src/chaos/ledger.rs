@@ -12,6 +12,8 @@ use crate::history::{Checker, Event, HistoryFile, Operation, Outcome, ViolationK
 
 /// Bounds what is queued for a paused signer. It equals the library's default limit.
 const MAX_OPEN_OPERATIONS: usize = 16_384;
+/// Bounds the operations that are repeated after a round, beside the load.
+const MAX_REFUSED_OPERATIONS: usize = 1024;
 
 struct OpenCall {
     operation: Operation,
@@ -32,6 +34,8 @@ pub(super) struct Ledger {
     /// By process id.
     pub signers: BTreeMap<u32, SignerState>,
     pub failed_sweep_operations: Vec<Operation>,
+    /// The load's last failed operation on each sector.
+    pub refused_operations: HashMap<u64, Operation>,
     pub last_error: String,
     pub history_file: Option<HistoryFile>,
     last_id: u64,
@@ -44,6 +48,7 @@ impl Ledger {
             statistics: Statistics::new(),
             signers: BTreeMap::new(),
             failed_sweep_operations: Vec::new(),
+            refused_operations: HashMap::default(),
             last_error: "none".to_owned(),
             history_file,
             last_id: 0,
@@ -62,6 +67,11 @@ impl Ledger {
 
     pub fn count_open_calls(&self) -> usize {
         self.signers.values().map(|signer| signer.open_calls.len()).sum()
+    }
+
+    pub fn count_open_sweep_calls(&self) -> usize {
+        let calls = self.signers.values().flat_map(|signer| signer.open_calls.values());
+        calls.filter(|call| call.scheduled_time.is_none()).count()
     }
 
     pub fn send_operation(
@@ -121,8 +131,23 @@ impl Ledger {
         if let Some(scheduled_time) = call.scheduled_time {
             let is_update = matches!(call.operation, Operation::Update { .. });
             self.statistics.record_outcome(outcome, is_update, scheduled_time.elapsed());
+            if !matches!(outcome, Some(Outcome::Succeeded(_))) {
+                self.record_refusal(call.operation);
+            }
         } else if !matches!(outcome, Some(Outcome::Succeeded(_))) {
             self.failed_sweep_operations.push(call.operation);
+        }
+    }
+
+    /// Omits the operations that may conflict with the load however often they are repeated.
+    fn record_refusal(&mut self, operation: Operation) {
+        if let Operation::Read { sector }
+        | Operation::Write { sector }
+        | Operation::Discard { sector }
+        | Operation::Update { sector } = operation
+            && self.refused_operations.len() < MAX_REFUSED_OPERATIONS
+        {
+            self.refused_operations.insert(sector, operation);
         }
     }
 

@@ -193,7 +193,24 @@ impl Recorder {
     pub fn run_sweep(
         &self,
         signer: &SignerProcess,
+        operations: impl Iterator<Item = Operation>,
+        report_progress: impl Fn(u64) -> bool,
+    ) -> Result<()> {
+        self.repeat_operations(signer, operations, Ledger::count_open_calls, report_progress)
+    }
+
+    /// Repeats the load's failed operations on `signer` until each succeeds. The load may continue.
+    pub fn repeat_refused_operations(&self, signer: &SignerProcess) -> Result<()> {
+        let operations = std::mem::take(&mut self.ledger.lock().refused_operations).into_values();
+        self.repeat_operations(signer, operations, Ledger::count_open_sweep_calls, |_| true)
+            .context("the signer still refuses after the faults")
+    }
+
+    fn repeat_operations(
+        &self,
+        signer: &SignerProcess,
         mut operations: impl Iterator<Item = Operation>,
+        count_open_calls: fn(&Ledger) -> usize,
         report_progress: impl Fn(u64) -> bool,
     ) -> Result<()> {
         let (mut started_count, mut succeeded_count) = (0, 0);
@@ -202,7 +219,7 @@ impl Recorder {
             thread::sleep(POLL_INTERVAL);
             let mut ledger = self.ledger.lock();
             let retries = std::mem::take(&mut ledger.failed_sweep_operations);
-            let unfinished_count = ledger.count_open_calls() + retries.len();
+            let unfinished_count = count_open_calls(&ledger) + retries.len();
             if started_count > succeeded_count + unfinished_count {
                 succeeded_count = started_count - unfinished_count;
                 deadline = Instant::now() + PROGRESS_TIMEOUT;
@@ -216,7 +233,7 @@ impl Recorder {
             for operation in retries.into_iter().chain(new_operations.inspect(|_| started_count += 1)) {
                 ledger.send_operation(Some(signer.pid()), operation, None);
             }
-            if ledger.count_open_calls() == 0 && ledger.failed_sweep_operations.is_empty() {
+            if count_open_calls(&ledger) == 0 && ledger.failed_sweep_operations.is_empty() {
                 break;
             }
         }

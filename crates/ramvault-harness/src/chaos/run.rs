@@ -95,6 +95,7 @@ pub fn run_chaos(target: Target, options: &ChaosOptions, progress: ProgressCallb
         run.report_no_progress(format!("final read: {error:#}"));
         0
     });
+    testbed.inspect(|testbed| run.report_exits(testbed.take_unexpected_exits()));
     ensure!(progress("finishing", 1, 1), "the run was cancelled");
 
     *run.signer.lock() = None;
@@ -165,6 +166,9 @@ impl Run<'_> {
                     threads.into_iter().map(|thread| thread.join().expect("a fault script panicked")),
                 );
             });
+            if !round.is_empty() {
+                self.finish_round(testbed.take_unexpected_exits());
+            }
             // A failed script may have left slots down, so another round could exceed the budget.
             if self.recorder.lock_ledger().checker.get_violation_count() > 0 {
                 return records;
@@ -174,10 +178,34 @@ impl Run<'_> {
 
     fn run_operations(&self, testbed: &OperationsTestbed, plan: LoadPlan) -> Vec<FaultRecord> {
         let mut records = Vec::new();
-        if let Err(error) = testbed.run_rounds(plan.seed, self.start_time, &self.is_ending, &mut records) {
+        let finish_round = |unexpected_exits| self.finish_round(unexpected_exits);
+        if let Err(error) =
+            testbed.run_rounds(plan.seed, self.start_time, &self.is_ending, &mut records, finish_round)
+        {
             self.report_no_progress(format!("{error:#}"));
         }
         records
+    }
+
+    /// The signer that met the faults must recover by itself. The final read cannot show that.
+    fn finish_round(&self, unexpected_exits: Vec<String>) {
+        self.report_exits(unexpected_exits);
+        let has_failed = self.recorder.lock_ledger().checker.get_violation_count() > 0;
+        if let Some(signer) = self.signer.lock().as_ref().filter(|_| !has_failed)
+            && let Err(error) = self.recorder.repeat_refused_operations(signer)
+        {
+            self.report_no_progress(format!("{error:#}"));
+        }
+    }
+
+    fn report_exits(&self, descriptions: Vec<String>) {
+        for description in descriptions {
+            self.recorder.lock_ledger().checker.add_violation(
+                ViolationKind::UnexpectedExit,
+                None,
+                description,
+            );
+        }
     }
 
     fn run_fault(&self, testbed: &Testbed, fault: &Fault) -> FaultRecord {

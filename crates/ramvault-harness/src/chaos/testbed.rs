@@ -1,5 +1,6 @@
 //! A local cluster with the proxy on every link, and the faults that a host can inflict on its processes.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
 use ramvault_enclave::control::EnclaveStatus;
 use ramvault_host::{
     Cluster, Enclave, LocalCluster, SlotId, Supervisor, VolumeOptions, raise_descriptor_limit,
@@ -18,7 +20,7 @@ use crate::memory::EnclaveMemory;
 use crate::proxy::{Parties, Proxy, ProxyConfig};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
+pub(super) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Per slot: 2 sockets for each of 6 peer and 2 signer connections, a listener, and 4 in the supervisor.
 const DESCRIPTORS_PER_SLOT: u64 = 22;
@@ -27,6 +29,8 @@ const DESCRIPTORS_PER_SLOT: u64 = 22;
 pub struct Testbed {
     local_cluster: LocalCluster,
     proxy: Arc<Proxy>,
+    /// How many processes of each slot a fault has ended.
+    expected_restarts: Mutex<BTreeMap<SlotId, u64>>,
 }
 
 /// Sends SIGCONT when dropped.
@@ -71,7 +75,7 @@ impl Testbed {
         let dedicated_array = options.cache_geometry.map(|_| options.array_count);
         let proxy = Arc::new(Proxy::start(ProxyConfig { seed, dedicated_array, ..ProxyConfig::default() })?);
         let local_cluster = LocalCluster::start(directory, options, enclave_path, Some(proxy.clone()))?;
-        Ok(Self { local_cluster, proxy })
+        Ok(Self { local_cluster, proxy, expected_restarts: Mutex::default() })
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -116,8 +120,38 @@ impl Testbed {
     pub fn kill_members(&self, array: usize, slots: &[u8]) -> Result<()> {
         for &slot in slots {
             self.get_enclave(array, slot)?.kill();
+            self.expect_restart(array, slot);
         }
         Ok(())
+    }
+
+    fn expect_restart(&self, array: usize, slot: u8) {
+        *self.expected_restarts.lock().entry(SlotId { array, slot }).or_default() += 1;
+    }
+
+    /// Counts all restarts of the slot so far as expected.
+    pub(super) fn accept_restarts(&self, array: usize, slot: u8) -> Result<()> {
+        retry_until_ok(RECOVERY_TIMEOUT, || {
+            let member = &self.cluster().get_status().arrays[array].members[usize::from(slot)];
+            ensure!(member.pid.is_some(), "array {array} slot {slot} has no known process");
+            self.expected_restarts.lock().insert(SlotId { array, slot }, member.restart_count);
+            Ok(())
+        })
+    }
+
+    /// Describes the exits since the last call that no fault explains.
+    pub(super) fn take_unexpected_exits(&self) -> Vec<String> {
+        let (status, mut expected_restarts) = (self.cluster().get_status(), self.expected_restarts.lock());
+        let mut descriptions = Vec::new();
+        for member in status.iter_members() {
+            let (id, count) = (SlotId { array: member.array, slot: member.slot }, member.restart_count);
+            let expected_count = expected_restarts.entry(id).or_default();
+            if count > *expected_count {
+                descriptions.push(format!("{id} had {count} exits; expected {expected_count}"));
+                *expected_count = count;
+            }
+        }
+        descriptions
     }
 
     pub fn pause_members(&self, array: usize, slots: &[u8]) -> Result<Vec<PausedProcess>> {
@@ -133,6 +167,7 @@ impl Testbed {
     pub fn replace_member(&self, array: usize, slot: u8) -> Result<(Arc<Enclave>, PausedProcess)> {
         let paused_process = PausedProcess::pause(self.get_enclave(array, slot)?.pid())?;
         self.proxy.disconnect(array, Parties::from_slots([slot]));
+        self.expect_restart(array, slot);
         Ok((self.supervisor().replace_enclave(SlotId { array, slot })?, paused_process))
     }
 

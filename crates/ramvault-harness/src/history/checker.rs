@@ -25,6 +25,8 @@ pub enum ViolationKind {
     BalanceNotConserved,
     /// A signer reported an array as lost. No run exceeds the fault limit, so that is false or a loss of data.
     ReportedLost,
+    /// The same for a sector that a signer reported as damaged beyond repair.
+    ReportedCorrupt,
     /// After the faults ended, an operation was still refused or an array stayed degraded.
     NoProgress,
     /// A process exited without being killed.
@@ -100,6 +102,10 @@ impl Checker {
             Outcome::Succeeded(accesses) => self.check_accesses(call, is_fenced, accesses),
             Outcome::Refused(Refusal::Lost) => {
                 self.add_violation(ViolationKind::ReportedLost, None, format!("{call:?}"));
+                &[]
+            }
+            Outcome::Refused(Refusal::Corrupt) => {
+                self.add_violation(ViolationKind::ReportedCorrupt, None, format!("{call:?}"));
                 &[]
             }
             _ => &[],

@@ -109,6 +109,7 @@ fn rejects_effect_of_refused_write() {
 #[test]
 fn rejects_a_report_of_a_lost_array() {
     History::new().run(READ, Outcome::Refused(Refusal::Lost)).assert_violations(&[ReportedLost]);
+    History::new().run(READ, Outcome::Refused(Refusal::Corrupt)).assert_violations(&[ReportedCorrupt]);
 }
 
 /// A history whose first signer has epoch 2, on a volume that holds values of epoch 1.

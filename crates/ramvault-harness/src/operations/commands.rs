@@ -48,17 +48,24 @@ impl OperationsTestbed {
     pub(super) fn run_command(&self, step: &Step, is_final: bool) -> Result<(String, CommandOutcome)> {
         let (layout, host) = (self.cluster().get_layout(), &self.fleet.machines[step.host_index].name);
         let crowded_host = find_crowded_host(&layout);
+        let expect_exits = |host: &String| {
+            self.exit_causes.lock().emptied_hosts.insert(host.clone());
+            host.clone()
+        };
         let mut command_line = match step.kind {
             StepKind::Upgrade => format!("upgrade {}", self.sign_next_release()?),
             // The default margin refuses most work until that host has been emptied.
-            StepKind::Move => format!("move --from {}", crowded_host.unwrap_or(host)),
+            StepKind::Move => format!("move --from {}", expect_exits(crowded_host.unwrap_or(host))),
             StepKind::MoveDead => {
                 let destroyed_hosts = self.list_destroyed_hosts();
-                format!("move --from {} --dead", destroyed_hosts.get(step.operator_index).unwrap_or(&host))
+                format!(
+                    "move --from {} --dead",
+                    expect_exits(destroyed_hosts.get(step.operator_index).unwrap_or(&host))
+                )
             }
             StepKind::AssignStandbys => "assign-standbys".to_owned(),
             StepKind::RestartHost => format!("restart-host {host}"),
-            StepKind::Drain => format!("restart-host {host} --drain"),
+            StepKind::Drain => format!("restart-host {} --drain", expect_exits(host)),
             StepKind::RotateKey => "rotate-key".to_owned(),
             kind => bail!("{kind:?} is not a command"),
         };

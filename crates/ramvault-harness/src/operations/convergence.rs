@@ -15,14 +15,15 @@ use crate::fleet::Machine;
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl OperationsTestbed {
-    pub(super) fn wait_until_converged(&self) -> Result<()> {
+    pub(super) fn wait_until_converged(&self) -> Result<ClusterStatus> {
         let result = retry_until_ok(CONVERGENCE_TIMEOUT, || {
             let status = self.cluster().get_status();
             let layout = self.cluster().get_layout();
             let destroyed_hosts = self.list_destroyed_hosts();
             check_status(&status, &layout, &destroyed_hosts)?;
             check_domain_limit(&status)?;
-            self.fleet.machines.iter().try_for_each(|machine| check_enclave_count(machine, &status))
+            self.fleet.machines.iter().try_for_each(|machine| check_enclave_count(machine, &status))?;
+            Ok(status)
         });
         if result.is_err() {
             fs::write(self.directory.join("status.json"), serde_json::to_vec(&self.cluster().get_status())?)?;

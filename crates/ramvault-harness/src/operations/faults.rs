@@ -62,6 +62,7 @@ impl OperationsTestbed {
                 target = format!("{target} from {sources}");
             }
             StepKind::DiskFull => {
+                self.exit_causes.lock().full_hosts.insert(machine.name.clone());
                 machine.fill_disk()?;
                 wait();
                 machine.free_disk()?;
@@ -97,6 +98,7 @@ impl OperationsTestbed {
             _ => ("all packets to", "drop".to_owned()),
         };
         let machines = &self.fleet.machines[step.get_domain_hosts()];
+        self.exit_causes.lock().partitioned_hosts.extend(machines.iter().map(|machine| machine.name.clone()));
         machines.iter().try_for_each(|machine| machine.add_input_rule(&rule))?;
         thread::sleep(duration);
         machines.iter().try_for_each(|machine| machine.remove_input_rules())?;
@@ -127,6 +129,7 @@ impl OperationsTestbed {
         power_state.shutdown_count += 1;
         power_state.is_off = true;
         power_state.is_destroyed |= is_destroyed;
+        self.exit_causes.lock().emptied_hosts.insert(self.fleet.machines[index].name.clone());
         self.fleet.machines[index].power_off()
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A loss needs the domain to fail at the wrong moment. This check finds the same bug whenever that moment occurs.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
@@ -20,6 +21,7 @@ impl OperationsTestbed {
     pub(super) fn monitor_margin(&self, is_stopped: &AtomicBool) -> Result<()> {
         // 12 members on 8 domains always include two in one domain.
         let max_down_count = Geometry::STANDARD.loss_tolerance() - DOMAIN_HOST_COUNT;
+        let mut previous_joiners = BTreeSet::new();
         loop {
             let status = self.cluster().get_status();
             if is_stopped.load(Ordering::SeqCst) {
@@ -33,6 +35,23 @@ impl OperationsTestbed {
                     report.segment
                 );
             }
+            // All that refill in two consecutive samples did so at the moment between them.
+            let is_joiner = |member: &&SlotStatus| {
+                member.report.state == MemberState::Refilling && !member.report.is_blank
+            };
+            let joiners = status.iter_members().filter(is_joiner);
+            let joiners: BTreeSet<_> =
+                joiners.map(|member| (member.array, member.slot, member.pid)).collect();
+            for array in 0..status.arrays.len() {
+                let concurrent =
+                    joiners.intersection(&previous_joiners).filter(|(other, ..)| *other == array);
+                let slots = Vec::from_iter(concurrent.map(|(_, slot, _)| slot));
+                ensure!(
+                    slots.len() <= max_down_count,
+                    "planned work made slots {slots:?} of array {array} refill at once"
+                );
+            }
+            previous_joiners = joiners;
             thread::sleep(SAMPLE_INTERVAL);
         }
     }

@@ -3,6 +3,7 @@
 
 mod commands;
 mod convergence;
+mod exits;
 mod faults;
 mod keys;
 mod margin;

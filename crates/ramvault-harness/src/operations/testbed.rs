@@ -10,9 +10,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use ramvault_host::{Cluster, ClusterDirectory, KeyKind};
+use ramvault_host::{Cluster, ClusterDirectory, ClusterStatus, KeyKind};
 
 use super::commands::CommandOutcome;
+use super::exits::{ExitCauses, ExitChecker};
 use super::faults::PowerState;
 use super::schedule::{Schedule, Step, StepKind};
 use crate::chaos::FaultRecord;
@@ -31,6 +32,7 @@ pub struct OperationsTestbed {
     /// Copies of the cluster directory. Only their own commands update their layouts.
     pub(super) operator_directories: Vec<PathBuf>,
     pub(super) power_states: Vec<Mutex<PowerState>>,
+    pub(super) exit_causes: Mutex<ExitCauses>,
     pub(super) enclave_path: PathBuf,
     pub(super) last_release: AtomicU32,
     pub(super) directory: PathBuf,
@@ -67,6 +69,7 @@ impl OperationsTestbed {
             fleet,
             operator_directories,
             power_states: (0..HOST_COUNT).map(|_| Mutex::default()).collect(),
+            exit_causes: Mutex::default(),
             enclave_path: enclave_path.to_owned(),
             last_release: AtomicU32::new(1),
             directory: directory.to_owned(),
@@ -80,20 +83,28 @@ impl OperationsTestbed {
     }
 
     /// Runs rounds until `is_ending`, then each command once without faults. Every step is added to `records`,
-    /// with times since `start_time`. An error describes a broken promise.
+    /// with times since `start_time`. `finish_round` gets each round's unexpected exits. An error describes another
+    /// broken promise.
     pub(crate) fn run_rounds(
         &self,
         seed: u64,
         start_time: Instant,
         is_ending: &AtomicBool,
         records: &mut Vec<FaultRecord>,
+        finish_round: impl Fn(Vec<String>),
     ) -> Result<()> {
+        let mut exit_checker = ExitChecker::new(self, self.wait_until_converged()?)?;
+        let mut run_round = |steps: &[Step], is_final| -> Result<()> {
+            let status = self.run_round(steps, start_time, is_final, records)?;
+            finish_round(exit_checker.check_round(status)?);
+            Ok(())
+        };
         let mut schedule = Schedule::new(seed, &self.kinds);
         while !is_ending.load(Ordering::Relaxed) {
-            self.run_round(&schedule.draw_round(), start_time, false, records)?;
+            run_round(&schedule.draw_round(), false)?;
         }
         self.reinstall_machines()?;
-        self.run_round(&[], start_time, true, records)?;
+        run_round(&[], true)?;
         // Under faults any command may refuse, so this is what shows that none is blocked for good.
         let commands = StepKind::COMMANDS.into_iter().filter(|&kind| kind != StepKind::MoveDead);
         for (index, kind) in commands.filter(|kind| self.kinds.contains(kind)).enumerate() {
@@ -106,7 +117,7 @@ impl OperationsTestbed {
                 delay: Duration::ZERO,
                 duration: None,
             };
-            self.run_round(&[step], start_time, true, records)?;
+            run_round(&[step], true)?;
         }
         Ok(())
     }
@@ -118,7 +129,7 @@ impl OperationsTestbed {
         start_time: Instant,
         is_final: bool,
         records: &mut Vec<FaultRecord>,
-    ) -> Result<()> {
+    ) -> Result<ClusterStatus> {
         let round_start_s = start_time.elapsed().as_secs_f64();
         self.write_log(&format!("round at {round_start_s:.1} s"));
         // A final command may pass `--margin 0`.
@@ -145,7 +156,7 @@ impl OperationsTestbed {
         let result = results.into_iter().try_for_each(|result| result.map(drop)).and(margin_result);
         let result = result.and_then(|()| self.check_daemons()).and_then(|()| self.wait_until_converged());
         result
-            .and_then(|()| self.share_control_key())
+            .and_then(|status| self.share_control_key().map(|()| status))
             .with_context(|| format!("in the round at {round_start_s:.1} s"))
     }
 

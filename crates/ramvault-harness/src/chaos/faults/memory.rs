@@ -1,19 +1,24 @@
 //! Changes to the shards in the memory of members.
 
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ramvault_protocol::{CellLayout, SectorIndex};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::FaultScript;
+use crate::chaos::testbed::{RECOVERY_TIMEOUT, describe_members, retry_until_ok};
 use crate::memory::EnclaveMemory;
 
-/// A member that still has a changed cell after this long is killed, to end the fault.
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(2);
 const CORRUPTED_CELL_COUNT: usize = 200;
+/// The scrub checks at least this many sectors in each `min_scrub_interval`.
+const MIN_RANGE_SECTORS: u32 = 128;
+
+/// Such a cell has no shard, so a change to its other bytes is no damage.
+fn is_unwritten(cell: &[u8]) -> bool {
+    cell[..CellLayout::HEADER_BYTES] == [0; CellLayout::HEADER_BYTES]
+}
 
 impl FaultScript<'_> {
     pub(super) fn corrupt_shards(&mut self, array: usize) -> Result<()> {
@@ -52,7 +57,7 @@ impl FaultScript<'_> {
                     2 => cell.clone_from(old_cells.choose(&mut self.random).expect("`indexes` is not empty")),
                     _ => cell.clone_from(old_cell),
                 }
-                if cell != current_cell {
+                if cell != current_cell && !(is_unwritten(&cell) && is_unwritten(&current_cell)) {
                     memory.write_cell(index, &cell)?;
                     changed_cells.push((*slot, memory, index, cell));
                 }
@@ -62,29 +67,40 @@ impl FaultScript<'_> {
         let killed_slots = &self.target_slots[..self.random.random_range(0..=1)];
         self.testbed.kill_members(array, killed_slots)?;
         changed_cells.retain(|(slot, ..)| !killed_slots.contains(slot));
-        let changed_count = changed_cells.len();
-
-        let deadline = Instant::now() + REPAIR_TIMEOUT;
-        while !changed_cells.is_empty() && Instant::now() < deadline {
-            thread::sleep(Duration::from_millis(100));
-            // A member that finds a bad tag may change the cell before it has a shard to put there.
-            let is_repaired =
-                |slot| self.testbed.get_status(array, slot).is_ok_and(|s| s.member.damaged_count == 0);
-            let repaired_slots: Vec<u8> =
-                self.target_slots.iter().copied().filter(|&slot| is_repaired(slot)).collect();
-            changed_cells.retain(|(slot, memory, index, cell)| {
-                !repaired_slots.contains(slot)
-                    || memory.read_cell(*index).is_ok_and(|current| current == *cell)
+        self.description =
+            format!("{} cells on slots {:?}; kill {killed_slots:?}", changed_cells.len(), self.target_slots);
+        retry_until_ok(self.compute_repair_timeout(array), || {
+            // A failed read means that the process has exited, which the round reports.
+            changed_cells.retain(|(_, memory, index, cell)| {
+                memory.read_cell(*index).is_ok_and(|current| current == *cell)
             });
-        }
-        let mut unrepaired_slots: Vec<u8> = changed_cells.iter().map(|(slot, ..)| *slot).collect();
-        unrepaired_slots.dedup();
-        self.description = format!(
-            "{changed_count} cells on slots {:?}; kill {killed_slots:?} at once, and {unrepaired_slots:?} with {} \
-             cells not yet rewritten",
-            self.target_slots,
-            changed_cells.len()
-        );
-        self.testbed.kill_members(array, &unrepaired_slots)
+            let cells =
+                Vec::from_iter(changed_cells.iter().take(8).map(|(slot, _, index, _)| (slot, index.0)));
+            ensure!(
+                cells.is_empty(),
+                "{} cells are not repaired; the first (slot, sector): {cells:?}",
+                changed_cells.len()
+            );
+            Ok(())
+        })
+    }
+
+    /// Only the scrub finds a cell that nobody reads, so this covers two of its passes.
+    fn compute_repair_timeout(&self, array: usize) -> Duration {
+        let layout = &self.testbed.cluster().get_layout().arrays[array];
+        let range_count =
+            layout.genesis.sector_count.div_ceil(MIN_RANGE_SECTORS * layout.members.len() as u32);
+        let config = &layout.member_config;
+        RECOVERY_TIMEOUT + 2 * config.scrub_period.max(config.min_scrub_interval * range_count)
+    }
+
+    /// A member that finds a bad tag may change the cell before it has a shard to put there.
+    pub(super) fn wait_until_undamaged(&self, array: usize) -> Result<()> {
+        retry_until_ok(RECOVERY_TIMEOUT, || {
+            let statuses = self.testbed.list_statuses(array)?;
+            let is_undamaged = statuses.iter().all(|status| status.member.damaged_count == 0);
+            ensure!(is_undamaged, "array {array} stays damaged:{}", describe_members(&statuses));
+            Ok(())
+        })
     }
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use parking_lot::Mutex;
 use ramvault_host::SlotId;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -58,7 +58,6 @@ impl<'a> FaultScript<'a> {
             FaultKind::HostFailure => 0..self.testbed.cluster().get_layout().arrays.len(),
             _ => array..array + 1,
         };
-        let pids_before = self.list_other_pids(arrays.clone())?;
         match fault.kind {
             FaultKind::Kill => self.kill_members(array)?,
             FaultKind::Pause => self.pause_members(arrays.clone())?,
@@ -70,18 +69,15 @@ impl<'a> FaultScript<'a> {
             FaultKind::CorruptShards => self.corrupt_shards(array)?,
             _ => self.fail_hosts(arrays.clone())?,
         }
-        for array in arrays.clone() {
+        for array in arrays {
             self.testbed.wait_until_healthy(array)?;
+            self.wait_until_undamaged(array)?;
         }
-        let pids_after = self.list_other_pids(arrays)?;
-        let restarted: Vec<_> = pids_before.iter().filter(|entry| !pids_after.contains(entry)).collect();
-        ensure!(restarted.is_empty(), "enclaves exited without being killed or replaced: {restarted:?}");
+        if fault.kind == FaultKind::Clone {
+            // The clone competes with each process of its slot, and the loser exits.
+            self.testbed.accept_restarts(array, self.target_slots[0])?;
+        }
         Ok(())
-    }
-
-    fn list_other_pids(&self, arrays: Range<usize>) -> Result<Vec<(SlotId, u32)>> {
-        let ids = arrays.flat_map(|array| self.other_slots.iter().map(move |&slot| SlotId { array, slot }));
-        ids.map(|id| Ok((id, self.testbed.get_enclave(id.array, id.slot)?.pid()))).collect()
     }
 
     fn sleep_randomly(&mut self, milliseconds: Range<u64>) {

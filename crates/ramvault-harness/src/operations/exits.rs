@@ -1,0 +1,128 @@
+//! Finds a voter that exited although it was not killed, swapped or named by a command.
+//!
+//! The array refills such a slot within a second, so neither the history nor the converged status shows it.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use anyhow::{Context, Result};
+use ramvault_host::{ClusterDirectory, ClusterStatus, SlotId, SlotStatus};
+use serde::Deserialize;
+
+use super::OperationsTestbed;
+
+/// What the steps of the current round did.
+#[derive(Default)]
+pub(super) struct ExitCauses {
+    /// They lost their power, or a `move` or a drain named them.
+    pub emptied_hosts: BTreeSet<String>,
+    pub partitioned_hosts: BTreeSet<String>,
+    /// Their logs lack lines.
+    pub full_hosts: BTreeSet<String>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct LogEvent {
+    #[serde(skip)]
+    host: String,
+    message: String,
+    array: usize,
+    slot: u8,
+    line: String,
+}
+
+const START_MESSAGE: &str = "enclave started";
+const REFILL_PATTERN: &str = "role=Refilling segment=";
+
+impl LogEvent {
+    /// Returns the segment in which a record listed an enclave without shards.
+    fn get_refill_segment(&self) -> Option<u64> {
+        self.line.split_once(REFILL_PATTERN)?.1.split(' ').next()?.parse().ok()
+    }
+}
+
+pub(super) struct ExitChecker<'a> {
+    testbed: &'a OperationsTestbed,
+    /// At the end of the previous round.
+    status: ClusterStatus,
+    /// Each slot's host in the layout of that time.
+    layout_hosts: Vec<String>,
+    /// By machine, the bytes of its log that have been read.
+    log_offsets: Vec<usize>,
+}
+
+impl<'a> ExitChecker<'a> {
+    pub fn new(testbed: &'a OperationsTestbed, status: ClusterStatus) -> Result<Self> {
+        let log_offsets = vec![0; testbed.fleet.machines.len()];
+        let mut checker = Self { testbed, status, layout_hosts: list_layout_hosts(testbed), log_offsets };
+        checker.read_new_events()?;
+        Ok(checker)
+    }
+
+    /// Describes the unexpected exits of the round that has converged to `status`.
+    pub fn check_round(&mut self, status: ClusterStatus) -> Result<Vec<String>> {
+        let (events, causes) =
+            (self.read_new_events()?, std::mem::take(&mut *self.testbed.exit_causes.lock()));
+        let old_status = std::mem::replace(&mut self.status, status);
+        let layout_hosts = std::mem::replace(&mut self.layout_hosts, list_layout_hosts(self.testbed));
+        let slots = old_status.iter_members().zip(self.status.iter_members()).zip(layout_hosts);
+        let descriptions = Vec::from_iter(slots.filter_map(|((old, new), layout_host)| {
+            let evidence = find_unexpected_exit(old, new, &layout_host, &events, &causes)?;
+            let id = SlotId { array: old.array, slot: old.slot };
+            Some(format!(
+                "no fault or command explains an exit in {id}, which voted on {}: {evidence}",
+                old.host
+            ))
+        }));
+        descriptions.iter().for_each(|description| self.testbed.write_log(description));
+        Ok(descriptions)
+    }
+
+    fn read_new_events(&mut self) -> Result<Vec<LogEvent>> {
+        let mut events = Vec::new();
+        for (machine, offset) in self.testbed.fleet.machines.iter().zip(&mut self.log_offsets) {
+            let path = ClusterDirectory::new(&machine.directory).get_log_path(&machine.name);
+            let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            // A shorter file has been rotated.
+            let start = if bytes.len() < *offset { 0 } else { *offset };
+            *offset = bytes.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1).max(start);
+            let lines = bytes[start..*offset].split(|&byte| byte == b'\n');
+            // Other events use these fields with other types.
+            let parsed = lines.filter_map(|line| serde_json::from_slice::<LogEvent>(line).ok());
+            events.extend(parsed.map(|event| LogEvent { host: machine.name.clone(), ..event }));
+        }
+        Ok(events)
+    }
+}
+
+fn list_layout_hosts(testbed: &OperationsTestbed) -> Vec<String> {
+    testbed.cluster().get_layout().iter_members().map(|(_, member)| member.host.clone()).collect()
+}
+
+/// `old` and `new` are a slot's voters before and after the round. Returns the evidence of the exit.
+fn find_unexpected_exit(
+    old: &SlotStatus,
+    new: &SlotStatus,
+    layout_host: &str,
+    events: &[LogEvent],
+    causes: &ExitCauses,
+) -> Option<String> {
+    let events = events.iter().filter(|event| (event.array, event.slot) == (old.array, old.slot));
+    let start_hosts = events.clone().filter(|event| event.message == START_MESSAGE).map(|event| &event.host);
+    let mut possible_hosts = start_hosts.clone().chain([&old.host]).chain(&causes.full_hosts);
+    if new.release != old.release || possible_hosts.any(|host| causes.emptied_hosts.contains(host)) {
+        return None;
+    }
+    // A swap needs no refill. This also finds a voter that both started and exited within the round.
+    let mut refill_segments = events.filter_map(LogEvent::get_refill_segment);
+    if let Some(segment) = refill_segments.find(|&segment| segment > old.report.segment) {
+        return Some(format!("the slot refilled in segment {segment}"));
+    }
+    let may_be_swapped = new.host != old.host
+        || old.host != layout_host
+        || causes.partitioned_hosts.contains(&old.host)
+        || start_hosts.into_iter().any(|host| *host != old.host);
+    (new.pid != old.pid && !may_be_swapped)
+        .then(|| format!("its pid changed from {:?} to {:?}", old.pid, new.pid))
+}

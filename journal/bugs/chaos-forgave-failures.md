@@ -1,0 +1,27 @@
+# The chaos runs forgave failures within the fault limit
+
+Model testers found these by reading the checks, after CI had passed on code with many bugs.
+
+| what passed | cause | now |
+|---|---|---|
+| `Error::Corrupt` | The checker ignored every refusal but `Lost` | `ReportedCorrupt` |
+| A signer that refuses for ever | The final read used a fresh signer, and wrote nothing | After each round, the signer must succeed in the operations that failed |
+| A cell that is never repaired | Its member was killed after 2 s | The round waits for two passes of the scrub, and fails |
+| An exit in a targeted slot, between rounds, or under frame and signer faults | Only the other slots' process ids were compared, around faults of arrays | Each slot's restarts are compared with its kills |
+| A voter that a host ends, in the operations run | The slot refilled before the check for convergence | `operations/exits.rs` |
+| Two slots that refill at once | A member's report shows only its own refill | Consecutive samples are compared |
+
+The scrub period of a small chaos run fell from 120 s to 3 s, because a round now waits for the scrub. At 3 million sectors it is unchanged.
+A run no longer changes the unused bytes of a cell that was never written, which no member reads.
+
+## Planted bugs
+
+PLANTED
+
+## What the checks still forgive
+
+- Any exit in the slot of a `clone` fault, because the clone competes with the slot's processes.
+- In the operations run, any exit in a slot that was upgraded in that round, or that ran on a host that lost power or was named by a `move` or a drain.
+- An exit on a partitioned host or on a standby, if a swap and no refill replaces the voter.
+
+The operations run still has 2 members per domain, and no old or damaged files, signer faults, `create`, `down` or `migrate`.
