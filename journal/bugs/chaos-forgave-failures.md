@@ -24,4 +24,4 @@ PLANTED
 - In the operations run, any exit in a slot that was upgraded in that round, or that ran on a host that lost power or was named by a `move` or a drain.
 - An exit on a partitioned host or on a standby, if a swap and no refill replaces the voter.
 
-The operations run still has 2 members per domain, and no old or damaged files, signer faults, `create`, `down` or `migrate`.
+The operations run now also restarts daemons with old and damaged state files, and has `--large-domains` for 3 members per domain. It still damages no other file, and has no signer faults, `create`, `down` or `migrate`.

@@ -15,7 +15,7 @@ use ramvault_harness::chaos::{
     BLOCK_SECTORS, ChaosOptions, ChaosReport, FaultKind, LoadPlan, Target, Testbed, run_chaos,
 };
 use ramvault_harness::fleet::{check_isolation, create_isolated_command, is_isolated};
-use ramvault_harness::operations::{OperationsTestbed, StepKind};
+use ramvault_harness::operations::{OperationsTestbed, StepKind, Topology};
 use ramvault_host::{
     ClusterDirectory, LOCAL_HOST_NAME, VolumeOptions, find_enclave_binary, initialize_logging,
 };
@@ -62,6 +62,9 @@ pub struct Arguments {
     #[arg(long, value_name = "STEP,...", num_args = 0..=1, value_delimiter = ',', ignore_case = true)]
     #[arg(conflicts_with_all = ["existing", "faults"])]
     operations: Option<Vec<StepKind>>,
+    /// Use 18 hosts in 6 failure domains, so that an array has 3 members in one
+    #[arg(long, requires = "operations")]
+    large_domains: bool,
     /// The cluster's directory, which keeps the logs [default: a temporary one]
     #[arg(long = "dir", value_name = "DIR")]
     directory: Option<PathBuf>,
@@ -141,7 +144,9 @@ fn run_operations(arguments: &Arguments, kinds: &[StepKind]) -> Result<ChaosRepo
     let kinds = if kinds.is_empty() { StepKind::value_variants() } else { kinds };
     let progress_bar = create_progress_bar("starting the hosts", 1);
     let (executable, enclave_path) = (std::env::current_exe()?, find_enclave_binary()?);
-    let testbed = OperationsTestbed::start(&executable, &enclave_path, &directory, &create_arguments, kinds)?;
+    let topology = if arguments.large_domains { Topology::LARGE_DOMAINS } else { Topology::SMALL_DOMAINS };
+    let testbed =
+        OperationsTestbed::start(&executable, &enclave_path, &directory, &create_arguments, kinds, topology)?;
     drop(progress_bar);
     run_with_progress(Target::Operations(&testbed), arguments, sector_count)
 }

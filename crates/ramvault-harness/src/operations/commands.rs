@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use ramvault_host::Layout;
 
-use super::OperationsTestbed;
 use super::schedule::{Step, StepKind};
+use super::{OperationsTestbed, Topology};
 use crate::fleet::run_program;
 
 /// For a command under faults, so that some time out: the longest fault is longer.
@@ -72,9 +72,13 @@ impl OperationsTestbed {
         if !matches!(step.kind, StepKind::RestartHost | StepKind::RotateKey | StepKind::AssignStandbys) {
             let seconds = if is_final { FINAL_STEP_TIMEOUT_SECONDS } else { STEP_TIMEOUT_SECONDS };
             command_line += &format!(" --timeout-seconds {seconds}");
+            let has_large_domains = self.topology == Topology::LARGE_DOMAINS;
             // Nothing fails during a final command, and it must succeed on any layout.
-            if is_final && crowded_host.is_some() {
+            if is_final && (crowded_host.is_some() || has_large_domains) {
                 command_line += " --margin 0";
+            } else if has_large_domains && matches!(step.kind, StepKind::Upgrade | StepKind::Move) {
+                // The default refuses them. A successor fills first, so they take no slot down.
+                command_line += " --margin 2";
             }
         }
         let outcome = self.run_operator_command(step.operator_index, &command_line, step.duration)?;

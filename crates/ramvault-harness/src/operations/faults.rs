@@ -1,7 +1,8 @@
 //! Faults of daemons and of failure domains. Each one but a destruction is reverted before it returns.
 
-use std::thread;
+use std::path::PathBuf;
 use std::time::Duration;
+use std::{fs, io, thread};
 
 use anyhow::{Result, bail};
 use rustix::process::Signal;
@@ -9,7 +10,7 @@ use rustix::process::Signal;
 use super::OperationsTestbed;
 use super::schedule::{Step, StepKind};
 use super::testbed::GRACE_PERIOD;
-use crate::fleet::{CONTROL_PORT, ENCLAVE_PORTS, OPERATOR_ADDRESS};
+use crate::fleet::{CONTROL_PORT, ENCLAVE_PORTS, Machine, OPERATOR_ADDRESS};
 
 /// A drained machine stays up for this long, so that other steps meet a drained host.
 const REBOOT_DELAY: Duration = Duration::from_secs(3);
@@ -22,6 +23,10 @@ pub(super) struct PowerState {
     is_off: bool,
     /// It stays off until it is reinstalled.
     is_destroyed: bool,
+}
+
+pub(super) fn get_state_path(machine: &Machine) -> PathBuf {
+    machine.directory.join("hosts").join(&machine.name).join("state.json")
 }
 
 impl OperationsTestbed {
@@ -42,6 +47,7 @@ impl OperationsTestbed {
             }
             StepKind::DaemonKill => {
                 machine.kill_daemon()?;
+                target += self.change_state_file(step)?;
                 wait();
                 let power_state = self.power_states[step.host_index].lock();
                 if !power_state.is_off {
@@ -84,8 +90,32 @@ impl OperationsTestbed {
         Ok(format!("{target} for {duration:.1?}"))
     }
 
+    /// Returns a suffix for the fault's description.
+    fn change_state_file(&self, step: &Step) -> Result<&'static str> {
+        let path = get_state_path(&self.fleet.machines[step.host_index]);
+        let flip_bit = |mut bytes: Vec<u8>| {
+            // `delay` is random, and the seed fixes it.
+            let bit_index = step.delay.subsec_nanos() as usize;
+            if let Some(index) = (bit_index / 8).checked_rem(bytes.len()) {
+                bytes[index] ^= 1 << (bit_index % 8);
+            }
+            fs::write(&path, bytes)
+        };
+        let (suffix, result) = match step.operator_index {
+            0 => return Ok(""),
+            1 => (" with its first state file", fs::write(&path, &self.first_states[step.host_index])),
+            _ => (" with a flipped bit in its state file", fs::read(&path).and_then(flip_bit)),
+        };
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(" without a state file"),
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(" with a truncated state file"),
+            result => Ok(result.map(|()| suffix)?),
+        }
+    }
+
     fn describe_domain(&self, step: &Step) -> String {
-        let names = self.fleet.machines[step.get_domain_hosts()].iter().map(|machine| &*machine.name);
+        let names =
+            self.fleet.machines[step.get_domain_hosts(self.topology)].iter().map(|machine| &*machine.name);
         Vec::from_iter(names).join(" and ")
     }
 
@@ -97,7 +127,7 @@ impl OperationsTestbed {
             (StepKind::DomainLongPartition, 2) => ("connections to", format!("tcp dport {ports} drop")),
             _ => ("all packets to", "drop".to_owned()),
         };
-        let machines = &self.fleet.machines[step.get_domain_hosts()];
+        let machines = &self.fleet.machines[step.get_domain_hosts(self.topology)];
         self.exit_causes.lock().partitioned_hosts.extend(machines.iter().map(|machine| machine.name.clone()));
         machines.iter().try_for_each(|machine| machine.add_input_rule(&rule))?;
         thread::sleep(duration);
@@ -106,9 +136,9 @@ impl OperationsTestbed {
     }
 
     fn cut_domain_power(&self, step: &Step, duration: Duration) -> Result<()> {
-        step.get_domain_hosts().try_for_each(|index| self.power_off_machine(index, false))?;
+        step.get_domain_hosts(self.topology).try_for_each(|index| self.power_off_machine(index, false))?;
         thread::sleep(duration);
-        for index in step.get_domain_hosts() {
+        for index in step.get_domain_hosts(self.topology) {
             let mut power_state = self.power_states[index].lock();
             if !power_state.is_destroyed {
                 power_state.is_off = false;
@@ -121,7 +151,7 @@ impl OperationsTestbed {
     /// The previous domain returns at the same moment, so that the fleet does not run out of machines.
     fn destroy_domain(&self, step: &Step) -> Result<()> {
         self.reinstall_machines()?;
-        step.get_domain_hosts().try_for_each(|index| self.power_off_machine(index, true))
+        step.get_domain_hosts(self.topology).try_for_each(|index| self.power_off_machine(index, true))
     }
 
     fn power_off_machine(&self, index: usize, is_destroyed: bool) -> Result<()> {

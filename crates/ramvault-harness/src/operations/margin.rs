@@ -12,15 +12,15 @@ use ramvault::Geometry;
 use ramvault_host::{MemberState, SlotStatus};
 
 use super::OperationsTestbed;
-use super::testbed::DOMAIN_HOST_COUNT;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// 12 members on at most 8 domains always include two in one domain.
+const MIN_MARGIN: usize = 2;
 
 impl OperationsTestbed {
     /// Runs until `is_stopped`, which must be set before any member is lost to a fault.
     pub(super) fn monitor_margin(&self, is_stopped: &AtomicBool) -> Result<()> {
-        // 12 members on 8 domains always include two in one domain.
-        let max_down_count = Geometry::STANDARD.loss_tolerance() - DOMAIN_HOST_COUNT;
+        let max_down_count = Geometry::STANDARD.loss_tolerance() - MIN_MARGIN;
         let mut previous_joiners = BTreeSet::new();
         loop {
             let status = self.cluster().get_status();

@@ -11,4 +11,4 @@ mod schedule;
 mod testbed;
 
 pub use schedule::StepKind;
-pub use testbed::OperationsTestbed;
+pub use testbed::{OperationsTestbed, Topology};

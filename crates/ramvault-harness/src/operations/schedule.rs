@@ -7,7 +7,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::testbed::{DOMAIN_HOST_COUNT, HOST_COUNT, OPERATOR_COUNT};
+use super::testbed::{OPERATOR_COUNT, Topology};
 
 const COMMAND_COUNTS: RangeInclusive<usize> = 2..=4;
 const MAX_DAEMON_FAULT_COUNT: usize = 4;
@@ -38,7 +38,7 @@ pub enum StepKind {
     AssignStandbys,
     /// SIGSTOP a daemon
     DaemonPause,
-    /// SIGKILL a daemon, and start it again later
+    /// SIGKILL a daemon, and start it again later, often with an old or damaged state file
     DaemonKill,
     /// Drop a daemon's control traffic, from everyone, from the operators or from the other hosts
     DaemonPartition,
@@ -91,13 +91,19 @@ pub(super) struct Step {
 pub(super) struct Schedule {
     random: ChaCha8Rng,
     kinds: Vec<StepKind>,
+    topology: Topology,
     /// Commands are drawn without replacement, so that a short run has every kind.
     unused_commands: Vec<StepKind>,
 }
 
 impl Schedule {
-    pub fn new(seed: u64, kinds: &[StepKind]) -> Self {
-        Self { random: ChaCha8Rng::seed_from_u64(!seed), kinds: kinds.to_vec(), unused_commands: Vec::new() }
+    pub fn new(seed: u64, kinds: &[StepKind], topology: Topology) -> Self {
+        Self {
+            random: ChaCha8Rng::seed_from_u64(!seed),
+            kinds: kinds.to_vec(),
+            topology,
+            unused_commands: Vec::new(),
+        }
     }
 
     /// Only the round's one domain fault takes enclaves down without the array's permission, so every
@@ -160,7 +166,7 @@ impl Schedule {
         let max_duration = *MAX_DURATIONS.choose(&mut self.random).expect("it is not empty");
         Step {
             kind,
-            host_index: self.random.random_range(0..HOST_COUNT),
+            host_index: self.random.random_range(0..self.topology.host_count),
             operator_index: self.random.random_range(0..OPERATOR_COUNT),
             delay: max_delay.mul_f64(self.random.random()),
             duration: Some(max_duration.mul_f64(self.random.random())),
@@ -174,9 +180,9 @@ impl Schedule {
 
 impl Step {
     /// Returns the hosts of the failure domain of `host_index`.
-    pub fn get_domain_hosts(&self) -> Range<usize> {
-        let first_index = self.host_index - self.host_index % DOMAIN_HOST_COUNT;
-        first_index..first_index + DOMAIN_HOST_COUNT
+    pub fn get_domain_hosts(&self, Topology { domain_host_count, .. }: Topology) -> Range<usize> {
+        let first_index = self.host_index - self.host_index % domain_host_count;
+        first_index..first_index + domain_host_count
     }
 }
 
@@ -187,7 +193,7 @@ mod tests {
     use super::*;
 
     fn draw_rounds(seed: u64, kinds: &[StepKind]) -> Vec<Vec<Step>> {
-        let mut schedule = Schedule::new(seed, kinds);
+        let mut schedule = Schedule::new(seed, kinds, Topology::SMALL_DOMAINS);
         (0..100).map(|_| schedule.draw_round()).collect()
     }
 

@@ -14,20 +14,33 @@ use ramvault_host::{Cluster, ClusterDirectory, ClusterStatus, KeyKind};
 
 use super::commands::CommandOutcome;
 use super::exits::{ExitCauses, ExitChecker};
-use super::faults::PowerState;
+use super::faults::{PowerState, get_state_path};
 use super::schedule::{Schedule, Step, StepKind};
 use crate::chaos::FaultRecord;
 use crate::fleet::{Fleet, run_program};
 
-/// Each host holds at most one member of an array and each domain two, so the default margins allow an
-/// upgrade, a move and a drain. Three hosts per array are left as the targets of moves.
-pub(super) const HOST_COUNT: usize = 16;
-pub(super) const DOMAIN_HOST_COUNT: usize = 2;
 pub(super) const OPERATOR_COUNT: usize = 3;
 /// Shorter than many faults, so that standbys start during all kinds of them.
 pub(super) const GRACE_PERIOD: Duration = Duration::from_secs(2);
 
+/// Each host starts with at most one member of an array. The others are the targets of moves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Topology {
+    pub(super) host_count: usize,
+    pub(super) domain_host_count: usize,
+}
+
+impl Topology {
+    /// The default margins allow an upgrade, a move and a drain.
+    pub const SMALL_DOMAINS: Self = Self { host_count: 16, domain_host_count: 2 };
+    /// Each array has a domain with 3 members.
+    pub const LARGE_DOMAINS: Self = Self { host_count: 18, domain_host_count: 3 };
+}
+
 pub struct OperationsTestbed {
+    pub(super) topology: Topology,
+    /// By machine, its state file after `create`.
+    pub(super) first_states: Vec<Vec<u8>>,
     pub(super) fleet: Fleet,
     /// Copies of the cluster directory. Only their own commands update their layouts.
     pub(super) operator_directories: Vec<PathBuf>,
@@ -50,9 +63,11 @@ impl OperationsTestbed {
         directory: &Path,
         create_arguments: &[String],
         kinds: &[StepKind],
+        topology: Topology,
     ) -> Result<Self> {
-        let domains: Vec<_> =
-            (0..HOST_COUNT).map(|index| format!("d{}", index / DOMAIN_HOST_COUNT)).collect();
+        let domains: Vec<_> = (0..topology.host_count)
+            .map(|index| format!("d{}", index / topology.domain_host_count))
+            .collect();
         let fleet =
             Fleet::create(executable, directory, &Vec::from_iter(domains.iter().map(String::as_str)))?;
         fleet.start_daemons()?;
@@ -64,11 +79,14 @@ impl OperationsTestbed {
             run_program(Command::new("cp").arg("--archive").arg(&fleet.operator_directory).arg(copy))?;
         }
         fs::remove_file(ClusterDirectory::new(&fleet.operator_directory).get_key_path(KeyKind::Control))?;
+        let first_states = fleet.machines.iter().map(|machine| fs::read(get_state_path(machine)));
         Ok(Self {
+            topology,
+            first_states: first_states.collect::<Result<_, _>>().context("a host has no state file")?,
             cluster: Cluster::open(&fleet.operator_directory)?,
             fleet,
             operator_directories,
-            power_states: (0..HOST_COUNT).map(|_| Mutex::default()).collect(),
+            power_states: (0..topology.host_count).map(|_| Mutex::default()).collect(),
             exit_causes: Mutex::default(),
             enclave_path: enclave_path.to_owned(),
             last_release: AtomicU32::new(1),
@@ -99,7 +117,7 @@ impl OperationsTestbed {
             finish_round(exit_checker.check_round(status)?);
             Ok(())
         };
-        let mut schedule = Schedule::new(seed, &self.kinds);
+        let mut schedule = Schedule::new(seed, &self.kinds, self.topology);
         while !is_ending.load(Ordering::Relaxed) {
             run_round(&schedule.draw_round(), false)?;
         }
