@@ -16,7 +16,18 @@ A run no longer changes the unused bytes of a cell that was never written, which
 
 ## Planted bugs
 
-PLANTED
+Each ran once, in a patched build.
+
+| bug | result |
+|---|---|
+| For 4 s, members withhold the shards of odd sectors | `ReportedCorrupt` |
+| A writer ignores all messages after its first disconnect | `NoProgress`: the signer still refuses |
+| Members mark no sector as damaged | `NoProgress`: 51 cells are not repaired |
+| A third of the joiners abort when they would vote | `UnexpectedExit`: 4 exits, expected 2 |
+| A restarted host kills the enclaves that it adopts | `UnexpectedExit` in the operations run |
+
+CI runs `a_second_exit_in_a_killed_slot_is_a_violation` and `an_exit_of_a_voter_without_a_cause_fails_an_operations_run`, and `history/tests.rs` has the `Corrupt` case.
+The two `NoProgress` checks take 90 s to fail, so CI has no test of them.
 
 ## What the checks still forgive
 
