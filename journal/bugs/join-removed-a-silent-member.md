@@ -30,4 +30,6 @@ So the operator decides, with `declare-dead`. It names each occupancy, and refus
 
 After a reboot, `stable` and `wait_erased` wait for the whole prefill, and with a reduced spare limit so can writes.
 A member of 0.1.0 serves no candidate, so while the array has one, an enclave on the slot's own host still joins without an observed exit.
+These two are expected to fail: `a_silent_member_outlasts_a_blank_enclave_beside_a_member_of_version_1`, and `three_rebooted_slots_refill_despite_a_corrupt_cell`, which has no operator.
+Before this fix, an array without standbys ended that stall by itself.
 A hostile host can lie about an exit. That reaches only a member that is silent.

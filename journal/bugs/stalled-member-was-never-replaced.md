@@ -16,7 +16,8 @@ Each voter reports the members that hold `stable` back: silent ones, and those w
 Voters accept a standby for such a member. All of this is a hint, and the swap needs the same proofs as before.
 
 An array may have no free standby, so a host also starts a successor beside an enclave that has not answered for two grace periods and 10 s. It kills the old enclave once the successor votes, which frees the port.
-That cannot help a member that is cut off, or a host without memory for a second table.
+That cannot help a member that is cut off, or a host without memory for a second table: only removing a live member would end that pause.
+`a_pause_at_the_spare_limit_ends_without_memory_for_a_standby_or_a_successor` is expected to fail.
 
 A first design went by `applied`. A voter that holds for one standby reports a low `applied` too, so every slot would have got a standby.
 

@@ -8,7 +8,7 @@ use ramvault_protocol::SectorIndex;
 
 use crate::fixture::is_running;
 use crate::support::deployment::{TestDeployment, TestHost};
-use crate::support::{Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
+use crate::support::{Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 
 const DOMAINS: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];
 const SLOW_REFILL: &str = "--refill-seconds=10";
@@ -146,4 +146,26 @@ fn a_successor_ends_a_pause_at_the_spare_limit_in_an_array_without_standbys() {
     wait_until("the replaced members have freed their ports", || !pids.iter().any(|&pid| is_running(pid)));
     cluster.wait_until_healthy();
     cluster.assert_marker();
+}
+
+#[test]
+#[should_panic(expected = "writes stay paused")]
+fn a_pause_at_the_spare_limit_ends_without_memory_for_a_standby_or_a_successor() {
+    let (cluster, mut hosts) =
+        start_deployment(5, &["--standbys=0", "--grace-seconds=1", "--spare-limit=16"]);
+    let path = hosts[0].directory().get_deployment_path();
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.replace("name = \"h0\"", "name = \"h0\"\nmemory_mib = 1")).unwrap();
+    hosts[0].kill_daemon();
+    hosts[0].start();
+    cluster.wait_until_healthy();
+    // A successor would start after 13 s.
+    let options = ramvault::Options {
+        operation_timeout: Duration::from_secs(18),
+        attach_timeout: TIMEOUT,
+        ..Default::default()
+    };
+    let volume = cluster.attach_with_options(options).unwrap();
+    send_signals(&list_pids(&cluster, "h0"), Signal::STOP);
+    assert!((100..164).all(|sector| volume.write(sector, b"value").wait().is_ok()), "writes stay paused");
 }

@@ -1,9 +1,9 @@
 //! A host that returns does not know that a standby has healed its slot.
 
-use ramvault_harness::simulator::NodeId;
 use ramvault_harness::simulator::ReadValue::Written;
+use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, NodeId};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{PrefillKind, Role};
+use ramvault_protocol::{CellLayout, PrefillKind, Role};
 
 use crate::script::*;
 
@@ -66,4 +66,35 @@ fn an_enclave_joins_without_an_observed_exit_only_beside_a_member_of_version_1()
     script.report_version_1_member(node);
     script.wait_until_role(node, Role::Voter);
     script.resume_service(Written(V1));
+}
+
+#[test]
+#[should_panic(expected = "a blank enclave has replaced a live member")]
+fn a_silent_member_outlasts_a_blank_enclave_beside_a_member_of_version_1() {
+    let mut script = Script::start();
+    let founder = script.founders[0];
+    script.isolate(&[founder]);
+    let node = script.start_clone(0, 0, FIRST_RELEASE);
+    script.set_dead_members(node, &[], PrefillKind::Successor);
+    script.report_version_1_member(node);
+    script.run_for(SETTLING_TIME);
+    assert!(
+        script.get_record(0).find_slot(founder.get_key()).is_some(),
+        "a blank enclave has replaced a live member"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the slots stay down without an operator")]
+fn three_rebooted_slots_refill_despite_a_corrupt_cell() {
+    let mut script = Script::start();
+    script.wait_until_at_rest();
+    let founders = script.founders.clone();
+    founders[..3].iter().for_each(|&node| script.kill(node));
+    script.corrupt(founders[3], SECTOR, Corruption::FlipBit(8 * CellLayout::HEADER_BYTES));
+    let nodes = [0, 1, 2].map(|slot| script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor));
+    let has_refilled = script.run_until(std::time::Duration::from_secs(120), |cluster| {
+        nodes.iter().all(|&node| cluster.get_status(node).role == Role::Voter)
+    });
+    assert!(has_refilled, "the slots stay down without an operator");
 }
