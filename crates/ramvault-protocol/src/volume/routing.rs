@@ -2,7 +2,7 @@
 
 use super::sectors::{EntryKey, WritePosition};
 use super::{OperationId, VolumeError, VolumeState, WriteRouting};
-use crate::Cap;
+use crate::{Cap, SectorIndex};
 
 impl<C> VolumeState<C> {
     /// Returns the array that takes the write now, or blocks the operation and returns `None`.
@@ -53,6 +53,7 @@ impl<C> VolumeState<C> {
         let [target] = &self.scheduler[id].targets[..] else { return false };
         let keeps_line = self.config.arrays_share_connections && self.sectors[target.entry].line.is_some();
         match self.config.write_routing {
+            _ if self.corrupt_sectors.contains(SectorIndex(self.sectors[target.entry].sector)) => true,
             WriteRouting::Automatic => !keeps_line && self.has_write_backlog(),
             WriteRouting::AlwaysCache => false,
             WriteRouting::AlwaysDirect => true,

@@ -93,7 +93,10 @@ fn the_overwrite_of_a_corrupt_sector_reaches_its_home_without_an_eviction() {
     let read = world.read(signer, 0);
     world.run_all_arrays(signer);
     assert!(matches!(world.get_result(read), Some(Err(VolumeError::Corrupt(_)))));
-    world.commit_writes(signer, [0]);
+    let write = world.write(signer, 0);
+    world.run_arrays(signer, &[1]);
+    assert_eq!(world.get_result(write), None, "the write was acknowledged without its home");
     world.run_all_arrays(signer);
+    assert!(matches!(world.get_result(write), Some(Ok(_))));
     assert_eq!(world.arrays[0].iter_plaintexts().count(), 1);
 }
