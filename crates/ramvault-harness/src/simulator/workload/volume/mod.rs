@@ -329,6 +329,9 @@ impl Workload for VolumeWorkload {
         {
             return Some("the signers' operations finish");
         }
+        while let Some(index) = self.signers.iter().position(|signer| signer.must_attach_again) {
+            self.stop_signer(cluster, index);
+        }
         let epochs = (0..self.layout.array_count()).map(|array| cluster.get_record(array).get_epoch());
         let owner_epoch = epochs.max().unwrap_or_default();
         let Some(index) = self.signers.iter().position(|signer| signer.epoch == Some(owner_epoch)) else {

@@ -58,6 +58,8 @@ pub(super) struct Signer {
     pub writers: Vec<NodeId>,
     /// Set once the volume serves.
     pub epoch: Option<Epoch>,
+    /// Set by `OtherOwner`, which lasts until the next attach.
+    pub must_attach_again: bool,
     pub updates: Vec<OpenUpdate>,
     /// How far the host has moved the volume's clock forward.
     pub clock_offset: Duration,
@@ -69,6 +71,7 @@ impl Signer {
             volume: VolumeState::new(layout.clone(), config.clone(), cluster.get_time()),
             writers: (0..layout.array_count()).map(|array| cluster.start_writer(array)).collect(),
             epoch: None,
+            must_attach_again: false,
             updates: Vec::new(),
             clock_offset: Duration::ZERO,
         }
