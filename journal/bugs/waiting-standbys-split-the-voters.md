@@ -7,4 +7,6 @@ The production cap is only reached with several candidates per slot.
 
 At the cap, a candidate with a lower key now displaces one that has not reported a position. No record can list that one, so dropping its hold is as safe as an expiry.
 
-Test: `standbys_that_split_the_voters_at_the_candidate_cap_both_vote`.
+Seed 845 then showed a successor that filled its incumbent's cap while it waited for a margin that only the excluded standby could give. A member's own successors now have a separate cap.
+
+Tests: `standbys_that_split_the_voters_at_the_candidate_cap_both_vote` and `a_successor_at_the_candidate_cap_does_not_exclude_a_standby`.

@@ -96,3 +96,17 @@ fn a_successor_repairs_a_copied_wrong_shard_that_its_incumbent_has_repaired() {
         script.resume_service(Written(V1));
     }
 }
+
+/// Eight members refuse catch-up, and the logs of the other four do not decode.
+#[test]
+fn a_sector_of_unknown_version_does_not_keep_a_laggard_from_the_other_sectors() {
+    let mut script = Script::start();
+    let laggard = create_laggard(&mut script);
+    refill_without_a_version(&mut script);
+    script.heal();
+    script.run_for(SETTLING_TIME);
+    let commit = script.get_commit(0);
+    assert_eq!(script.get_status(laggard).stable, commit);
+    let shards = list_shards(&script, laggard);
+    assert!(shards.iter().any(|held| (held.sector.0, held.version) == (1, commit) && held.bytes.is_some()));
+}

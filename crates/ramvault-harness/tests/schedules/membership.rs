@@ -6,7 +6,7 @@ use std::time::Duration;
 use ramvault_harness::simulator::ReadValue::{Unavailable, Written};
 use ramvault_harness::simulator::{Envelope, FIRST_RELEASE, MessageKind, NodeId};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{ArrayEvent, Message, Record, Role, Segment};
+use ramvault_protocol::{ArrayEvent, Message, PrefillKind, Record, Role, Segment};
 
 use crate::script::*;
 
@@ -208,4 +208,14 @@ fn a_blank_enclave_and_a_new_signer_ignore_a_record_that_retires_its_sender() {
     }
     assert_eq!(script.get_status(blank).record.segment, Segment(0));
     script.wait_until("the signer attaches", |cluster| cluster.is_attached(writer));
+}
+
+#[test]
+fn a_successor_at_the_candidate_cap_does_not_exclude_a_standby() {
+    let mut script = Script::start_with(|config| config.member.limits.candidates = 1);
+    script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Successor);
+    script.run_for(SETTLING_TIME);
+    script.founders.clone()[10..].iter().for_each(|&member| script.kill(member));
+    let standby = script.start_candidate(0, 12, FIRST_RELEASE, PrefillKind::Standby);
+    script.wait_until_role(standby, Role::Voter);
 }
