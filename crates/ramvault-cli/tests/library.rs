@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use ramvault::{
@@ -236,4 +238,45 @@ fn attach_raises_the_soft_descriptor_limit_and_explains_the_hard_one() {
     };
     support::assert_success(write_with_limit("-S -n 24"));
     assert_refusal(write_with_limit("-n 24"), "the hard limit is 24");
+}
+
+/// Returns an address that leads to `target` at 20 KB/s. The threads end with the test process.
+fn start_slow_link(target: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let forward_bytes = move |mut inbound: TcpStream| -> io::Result<()> {
+        let mut outbound = TcpStream::connect(target)?;
+        let (mut source, mut sink) = (outbound.try_clone()?, inbound.try_clone()?);
+        std::thread::spawn(move || (io::copy(&mut source, &mut sink), sink.shutdown(Shutdown::Both)));
+        let mut buffer = [0; 1000];
+        while let length @ 1.. = inbound.read(&mut buffer)? {
+            outbound.write_all(&buffer[..length])?;
+            std::thread::sleep(Duration::from_micros(50 * length as u64));
+        }
+        outbound.shutdown(Shutdown::Both)
+    };
+    std::thread::spawn(move || {
+        for inbound in listener.incoming().flatten() {
+            std::thread::spawn(move || forward_bytes(inbound));
+        }
+    });
+    address
+}
+
+#[test]
+fn a_write_whose_message_outlasts_the_orphan_timeout_commits() {
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64", "--no-cache"]);
+    let mut addresses = cluster.cluster().get_addresses();
+    // Slot 0 holds the write for over a second before any other.
+    for address in &mut addresses.homes[0][1..] {
+        *address = start_slow_link(address.as_tcp().unwrap()).into();
+    }
+    let timeout = support::TIMEOUT;
+    let options = Options { attach_timeout: timeout, operation_timeout: timeout, ..Options::default() };
+    let credential = cluster.cluster().load_credential().unwrap();
+    let volume = block_on(Volume::attach_with_options(&credential, &addresses, options)).unwrap();
+    let writes =
+        Vec::from_iter((0..64).map(|sector| BatchWrite { sector, expected: None, data: Some(&[1]) }));
+    let version = volume.write_batch(&writes).wait().unwrap();
+    assert_eq!(volume.read(63).wait().unwrap().version(), version);
 }

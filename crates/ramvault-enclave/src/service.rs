@@ -196,6 +196,11 @@ impl Service {
         while let Some(event) = self.endpoint.poll_event(now) {
             self.handle_event(now, event);
         }
+        if let Some(owner) = self.member.record().owner
+            && let Some(time) = self.endpoint.get_partial_frame_time(owner.key)
+        {
+            self.member.record_partial_message(time);
+        }
         // An enclave that started beside its incumbent knows that this is alive.
         if matches!(self.member.role(), Role::Blank | Role::Prefilling) && self.listener_takeover.is_none() {
             let is_version_1 =

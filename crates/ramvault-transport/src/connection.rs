@@ -165,6 +165,10 @@ impl Connection {
         self.last_message_at = now;
     }
 
+    pub(crate) fn queue_probe(&mut self) {
+        self.sender.queue_sealed(|_| Some(&[CONTENT_PROBE]));
+    }
+
     pub(crate) fn queue_hints(&mut self, hints: &[AddressHint]) {
         let payload = postcard::to_vec(&(CONTENT_HINTS, hints)).expect("hints are serializable");
         self.sender.queue_sealed(|_| Some(&payload));
@@ -206,7 +210,7 @@ impl Connection {
                 if self.format_check.is_some() {
                     FormatCheck::queue_request(&mut self.sender);
                 }
-                self.sender.queue_sealed(|_| Some(&[CONTENT_PROBE]));
+                self.queue_probe();
             }
             _ => {}
         }

@@ -11,7 +11,10 @@ use crate::Address;
 const MIN_BACKOFF: Duration = Duration::from_millis(4);
 /// A refused connection counts as this many attempts, which makes the backoff 512 ms.
 const REFUSED_ATTEMPT_COUNT: u32 = 7;
-const MAX_HINTS: usize = 4;
+/// A slot has up to 7 addresses, each with an enclave and its successor.
+const MAX_HINTS: usize = 16;
+/// After this many streams in a row have closed without a session, one dial uses a socket.
+const MAX_FAILED_STREAMS: u32 = 2;
 
 /// The longest delay between dials. It can be long because a restarted member dials its peers, and
 /// they tell the clients.
@@ -49,6 +52,11 @@ pub(crate) struct SlotDialer {
     /// Whether a message found no session since the last dial.
     pub(crate) has_traffic: bool,
     pub(crate) last_refusal: Option<Refusal>,
+    /// Whether a message found neither a session nor a hint for its key, since the last request for hints.
+    pub(crate) needs_hints: bool,
+    pub(crate) next_hint_request: Timestamp,
+    pub(crate) hint_request_count: usize,
+    pub(crate) failed_stream_count: u32,
     /// Newest first.
     hints: Vec<(NodeKey, Address)>,
     attempt_count: u32,
@@ -90,6 +98,11 @@ impl SlotDialer {
     /// machine (`journal/latency-during-faults.md`). An enclave that starts there dials its peers.
     pub(crate) fn record_refused_connection(&mut self) {
         self.attempt_count = self.attempt_count.max(REFUSED_ATTEMPT_COUNT);
+    }
+
+    /// A relay can answer its markers and still open no stream, as at its descriptor limit.
+    pub(crate) fn must_bypass_relay(&self) -> bool {
+        self.failed_stream_count >= MAX_FAILED_STREAMS
     }
 
     pub(crate) fn reset_backoff(&mut self) {

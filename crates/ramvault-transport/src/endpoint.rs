@@ -207,6 +207,7 @@ impl Endpoint {
         self.handle_link_timeouts(now);
         self.redial_outdated_links(now);
         self.dial_due_slots(now);
+        self.request_missing_hints(now);
         let link_deadlines = self.links.iter().flatten().map(|link| link.connection.get_deadline());
         let dial_times = (0..self.dialers.len()).filter_map(|slot| self.get_dial_time(Slot(slot as u8)));
         self.deadline =

@@ -38,6 +38,10 @@ pub struct FrameReader {
 }
 
 impl FrameReader {
+    pub(crate) fn has_partial_frame(&self) -> bool {
+        !self.body.is_empty()
+    }
+
     /// Reads once from `source` and passes each complete frame body to `handle_frame`, which may decrypt
     /// it in place. `scratch` is shared between connections and holds no input after the call.
     pub fn read_frames(

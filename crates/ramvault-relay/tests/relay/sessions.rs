@@ -1,5 +1,6 @@
 //! A client's session with one member, which moves between the relay and a direct connection.
 
+use std::io::Write;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use ramvault_protocol::message::Body;
 use ramvault_protocol::{Destination, Message, SectorIndex, Segment, Slot, Transmit};
 use ramvault_transport::{Endpoint, EndpointEvent, EndpointSetup, Listener, Priority};
 
-use crate::support::{TestRelay, wait_until};
+use crate::support::{SEALED_FRAME, TestRelay, bind_listener, wait_until};
 
 struct Pair {
     /// The client, then the member.
@@ -25,6 +26,11 @@ struct Pair {
 
 impl Pair {
     fn start() -> (Self, TestRelay) {
+        Self::start_with(|member_address| member_address)
+    }
+
+    /// The relay opens streams only to the address that `get_target` returns.
+    fn start_with(get_target: impl FnOnce(SocketAddr) -> SocketAddr) -> (Self, TestRelay) {
         let (keys, poll) = (TestKeys::generate(), Poll::new().unwrap());
         let (genesis, founders) = keys.create_array();
         let listener = Listener::bind(&"127.0.0.1:0".parse().unwrap()).unwrap();
@@ -46,7 +52,7 @@ impl Pair {
         let member =
             create_endpoint(founders.into_iter().next().unwrap(), Some((listener, address.clone())), 1);
         let member_address = address.as_tcp().unwrap();
-        let relay = TestRelay::start(member_address);
+        let relay = TestRelay::start(get_target(member_address));
         client.set_stream_dialer(relay.dialer.clone(), Priority::Commit).unwrap();
         let endpoints = [client, member];
         (
@@ -131,4 +137,21 @@ fn a_stream_whose_relay_is_paused_drops_messages_beyond_4_mib() {
     let accepted_count = (0..100).filter(|_| pair.send_message(body.clone())).count();
     // The window can take three packets of 128 KiB.
     assert!((32..=36).contains(&accepted_count), "{accepted_count}");
+}
+
+#[test]
+fn a_session_bypasses_a_relay_that_answers_but_opens_no_stream_to_its_member() {
+    let (listener, other_address) = bind_listener();
+    let (mut pair, relay) = Pair::start_with(|_| other_address);
+    // Another member's session keeps the connection to the relay open.
+    let _stream = relay.dial_address(other_address);
+    let (mut other_member, _) = listener.accept().unwrap();
+    other_member.write_all(&SEALED_FRAME).unwrap();
+    let start = Instant::now();
+    wait_until(|| {
+        pair.run_iteration();
+        assert!(pair.endpoints[0].get_counters().dial_count < 10, "no direct dial in {:?}", start.elapsed());
+        pair.endpoints[0].is_connected(Slot(0))
+    });
+    pair.deliver_message(true);
 }

@@ -35,6 +35,8 @@ pub(super) struct Link {
     pub(super) is_lent: bool,
     pub(super) deferred_messages: Vec<Message>,
     pub(super) carrier: Arc<Carrier>,
+    /// When a read last ended inside a frame.
+    pub(super) partial_frame_time: Option<Timestamp>,
     reader: FrameReader,
     is_read_scheduled: bool,
     is_write_scheduled: bool,
@@ -102,6 +104,7 @@ impl Endpoint {
             is_lent: false,
             deferred_messages: Vec::new(),
             carrier,
+            partial_frame_time: None,
             reader: FrameReader::default(),
             is_read_scheduled: false,
             is_write_scheduled: false,
@@ -234,6 +237,9 @@ impl Endpoint {
             link.connection.get_max_frame_bytes(),
             |frame| link.connection.handle_frame(now, frame, &mut self.context, &mut effects),
         );
+        if read_bytes > 0 && link.reader.has_partial_frame() {
+            link.partial_frame_time = Some(now);
+        }
         self.context.counters.read_call_count += 1;
         self.context.counters.received_bytes += read_bytes;
         match result {

@@ -15,6 +15,7 @@ use crate::dialer::AddressHint;
 const STABLE_SESSION_AGE: Duration = Duration::from_secs(1);
 /// How long a dial may take once another dial of its slot is waiting.
 const SUPERSEDED_DIAL_TIMEOUT: Duration = Duration::from_millis(200);
+const HINT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An established session.
 pub(super) struct Route {
@@ -62,6 +63,10 @@ impl Endpoint {
         dialer.expected_key = key.or(dialer.expected_key);
         if index.is_none() {
             dialer.has_traffic = true;
+            if key.is_some_and(|key| dialer.find_hint(key).is_none()) {
+                dialer.needs_hints = true;
+                self.deadline = self.deadline.min(dialer.next_hint_request);
+            }
             let address =
                 key.and_then(|key| dialer.find_hint(key)).or(dialer.configured_address.as_ref()).cloned();
             if self.context.node.get_slot() == Some(slot) {
@@ -112,12 +117,36 @@ impl Endpoint {
             {
                 self.context.counters.dial_count += 1;
                 self.dialers[slot_index].pending_connection = self
-                    .connect_carrier(&address)
+                    .connect_carrier(slot, &address)
                     .and_then(|carrier| self.add_link(now, carrier, Some((slot, address))))
                     .inspect_err(|error| tracing::debug!(slot = slot.0, %error, "dial failed"))
                     .ok();
             }
         }
+    }
+
+    /// The host can drop a hint, and a link with traffic sends no keepalive probe that would fetch it again.
+    pub(super) fn request_missing_hints(&mut self, now: Timestamp) {
+        for slot_index in 0..self.dialers.len() {
+            let dialer = &mut self.dialers[slot_index];
+            if now < dialer.next_hint_request || !std::mem::take(&mut dialer.needs_hints) {
+                continue;
+            }
+            dialer.next_hint_request = now + HINT_REQUEST_INTERVAL;
+            dialer.hint_request_count += 1;
+            let mut members = self.routes.iter().filter(|route| route.remote.slot.is_some());
+            let member_index = dialer.hint_request_count % members.clone().count().max(1);
+            if let Some(index) = members.nth(member_index).map(|route| route.link_index) {
+                self.get_link(index).connection.queue_probe();
+                self.schedule_write(index);
+            }
+        }
+    }
+
+    /// Returns when the session with `key` last received a part of a frame. The host can forge this.
+    pub fn get_partial_frame_time(&self, key: NodeKey) -> Option<Timestamp> {
+        let route = self.routes.iter().rfind(|route| route.key == key)?;
+        self.links[route.link_index].as_ref()?.partial_frame_time
     }
 
     pub(super) fn add_route(&mut self, now: Timestamp, index: usize) {
@@ -164,6 +193,12 @@ impl Endpoint {
         });
         if let Some(slot) = slot {
             self.handle_member_session(slot, key, address, is_dialed);
+            let has_bypassed_relay = self.dialers[slot.index()].must_bypass_relay();
+            self.dialers[slot.index()].failed_stream_count = 0;
+            // The streams may have failed only because the member was down, so the relay gets one more attempt.
+            if let Some((slot, address)) = self.find_outdated_target(index).filter(|_| has_bypassed_relay) {
+                self.request_dial(slot, address);
+            }
         }
     }
 
@@ -203,7 +238,11 @@ impl Endpoint {
 
     pub(super) fn remove_route(&mut self, now: Timestamp, index: usize, link: &Link) {
         if let Some((slot, _)) = link.dial_target {
-            self.dialers[slot.index()].pending_connection.take_if(|pending| *pending == index);
+            let dialer = &mut self.dialers[slot.index()];
+            if dialer.pending_connection.take_if(|pending| *pending == index).is_some() {
+                let is_stream = link.carrier.as_socket().is_none();
+                dialer.failed_stream_count = if is_stream { dialer.failed_stream_count + 1 } else { 0 };
+            }
             self.schedule_dial(slot);
         }
         let Some(position) = self.routes.iter().position(|route| route.link_index == index) else { return };

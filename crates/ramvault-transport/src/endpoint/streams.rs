@@ -39,8 +39,9 @@ impl Endpoint {
     }
 
     /// Starts a connection for the next link that is added.
-    pub(super) fn connect_carrier(&self, address: &Address) -> io::Result<Carrier> {
-        let stream = self.streams.as_ref().and_then(|streams| {
+    pub(super) fn connect_carrier(&self, slot: Slot, address: &Address) -> io::Result<Carrier> {
+        let streams = self.streams.as_ref().filter(|_| !self.dialers[slot.index()].must_bypass_relay());
+        let stream = streams.and_then(|streams| {
             let waker = streams.signal.create_waker(self.find_free_index());
             Some(Carrier::Stream(streams.dialer.open_stream(address, waker)?, streams.write_priority))
         });

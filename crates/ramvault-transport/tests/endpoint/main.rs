@@ -8,6 +8,7 @@ mod version_1;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ramvault_channel::testing::TestKeys;
@@ -185,6 +186,46 @@ fn finds_members_from_one_address_and_after_a_move() {
     let moved = network.add_member(Slot(1), 1, bind_loopback());
     network.deliver_message(client, Destination::Address(Slot(1)), moved, 1);
     network.deliver_message(0, Destination::Address(Slot(1)), moved, 2);
+}
+
+#[test]
+fn a_busy_client_asks_again_for_an_address_hint_that_was_dropped() {
+    let (mut network, relay) = (Network::start(), Relay::new(0.0));
+    (1..SLOT_COUNT).for_each(|index| network.kill_node(index));
+    let addresses = vec![Some(relay.add_target(network.addresses[0].as_ref().unwrap()))];
+    let client = network.add_node(LocalNode::client(&network.keys.credential_key), None, addresses);
+    let client_destination = Destination::Node(network.get_node(client).key);
+    network.deliver_message(0, client_destination, client, 0);
+
+    relay.is_dropping.store(true, Ordering::SeqCst);
+    let moved = network.add_member(Slot(1), 1, bind_loopback());
+    let key = network.get_node(moved).key;
+    network.wait_until(|network| network.get_node(0).endpoint.has_session(key));
+    // This message follows the hint.
+    network.send_message(0, client_destination, 0, 100_000);
+    network.wait_until(|_| relay.dropped_bytes.load(Ordering::SeqCst) > 100_000);
+    relay.is_dropping.store(false, Ordering::SeqCst);
+    network.wait_until(|network| {
+        // Each frame postpones the client's keepalive probe.
+        network.send_message(0, client_destination, 1, 0);
+        network.send_message(client, Destination::Member(Slot(1), key), 2, 0)
+    });
+}
+
+#[test]
+fn a_client_reaches_the_enclave_at_each_of_six_standbys() {
+    let mut network = Network::start();
+    let standbys = [(); 6].map(|()| network.add_member(Slot(2), 1, bind_loopback()));
+    network.advance_time(Duration::from_secs(1));
+    for standby in standbys {
+        let client = network.connect_client();
+        network.advance_time(Duration::from_secs(1));
+        let destination = Destination::Member(Slot(2), network.get_node(standby).key);
+        // No member can send another hint.
+        (0..SLOT_COUNT).for_each(|index| network.get_node(index).is_paused = true);
+        network.deliver_message(client, destination, standby, 1);
+        (0..SLOT_COUNT).for_each(|index| network.get_node(index).is_paused = false);
+    }
 }
 
 #[test]

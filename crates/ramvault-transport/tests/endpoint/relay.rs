@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread;
 
 use ramvault_transport::Address;
@@ -17,6 +17,9 @@ pub struct Relay {
     connection_count: AtomicU64,
     /// Connections with a lower index forward nothing and stay open.
     first_live_connection: AtomicU64,
+    /// While it is set, every frame is dropped and counted.
+    pub is_dropping: AtomicBool,
+    pub dropped_bytes: AtomicU64,
 }
 
 impl Relay {
@@ -75,6 +78,10 @@ impl Relay {
             input.read_exact(&mut prefix)?;
             let mut frame = [&prefix[..], &vec![0; u32::from_le_bytes(prefix) as usize]].concat();
             input.read_exact(&mut frame[4..])?;
+            if self.is_dropping.load(Ordering::SeqCst) {
+                self.dropped_bytes.fetch_add(frame.len() as u64, Ordering::SeqCst);
+                continue;
+            }
             history.push(frame.clone());
             if !self.is_live(connection_index) || random.random_bool(self.fault_rate) {
                 continue;
