@@ -24,6 +24,8 @@ pub(crate) type ArrayWrites = SmallVec<[(SectorIndex, Option<Plaintext>); 1]>;
 pub enum ArrayCommand {
     /// Asks the members for their state, until an attach starts. It never fences the owner.
     Probe,
+    /// Makes the probe also check that `ReadLabel` would succeed for every sector.
+    CheckLabels,
     /// Takes ownership with `epoch`. `None` uses the owner's epoch + 1 and retries until it wins.
     Attach { epoch: Option<Epoch> },
     /// Asks for `min_epoch`. If another writer takes that or a higher one, this one probes again, and so reports it.
@@ -102,6 +104,15 @@ pub struct ArrayProbe {
     pub has_version_1_member: bool,
     pub lifecycle: Lifecycle,
     pub has_committed_entry: bool,
+    /// `None` before `CheckLabels`.
+    pub label_check: Option<LabelCheckReport>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LabelCheckReport {
+    /// The sectors that have yet to pass. It is also 0 if a member's release does not support the check.
+    pub remaining_count: u32,
+    pub unreadable_sector: Option<SectorIndex>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,5 +1,7 @@
 //! Collects a read quorum's shards and decodes them. Reads, refill, repair and scrub all use it.
 
+mod label;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -152,8 +154,14 @@ impl Gather {
     }
 
     pub fn resolve(&self, code: &mut ErasureCode, index: usize) -> Resolution {
-        self.find_newest_version(index)
-            .map_or(Resolution::Unknown, |version| self.decode(code, index, version))
+        let Some(version) = self.find_newest_version(index) else { return Resolution::Unknown };
+        let resolution = self.decode(code, index, version);
+        if !resolution.is_complete()
+            && let Some(label) = self.decode_damaged_label(code, index, version)
+        {
+            return Resolution::Decoded(version, label);
+        }
+        resolution
     }
 
     /// `version` must be the result of [`Self::find_newest_version`].
@@ -212,7 +220,6 @@ impl Gather {
         }
     }
 
-    #[cfg(feature = "inspection")]
     pub fn iter_replies(&self) -> impl Iterator<Item = &(Slot, ShardBatch)> {
         self.replies.iter()
     }

@@ -21,7 +21,8 @@ pub mod volume;
 mod writer;
 
 pub use array_interface::{
-    ArrayCommand, ArrayEvent, ArrayProbe, MemberStates, Plaintext, ReadError, StoredValue, Unavailability,
+    ArrayCommand, ArrayEvent, ArrayProbe, LabelCheckReport, MemberStates, Plaintext, ReadError, StoredValue,
+    Unavailability,
 };
 pub use identifiers::{
     ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,

@@ -172,7 +172,7 @@ pub enum Body {
         sectors: Vec<SectorIndex>,
     },
 
-    /// The owner's `Fetch` of only the first bytes of each shard, which decode to the sector's label.
+    /// A signer's `Fetch` of only the first bytes of each shard, which decode to the sector's label.
     FetchLabels(Fetch),
 
     /// A candidate asks a voter to hold `stable` back for it. The incumbent also answers with its log.
@@ -213,8 +213,11 @@ pub struct Presence {
     pub is_owner_connected: bool,
     /// Whether fewer than a read quorum answer this member.
     pub lacks_quorum: bool,
-    /// Whether its refill still needs ranges, which only a read quorum can supply.
+    /// Whether its refill has yet to request a range, which only a read quorum can supply.
     pub is_missing_ranges: bool,
+    /// Whether it answers the `FetchLabels` of any signer. Protocol version 3 implies that.
+    #[serde(skip)]
+    pub answers_label_checks: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -58,6 +58,8 @@ const DATA: u8 = 2;
 const HAS_PRIMARY: u8 = 4;
 /// The spare follows the primary, if there is one.
 const HAS_SPARE: u8 = 8;
+/// An item without shards has the label's bytes from a damaged cell. Protocol version 2 ignores this bit.
+const HAS_UNVERIFIED_LABEL: u8 = 16;
 
 impl Item {
     /// Little endian: 8 bytes of version, 4 of sector, 3 of offset, and the kind.
@@ -256,6 +258,28 @@ impl ShardBatch {
     pub(crate) fn get_version(&self, index: usize) -> Option<Version> {
         let Item { version, kind, .. } = self.get_item(index);
         (kind & (EMPTY | DATA) != 0).then_some(version)
+    }
+
+    /// Whether the sender's cell is empty or has its shard, also in a batch that omits the bytes.
+    pub(crate) fn is_intact(&self, index: usize) -> bool {
+        self.get_item(index).kind & (EMPTY | HAS_PRIMARY) != 0
+    }
+
+    /// The item at `index` must have no shard.
+    pub(crate) fn add_unverified_label(&mut self, index: usize, bytes: &[u8]) {
+        let item = self.get_item(index);
+        self.set_item(
+            index,
+            Item { offset: self.bytes.len(), kind: item.kind | HAS_UNVERIFIED_LABEL, ..item },
+        );
+        self.bytes.extend_from_slice(bytes);
+    }
+
+    pub(crate) fn get_unverified_label(&self, label_geometry: Geometry, index: usize) -> Option<&[u8]> {
+        let Item { offset, kind, .. } = self.get_item(index);
+        self.bytes
+            .get(offset..offset + label_geometry.shard_bytes())
+            .filter(|_| kind & HAS_UNVERIFIED_LABEL != 0)
     }
 
     /// Accepts any `index`.

@@ -141,6 +141,7 @@ fn create_version_2_messages() -> Vec<Message> {
             is_owner_connected: true,
             lacks_quorum: false,
             is_missing_ranges: true,
+            answers_label_checks: false,
         }),
         Body::Attach(Attach {
             epoch: 2,
@@ -189,6 +190,9 @@ fn create_version_3_messages() -> Vec<Message> {
     for message in &mut messages {
         if let Body::FetchReply { shards, .. } = &mut message.body {
             shards.recurrence_count = 83;
+        }
+        if let Body::Presence(presence) = &mut message.body {
+            presence.answers_label_checks = true;
         }
         if let Body::ChangeLifecycle(request) = &mut message.body {
             request.challenge = Some(Duration::new(81, 82));

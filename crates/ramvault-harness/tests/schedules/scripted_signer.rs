@@ -14,12 +14,16 @@ use ramvault_protocol::volume::{
 use crate::script::{SECTOR, SETTLING_TIME};
 
 const CAPACITY: u64 = 8;
-const LINE_COUNT: u32 = 4;
+pub const LINE_COUNT: u32 = 4;
 pub const CACHE_ARRAY: usize = 1;
 
 pub fn start_volume_cluster() -> Cluster {
+    Cluster::new(create_volume_config())
+}
+
+pub fn create_volume_config() -> ClusterConfig {
     let sector_counts = vec![compute_home_sector_count(CAPACITY, 1).unwrap(), LINE_COUNT];
-    Cluster::new(ClusterConfig { sector_counts, ..ClusterConfig::new(10, 3) })
+    ClusterConfig { sector_counts, ..ClusterConfig::new(10, 3) }
 }
 
 /// Its volume's clock stands still, so no timeout or write-back hides a wrong answer.

@@ -1,5 +1,7 @@
 //! A counter is spent once, whether signers or threads compete for it.
 
+mod labels;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;

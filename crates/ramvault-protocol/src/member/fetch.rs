@@ -126,6 +126,9 @@ impl Member {
         let (mut shards, damaged) = self.storage.read_table(&fetch.sectors, reply_geometry.shard_bytes());
         self.report_bad_tags(&damaged);
         shards.recurrence_count = self.repair.recurrence_count;
+        if reply_geometry.is_label() {
+            self.add_unverified_labels(&fetch.sectors, &mut shards);
+        }
         Some(Body::FetchReply { request_id: fetch.request_id, progress: self.get_progress(), shards })
     }
 

@@ -14,6 +14,7 @@ mod hints;
 #[cfg(feature = "inspection")]
 mod inspection;
 mod install;
+mod labels;
 mod leave;
 mod lifecycle_request;
 mod memory_plan;
@@ -366,6 +367,7 @@ impl Member {
             Body::Inquire { should_check_peers } => self.handle_inquiry(key, should_check_peers),
             Body::Attach(attach) => self.handle_attach(key, attach),
             Body::GetRecord => {}
+            Body::FetchLabels(fetch) if !self.record.is_owner(key) => self.handle_label_check(key, fetch),
             _ if !self.record.is_owner(key) => self.counters.refused_messages += 1,
             Body::ChangeLifecycle(lifecycle) => self.handle_lifecycle_request(lifecycle),
             Body::Write(write) => self.handle_write(write),

@@ -72,6 +72,9 @@ impl Message {
         if let (3.., Body::FetchReply { shards, .. }) = (version, &mut message.body) {
             (shards.recurrence_count, tail) = take_value(tail)?;
         }
+        if let Body::Presence(presence) = &mut message.body {
+            presence.answers_label_checks = version >= 3;
+        }
         match &mut message.body {
             reply_with!(shards) => shards.set_shard_bytes(tail),
             _ if tail.is_empty() => {}

@@ -230,6 +230,7 @@ impl<C> VolumeState<C> {
     /// Why `array` refuses operations: the cause that its writer reported, or else a missed attach.
     pub(super) fn explain_unavailability(&self, array: usize) -> UnavailableCause {
         self.get_reported_cause(array)
+            .or_else(|| self.find_unreadable_line(array))
             .unwrap_or_else(|| self.describe_attach_timeout(array, self.config.attach_timeout))
     }
 

@@ -40,15 +40,22 @@ pub enum UnavailableCause {
     /// Only without a cache array. It lasts for this attachment.
     #[error("{array} was silent during the attach, and belongs to a signer with epoch {epoch}; attach again")]
     OtherOwner { array: ArrayName, epoch: Epoch },
+    /// Only from an attach, which has fenced nobody.
+    #[error(
+        "line {index} of the cache array is unreadable, and the connected signer may have its only copy; keep that signer running"
+    )]
+    UnreadableLine { index: u32 },
 }
 
 impl UnavailableCause {
     pub fn get_array(&self) -> ArrayName {
-        let (Self::Array { array, .. }
-        | Self::AttachTimeout { array, .. }
-        | Self::Timeout { array, .. }
-        | Self::OtherOwner { array, .. }) = self;
-        *array
+        match *self {
+            Self::Array { array, .. }
+            | Self::AttachTimeout { array, .. }
+            | Self::Timeout { array, .. }
+            | Self::OtherOwner { array, .. } => array,
+            Self::UnreadableLine { .. } => ArrayName::Cache,
+        }
     }
 
     /// See [`Unavailability::is_lost`].

@@ -1,8 +1,8 @@
 //! The check before an attach: a standby must not fence a signer that reaches more arrays than it does.
 
 use super::attach::Purpose;
-use super::{ArrayName, VolumeState, VolumeStatus};
-use crate::{ArrayCommand, ArrayProbe, Epoch, Lifecycle};
+use super::{ArrayName, UnavailableCause, VolumeState, VolumeStatus};
+use crate::{ArrayCommand, ArrayProbe, Epoch, LabelCheckReport, Lifecycle};
 
 /// What a signer can learn of a volume without fencing its owner.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,7 +18,8 @@ pub struct ProbeReport {
 
 impl<C> VolumeState<C> {
     pub(super) fn handle_probe(&mut self, array: usize, probe: ArrayProbe) {
-        self.arrays[array].probe = Some(probe);
+        let previous = self.arrays[array].probe.replace(probe);
+        self.continue_label_check(array, previous.and_then(|probe| probe.label_check), probe.label_check);
         // An import may have ended since, so an attach leaves that refusal to the members.
         let is_refused = match self.attach.purpose {
             Purpose::Attach => probe.lifecycle.is_retired(),
@@ -37,8 +38,45 @@ impl<C> VolumeState<C> {
         self.finish_probe_if_complete();
     }
 
+    /// An unreadable label fails the attach, and the connected signer may have the only copy of that line.
+    fn is_label_check_pending(&self, array: usize) -> bool {
+        Some(array) == self.layout.cache_array()
+            && self.attach.purpose != Purpose::Probe
+            && self.is_signer_connected()
+            && self.arrays[array]
+                .probe
+                .and_then(|probe| probe.label_check)
+                .is_none_or(|check| check.remaining_count > 0)
+    }
+
+    fn continue_label_check(
+        &mut self,
+        array: usize,
+        previous: Option<LabelCheckReport>,
+        current: Option<LabelCheckReport>,
+    ) {
+        if current.is_none() && self.is_label_check_pending(array) {
+            self.commands.push_back((array, ArrayCommand::CheckLabels));
+        }
+        if previous
+            .zip(current)
+            .is_some_and(|(previous, current)| current.remaining_count < previous.remaining_count)
+        {
+            self.attach.deadline =
+                self.attach.deadline.max(self.now.saturating_add(self.config.attach_timeout));
+        }
+    }
+
+    /// Returns the line that holds the attach back.
+    pub(super) fn find_unreadable_line(&self, array: usize) -> Option<UnavailableCause> {
+        let line = self.arrays[array].probe?.label_check?.unreadable_sector?;
+        (self.attach.first_array.is_none() && self.is_label_check_pending(array))
+            .then_some(UnavailableCause::UnreadableLine { index: line.0 })
+    }
+
     pub(super) fn is_reachable(&self, array: usize) -> bool {
         self.arrays[array].probe.is_some_and(|probe| probe.is_reachable)
+            && !self.is_label_check_pending(array)
     }
 
     /// Returns true if the members' answers show that no other signer can attach `array` either.

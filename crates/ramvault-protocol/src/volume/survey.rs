@@ -33,7 +33,7 @@ impl<C> VolumeState<C> {
         let state = &self.arrays[array];
         let probe = state
             .probe
-            .filter(|probe| probe.is_reachable)
+            .filter(|_| self.is_reachable(array))
             .ok_or_else(|| self.explain_unavailability(array))?;
         Ok(ArraySurvey {
             epoch: probe.epoch,

@@ -5,6 +5,7 @@ mod availability;
 mod commit;
 mod config;
 mod encoder;
+mod labels;
 mod lifecycle;
 mod link;
 mod log;
@@ -69,6 +70,7 @@ pub struct ArrayWriter {
     spare_slots: SlotSet,
     availability: availability::Availability,
     reported_probe: Option<ArrayProbe>,
+    label_check: Option<labels::LabelCheck>,
     lifecycle_request: Option<lifecycle::LifecycleRequest>,
     log: log::Log,
     waiters: commit::Waiters,
@@ -111,6 +113,7 @@ impl ArrayWriter {
             spare_slots: SlotSet::default(),
             availability: availability::Availability::default(),
             reported_probe: None,
+            label_check: None,
             lifecycle_request: None,
             log: log::Log::default(),
             waiters: commit::Waiters::default(),
@@ -141,6 +144,7 @@ impl ArrayWriter {
             _ if self.state == attach::State::Fenced => {}
             ArrayCommand::Stop => self.clear_state(),
             ArrayCommand::Probe => self.start_probe(),
+            ArrayCommand::CheckLabels => _ = self.label_check.get_or_insert_default(),
             ArrayCommand::Attach { epoch } => {
                 self.start_attach(attach::Request { fixed_epoch: epoch, ..Default::default() })
             }
@@ -197,6 +201,9 @@ impl ArrayWriter {
                 }
                 match body {
                     Body::Ack(ack) if self.is_attached() => self.handle_ack(slot, &ack),
+                    Body::FetchReply { request_id, shards, .. } if !self.is_attached() => {
+                        self.handle_label_check_reply(slot, request_id, shards)
+                    }
                     Body::FetchReply { request_id, shards, .. } => {
                         self.handle_read_reply(slot, request_id, shards)
                     }
@@ -252,6 +259,7 @@ impl ArrayWriter {
             attach::State::Idle | attach::State::Fenced => return,
             attach::State::Probing => {
                 self.send_attach_requests();
+                self.drive_label_check();
                 self.update_probe();
             }
             attach::State::Attaching(_) => self.send_attach_requests(),

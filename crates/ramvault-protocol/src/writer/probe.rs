@@ -22,6 +22,7 @@ impl ArrayWriter {
                     < veto_count,
             has_version_1_member: count_links(|link| link.is_version_1) > 0,
             lifecycle: self.record.lifecycle,
+            label_check: self.describe_label_check(),
             has_committed_entry: self.record.start > Version(0)
                 || count_links(|link| {
                     link.presence.is_some_and(|presence| presence.progress.commit > Version(0))

@@ -73,7 +73,7 @@ impl ModelArray {
             return;
         }
         let is_owner = match command {
-            ArrayCommand::Stop => true,
+            ArrayCommand::CheckLabels | ArrayCommand::Stop => true,
             ArrayCommand::Attach { epoch } => epoch.is_none_or(|epoch| epoch > self.owner_epoch),
             ArrayCommand::Probe | ArrayCommand::SpareVersion1Owner | ArrayCommand::AttachFirst { .. } => true,
             _ => connection.epoch.expect("a command was sent before its array attached") == self.owner_epoch,
@@ -86,12 +86,15 @@ impl ModelArray {
             ArrayCommand::AttachFirst { min_epoch } if min_epoch > self.owner_epoch => {
                 self.attach(connection, min_epoch)
             }
-            ArrayCommand::Probe | ArrayCommand::AttachFirst { .. } => ArrayEvent::Probed(ArrayProbe {
-                epoch: self.owner_epoch,
-                is_reachable: true,
-                is_owner_connected: self.is_owner_connected,
-                ..ArrayProbe::default()
-            }),
+            ArrayCommand::Probe | ArrayCommand::CheckLabels | ArrayCommand::AttachFirst { .. } => {
+                ArrayEvent::Probed(ArrayProbe {
+                    label_check: Some(Default::default()),
+                    epoch: self.owner_epoch,
+                    is_reachable: true,
+                    is_owner_connected: self.is_owner_connected,
+                    ..ArrayProbe::default()
+                })
+            }
             ArrayCommand::Attach { epoch } => self.attach(connection, epoch.unwrap_or_default()),
             ArrayCommand::AttachInLifecycle { .. } | ArrayCommand::ChangeLifecycle(_) => {
                 panic!("the model has no lifecycle, and got {command:?}")

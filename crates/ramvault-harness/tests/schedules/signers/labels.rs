@@ -1,0 +1,122 @@
+//! A cache line that is damaged beyond parity.
+
+use ramvault_codec::Geometry;
+use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, ReadValue};
+use ramvault_protocol::message::Body;
+use ramvault_protocol::volume::{
+    Operation, SectorWrite, UnavailableCause, VolumeConfig, VolumeError, VolumeStatus,
+};
+use ramvault_protocol::{ArrayCommand, CellLayout, Content, SectorIndex};
+
+use crate::script::*;
+use crate::scripted_signer::{CACHE_ARRAY, LINE_COUNT, Signer, create_volume_config};
+
+/// The first write takes the last line.
+const LINE: u32 = LINE_COUNT - 1;
+const BODY_BIT: usize = SHARD_BIT + 8 * 100;
+const DAMAGED_COUNT: usize = 7;
+
+/// Returns the cluster and its signer, which has written 1 to `SECTOR`. Member `i` has `bits[i]` of that line flipped.
+fn start_with_damaged_line(geometry: Geometry, bits: [usize; DAMAGED_COUNT]) -> (Cluster, Signer) {
+    let mut cluster = Cluster::new(ClusterConfig { geometry, ..create_volume_config() });
+    let mut signer = Signer::attach(&mut cluster);
+    signer.update_counter(&mut cluster, 1);
+    cluster.run_for(SETTLING_TIME);
+    cluster.declare_sector_lost(CACHE_ARRAY, LINE);
+    for (member, bit) in cluster.get_members(CACHE_ARRAY).into_iter().zip(bits) {
+        cluster.corrupt(member, LINE, Corruption::FlipBit(bit));
+    }
+    (cluster, signer)
+}
+
+#[track_caller]
+fn assert_only_the_damaged_sector_fails(bits: [usize; DAMAGED_COUNT]) {
+    let (mut cluster, mut signer) = start_with_damaged_line(Geometry::CACHE, bits);
+    // The members have given the line up before the second attach.
+    for _ in 0..2 {
+        signer = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+        let reads =
+            [SECTOR, SECTOR + 1].map(|sector| signer.submit(Operation::Read { sector: sector.into() }));
+        let [damaged, intact] = reads.map(|read| signer.wait_for_result(&mut cluster, read, SETTLING_TIME));
+        assert!(matches!(intact, Some(Ok(_))), "an intact sector is unreadable: {intact:?}");
+        assert!(matches!(damaged, Some(Err(VolumeError::Corrupt(_)))), "{damaged:?}");
+        cluster.run_for(SETTLING_TIME);
+    }
+    let discard = SectorWrite { sector: SECTOR.into(), body: None, expected_version: None };
+    signer.submit(Operation::Write(discard));
+    signer.update_counter(&mut cluster, 2);
+    assert_eq!(Signer::attach(&mut cluster).read_counter(&mut cluster).1, 2);
+}
+
+#[test]
+fn a_lost_line_fails_only_its_sector_if_enough_cells_have_its_label() {
+    let mut bits = [SHARD_BIT; DAMAGED_COUNT];
+    bits[4] = BODY_BIT;
+    assert_only_the_damaged_sector_fails(bits);
+}
+
+/// Open: nothing else records which sector the line hides (`journal/bugs/damaged-line-blocked-every-home.md`).
+#[test]
+#[should_panic(expected = "an intact sector is unreadable")]
+fn a_lost_line_fails_only_its_sector_if_its_label_is_lost() {
+    assert_only_the_damaged_sector_fails([SHARD_BIT; DAMAGED_COUNT]);
+}
+
+/// Open, for the same reason.
+#[test]
+#[should_panic(expected = "an intact home is unreadable")]
+fn the_homes_serve_after_the_loss_of_the_cache_array() {
+    let mut cluster = Cluster::new(create_volume_config());
+    (0..4).for_each(|slot| _ = cluster.restart_member(CACHE_ARRAY, slot));
+    let mut signer = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    let read = signer.submit(Operation::Read { sector: SECTOR.into() });
+    let result = signer.wait_for_result(&mut cluster, read, SETTLING_TIME);
+    assert!(matches!(result, Some(Ok(_))), "an intact home is unreadable: {result:?}");
+}
+
+#[test]
+fn an_attach_that_cannot_read_a_line_does_not_fence_the_signer_that_has_it() {
+    // Release 0.1.0 created cache arrays with the standard geometry, which has no labels.
+    for geometry in [Geometry::CACHE, Geometry::STANDARD] {
+        let (mut cluster, mut owner) = start_with_damaged_line(geometry, [SHARD_BIT; DAMAGED_COUNT]);
+        let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+        standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
+        assert_eq!(owner.read_counter(&mut cluster).1, 1);
+        standby.volume.handle_timeout(VolumeConfig::default().attach_timeout);
+        let expected = VolumeError::Unavailable(UnavailableCause::UnreadableLine { index: LINE });
+        assert_eq!(standby.volume.get_status(), &VolumeStatus::Failed(expected));
+
+        let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+        standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
+        owner.update_counter(&mut cluster, 2);
+        assert_eq!(standby.read_counter(&mut cluster).1, 2);
+    }
+}
+
+#[test]
+fn the_label_of_a_rolled_back_write_does_not_replace_that_of_a_lost_sector() {
+    let mut script = Script::start_with(|config| config.geometry = Geometry::CACHE);
+    let (writer, version) = (script.writer, script.get_next_version());
+    let writes = script.hold_messages(move |envelope| carries_entry(envelope, version));
+    script.begin_write(writer, SECTOR, V2);
+    script.wait_until("every shard is sent", |cluster| cluster.iter_held().count() >= SLOT_COUNT);
+    script.kill(writer);
+    let rolled_back = script.remove_rule(writes);
+    let successor = script.attach(0);
+    assert_eq!(script.get_next_version(), version);
+    script.write(successor, SECTOR, V3);
+    script.wait_until_stable(successor);
+
+    script.declare_sector_lost(0, SECTOR);
+    for envelope in &rolled_back[..DAMAGED_COUNT] {
+        let Body::Write(write) = &envelope.message.body else { unreachable!() };
+        let Content::Data { primary, .. } = write.entries[0].shards.get(Geometry::CACHE, 0).content else {
+            unreachable!()
+        };
+        let cell = [&[0; CellLayout::HEADER_BYTES], primary.unwrap()].concat();
+        script.corrupt(envelope.to, SECTOR, Corruption::Replace(cell));
+    }
+    script.submit(successor, ArrayCommand::ReadLabel { token: u64::MAX, sector: SectorIndex(SECTOR) });
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_read_value(successor, u64::MAX), Some(ReadValue::Corrupt));
+}

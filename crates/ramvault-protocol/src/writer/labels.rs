@@ -1,0 +1,105 @@
+//! Checks before an attach that every label can be read.
+
+use super::ArrayWriter;
+use crate::backoff::{compute_backoff, find_earliest};
+use crate::gather::Gather;
+use crate::message::Body;
+use crate::{LabelCheckReport, SectorIndex, ShardBatch, Slot, Timestamp, Version};
+
+/// The owner is still serving, so few requests are open at a time.
+const MAX_OPEN_CHECKS: usize = 8;
+
+struct OpenCheck {
+    gather: Gather,
+    retry_time: Timestamp,
+    retry_count: u32,
+    unreadable_sector: Option<SectorIndex>,
+}
+
+/// Its answers are from different times, so it can only hold an attach back. It repeats a range until that passes.
+#[derive(Default)]
+pub(super) struct LabelCheck {
+    next_sector: u32,
+    open_checks: Vec<OpenCheck>,
+}
+
+impl ArrayWriter {
+    /// A member of an earlier protocol version answers only the owner.
+    fn can_check_labels(&self) -> bool {
+        self.iter_links().all(|(_, link)| {
+            !link.is_version_1 && link.presence.is_none_or(|presence| presence.answers_label_checks)
+        })
+    }
+
+    pub(super) fn describe_label_check(&self) -> Option<LabelCheckReport> {
+        let check = self.label_check.as_ref()?;
+        if !self.can_check_labels() {
+            return Some(LabelCheckReport::default());
+        }
+        let open_count: usize = check.open_checks.iter().map(|open| open.gather.request.sectors.len()).sum();
+        Some(LabelCheckReport {
+            remaining_count: self.sector_count - check.next_sector + open_count as u32,
+            unreadable_sector: check.open_checks.iter().find_map(|open| open.unreadable_sector),
+        })
+    }
+
+    pub(super) fn drive_label_check(&mut self) {
+        if !self.can_check_labels() {
+            return;
+        }
+        let Some(mut check) = self.label_check.take() else { return };
+        let geometry = self.geometry.get_label_geometry().unwrap_or(self.geometry);
+        while check.open_checks.len() < MAX_OPEN_CHECKS && check.next_sector < self.sector_count {
+            let sectors = (check.next_sector..self.sector_count).take(self.config.limits.fetch_sectors);
+            check.next_sector += sectors.len() as u32;
+            let gather =
+                Gather::new(geometry, self.create_stamp(), Version(0), sectors.map(SectorIndex).collect());
+            check.open_checks.push(OpenCheck {
+                gather,
+                retry_time: self.now,
+                retry_count: 0,
+                unreadable_sector: None,
+            });
+        }
+        for open in &mut check.open_checks {
+            if open.retry_time <= self.now {
+                // Members may have repaired their cells since, or the owner may have written the sector.
+                if open.gather.has_quorum() {
+                    let sectors = open.gather.request.sectors.clone();
+                    open.gather = Gather::new(geometry, self.create_stamp(), Version(0), sectors);
+                }
+                for slot in
+                    self.record.get_occupied_slots().difference(open.gather.get_answered_slots()).iter()
+                {
+                    self.send_to_slot(slot, Body::FetchLabels(open.gather.request.clone()));
+                }
+                open.retry_time = self.now + compute_backoff(self.get_stall_timeout(), open.retry_count);
+                open.retry_count = open.retry_count.saturating_add(1);
+            }
+            self.send_deadline = find_earliest([self.send_deadline, Some(open.retry_time)]);
+        }
+        self.label_check = Some(check);
+    }
+
+    pub(super) fn handle_label_check_reply(&mut self, slot: Slot, request_id: u64, shards: ShardBatch) {
+        let Some(check) = &mut self.label_check else { return };
+        let position = check.open_checks.iter().position(|open| open.gather.request.request_id == request_id);
+        let Some(position) = position else { return };
+        let OpenCheck { gather, unreadable_sector, .. } = &mut check.open_checks[position];
+        if !gather.add_reply(slot, shards) || !gather.has_quorum() {
+            return;
+        }
+        let code = self.label_code.as_mut().unwrap_or(&mut self.code);
+        // Intact cells count whatever their versions, because the owner may be writing the sector.
+        let is_unreadable = |&index: &usize| {
+            gather.iter_replies().filter(|(_, shards)| shards.is_intact(index)).count()
+                < self.geometry.data_count()
+                && !gather.resolve(code, index).is_complete()
+        };
+        *unreadable_sector =
+            (0..gather.request.sectors.len()).find(is_unreadable).map(|index| gather.request.sectors[index]);
+        if unreadable_sector.is_none() {
+            check.open_checks.remove(position);
+        }
+    }
+}
