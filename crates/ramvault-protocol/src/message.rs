@@ -184,6 +184,9 @@ pub enum Body {
         /// The voter's probe has shown that it could propose a record that lists the candidate.
         needs_promise: bool,
     },
+
+    /// The owner's answer to a `GetRecord` of its own segment, once a read quorum has answered it. Since version 3.
+    OwnerHasQuorum,
 }
 
 impl Body {
@@ -211,7 +214,7 @@ pub struct Presence {
     /// The member's clock.
     pub challenge: Timestamp,
     pub is_owner_connected: bool,
-    /// Whether fewer than a read quorum answer this member.
+    /// Whether fewer than a read quorum answer this member, and the owner has not reported one either.
     pub lacks_quorum: bool,
     /// Whether its refill has yet to request a range, which only a read quorum can supply.
     pub is_missing_ranges: bool,

@@ -114,6 +114,8 @@ pub struct Member {
     is_owner_connected: bool,
     /// When the current series of peer checks for a signer began, and when the last one did.
     peer_check_times: Option<(Timestamp, Timestamp)>,
+    /// When the owner last reported that a read quorum answers it.
+    owner_quorum_time: Option<Timestamp>,
     acceptor: acceptor::Acceptor,
     proposer: proposer::Proposer,
     reasons: proposal_reasons::Reasons,
@@ -191,6 +193,7 @@ impl Member {
             writer: replication::WriterLink::new(now),
             is_owner_connected: true,
             peer_check_times: None,
+            owner_quorum_time: None,
             acceptor: acceptor::Acceptor::default(),
             proposer: proposer::Proposer::default(),
             reasons: proposal_reasons::Reasons::default(),
@@ -370,6 +373,7 @@ impl Member {
             Body::FetchLabels(fetch) if !self.record.is_owner(key) => self.handle_label_check(key, fetch),
             _ if !self.record.is_owner(key) => self.counters.refused_messages += 1,
             Body::ChangeLifecycle(lifecycle) => self.handle_lifecycle_request(lifecycle),
+            Body::OwnerHasQuorum => self.owner_quorum_time = Some(self.now),
             Body::Write(write) => self.handle_write(write),
             Body::Fetch(fetch) => self.handle_read(fetch, self.geometry),
             Body::FetchLabels(fetch) => match self.geometry.get_label_geometry() {

@@ -38,7 +38,9 @@ impl Member {
 
     pub(super) fn handle_inquiry(&mut self, key: NodeKey, should_check_peers: bool) {
         let is_owner_idle = self.writer.last_message_time + self.config.orphan_timeout <= self.now;
-        if let Some(owner) = self.record.owner.filter(|_| is_owner_idle && self.is_owner_connected) {
+        if let Some(owner) =
+            self.record.owner.filter(|_| (is_owner_idle || should_check_peers) && self.is_owner_connected)
+        {
             // An unanswered message makes the transport find out whether the owner's machine is still there.
             self.send(Destination::Node(owner.key), Body::GetRecord);
         }
@@ -48,7 +50,11 @@ impl Member {
             let series = self.peer_check_times.filter(|&(_, last)| self.now < last + ATTACH_LIFETIME);
             let first = series.map_or(self.now, |(first, _)| first);
             self.peer_check_times = Some((first, self.now));
-            lacks_quorum = first + self.config.vacancy_timeout <= self.now && self.guess_lacks_quorum();
+            // The owner needs no links between the members, so a standby must not fence one that still uses them.
+            let is_in_use =
+                self.owner_quorum_time.is_some_and(|time| first <= time && self.now < time + ATTACH_LIFETIME);
+            lacks_quorum =
+                !is_in_use && first + self.config.vacancy_timeout <= self.now && self.guess_lacks_quorum();
             let request = Body::Status { progress: self.get_progress(), is_request: true };
             self.send_request(self.get_other_slots(), &request);
         }

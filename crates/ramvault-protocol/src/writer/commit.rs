@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 use super::ArrayWriter;
 use super::link::Tally;
 use crate::log_position::{LogPosition, find_durable_version};
-use crate::message::Ack;
-use crate::{ArrayEvent, Slot, Timestamp, Version};
+use crate::message::{Ack, Body};
+use crate::{ArrayEvent, Slot, SlotSet, Timestamp, Version};
 
 pub(super) struct Confirmation {
     /// Only a message with at least this stamp was sent after the request.
@@ -22,6 +22,8 @@ pub(super) struct Waiters {
     pub confirmations: VecDeque<Confirmation>,
     /// The stamp and the last token of each committed entry that has yet to be acknowledged.
     acknowledgments: VecDeque<(u64, u64)>,
+    /// The members that have asked whether this writer has a quorum, and the stamp whose echoes will show it.
+    quorum_requests: Option<(SlotSet, u64)>,
     /// Each token waits for `stable` to reach its version.
     pub stable: VecDeque<(Version, u64)>,
 }
@@ -33,6 +35,14 @@ impl ArrayWriter {
             Some(newest) if newest.stamp == stamp => newest.token = token,
             _ => self.waiters.confirmations.push_back(Confirmation { stamp, token, requested: self.now }),
         }
+    }
+
+    /// A member asks this while a standby probes it. An idle writer would not notice that it has lost its quorum.
+    pub(super) fn handle_quorum_request(&mut self, slot: Slot) {
+        if self.waiters.quorum_requests.is_none() {
+            self.links.iter_mut().for_each(|link| link.retry_now(self.now));
+        }
+        self.waiters.quorum_requests.get_or_insert((SlotSet::default(), self.last_stamp + 1)).0.insert(slot);
     }
 
     pub(super) fn handle_ack(&mut self, slot: Slot, ack: &Ack) {
@@ -115,10 +125,16 @@ impl ArrayWriter {
 
     /// The echoes of a read quorum prove that no seal had finished, and that the array was not lost, at the request.
     fn complete_confirmations(&mut self) {
-        if self.waiters.confirmations.is_empty() && self.waiters.acknowledgments.is_empty() {
+        if self.waiters.confirmations.is_empty()
+            && self.waiters.acknowledgments.is_empty()
+            && self.waiters.quorum_requests.is_none()
+        {
             return;
         }
         let stamp = self.find_quorum_value(self.geometry.read_quorum(), |tally| tally.acknowledged_stamp);
+        if let Some((slots, _)) = self.waiters.quorum_requests.take_if(|(_, awaited)| *awaited <= stamp) {
+            slots.iter().for_each(|slot| self.send_to_slot(slot, Body::OwnerHasQuorum));
+        }
         let acknowledged = std::iter::from_fn(|| {
             self.waiters.acknowledgments.pop_front_if(|(awaited, _)| *awaited <= stamp)
         });

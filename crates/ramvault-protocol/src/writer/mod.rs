@@ -208,6 +208,7 @@ impl ArrayWriter {
                         self.handle_read_reply(slot, request_id, shards)
                     }
                     Body::Presence(presence) => self.links[slot.index()].presence = Some(presence),
+                    Body::GetRecord if self.is_attached() => self.handle_quorum_request(slot),
                     Body::Sealed => self.links[slot.index()].tally.is_sealed = true,
                     Body::WrongLifecycle => self.handle_wrong_lifecycle(slot),
                     Body::Status { .. } => self.links[slot.index()].is_version_1 = true,

@@ -23,6 +23,8 @@ macro_rules! define_message_kinds {
 
             fn from_body(body: &Body) -> Self {
                 match body {
+                    // It is part of a probe, and a kind of its own would change what every seed draws.
+                    Body::OwnerHasQuorum => Self::Inquire,
                     $(Body::$name { .. } => Self::$name),*
                 }
             }
