@@ -12,6 +12,6 @@ Nothing ended that refusal. After the repair the member counted as undamaged, an
 The member keeps the set of sectors whose version is unknown, and refuses only while it is not empty. A repair or an overwrite removes a sector, because both log a write that is at least as new as any that was missed.
 Each such sector is damaged, so a member that refuses counts as down. Within the fault limit no voter has one, since a member repairs before it votes.
 
-Members of earlier releases keep the bug until they are upgraded.
+Beyond the limit, such a sector still kept a lagging member from all other sectors. That member now counts a refusing peer as a holder: it takes the list of writes from any peer that serves, stores those that do not decode without shards, and repairs them from the tables. That also works around members of earlier releases, which refuse for ever. If no peer serves, it waits for the overwrite.
 
-Tests: `successors_that_copied_a_corrupt_cell_serve_catch_up` and `joiners_serve_catch_up_once_a_sector_of_unknown_version_is_overwritten`.
+Tests: `successors_that_copied_a_corrupt_cell_serve_catch_up`, `a_sector_of_unknown_version_does_not_keep_a_laggard_from_the_other_sectors` and `joiners_serve_catch_up_once_a_sector_of_unknown_version_is_overwritten`.
