@@ -6,7 +6,7 @@ use std::time::Duration;
 use ramvault_codec::{KeyPurpose, derive_key};
 use ramvault_harness::simulator::MessageKind::Ack;
 use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, ReadValue};
-use ramvault_protocol::{Genesis, Identity, Member, MemberConfig, MemberSetup, NodeKey, Slot};
+use ramvault_protocol::{CellLayout, Genesis, Identity, Member, MemberConfig, MemberSetup, NodeKey, Slot};
 use rand::{RngExt, SeedableRng};
 
 #[test]
@@ -36,6 +36,19 @@ fn a_rolled_back_cell_in_one_table_does_not_hide_an_acknowledged_write() {
         cluster.wait_until_healthy(0);
         assert_eq!(cluster.get_status(member).counters.repairs, 1);
     }
+}
+
+/// The counter also rejects such a cell in the table, so no read depends on this rule alone.
+#[test]
+fn a_provisional_cell_gets_its_tag_only_when_it_commits() {
+    let mut cluster = Cluster::new(ClusterConfig::new(10, 3));
+    let (writer, member) = (cluster.attach(0), cluster.get_members(0)[0]);
+    cluster.write(writer, 0, 1);
+    let provisional_cell = cluster.copy_log_cells(member, 0).remove(0);
+    cluster.wait_until_stable(writer);
+    let table_cell = cluster.copy_cell(member, 0);
+    assert_eq!(provisional_cell[CellLayout::TAG.end..], table_cell[CellLayout::TAG.end..]);
+    assert_ne!(provisional_cell[CellLayout::TAG], table_cell[CellLayout::TAG]);
 }
 
 #[test]

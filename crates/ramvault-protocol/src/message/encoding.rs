@@ -79,7 +79,9 @@ impl Message {
         match &mut message.body {
             reply_with!(shards) => shards.set_shard_bytes(tail),
             Body::OwnerHasQuorum if version < 3 => {
-                return Err(MessageError::Malformed { cause: format!("OwnerHasQuorum in version {version}") });
+                return Err(MessageError::Malformed {
+                    cause: format!("OwnerHasQuorum in version {version}"),
+                });
             }
             _ if tail.is_empty() => {}
             _ => return Err(MessageError::Malformed { cause: format!("{} trailing bytes", tail.len()) }),
