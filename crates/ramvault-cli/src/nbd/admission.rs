@@ -108,9 +108,16 @@ impl Admission {
             && request.length > 0
             && !matches!(request.command, command::READ | command::FLUSH)
         {
-            registration.wait_for_closed_peers().await?;
-            let end = request.offset + u64::from(request.length);
-            write_guard = Some(self.write_order.append_write(request.offset..end));
+            let range = request.offset..request.offset + u64::from(request.length);
+            if registration.admit_write(&range).await? {
+                write_guard = Some(self.write_order.append_write(range));
+            } else {
+                tracing::warn!(
+                    ?range,
+                    "refused an NBD write: another half-closed connection wrote these bytes"
+                );
+                payload = Err(ErrorCode::Io);
+            }
         }
         Ok(Some((OpenRequest { request, payload, write_guard, budget_bytes }, budget)))
     }

@@ -29,6 +29,8 @@ pub use socket::bind_private_socket;
 const MAX_CONNECTIONS: usize = 32;
 /// Frees the connection slot of a client that never finishes negotiating.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for one that has closed its input and takes no replies. Other clients' writes wait for it.
+const CLOSED_HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a stopping server waits for its clients to take the replies to open requests. It leaves a second
 /// of the documented 10 s for the exit.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(9);
@@ -89,9 +91,17 @@ async fn serve_connection<S: SectorStore>(
     device: Arc<Device<S>>,
 ) -> io::Result<()> {
     let registration = peers.register_peer(&stream)?;
+    registration.wait_for_closed_peers().await?;
+    let closed_input_timeout = async {
+        registration.peer.wait_for_input_close().await?;
+        tokio::time::sleep(CLOSED_HANDSHAKE_TIMEOUT).await;
+        Err(io::ErrorKind::TimedOut.into())
+    };
     let negotiation = timeout(HANDSHAKE_TIMEOUT, handshake::negotiate_export(&mut stream, device.size()));
     let outcome = tokio::select! {
+        biased;
         outcome = negotiation => outcome??,
+        result = closed_input_timeout => return result,
         () = device.wait_for_shutdown() => return Ok(()),
     };
     match outcome {

@@ -1,12 +1,14 @@
 //! Tells whether a client is gone, even while its socket holds unread requests.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use rangemap::RangeSet;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use tokio::net::UnixStream;
@@ -26,6 +28,9 @@ pub struct Peer {
     socket: OwnedFd,
     /// The input has ended without `NBD_CMD_DISC`.
     is_interrupted: AtomicBool,
+    /// Bytes that another half-closed connection wrote while this one was unread. Either may have sent its writes
+    /// first, and both get replies. The sockets' buffers bound the number of ranges.
+    contested_bytes: Mutex<RangeSet<u64>>,
 }
 
 impl Peer {
@@ -71,7 +76,11 @@ pub struct PeerRegistration {
 impl PeerList {
     pub fn register_peer(&self, stream: &UnixStream) -> io::Result<PeerRegistration> {
         let socket = stream.as_fd().try_clone_to_owned()?;
-        let peer = Arc::new(Peer { socket, is_interrupted: AtomicBool::new(false) });
+        let peer = Arc::new(Peer {
+            socket,
+            is_interrupted: AtomicBool::new(false),
+            contested_bytes: Mutex::default(),
+        });
         self.0.write().push(peer.clone());
         Ok(PeerRegistration { list: self.clone(), peer })
     }
@@ -79,28 +88,41 @@ impl PeerList {
 
 impl PeerRegistration {
     /// Waits until the requests of closed connections are admitted. A client may have closed one of them before it
-    /// sent the request that was just read from this one.
-    pub async fn wait_for_closed_peers(&self) -> io::Result<()> {
-        while self.has_predecessor()? {
+    /// sent the request that was just read from this one. Returns the younger ones that are half-closed like this one.
+    pub async fn wait_for_closed_peers(&self) -> io::Result<Vec<Arc<Peer>>> {
+        loop {
+            if let Some(tied_peers) = self.find_tied_peers()? {
+                return Ok(tied_peers);
+            }
             tokio::time::sleep(CLOSE_POLL_INTERVAL).await;
         }
-        Ok(())
     }
 
-    /// The oldest of the most closed connections waits for no other, so the waits form no cycle.
-    fn has_predecessor(&self) -> io::Result<bool> {
-        let mut is_older = true;
+    /// Like `wait_for_closed_peers`. Returns false if a write of `range` could overwrite an acknowledged, later one.
+    pub async fn admit_write(&self, range: &Range<u64>) -> io::Result<bool> {
+        for peer in self.wait_for_closed_peers().await? {
+            peer.contested_bytes.lock().insert(range.clone());
+        }
+        Ok(!self.peer.contested_bytes.lock().overlaps(range))
+    }
+
+    /// Returns `None` while another connection goes first. The oldest of the most closed ones waits for no other,
+    /// so the waits form no cycle.
+    fn find_tied_peers(&self) -> io::Result<Option<Vec<Arc<Peer>>>> {
+        let (mut is_older, mut tied_peers) = (true, Vec::new());
         for other in self.list.0.read().iter() {
             if Arc::ptr_eq(other, &self.peer) {
                 is_older = false;
             } else if let state @ (SocketState::InputClosed | SocketState::Closed) = other.poll_state()? {
                 let own_state = self.peer.poll_state()?;
                 if state > own_state || (state == own_state && is_older) {
-                    return Ok(true);
+                    return Ok(None);
+                } else if own_state == SocketState::InputClosed {
+                    tied_peers.push(other.clone());
                 }
             }
         }
-        Ok(false)
+        Ok(Some(tied_peers))
     }
 }
 

@@ -3,11 +3,14 @@
 use std::sync::atomic::Ordering;
 
 use ramvault::SECTOR_BYTES;
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
 
 use super::client::{Client, TestServer};
 use super::store::SIZE;
 use super::wait_until;
-use crate::nbd::wire::{MAX_PAYLOAD_BYTES, command};
+use crate::nbd::HANDSHAKE_TIMEOUT;
+use crate::nbd::wire::{ErrorCode, MAX_PAYLOAD_BYTES, command, option};
 
 const LAST_BYTE: u64 = SIZE - 1;
 const SECTOR_COUNT: usize = SIZE as usize / SECTOR_BYTES;
@@ -92,4 +95,35 @@ async fn writes_before_an_orderly_disconnect_finish_and_precede_later_ones() {
     drop(stall);
     assert_eq!(successor.receive_reply().await, (0, 1));
     assert_eq!(read_when_alone(&mut successor, 0, 4).await, [1, 2, 2, 1]);
+}
+
+#[tokio::test]
+async fn of_two_half_closed_connections_only_the_write_that_stays_is_acknowledged() {
+    let server = TestServer::start();
+    let (mut older, mut younger) = (server.connect().await, server.connect().await);
+    for (client, value) in [(&mut younger, 1), (&mut older, 2)] {
+        client.send_request(command::WRITE, 0, 0, 1, &[value]).await;
+        client.send_request(command::WRITE, 0, value.into(), 1, &[value]).await;
+        client.stream.shutdown().await.unwrap();
+    }
+    for (client, first_error) in [(&mut older, 0), (&mut younger, ErrorCode::Io as u32)] {
+        let mut replies = [client.receive_reply().await, client.receive_reply().await];
+        replies.sort_by_key(|&(_, cookie)| cookie);
+        assert_eq!(replies, [(first_error, 1), (0, 2)]);
+    }
+    assert_eq!(server.connect().await.read(0, 3).await.unwrap(), [2, 1, 2]);
+}
+
+#[tokio::test]
+async fn a_half_closed_client_that_stalls_its_handshake_does_not_block_other_writes() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    let mut stalled = Client::exchange_greeting(&server.path, 3).await;
+    let list_option = [&b"IHAVEOPT"[..], &option::LIST.to_be_bytes(), &[0; 4]].concat();
+    stalled.stream.write_all(&list_option.repeat(4096)).await.unwrap();
+    stalled.stream.shutdown().await.unwrap();
+    timeout(HANDSHAKE_TIMEOUT / 2, client.write(0, &[1]))
+        .await
+        .expect("the write waits for the handshake")
+        .unwrap();
 }
