@@ -225,3 +225,19 @@ fn a_standby_that_misses_a_partitioned_home_does_not_fence_a_signer_that_uses_it
 fn a_standby_that_reaches_a_partitioned_home_does_not_fence_a_signer_that_uses_it() {
     assert_owner_of_partitioned_home_is_not_fenced(SLOT_COUNT);
 }
+
+/// Open (`journal/bugs/calls-fail-just-after-an-outage.md`).
+#[test]
+#[should_panic(expected = "the read failed without a fault")]
+fn a_read_succeeds_as_soon_as_a_partition_has_healed() {
+    let mut cluster = start_volume_cluster();
+    let mut signer = Signer::attach(&mut cluster);
+    signer.update_counter(&mut cluster, 1);
+    let partition = cluster.isolate(&signer.get_writers());
+    signer.submit(Operation::Read { sector: SECTOR.into() });
+    signer.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    cluster.remove_rule(partition);
+    let read = signer.submit(Operation::Read { sector: SECTOR.into() });
+    let result = signer.wait_for_result(&mut cluster, read, SETTLING_TIME);
+    assert!(matches!(result, Some(Ok(_))), "the read failed without a fault: {result:?}");
+}
