@@ -10,8 +10,23 @@ A timer repeated each unanswered request, and each copy got a whole answer, whic
 
 When the timer expires, the writer sends the member an empty `Write`. It repeats the request only after that is acknowledged, because a link keeps its order. Batches of up to 4 sectors keep the timer.
 
-Cost: a lost request of a larger batch takes one more round trip. Reads whose shards need more than `read_timeout` on the link still fail.
+Cost: a lost request of a larger batch takes one more round trip.
 
 ## Test
 
 `reads_that_fit_their_timeout_on_a_slow_link_get_one_answer_per_member`: 2,717 replies before, and at most 312 now.
+
+## Still open
+
+One run each of the tester's script, 30 s at 50 Mbit/s:
+
+| open reads | relays | failed | succeeded | link bytes per byte read |
+|---|---|---|---|---|
+| 512 | no | 0 | 33,769 | 1.30 |
+| 2,048 | no | 0; the tester saw 74 to 86% | 33,027 | 1.36; the tester saw 13 to 23 |
+| 4,096 | no | 129 | 33,665 | 1.36 |
+| 4,096 | yes | 413; the tester saw 3,000 to 8,700 | 33,165 | 1.41 |
+
+The rate no longer falls with the backlog, but at that rate 4,096 reads wait 3.8 s on average, and the slowest exceed 5 s. The bytes suggest that nearly every batch
+goes to all 13 members. Hedging less would need another estimate of the round trip, on which the latency during faults depends, so it was not tried.
+`reads_that_fit_their_timeout_only_without_hedging_succeed` is expected to fail.

@@ -40,20 +40,34 @@ fn run_behind_slow_link(
     panic!("progress: {} messages still wait for the link", queue.len());
 }
 
-#[test]
-fn reads_that_fit_their_timeout_on_a_slow_link_get_one_answer_per_member() {
-    const BATCH_COUNT: usize = 24;
-    let sector_count = 128 * BATCH_COUNT as u32;
+/// Reads `batch_count` full batches at once, over a link that delivers one reply per `interval`.
+fn assert_reads_succeed(batch_count: usize, interval: Duration) {
+    let sector_count = 128 * batch_count as u32;
     let mut script = Script::start_with(|config| config.sector_counts = vec![128]);
     let writer = script.writer;
     let tokens = Vec::from_iter((0..sector_count).map(|index| script.begin_read(writer, index % 128)));
-    let link = (MessageKind::FetchReply, Duration::from_millis(15));
+    let link = (MessageKind::FetchReply, interval);
     let reply_count = run_behind_slow_link(&mut script, writer, link, |cluster| {
         tokens.iter().rev().all(|&token| cluster.get_read_value(writer, token).is_some())
     });
-    assert!(reply_count <= SLOT_COUNT * BATCH_COUNT, "{reply_count} replies");
-    assert!(tokens.iter().all(|&token| script.get_read_value(writer, token) == Some(Written(V1))));
+    assert!(reply_count <= SLOT_COUNT * batch_count, "{reply_count} replies");
+    assert!(
+        tokens.iter().all(|&token| script.get_read_value(writer, token) == Some(Written(V1))),
+        "a read timed out"
+    );
     script.resume_service(Written(V1));
+}
+
+#[test]
+fn reads_that_fit_their_timeout_on_a_slow_link_get_one_answer_per_member() {
+    assert_reads_succeed(24, Duration::from_millis(15));
+}
+
+/// With 10 replies per batch, the last batch would leave the queue after 4.6 of its 5 s.
+#[test]
+#[should_panic(expected = "a read timed out")]
+fn reads_that_fit_their_timeout_only_without_hedging_succeed() {
+    assert_reads_succeed(40, Duration::from_millis(19));
 }
 
 #[test]
