@@ -13,4 +13,5 @@ Two other options were not built. A round trip in `Prepare` needs a new message 
 `a_distant_member_leaves` and `a_distant_member_hands_over` allow 7 seals at 30 to 450 ms. Before the fix, both needed 41 at 120 ms.
 
 Cost: a few seals still fail first. If a preempted proposer dies in a seal within 30 s, the others wait up to 2 s.
-A leave has two round trips between `Level` and `Accept`, and a handover one, so they can still be preempted above about 500 ms and 1 s.
+A leave has two round trips between `Level` and `Accept`, and a handover one, so they can still be preempted above about 500 ms and 1 s. At 900 ms, a simulated leave needed 9 seals.
+`a_member_with_a_round_trip_of_1500_ms_leaves` shows that, and is expected to fail. A higher limit would stall the writer for as long in each seal.

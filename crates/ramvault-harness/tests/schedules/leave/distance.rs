@@ -103,3 +103,13 @@ fn the_margin_of_a_join_counts_distant_voters() {
         script.resume_service(Written(V1));
     }
 }
+
+/// The yield time has a limit (journal/bugs/distant-member-could-not-leave.md).
+#[test]
+#[should_panic(expected = "round_trip_ms 1500: has_finished is false")]
+fn a_member_with_a_round_trip_of_1500_ms_leaves() {
+    let mut script = Script::start();
+    let leaver = script.founders[0];
+    let send_request = |script: &mut Script| script.request_leave(leaver, 2, SlotSet::default());
+    run_with_delay(&mut script, &[leaver], 1500, send_request, |script| !script.is_alive(leaver));
+}
