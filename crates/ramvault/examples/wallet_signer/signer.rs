@@ -164,12 +164,16 @@ fn start_payment(
         sector.write(&encode_sector(&channel)?);
         return Ok(request);
     }
-    payer.debit(payment)?;
-    payer.assign_counter(payment.idempotency_key);
+    let mut credit = None;
     if let Payee::Wallet(payee_index) = payment.to {
         let sector = other_sector.with_context(|| format!("wallet {payee_index} does not exist"))?;
         let mut payee = decode_wallet(payee_index, sector.current())?;
         payee.credit(payment.amount)?;
+        credit = Some((sector, payee));
+    }
+    payer.debit(payment)?;
+    payer.assign_counter(payment.idempotency_key);
+    if let Some((sector, payee)) = credit {
         sector.write(&encode_sector(&payee)?);
     }
     Ok(None)

@@ -172,11 +172,12 @@ impl Wallet {
 
     /// Records `payment` as pending, until `assign_counter` or `refund`.
     pub fn debit(&mut self, payment: &Payment) -> anyhow::Result<()> {
+        ensure!(payment.amount <= self.balance, "amount {} exceeds balance {}", payment.amount, self.balance);
+        // After the other checks, so that a repeat gets the first reason while that holds.
         ensure!(
             !self.refusals.contains(&payment.compute_id()?),
             "this payment was refused before, so another attempt needs a new idempotency key"
         );
-        ensure!(payment.amount <= self.balance, "amount {} exceeds balance {}", payment.amount, self.balance);
         if self.receipts.len() == MAX_RECEIPTS
             && let Some(&key) = self.receipts.keys().next()
         {
