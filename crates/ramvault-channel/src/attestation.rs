@@ -1,7 +1,9 @@
 //! Evidence that a boot key belongs to a signed release. Only [`Platform`] depends on the hardware.
 
 use std::fmt;
+use std::io::{self, BufRead, BufReader, Read};
 
+use aws_lc_rs::digest;
 use ramvault_protocol::{Identity, NodeKey, Release};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,17 @@ impl Measurement {
     /// Returns the simulated platform's measurement of an executable file's contents: their SHA-256.
     pub fn compute(executable: &[u8]) -> Self {
         Self(ramvault_codec::compute_digest(executable))
+    }
+
+    /// Like [`Self::compute`], in constant memory.
+    pub fn compute_from_reader(executable: impl Read) -> io::Result<Self> {
+        let (mut reader, mut context) = (BufReader::new(executable), digest::Context::new(&digest::SHA256));
+        while let block @ [_, ..] = reader.fill_buf()? {
+            context.update(block);
+            let length = block.len();
+            reader.consume(length);
+        }
+        Ok(Self(context.finish().as_ref().try_into().expect("SHA-256 has 32 bytes")))
     }
 }
 

@@ -267,7 +267,7 @@ fn a_second_volume_on_a_machine_leaves_the_first_one_room_for_its_spares() {
         panic!("skipped, as if the second volume got the memory of the first one's spares");
     }
     // Each volume needs 220 MiB, half of it for spares that are not resident.
-    let script = r#"echo "MemAvailable: 250000 kB" >/run/meminfo && mount --bind /run/meminfo /proc/meminfo &&
+    let script = r#"echo "MemAvailable: 290000 kB" >/run/meminfo && mount --bind /run/meminfo /proc/meminfo &&
         "$@" --dir /run/first && "$@" --dir /run/second"#;
     let mut command = create_isolated_command("sh");
     command.args(["-c", script, "sh", support::get_ramvault_path(), "up", "--arrays", "1", "--no-cache"]);

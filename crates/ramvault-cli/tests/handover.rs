@@ -1,5 +1,7 @@
 //! `upgrade` and `move` fill a successor before its incumbent leaves.
 
+#[path = "handover/memory_limits.rs"]
+mod memory_limits;
 mod support;
 
 use std::num::NonZeroU32;

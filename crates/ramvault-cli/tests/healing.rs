@@ -309,12 +309,16 @@ fn a_member_whose_standby_was_removed_votes_until_a_successor_has_filled() {
     assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster), "--margin", "2"]));
     hosts[0].kill();
     let status = wait_until_healed(&cluster, &["h0"]);
-    // A command that does not list the host drops its standbys, as one does that has missed their activation.
     let name = &status.arrays[0].members[0].host;
     let path = cluster.directory().join("hosts.toml");
     let text = std::fs::read_to_string(&path).unwrap();
     let tables = text.split("[[host]]").filter(|table| !table.contains(&format!("name = {name:?}")));
     std::fs::write(&path, Vec::from_iter(tables).join("[[host]]")).unwrap();
+    assert_refusal(cluster.run(&["assign-standbys"]), "but hosts.toml does not list that host");
+    // Members fill the domain of h0, so a command that finds the host there drops its standbys.
+    let get_fields = |domain: &str| format!("name = {name:?}\ndomain = {domain:?}");
+    let domain = &hosts.iter().find(|host| host.name == *name).unwrap().domain;
+    std::fs::write(&path, text.replace(&get_fields(domain), &get_fields(&hosts[0].domain))).unwrap();
     assert_success(cluster.run(&["assign-standbys"]));
     std::fs::write(&path, text).unwrap();
     wait_until("status shows that it waits", || {

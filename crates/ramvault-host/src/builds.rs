@@ -1,15 +1,18 @@
 //! Signed enclave binaries, and the directory that stores them by measurement.
 
-use std::os::unix::fs::MetadataExt;
+use std::fs::File;
+use std::io::{self, Read, Seek};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use ramvault_channel::{Measurement, MinReleaseOrder, ReleaseCertificate, ReleaseKey};
 use ramvault_protocol::Release;
 use serde::{Deserialize, Serialize};
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::ClusterDirectory;
-use crate::files::{load_json, remove_path, save_json, write_atomically};
+use crate::files::{create_private_directory, load_json, remove_path, save_json};
 
 const ENCLAVE_FILE_NAME: &str = "ramvault-enclave";
 
@@ -98,6 +101,24 @@ fn read_executable(path: &Path) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write a build to {}", .0.display())]
+pub(crate) struct StoreError(PathBuf);
+
+/// A complete executable that is not in the store yet. Dropping it removes the file.
+pub(crate) struct StagedExecutable {
+    path: TempPath,
+    measurement: Measurement,
+}
+
+impl StagedExecutable {
+    pub fn check_measurement(self, expected: Measurement) -> Result<Self> {
+        ensure!(self.measurement == expected, "its copy has another measurement");
+        Ok(self)
+    }
+}
+
+// A daemon shares its memory limit with the enclaves, so it never holds a whole executable.
 impl ClusterDirectory {
     pub(crate) fn get_executable_path(&self, measurement: Measurement) -> PathBuf {
         self.get_builds_path().join(measurement.to_string()).join(ENCLAVE_FILE_NAME)
@@ -110,7 +131,43 @@ impl ClusterDirectory {
         if self.has_executable(measurement) {
             return Ok(());
         }
-        write_atomically(&self.get_executable_path(measurement), executable, 0o500)
+        self.commit_executable(self.stage_executable(executable)?)
+    }
+
+    /// Stores all of `file` if it has the hash `measurement`.
+    pub(crate) fn copy_executable(&self, mut file: &File, measurement: Measurement) -> Result<()> {
+        file.rewind()?;
+        ensure!(Measurement::compute_from_reader(file)? == measurement, "its copy has another measurement");
+        file.rewind()?;
+        self.commit_executable(self.stage_executable(file)?.check_measurement(measurement)?)
+    }
+
+    pub(crate) fn stage_executable(&self, mut source: impl Read) -> Result<StagedExecutable> {
+        let builds_path = self.get_builds_path();
+        create_private_directory(&builds_path).with_context(|| StoreError(builds_path.clone()))?;
+        let mut write_file = || -> io::Result<_> {
+            let mut file = NamedTempFile::new_in(&builds_path)?;
+            io::copy(&mut source, &mut file)?;
+            file.as_file().set_permissions(PermissionsExt::from_mode(0o500))?;
+            file.as_file().sync_all()?;
+            let path = file.into_temp_path();
+            Ok(StagedExecutable { measurement: Measurement::compute_from_reader(File::open(&path)?)?, path })
+        };
+        write_file().with_context(|| StoreError(builds_path))
+    }
+
+    pub(crate) fn commit_executable(&self, staged: StagedExecutable) -> Result<()> {
+        if self.has_executable(staged.measurement) {
+            return Ok(());
+        }
+        let path = self.get_executable_path(staged.measurement);
+        let directory = path.parent().expect("an executable is in a directory");
+        create_private_directory(directory)?;
+        let rename_file = || -> io::Result<()> {
+            staged.path.persist(&path)?;
+            File::open(directory)?.sync_all()
+        };
+        rename_file().with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Removes only what `store_executable` writes, because `builds` is also a common name of users' directories.
@@ -138,15 +195,19 @@ impl ClusterDirectory {
     }
 
     /// Returns whether the stored file has the hash `measurement`, and its owner may execute it.
-    pub(crate) fn is_executable_intact(&self, measurement: Measurement) -> std::io::Result<bool> {
+    pub(crate) fn is_executable_intact(&self, measurement: Measurement) -> io::Result<bool> {
         let path = self.get_executable_path(measurement);
-        Ok(path.metadata()?.mode() & 0o100 != 0 && Measurement::compute(&std::fs::read(path)?) == measurement)
+        Ok(path.metadata()?.mode() & 0o100 != 0
+            && Measurement::compute_from_reader(File::open(path)?)? == measurement)
     }
 
-    pub(crate) fn load_executable(&self, measurement: Measurement) -> Result<Vec<u8>> {
+    pub(crate) fn open_executable(&self, measurement: Measurement) -> Result<File> {
         let path = self.get_executable_path(measurement);
-        let executable = read_executable(&path)?;
-        ensure!(Measurement::compute(&executable) == measurement, "{} is damaged", path.display());
-        Ok(executable)
+        let context = || format!("cannot read {}", path.display());
+        let mut file = File::open(&path).with_context(context)?;
+        let actual = Measurement::compute_from_reader(&file).with_context(context)?;
+        ensure!(actual == measurement, "{} is damaged", path.display());
+        file.rewind().with_context(context)?;
+        Ok(file)
     }
 }

@@ -181,7 +181,7 @@ impl HostConfig {
 }
 
 /// Returns at least one address, in the resolver's order of preference.
-fn resolve_addresses(address: &str) -> Result<Vec<SocketAddr>> {
+pub(crate) fn resolve_addresses(address: &str) -> Result<Vec<SocketAddr>> {
     let context = || format!("cannot resolve address {address:?}");
     let addresses: Vec<_> = address.to_socket_addrs().with_context(context)?.collect();
     ensure!(!addresses.is_empty(), context());

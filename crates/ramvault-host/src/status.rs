@@ -59,6 +59,8 @@ pub struct HostStatus {
     /// Where its relay listens, if it has one.
     pub relay_port: Option<u16>,
     pub available_memory_bytes: u64,
+    /// The available memory plus what the host's slots hold. Earlier releases do not report it.
+    pub memory_capacity_bytes: Option<u64>,
     /// Used by the host process and all its enclaves so far, including those that have exited.
     pub cpu_seconds: f64,
 }
@@ -291,6 +293,7 @@ impl HostStatus {
                 blocked_standbys: report.blocked_standbys.clone(),
                 relay_port: report.relay_port,
                 available_memory_bytes: report.available_memory_bytes,
+                memory_capacity_bytes: report.memory_capacity_bytes,
                 cpu_seconds: report.cpu_seconds,
                 ..status
             },

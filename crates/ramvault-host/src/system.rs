@@ -17,6 +17,10 @@ use socket2::{Domain, Socket, Type};
 const DESCRIPTORS_PER_ENCLAVE: u64 = 4;
 /// Control connections, logs, and the descriptors of processes that are being spawned.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 256;
+/// For the daemon's growth, the code of two builds, and the buffers of refills.
+const HOST_RESERVE_BYTES: u64 = 32 << 20;
+/// A further fraction of a host's memory is for what grows with it, such as page tables and sockets.
+const HOST_RESERVE_DIVISOR: u64 = 64;
 const PROGRAM_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Keeps a TCP port while no process listens on it.
@@ -93,6 +97,11 @@ pub(crate) fn get_available_memory() -> u64 {
     ramvault_enclave::read_available_bytes().unwrap_or(0)
 }
 
+/// Returns the part of a host's `memory_bytes` that the plans of its enclaves may take.
+pub(crate) fn subtract_host_reserve(memory_bytes: u64) -> u64 {
+    memory_bytes.saturating_sub(HOST_RESERVE_BYTES + memory_bytes / HOST_RESERVE_DIVISOR)
+}
+
 /// Runs a program that should print little and exit at once. Returns its output if it succeeded.
 pub(crate) fn query_program(path: &Path, arguments: &[&str]) -> Result<Option<String>> {
     let mut command = Command::new(path);
@@ -114,6 +123,13 @@ pub(crate) fn query_program(path: &Path, arguments: &[&str]) -> Result<Option<St
 pub(crate) fn get_resident_bytes(pid: u32) -> Option<u64> {
     let text = std::fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
     Some(text.split(' ').nth(1)?.parse::<u64>().ok()? * rustix::param::page_size() as u64)
+}
+
+/// Omits the code, which enclaves share.
+pub(crate) fn get_anonymous_bytes(pid: u32) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{pid}/statm")).ok()?;
+    let read_page_count = |index| text.split(' ').nth(index)?.parse::<u64>().ok();
+    Some(read_page_count(1)?.saturating_sub(read_page_count(2)?) * rustix::param::page_size() as u64)
 }
 
 /// Returns the CPU time of a process, which may be a zombie. `/proc/PID/stat` counts 10 ms ticks,

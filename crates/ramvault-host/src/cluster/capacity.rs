@@ -6,6 +6,9 @@ use super::create_candidate;
 use crate::placement::Candidate;
 use crate::{ClusterStatus, HostConfig, Layout};
 
+/// Bounds the shared part of a member's resident memory, for a daemon that reports no capacity.
+const MAX_CODE_BYTES: u64 = 8 << 20;
+
 /// Returns the memory of one member, by array.
 pub(super) fn compute_member_bytes(layout: &Layout, get_bytes: fn(MemoryPlan) -> u64) -> Vec<u64> {
     layout.arrays.iter().map(|array| array.compute_member_bytes(get_bytes)).collect()
@@ -21,9 +24,10 @@ pub(super) fn describe_target(
 ) -> Candidate {
     let reported = status.hosts.iter().find(|other| other.name == host.name);
     let members = status.iter_members().filter(|member| member.host == host.name);
-    let resident_bytes: u64 = members.map(|member| member.resident_bytes).sum();
-    let mut candidate =
-        create_candidate(host, reported.map_or(0, |host| host.available_memory_bytes) + resident_bytes);
+    let private_bytes: u64 = members.map(|member| member.resident_bytes.saturating_sub(MAX_CODE_BYTES)).sum();
+    let capacity_bytes = reported
+        .map(|host| host.memory_capacity_bytes.unwrap_or(host.available_memory_bytes + private_bytes));
+    let mut candidate = create_candidate(host, capacity_bytes.unwrap_or(0));
     let relay_port = reported.and_then(|status| status.relay_port);
     if host.get_port_range().zip(relay_port).is_some_and(|(ports, port)| ports.contains(&port)) {
         candidate.free_port_count -= 1;

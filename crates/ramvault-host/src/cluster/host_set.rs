@@ -4,7 +4,7 @@ use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use parking_lot::Mutex;
 use ramvault::{Geometry, Relay};
 use ramvault_channel::Measurement;
@@ -96,10 +96,11 @@ impl HostSet {
             return Ok(());
         }
         let clients = self.create_clients(filter);
-        let executable = clients.iter().find_map(|client| client.download_build(measurement).ok());
-        self.directory.store_executable(
-            &executable.with_context(|| format!("no reachable host has build {measurement}"))?,
-        )
+        let download_build = |client: &HostClient| client.download_build(measurement, &self.directory);
+        let result = clients.iter().fold(Err(anyhow!("no host answers")), |result, client| {
+            result.or_else(|_| download_build(client))
+        });
+        result.with_context(|| format!("no reachable host has build {measurement}"))
     }
 
     /// Uploads a build from the cluster directory to the selected hosts that lack it.
@@ -112,7 +113,7 @@ impl HostSet {
         let upload_build =
             move |client: &HostClient| match client.send_request(Request::HasBuild { measurement })? {
                 true => Ok(()),
-                false => client.upload_build(&directory.load_executable(measurement)?),
+                false => client.upload_build(directory.open_executable(measurement)?),
             };
         self.run_on_hosts(filter, upload_build).map(drop)
     }

@@ -36,6 +36,7 @@ pub use upgrade::UpgradeOptions;
 use crate::files::save_json_with_checksum;
 use crate::placement::Candidate;
 use crate::status::{STATUS_TIMEOUT, StatusSources};
+use crate::system::subtract_host_reserve;
 use crate::{ClusterDirectory, ClusterStatus, Deployment, HostConfig, Layout, SlotId, SlotStatus};
 
 /// A host reports a missing or damaged build as a crash loop until it has downloaded it.
@@ -213,7 +214,8 @@ fn create_candidate(host: &HostConfig, available_bytes: u64) -> Candidate {
     Candidate {
         name: host.name.clone(),
         domain: host.domain.clone(),
-        free_bytes: available_bytes.min(host.get_memory_limit_bytes().unwrap_or(u64::MAX)),
+        free_bytes: subtract_host_reserve(available_bytes)
+            .min(host.get_memory_limit_bytes().unwrap_or(u64::MAX)),
         free_port_count: host.get_port_range().map_or(usize::MAX, |ports| ports.len()),
         slot_count: 0,
     }

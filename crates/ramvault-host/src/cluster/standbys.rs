@@ -12,7 +12,9 @@ use super::{Cluster, is_drained, is_reachable};
 use crate::control::{ChangeRequest, Request};
 use crate::placement::{Candidate, Planner};
 use crate::status::Presence;
-use crate::{ClusterStatus, HostConfig, Layout, SlotStatus, StandbyLayout, StandbyPolicy, StandbyStatus};
+use crate::{
+    ArrayStatus, ClusterStatus, HostConfig, Layout, SlotStatus, StandbyLayout, StandbyPolicy, StandbyStatus,
+};
 
 /// The settings that [`Cluster::assign_standbys`] changes. `None` keeps the layout's value.
 #[derive(Clone, Copy, Debug, Default)]
@@ -81,8 +83,7 @@ impl Cluster {
     ) -> (Layout, Vec<(usize, String)>) {
         let mut layout = Layout { standby_policy, ..base.clone() };
         for (array, array_status) in layout.arrays.iter_mut().zip(&status.arrays) {
-            let has_missing_member =
-                array_status.members.iter().any(|member| !member.has_answered() || member.report.is_blank);
+            let has_missing_member = has_missing_member(array_status);
             array.standbys.retain(|standby| {
                 // A slot that is down may occupy it unseen, or before this layout takes effect.
                 let may_be_needed = has_missing_member || is_drained(status, &standby.host);
@@ -166,6 +167,20 @@ impl Cluster {
         Ok(reserved?.into_iter().collect())
     }
 
+    /// Fails if a voter may run on a host that this command can neither ask nor charge to a failure domain.
+    pub(super) fn check_standby_hosts(&self, layout: &Layout, status: &ClusterStatus) -> Result<()> {
+        for (array, standby) in layout.iter_standbys() {
+            ensure!(
+                self.deployment().get_host(&standby.host).is_ok()
+                    || !has_missing_member(&status.arrays[array]),
+                "a member of array {array} may run on a standby of host {}, but hosts.toml does not list that host; \
+                 list it until every member answers",
+                standby.host
+            );
+        }
+        Ok(())
+    }
+
     /// Removes the standbys whose domain, memory or port the members of `layout` need. Occupied ones go last.
     pub(super) fn remove_excess_standbys(&self, base: &Layout, layout: &mut Layout, status: &ClusterStatus) {
         let member_addresses: BTreeSet<_> = layout.iter_members().map(|(_, member)| member.address).collect();
@@ -209,6 +224,10 @@ impl Cluster {
             array.standbys.retain(|standby| by_priority.contains(standby));
         }
     }
+}
+
+fn has_missing_member(array: &ArrayStatus) -> bool {
+    array.members.iter().any(|member| !member.has_answered() || member.report.is_blank)
 }
 
 /// An older host would drop the standbys from its layout, and an older enclave would replace a silent member.

@@ -4,7 +4,7 @@
 //! holds, and marks it with a payload. A host of protocol 1 ignores the payload and completes that handshake.
 //! A newer host answers by starting Noise `NN`, and `authentication` then identifies both sides.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Cursor, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -201,14 +201,39 @@ impl ControlChannel {
 
     /// Sends `bytes` in chunks. An authenticated empty chunk ends a message, so truncation is detected.
     pub fn send_bytes(&mut self, bytes: &[u8]) -> Result<(), ChannelError> {
-        let mut buffer = vec![0; MAX_FRAME_BYTES];
-        for chunk in bytes.chunks(MAX_CHUNK_BYTES).chain([&[][..]]) {
-            let length = self.session.write_message(chunk, &mut buffer)?;
-            self.stream.write_frame(&buffer[..length])?;
-        }
-        Ok(())
+        bytes.chunks(MAX_CHUNK_BYTES).chain([&[][..]]).try_for_each(|chunk| self.send_chunk(chunk))
     }
 
+    /// Like [`Self::send_bytes`], in constant memory.
+    pub fn send_stream(&mut self, mut source: impl Read) -> Result<(), ChannelError> {
+        let mut chunk = vec![0; MAX_CHUNK_BYTES];
+        loop {
+            let length = source.read(&mut chunk)?;
+            self.send_chunk(&chunk[..length])?;
+            if length == 0 {
+                return Ok(());
+            }
+        }
+    }
+
+    fn send_chunk(&mut self, chunk: &[u8]) -> Result<(), ChannelError> {
+        let mut frame = vec![0; chunk.len() + MAX_FRAME_BYTES - MAX_CHUNK_BYTES];
+        let length = self.session.write_message(chunk, &mut frame)?;
+        Ok(self.stream.write_frame(&frame[..length])?)
+    }
+
+    /// Lets `consume` read the next message in constant memory, and discards what it leaves, so that the sender
+    /// still gets a response. The reader fails, and never ends, if the message is incomplete.
+    pub fn receive_stream<T>(&mut self, consume: impl FnOnce(&mut dyn Read) -> T) -> Result<T, ChannelError> {
+        let mut reader =
+            MessageReader { channel: self, chunk: Cursor::default(), received_bytes: 0, result: None };
+        let output = consume(&mut reader);
+        let discarded = io::copy(&mut reader, &mut io::sink());
+        reader.result.transpose()?;
+        Ok(discarded.map(|_| output)?)
+    }
+
+    #[cfg(test)]
     pub fn receive_bytes(&mut self) -> Result<Vec<u8>, ChannelError> {
         self.receive_bytes_up_to(MAX_MESSAGE_BYTES)
     }
@@ -256,6 +281,34 @@ impl ControlChannel {
         max_bytes: usize,
     ) -> Result<T, ChannelError> {
         Ok(serde_json::from_slice(&self.receive_bytes_up_to(max_bytes)?)?)
+    }
+}
+
+struct MessageReader<'a> {
+    channel: &'a mut ControlChannel,
+    chunk: Cursor<Vec<u8>>,
+    received_bytes: usize,
+    /// How the message ended, once it has.
+    result: Option<Result<(), ChannelError>>,
+}
+
+impl Read for MessageReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.result.is_none() && self.chunk.position() == self.chunk.get_ref().len() as u64 {
+            match self.channel.receive_chunk() {
+                Ok(chunk) if chunk.is_empty() => self.result = Some(Ok(())),
+                Ok(chunk) if self.received_bytes + chunk.len() <= MAX_MESSAGE_BYTES => {
+                    self.received_bytes += chunk.len();
+                    self.chunk = Cursor::new(chunk);
+                }
+                Ok(_) => self.result = Some(Err(ChannelError::TooLarge { max_bytes: MAX_MESSAGE_BYTES })),
+                Err(error) => self.result = Some(Err(error)),
+            }
+        }
+        match &self.result {
+            Some(Err(error)) => Err(io::Error::other(error.to_string())),
+            _ => self.chunk.read(buffer),
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Sends requests to hosts.
 
+use std::io::Read;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -13,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use super::authentication::HostConnection;
 use super::{ChannelError, ControlChannel, Envelope, HANDSHAKE_TIMEOUT, Keyring, REQUEST_TIMEOUT, Request};
-use crate::HostConfig;
+use crate::{ClusterDirectory, HostConfig};
 
 /// How long one address of a host name may stay silent before the next one is tried beside it.
 /// It leaves room for several addresses within the timeout of `status`.
@@ -31,18 +32,21 @@ impl HostClient {
         self.run_exchange(request, receive_response)
     }
 
-    pub fn upload_build(&self, executable: &[u8]) -> Result<()> {
+    pub fn upload_build(&self, executable: impl Read) -> Result<()> {
         self.run_exchange(Request::InstallBuild, |channel| {
-            channel.send_bytes(executable)?;
+            channel.send_stream(executable)?;
             receive_response(channel)
         })
     }
 
-    pub fn download_build(&self, measurement: Measurement) -> Result<Vec<u8>> {
-        self.run_exchange(Request::GetBuild { measurement }, |channel| {
+    pub fn download_build(&self, measurement: Measurement, directory: &ClusterDirectory) -> Result<()> {
+        let staged = self.run_exchange(Request::GetBuild { measurement }, |channel| {
             receive_response::<()>(channel)?;
-            Ok(channel.receive_bytes()?)
-        })
+            channel
+                .receive_stream(|source| directory.stage_executable(source))??
+                .check_measurement(measurement)
+        })?;
+        directory.commit_executable(staged)
     }
 
     fn run_exchange<T>(

@@ -169,6 +169,7 @@ pub(crate) struct Founder {
 pub(crate) struct HostReport {
     pub pid: u32,
     pub available_memory_bytes: u64,
+    pub memory_capacity_bytes: Option<u64>,
     pub cpu_seconds: f64,
     #[serde(default)]
     pub is_drained: bool,

@@ -88,11 +88,33 @@ fn a_message_of_many_frames_arrives_intact_and_names_its_sender() {
     let fixture = Fixture::new();
     let (address, server) = fixture.start_server();
     let message: Vec<u8> = (0..200_000u32).map(|index| (index % 251) as u8).collect();
-    create_client(address, &fixture.operator).upload_build(&message).unwrap();
+    create_client(address, &fixture.operator).upload_build(&message[..]).unwrap();
     let (caller, _, payload) = server.join().unwrap().unwrap();
     assert_eq!(payload, message);
     assert_eq!(caller.requester, get_requester());
     assert_eq!(caller.key_fingerprint, fixture.host.get_current_keys().control_key.get_fingerprint());
+}
+
+#[test]
+fn an_interrupted_upload_leaves_no_file() {
+    let (key, root) = (ControlKey::generate(), tempfile::tempdir().unwrap());
+    let (directory, listener) =
+        (ClusterDirectory::new(root.path()), TcpListener::bind("127.0.0.1:0").unwrap());
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            // Reading a directory fails.
+            let source = std::io::Read::chain(&[7; 200_000][..], std::fs::File::open(root.path()).unwrap());
+            ControlChannel::run_preshared_handshake(stream, &key, true)
+                .unwrap()
+                .send_stream(source)
+                .unwrap_err();
+        });
+        let mut channel =
+            ControlChannel::run_preshared_handshake(listener.accept().unwrap().0, &key, false).unwrap();
+        channel.receive_stream(|source| assert!(directory.stage_executable(source).is_err())).unwrap_err();
+    });
+    assert_eq!(directory.get_builds_path().read_dir().unwrap().count(), 0);
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! Fetches a build again whose stored copy is missing or damaged.
 
-use anyhow::{Context, Result, ensure};
+use std::fs::File;
+
+use anyhow::{Context, Result};
 use ramvault_channel::Measurement;
 
 use super::service::Service;
+use crate::builds::StoreError;
 use crate::{ClusterDirectory, find_enclave_binary};
 
 /// Returns whether no build is missing.
@@ -12,7 +15,7 @@ pub(super) fn recover_builds(service: &Service, directory: &ClusterDirectory) ->
         if directory.has_executable(measurement) {
             return true;
         }
-        let result = fetch_build(service, measurement).and_then(|build| directory.store_executable(&build));
+        let result = fetch_build(service, directory, measurement);
         match &result {
             Ok(()) => tracing::info!(%measurement, "build fetched"),
             Err(error) => tracing::warn!(%measurement, error = format!("{error:#}"), "cannot fetch a build"),
@@ -24,14 +27,14 @@ pub(super) fn recover_builds(service: &Service, directory: &ClusterDirectory) ->
 }
 
 /// Tries the installed binary, which is a local cluster's only source, and then each other host.
-fn fetch_build(service: &Service, measurement: Measurement) -> Result<Vec<u8>> {
-    let verify_build = |executable: Vec<u8>| {
-        ensure!(Measurement::compute(&executable) == measurement, "its copy has another measurement");
-        Ok(executable)
-    };
-    let mut result = find_enclave_binary().and_then(|path| verify_build(std::fs::read(path)?));
+fn fetch_build(service: &Service, directory: &ClusterDirectory, measurement: Measurement) -> Result<()> {
+    let mut result =
+        find_enclave_binary().and_then(|path| directory.copy_executable(&File::open(path)?, measurement));
     for peer in service.create_peer_clients() {
-        result = result.or_else(|_| verify_build(peer.download_build(measurement)?));
+        // Another source cannot help while the disk refuses the build.
+        if result.as_ref().is_err_and(|error| !error.is::<StoreError>()) {
+            result = peer.download_build(measurement, directory);
+        }
     }
     result.context("neither the installed binary nor another host has it; the last source failed")
 }

@@ -1,6 +1,7 @@
 //! The daemon on each machine: a supervisor behind a control listener, a metrics endpoint and a relay.
 
 mod build_recovery;
+mod listen_address;
 mod listener;
 mod lock;
 mod metrics;
@@ -14,6 +15,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use listen_address::{choose_listen_address, save_listen_ip};
 use listener::accept_connections;
 use lock::HostLock;
 use metrics_server::MetricsServer;
@@ -69,9 +71,10 @@ impl Host {
         raise_descriptor_limit().context("cannot raise the limit on open files")?;
         let lock = HostLock::acquire(directory, &config.name)?;
 
-        let address = config.resolve_address(directory.find_enclave_ip(&config.name))?;
+        let address = choose_listen_address(directory, &config)?;
         let listener =
             Arc::new(TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?);
+        save_listen_ip(directory, &config, address.ip());
         let metrics_server = config.metrics_address.as_deref().map(MetricsServer::bind).transpose()?;
         let supervisor =
             Supervisor::new(directory, &config, address.ip(), translator, lifetime, !deployment.local)?;

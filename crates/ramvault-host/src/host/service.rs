@@ -8,6 +8,7 @@ mod standby;
 mod synchronization;
 mod voting;
 
+use std::fs::File;
 use std::net::{IpAddr, TcpStream};
 use std::sync::Arc;
 use std::sync::OnceLock;
@@ -22,6 +23,7 @@ use relay::RelayListener;
 use serde_json::{Value, to_value};
 
 use crate::agreement::Acceptor;
+use crate::builds::StagedExecutable;
 use crate::control::{
     Access, Caller, ChangeRequest, ChannelError, Envelope, Keyring, REQUEST_TIMEOUT, Request, accept_request,
     generate_random_id,
@@ -127,14 +129,14 @@ impl Service {
             // The enclaves that this thread starts must not inherit the listener's priority.
             set_nice_offset(0);
         }
-        let mut executable = Vec::new();
+        let (mut upload, mut download) = (None, None);
         if let Request::InstallBuild = envelope.request {
-            executable = channel.receive_bytes()?;
+            upload = Some(channel.receive_stream(|source| self.directory.stage_executable(source))?);
         }
-        let is_download = matches!(envelope.request, Request::GetBuild { .. });
         let is_erasure = matches!(envelope.request, Request::EraseVolume);
         let is_restart = matches!(envelope.request, Request::Change(ChangeRequest::Restart));
-        let result = self.handle_request(envelope, &mut executable).map_err(|error| format!("{error:#}"));
+        let result =
+            self.handle_request(envelope, upload, &mut download).map_err(|error| format!("{error:#}"));
         if let Err(error) = &result {
             tracing::warn!(error, requester, key, peer, "control request refused");
         }
@@ -145,11 +147,16 @@ impl Service {
         if is_restart && result.is_ok() {
             self.restart_daemon();
         }
-        if is_download && result.is_ok() { channel.send_bytes(&executable) } else { sent }
+        sent.and_then(|()| download.map_or(Ok(()), |file| channel.send_stream(file)))
     }
 
-    /// `executable` is the input of `InstallBuild` and the output of `GetBuild`.
-    fn handle_request(&self, envelope: Envelope, executable: &mut Vec<u8>) -> Result<Value> {
+    /// `upload` is the input of `InstallBuild`, and `download` the output of `GetBuild`.
+    fn handle_request(
+        &self,
+        envelope: Envelope,
+        upload: Option<Result<StagedExecutable>>,
+        download: &mut Option<File>,
+    ) -> Result<Value> {
         let Envelope { host_name, volume_id, request } = envelope;
         if let Request::Change(ChangeRequest::ClaimHost { creation_id }) = request
             && self.renew_claim(creation_id)
@@ -188,9 +195,11 @@ impl Service {
             Request::ProbeAddresses { probes } => to_value(run_probes(&probes, CHECK_TIMEOUT)?),
             Request::GetLayout { known_generation } => to_value(get_newer_layout(known_generation)),
             Request::HasBuild { measurement } => to_value(self.directory.has_executable(measurement)),
-            Request::InstallBuild => to_value(self.directory.store_executable(executable)?),
+            Request::InstallBuild => {
+                to_value(self.directory.commit_executable(upload.expect("a build follows the request")?)?)
+            }
             Request::GetBuild { measurement } => {
-                *executable = self.directory.load_executable(measurement)?;
+                *download = Some(self.directory.open_executable(measurement)?);
                 Ok(Value::Null)
             }
             Request::StartFounders { slots, certificate, creation_id } => {

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
-use std::io::{Read, Seek};
+use std::io::Seek;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
@@ -37,8 +37,8 @@ impl BuildStore {
     pub fn prepare_build(&mut self, measurement: Measurement) -> Result<PathBuf> {
         self.verify_file(measurement).or_else(|error| {
             let build = self.builds.entry(measurement).or_default();
-            let Some(executable) = build.read_intact_file(measurement) else { return Err(error) };
-            self.directory.store_executable(&executable)?;
+            let Some(file) = build.find_intact_file(measurement) else { return Err(error) };
+            self.directory.copy_executable(file, measurement)?;
             tracing::warn!(%measurement, cause = format!("{error:#}"), "build restored");
             self.verify_file(measurement)
         })
@@ -67,11 +67,11 @@ impl BuildStore {
 }
 
 impl StoredBuild {
-    fn read_intact_file(&mut self, measurement: Measurement) -> Option<Vec<u8>> {
-        let (file, mut executable) = (self.intact_file.as_mut()?, Vec::new());
-        file.rewind().and_then(|()| file.read_to_end(&mut executable)).ok()?;
-        self.intact_file.take_if(|_| Measurement::compute(&executable) != measurement);
-        self.intact_file.is_some().then_some(executable)
+    fn find_intact_file(&mut self, measurement: Measurement) -> Option<&File> {
+        let file = self.intact_file.as_mut()?;
+        let actual = file.rewind().and_then(|()| Measurement::compute_from_reader(file)).ok()?;
+        self.intact_file.take_if(|_| actual != measurement);
+        self.intact_file.as_ref()
     }
 }
 

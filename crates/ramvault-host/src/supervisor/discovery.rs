@@ -145,6 +145,11 @@ impl SocketNames {
         }))
     }
 
+    /// Omits the enclaves that cannot be adopted now.
+    pub fn list_enclave_ports(&self) -> Result<Vec<u16>> {
+        Ok(self.find_enclaves(&BTreeSet::new())?.flatten().map(|enclave| enclave.label.port).collect())
+    }
+
     /// Returns `None` if `name` is not a live enclave of this user.
     fn connect_enclave(&self, name: &str) -> Result<Option<FoundEnclave>> {
         let Some(label) = self.parse_enclave_name(name) else { return Ok(None) };

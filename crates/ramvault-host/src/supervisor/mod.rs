@@ -13,6 +13,7 @@ mod launcher;
 mod leave;
 mod leave_rule;
 mod line_reader;
+mod memory;
 mod monitor;
 mod process;
 mod protection;

@@ -9,10 +9,6 @@ use super::leave::SuccessorStatus;
 use super::slot::{Intent, SlotState};
 use super::table::SlotTable;
 use crate::SlotId;
-use crate::system::get_available_memory;
-
-/// Successors leave this fraction of the available memory to the members' spares and buffers.
-const RESERVE_DIVISOR: u64 = 8;
 
 /// How a slot gets to its target while an older enclave runs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -78,10 +74,12 @@ impl SlotState {
         self.replacement_method == ReplacementMethod::Prefill && self.lacks_successor()
     }
 
-    /// Returns the memory of one enclave of this slot.
-    fn get_member_bytes(&self, get_bytes: fn(MemoryPlan) -> u64) -> u64 {
-        let array = self.get_target().and_then(|target| target.array.as_ref());
-        array.map_or(0, |(_, array)| array.compute_member_bytes(get_bytes))
+    pub fn has_never_started(&self) -> bool {
+        self.start_count == 0 && self.get_target().is_some()
+    }
+
+    pub fn is_filling_successor(&self, enclave: &Enclave) -> bool {
+        self.enclaves.len() > 1 && self.get_leave_cause(enclave).is_none() && !may_vote(enclave)
     }
 
     fn stop_first(&mut self, cause: String) {
@@ -130,14 +128,22 @@ impl SlotTable {
             slot.replacement_method == ReplacementMethod::Undecided && slot.lacks_successor()
         };
         let undecided = Vec::from_iter(self.slots.values().filter(is_undecided).map(|slot| slot.id));
-        if undecided.is_empty() {
-            return;
-        }
         // A successor's table becomes resident only when it fills, so each is charged its final size.
         let has_two_tables = |slot: &&SlotState| slot.enclaves.len() > 1 || slot.should_start_successor();
         let get_table_bytes = |slot: &SlotState| slot.get_member_bytes(MemoryPlan::get_resting_bytes);
         let mut used_bytes: u64 = self.slots.values().filter(has_two_tables).map(get_table_bytes).sum();
+        let has_new_slot = used_bytes > 0 && self.slots.values().any(SlotState::has_never_started);
+        self.is_memory_overcommitted = false;
+        if undecided.is_empty() && !has_new_slot {
+            return;
+        }
         let free_bytes = self.compute_free_bytes();
+        if has_new_slot && used_bytes > free_bytes {
+            self.is_memory_overcommitted = true;
+            let prefilling =
+                self.slots.values_mut().filter(|slot| slot.replacement_method == ReplacementMethod::Prefill);
+            return prefilling.for_each(|slot| slot.replacement_method = ReplacementMethod::Undecided);
+        }
         for id in undecided {
             let slot = self.slots.get_mut(&id).expect("it was just listed");
             let table_bytes = get_table_bytes(slot);
@@ -150,14 +156,5 @@ impl SlotTable {
                 ));
             }
         }
-    }
-
-    fn compute_free_bytes(&self) -> u64 {
-        let available_bytes = get_available_memory();
-        let planned_bytes =
-            self.slots.values().map(|slot| slot.get_member_bytes(MemoryPlan::get_total_bytes)).sum();
-        let unplanned_bytes =
-            self.memory_limit_bytes.map_or(u64::MAX, |limit| limit.saturating_sub(planned_bytes));
-        unplanned_bytes.min(available_bytes - available_bytes / RESERVE_DIVISOR)
     }
 }

@@ -9,7 +9,7 @@ use ramvault_channel::Measurement;
 use ramvault_enclave::control::EnclaveStatus;
 
 use super::enclave::Enclave;
-use super::leave_rule::LeaveTerms;
+use super::leave_rule::{LeaveTerms, create_cancellation};
 use super::repair_budget::{Joiner, RepairShare};
 use super::slot::{Intent, SlotState};
 use super::standby::StandbyPorts;
@@ -41,6 +41,8 @@ pub(super) struct SlotTable {
     pub repair_share: RepairShare,
     /// The host's `memory_mib`.
     pub memory_limit_bytes: Option<u64>,
+    /// Successors have borrowed the memory of a new slot, such as a standby's. They leave, and then it starts.
+    pub is_memory_overcommitted: bool,
     /// By array, while the host drains.
     pub drain_margins: Option<BTreeMap<usize, u8>>,
     /// Whether each build that a slot needs could start when it was last checked, or else why not.
@@ -126,7 +128,9 @@ impl SlotTable {
             {
                 enclave.set_array(array, Some(&slot.dead_members));
             }
-            enclave.set_leave_request(leave.and_then(|leave| self.create_leave_request(enclave, leave)));
+            let request = leave.and_then(|leave| self.create_leave_request(enclave, leave));
+            let is_cancelled = self.is_memory_overcommitted && slot.is_filling_successor(enclave);
+            enclave.set_leave_request(request.or(is_cancelled.then(create_cancellation)));
         }
         slot.remove_surplus_enclaves();
     }
@@ -138,6 +142,7 @@ impl SlotTable {
             (slot.enclaves.is_empty() || slot.should_start_successor())
                 && slot.get_target().is_some()
                 && self.get_build_error(slot).is_none()
+                && !(self.is_memory_overcommitted && slot.has_never_started())
         })
     }
 

@@ -63,6 +63,7 @@ impl OwnHost for Service {
             pid: std::process::id(),
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
             available_memory_bytes: get_available_memory(),
+            memory_capacity_bytes: Some(self.supervisor.measure_memory_capacity()),
             cpu_seconds: self.supervisor.get_cpu_seconds(),
             layout_generation: layout.as_ref().map(|layout| layout.generation),
             blocked_standbys: layout

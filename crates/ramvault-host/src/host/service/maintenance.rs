@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::Service;
 use crate::control::{Keyring, LEASE_DURATION};
 use crate::files::{load_json, remove_path, save_json_with_checksum};
+use crate::host::listen_address::choose_listen_address;
 use crate::supervisor::SocketNames;
 use crate::system::query_program;
 use crate::{ClusterDirectory, Deployment, HostConfig};
@@ -122,9 +123,8 @@ impl Service {
 
     /// A daemon that was started from another directory does not find its predecessor's enclaves.
     fn check_slot_ports(&self) -> Result<()> {
-        let (Some(layout), ip) = (self.get_layout(), self.config.resolve_address(None)?.ip()) else {
-            return Ok(());
-        };
+        let Some(layout) = self.get_layout() else { return Ok(()) };
+        let ip = choose_listen_address(&self.directory, &self.config)?.ip();
         for member_address in layout.iter_host_addresses(&self.config.name) {
             let has_nat = self.config.resolve_advertised_ip()?.is_some();
             let address = if has_nat { SocketAddr::new(ip, member_address.port()) } else { member_address };
@@ -199,7 +199,6 @@ impl Service {
 
     /// Fails unless a daemon with `config` can listen once this one has closed its ports.
     fn check_listen_addresses(&self, config: &HostConfig) -> Result<()> {
-        let enclave_ip = self.directory.find_enclave_ip(&config.name);
         let get_port = |address: &String| address.rsplit_once(':')?.1.parse().ok();
         let own_ports = [
             get_port(&self.config.address),
@@ -207,7 +206,7 @@ impl Service {
             self.config.relay_port,
         ];
         config.resolve_advertised_ip()?;
-        let control_address = config.resolve_address(enclave_ip)?;
+        let control_address = choose_listen_address(&self.directory, config)?;
         let relay_address =
             config.relay_port.map(|port| SocketAddr::new(control_address.ip(), port).to_string());
         let mut used_addresses = Vec::new();

@@ -1,0 +1,16 @@
+# Successors took the memory that placement had reserved
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** Under a cgroup limit that `create` just accepted, 3 of 6 upgrades under load lost the cache array to OOM kills.
+
+**Cause.** The members' plans were subtracted only from `memory_mib`. Otherwise successors got seven eighths of what was unused at that moment, which included spares, buffers and unwritten tables.
+With or without `memory_mib`, a standby could then start in the memory that successors held.
+
+**Fix.** `supervisor/memory.rs` measures one capacity for placement and successors, and subtracts every member's full plan from it.
+Successors may borrow the memory of free standbys. When a new slot needs it, they get the request that only a non-voter obeys, and the slot starts after their exit.
+Charging free standbys instead was rejected on paper: they take all the room that members leave, so many hosts would never fill a successor first.
+
+**Cost.** A host without a table's room beyond its plans stops each member first, within the margin, as it already did under `memory_mib`.
+
+**Tests.** `successors_get_neither_the_spares_nor_the_unwritten_tables_of_members` and `a_successor_returns_the_memory_of_a_standby_before_that_starts`.
