@@ -395,3 +395,14 @@ fn the_status_of_a_lost_array_with_a_paused_member_takes_at_most_2_s() {
         state == ArrayState::Lost
     });
 }
+
+#[test]
+fn a_member_that_died_after_the_last_survey_counts_as_down() {
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&VOLUME_ARGUMENTS);
+    let pid = cluster.get_pid(0, 0);
+    hosts[0].kill_daemon();
+    wait_for_status(cluster.cluster(), |status| has_only_down(status, &[]));
+    // Its sessions stay open, like those of a dead machine.
+    send_signal(pid, Signal::STOP);
+    assert!(!cluster.get_status().arrays[0].members[0].is_voter());
+}

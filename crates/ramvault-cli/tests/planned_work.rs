@@ -7,7 +7,7 @@ mod voter_locations;
 use std::net::TcpListener;
 use std::path::Path;
 
-use ramvault_host::ClusterStatus;
+use ramvault_host::{ClusterStatus, MemberState};
 use support::deployment::{TestDeployment, TestHost};
 use support::updates::UpdateLoad;
 use support::{ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
@@ -398,4 +398,37 @@ fn a_daemon_is_not_restarted_with_an_address_on_which_it_cannot_listen() {
         std::fs::write(&path, text.replace("\"h0\"\n", &format!("\"h0\"\n{setting}\n"))).unwrap();
         assert_refusal(cluster.run(&["restart-host", "h0", "--timeout-seconds", "5"]), "could not listen on");
     }
+}
+
+#[test]
+fn a_successor_counts_as_down_until_it_has_the_port_of_its_slot() {
+    let (cluster, _hosts) =
+        start_with_spare_host(&["a", "b", "c", "d", "e", "f"], std::num::NonZeroU32::new(2048));
+    let (binary, incumbent) = (
+        sign_second_release(&cluster, Path::new(ENCLAVE)),
+        cluster.wait_until_healthy().arrays[0].members[0].clone(),
+    );
+    let get_member = || cluster.get_status().arrays[0].members[0].clone();
+    let mut process = cluster.command("upgrade").args([&binary, "--margin", "2"]).spawn().unwrap();
+    let mut successor_pid = None;
+    wait_until("the successor runs", || {
+        successor_pid = get_member().get_successor().and_then(|successor| successor.pid);
+        successor_pid.is_some()
+    });
+    send_signal(successor_pid.unwrap(), Signal::STOP);
+    process.kill().unwrap();
+    process.wait().unwrap();
+    // This listener stands in for an incumbent that hangs, and that its host cannot kill.
+    send_signal(incumbent.pid.unwrap(), Signal::KILL);
+    let mut listener = None;
+    wait_until("the port is free", || listener.insert(TcpListener::bind(incumbent.address)).is_ok());
+    send_signal(successor_pid.unwrap(), Signal::CONT);
+    wait_until("the successor counts as down, although its peers reach it", || {
+        let member = get_member();
+        member.report.refill_progress == 1.0
+            && member.report.state == MemberState::Unreachable
+            && member.disconnected_hosts.is_empty()
+    });
+    drop(listener);
+    cluster.wait_until_healthy();
 }

@@ -166,6 +166,9 @@ pub struct EnclaveStatus {
     /// False from a build that ignores [`Assignment::dead_members`].
     #[serde(default)]
     pub supports_standbys: bool,
+    /// It has replaced its incumbent, but another process keeps the slot's port, so no signer reaches it.
+    #[serde(default)]
+    pub is_port_blocked: bool,
 }
 
 /// What is protected from being swapped to disk.

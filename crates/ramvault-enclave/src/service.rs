@@ -339,7 +339,7 @@ impl Service {
     }
 
     pub(crate) fn survey_peers(&mut self, now: Timestamp, slots: SlotSet) {
-        Survey::send_probes(now, slots, self.member.record(), &mut self.endpoint);
+        self.survey.send_probes(now, slots, self.member.record(), &mut self.endpoint);
     }
 
     fn is_incumbent_missing(&self) -> bool {
@@ -375,6 +375,7 @@ impl Service {
             peers: Some(self.survey.get_view(now, self.member.record(), &self.endpoint)),
             may_have_incumbent: self.may_have_incumbent(),
             supports_standbys: true,
+            is_port_blocked: self.listener_takeover.as_ref().is_some_and(ListenerTakeover::is_blocked),
         }
     }
 }

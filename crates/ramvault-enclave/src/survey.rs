@@ -38,7 +38,15 @@ pub(crate) struct Survey {
 }
 
 impl Survey {
-    pub(crate) fn send_probes(now: Timestamp, slots: SlotSet, record: &Record, endpoint: &mut Endpoint) {
+    /// Forgets the earlier answers of `slots`, whose members may have died since.
+    pub(crate) fn send_probes(
+        &mut self,
+        now: Timestamp,
+        slots: SlotSet,
+        record: &Record,
+        endpoint: &mut Endpoint,
+    ) {
+        self.answers.retain(|(_, answer)| !slots.contains(answer.slot));
         for destination in slots.iter().filter_map(|slot| record.get_destination(slot)) {
             let body = Body::Probe { probe_id: SURVEY_PROBE_ID };
             endpoint.send(now, &Transmit { destination, message: Message { segment: record.segment, body } });

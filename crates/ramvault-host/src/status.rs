@@ -96,7 +96,7 @@ pub enum MemberState {
     Voter,
     /// Also a blank enclave that no record lists yet.
     Refilling,
-    /// Also a voter that answers its host, while its peers cannot reach it.
+    /// Also a voter that answers its host, while its peers or signers cannot reach it.
     #[default]
     Unreachable,
 }
@@ -192,6 +192,7 @@ impl From<EnclaveStatus> for MemberReport {
             may_have_incumbent: status.may_have_incumbent,
             supports_standbys: status.supports_standbys,
             state: match member.role {
+                Role::Voter if status.is_port_blocked => MemberState::Unreachable,
                 Role::Voter => MemberState::Voter,
                 Role::Blank | Role::Prefilling | Role::Refilling => MemberState::Refilling,
                 Role::Retired => MemberState::Unreachable,
