@@ -4,7 +4,7 @@ Found by a model tester of migration. Four members of the source's cache array p
 Members kept the request without expiry, and a signer's writer repeated it for ever after its caller's timeout.
 
 A request now expires 3 s after the member's challenge that it carries, as an attach does. A writer asks only while its volume renews the command, which ends with the caller's wait.
-An expiry counted from the arrival would not do: a paused member reads the request when it resumes, and a host can delay it. So protocol version 3 adds the challenge to the message. Requests of version 2 still count from their arrival, and members of version 2 keep the bug.
+An expiry counted from the arrival would not do: a paused member reads the request when it resumes, and a host can delay it. So protocol version 3 adds the challenge to the message. Requests of version 2 still count from their arrival, and members of version 2 [are refused](older-members-retired-for-a-lost-target.md).
 
 A record that was already proposed can still be decided later, because it may have been decided already. So `status` reports no `active` for an array without a quorum, and the runbook gives up only after a signer has attached.
 

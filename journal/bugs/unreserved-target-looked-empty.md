@@ -6,3 +6,6 @@ No array can prevent that. Until the reservation the target has received exactly
 So the signer must choose its volume by proof, and the documented rule was too weak: it sent the signer on after any `Retired`, also one without a successor or with another. It now requires that the old volume names the new one.
 
 `a_signer_that_follows_the_named_successor_never_reads_an_empty_target` crashes a migration at every message. It finds the empty target, and never once the source names it.
+
+Reconsidered: a target that is created as importing would never serve. But `create` would have to name the source in a new genesis format, and migrations refuse every other target. A signer with the credential of an ordinary new volume would still find it empty, so that moves the window and keeps it.
+`a_target_refuses_signers_before_its_reservation` is expected to fail.

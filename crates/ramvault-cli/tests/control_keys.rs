@@ -296,12 +296,21 @@ fn the_log_names_who_asked() {
 
 #[test]
 fn a_lost_key_is_replaced_also_from_a_directory_with_an_older_layout() {
+    replace_lost_key(|path, old_layout| fs::write(path, old_layout));
+}
+
+#[test]
+fn a_lost_key_is_replaced_also_from_a_directory_without_a_layout() {
+    replace_lost_key(|path, _| fs::remove_file(path));
+}
+
+fn replace_lost_key(change_layout_file: fn(&std::path::Path, Vec<u8>) -> std::io::Result<()>) {
     let (cluster, mut hosts) = start_cluster();
     let (layout_path, keys_path) =
         (cluster.directory().join("layout.json"), cluster.directory().join("keys"));
     let old_layout = fs::read(&layout_path).unwrap();
     assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "60"]));
-    fs::write(&layout_path, old_layout).unwrap();
+    change_layout_file(&layout_path, old_layout).unwrap();
     for name in ["control.key", "control.pub", "status.key"] {
         fs::remove_file(keys_path.join(name)).unwrap();
     }

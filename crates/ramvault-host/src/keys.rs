@@ -102,20 +102,24 @@ impl ClusterDirectory {
             KeyKind::Platform | KeyKind::Release => {}
             KeyKind::Control => {
                 let status_path = self.get_key_path(KeyKind::Status);
+                // While this file exists, the status key is that of a control key that was never saved.
+                let marker_path = status_path.with_extension("unfinished");
                 ensure!(
-                    !status_path.exists(),
+                    !status_path.exists() || marker_path.exists(),
                     "a new control key would replace {}; use another --dir, or delete that file",
                     status_path.display()
                 );
                 let (control_key, status_key) = (ControlKey::from_bytes(secret_key), ControlKey::generate());
                 let [control, status] = [&control_key, &status_key].map(PublicKey::from_secret);
                 let chain = KeyChain::new(control, Some(status));
+                crate::files::write_atomically(&marker_path, &[], 0o600)?;
                 self.save_control_keys(
                     &control_key,
                     Some(&status_key),
                     chain,
                     self.find_platform_public_key()?,
                 )?;
+                crate::files::remove_path(&marker_path)?;
                 return Ok(true);
             }
             KeyKind::Status => bail!("the status key is generated with the control key"),
@@ -252,6 +256,16 @@ mod tests {
         let status_key = directory.load_secret_key(KeyKind::Status).unwrap();
         assert!(directory.generate_key(KeyKind::Control).unwrap_err().to_string().contains("would replace"));
         assert_eq!(directory.load_secret_key(KeyKind::Status).unwrap(), status_key);
+    }
+
+    #[test]
+    fn keygen_replaces_the_status_key_of_an_interrupted_run() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary_directory.path());
+        let paths = ["keys/status.unfinished", "keys/status.key"].map(|name| directory.path().join(name));
+        paths.iter().for_each(|path| crate::files::write_atomically(path, &[], 0o600).unwrap());
+        assert!(directory.generate_key(KeyKind::Control).unwrap());
+        assert!(directory.load_secret_key(KeyKind::Status).is_ok() && !paths[0].exists());
     }
 
     #[test]

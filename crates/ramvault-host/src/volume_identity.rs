@@ -1,6 +1,6 @@
 //! The arrays of the volume that a directory names, and whether enclaves of them still run.
 
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::Duration;
@@ -59,23 +59,26 @@ impl VolumeIdentity {
 
     /// Fails if an enclave of the volume answers. A host finds its enclaves by the path of its directory, so it
     /// does not know those that it started under another name.
-    pub fn check_no_member_answers(&self) -> Result<()> {
+    /// Silence may be a firewall or a paused enclave, so this returns whether every address has answered.
+    pub fn check_no_member_answers(&self) -> Result<bool> {
         let node = LocalNode::client(&CredentialKey::generate());
         let members =
             self.arrays.iter().flat_map(|array| array.addresses.iter().map(move |address| (array, *address)));
-        let mut live_addresses = Vec::new();
+        let (mut live_addresses, mut has_silent_address) = (Vec::new(), false);
         for chunk in Vec::from_iter(members).chunks(MAX_OPEN_CONNECTIONS) {
             thread::scope(|scope| -> Result<()> {
                 let start_query = |&(array, address): &(_, SocketAddr)| {
                     let (ArrayIdentity { genesis, .. }, node): (&ArrayIdentity, _) = (array, &node);
-                    let query =
-                        move || has_member_at(address, genesis, node).unwrap_or(false).then_some(address);
+                    let query = move || (address, has_member_at(address, genesis, node));
                     thread::Builder::new().spawn_scoped(scope, query)
                 };
                 let queries = chunk.iter().map(start_query).collect::<Result<Vec<_>, _>>()?;
-                live_addresses.extend(
-                    queries.into_iter().filter_map(|query| query.join().expect("a query does not panic")),
-                );
+                for query in queries {
+                    match query.join().expect("a query does not panic") {
+                        (address, Ok(is_member)) => live_addresses.extend(is_member.then_some(address)),
+                        (_, Err(error)) => has_silent_address |= error.kind() != ErrorKind::ConnectionRefused,
+                    }
+                }
                 Ok(())
             })?;
         }
@@ -86,7 +89,7 @@ impl VolumeIdentity {
             live_addresses.len(),
             live_addresses[0]
         );
-        Ok(())
+        Ok(!has_silent_address)
     }
 }
 

@@ -73,7 +73,10 @@ impl Driver {
     fn run_round_trip(&mut self) {
         while let Some((array, command)) = self.state.poll_command() {
             let event = match command {
-                ArrayCommand::SpareVersion1Owner | ArrayCommand::CheckLabels | ArrayCommand::Stop => continue,
+                ArrayCommand::SpareVersion1Owner
+                | ArrayCommand::AnnounceExport
+                | ArrayCommand::CheckLabels
+                | ArrayCommand::Stop => continue,
                 ArrayCommand::Probe => {
                     ArrayEvent::Probed(ArrayProbe { is_reachable: true, ..Default::default() })
                 }

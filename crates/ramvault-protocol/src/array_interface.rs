@@ -32,6 +32,8 @@ pub enum ArrayCommand {
     AttachFirst { min_epoch: Epoch },
     /// Makes the attach wait while the owner may be a signer of protocol version 1.
     SpareVersion1Owner,
+    /// Tells the present and all later members that the volume is the source of a migration.
+    AnnounceExport,
     /// Like `Attach` with an epoch, but the array must have `lifecycle` instead of `Active`.
     AttachInLifecycle { epoch: Epoch, lifecycle: Lifecycle },
     /// Asks for a record with this lifecycle. Members grant it only while this writer is the owner.
@@ -144,6 +146,8 @@ pub struct MemberStates {
     pub late: SlotSet,
     /// Members that have answered in protocol version 1.
     pub version_1: SlotSet,
+    /// Members that have answered in protocol version 2.
+    pub version_2: SlotSet,
     pub slot_count: u8,
 }
 

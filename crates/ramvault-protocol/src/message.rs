@@ -47,7 +47,7 @@ pub struct Transmit {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
-    /// The sender's segment. Only `Record` has an effect in another segment.
+    /// The sender's segment. Only `Record` and the owner's notices have an effect in another segment.
     pub segment: Segment,
     pub body: Body,
 }
@@ -187,9 +187,17 @@ pub enum Body {
 
     /// The owner's answer to a `GetRecord` of its own segment, once a read quorum has answered it. Since version 3.
     OwnerHasQuorum,
+    /// The owner's last message, when it closes the volume. Since version 3.
+    OwnerHasDetached,
+    /// The owner has begun to copy the volume to another. Since version 3.
+    OwnerHasStartedExport,
 }
 
 impl Body {
+    fn requires_version_3(&self) -> bool {
+        matches!(self, Self::OwnerHasQuorum | Self::OwnerHasDetached | Self::OwnerHasStartedExport)
+    }
+
     /// Returns the sender's progress, if this message reports it.
     pub(crate) fn get_progress(&self) -> Option<Progress> {
         match *self {

@@ -188,6 +188,10 @@ fn create_version_2_messages() -> Vec<Message> {
 fn create_version_3_messages() -> Vec<Message> {
     let mut messages = create_version_2_messages();
     messages.push(Message { segment: Segment(7), body: Body::OwnerHasQuorum });
+    messages.extend(
+        [Body::OwnerHasDetached, Body::OwnerHasStartedExport]
+            .map(|body| Message { segment: Segment(7), body }),
+    );
     for message in &mut messages {
         if let Body::FetchReply { shards, .. } = &mut message.body {
             shards.recurrence_count = 83;

@@ -1,6 +1,8 @@
 //! Runs the protocol's migration on real volumes.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ramvault_protocol::migration::{self, Environment, Migration, Side, VolumeDescription};
@@ -9,6 +11,7 @@ use ramvault_protocol::volume::{
     VolumeState, VolumeStatus,
 };
 
+use crate::driver::Driver;
 use crate::{
     Addresses, Credential, Error, MigrationReport, MigrationStep, Operation, Options, Volume, block_on,
     volume,
@@ -89,7 +92,12 @@ fn run_migration(
         ..Options::default()
     };
     let MigrationSpec { source, target, report_progress, .. } = *spec;
-    block_on(migration.run(&Volumes { source: Some(source), target, options, report_progress }))
+    let volumes =
+        Volumes { source: Some(source), target, options, report_progress, drivers: Default::default() };
+    let report = block_on(migration.run(&volumes))?;
+    // The process may exit next, and the members must first get the detach notices.
+    volumes.drivers.take().iter().for_each(|driver| _ = block_on(driver.start_close()));
+    Ok(report)
 }
 
 impl Credential {
@@ -103,6 +111,8 @@ pub(crate) struct Volumes<'a> {
     pub source: Option<(&'a Credential, &'a Addresses)>,
     pub target: (&'a Credential, &'a Addresses),
     pub options: Options,
+    /// Those of all attachments so far.
+    pub drivers: RefCell<Vec<Arc<Driver>>>,
     pub report_progress: &'a dyn Fn(MigrationStep, u64, u64),
 }
 
@@ -132,7 +142,9 @@ impl Environment for Volumes<'_> {
     async fn attach(&self, side: Side, condition: AttachCondition) -> Result<Attachment, Error> {
         let (credential, addresses) = self.get_volume(side);
         let create_state = |layout, config, now| VolumeState::with_condition(layout, config, condition, now);
-        Volume::attach_with_state(credential, addresses, &self.options, create_state).await.map(Attachment)
+        let volume = Volume::attach_with_state(credential, addresses, &self.options, create_state).await?;
+        self.drivers.borrow_mut().push(Arc::clone(&volume.get_attachment().driver));
+        Ok(Attachment(volume))
     }
 
     async fn sleep(&self, duration: Duration) {
@@ -141,6 +153,10 @@ impl Environment for Volumes<'_> {
 
     fn report_progress(&self, step: MigrationStep, completed_count: u64, total_count: u64) {
         (self.report_progress)(step, completed_count, total_count);
+    }
+
+    fn is_lost(error: &Error) -> bool {
+        matches!(error, Error::Lost { .. })
     }
 
     fn is_permanent(error: &Error) -> bool {

@@ -102,6 +102,7 @@ impl Volume {
         };
         let volumes = Volumes {
             source: None,
+            drivers: Default::default(),
             target: spec.target,
             options: options.clone(),
             report_progress: &report_progress,

@@ -66,5 +66,8 @@ fn run_operation<T>(
         ..Options::default()
     };
     let volume = block_on(arguments.attach.attach(&cluster, &credential, options))?;
-    Ok(submit(&volume, sector)?)
+    let result = submit(&volume, sector);
+    // A failed close changes no result.
+    block_on(volume.close()).ok();
+    Ok(result?)
 }

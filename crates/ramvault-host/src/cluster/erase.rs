@@ -89,7 +89,7 @@ fn erase_local_cluster(directory: &ClusterDirectory, is_forced: bool) -> Result<
         }
     };
     OrphanedEnclave::kill_all(&enclaves)?;
-    volume.iter().try_for_each(VolumeIdentity::check_no_member_answers)?;
+    volume.iter().try_for_each(|volume| confirm_erasure(volume, directory))?;
     directory.remove_local_host_state()?;
     Ok(layout)
 }
@@ -130,9 +130,14 @@ fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Optio
         directory.get_layout_path().display()
     );
     if !cluster.deployment().local {
-        VolumeIdentity::from_layout(&layout).check_no_member_answers()?;
+        confirm_erasure(&VolumeIdentity::from_layout(&layout), directory)?;
     }
     Ok(Some(layout))
+}
+
+/// Renames the credential if an enclave may still run at a silent address.
+fn confirm_erasure(volume: &VolumeIdentity, directory: &ClusterDirectory) -> Result<()> {
+    if volume.check_no_member_answers()? { Ok(()) } else { directory.remove_volume_files(None) }
 }
 
 fn check_volume_is_unused(cluster: &Cluster, volume: &VolumeIdentity) -> Result<SignerCheck> {

@@ -112,6 +112,8 @@ pub struct Member {
     peers: peers::Peers,
     writer: replication::WriterLink,
     is_owner_connected: bool,
+    detached_owner: Option<crate::NodeKey>,
+    is_migration_source: bool,
     /// When the current series of peer checks for a signer began, and when the last one did.
     peer_check_times: Option<(Timestamp, Timestamp)>,
     /// When the owner last reported that a read quorum answers it.
@@ -192,6 +194,8 @@ impl Member {
             record,
             writer: replication::WriterLink::new(now),
             is_owner_connected: true,
+            detached_owner: None,
+            is_migration_source: false,
             peer_check_times: None,
             owner_quorum_time: None,
             acceptor: acceptor::Acceptor::default(),
@@ -341,6 +345,12 @@ impl Member {
                 self.handle_record(from.key(), record)
             }
             Body::Record(_) => self.counters.refused_messages += 1,
+            Body::OwnerHasDetached if self.record.is_owner(from.key()) => {
+                self.detached_owner = Some(from.key())
+            }
+            Body::OwnerHasStartedExport if self.record.is_owner(from.key()) => {
+                self.is_migration_source = true
+            }
             _ if segment < self.record.segment || is_retired_build => {
                 self.counters.refused_messages += 1;
                 self.send(sender, Body::Record(self.record.clone()));

@@ -39,7 +39,7 @@ impl Message {
     pub fn encode_head(&self, version: u16, output: &mut SecretBytes) -> Option<&[u8]> {
         match version {
             1 => append_value(&version1::Message::downgrade(self.clone())?, output),
-            2 if matches!(self.body, Body::OwnerHasQuorum) => return None,
+            2 if self.body.requires_version_3() => return None,
             _ => append_value(self, output),
         }
         if let (3.., Body::ChangeLifecycle(request)) = (version, &self.body) {
@@ -78,10 +78,8 @@ impl Message {
         }
         match &mut message.body {
             reply_with!(shards) => shards.set_shard_bytes(tail),
-            Body::OwnerHasQuorum if version < 3 => {
-                return Err(MessageError::Malformed {
-                    cause: format!("OwnerHasQuorum in version {version}"),
-                });
+            body if body.requires_version_3() && version < 3 => {
+                return Err(MessageError::Malformed { cause: format!("{body:?} in version {version}") });
             }
             _ if tail.is_empty() => {}
             _ => return Err(MessageError::Malformed { cause: format!("{} trailing bytes", tail.len()) }),

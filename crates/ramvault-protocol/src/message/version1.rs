@@ -202,6 +202,7 @@ impl Message {
             CurrentBody::Attach(attach) if attach.lifecycle != Lifecycle::Active => return None,
             CurrentBody::WrongLifecycle | CurrentBody::ChangeLifecycle(_) | CurrentBody::FetchLabels(_) => return None,
             CurrentBody::Prefill(_) | CurrentBody::PrefillReply { .. } | CurrentBody::OwnerHasQuorum => return None,
+            CurrentBody::OwnerHasDetached | CurrentBody::OwnerHasStartedExport => return None,
             CurrentBody::Attach(attach) => Body::Attach { epoch: attach.epoch },
             // No owner's epoch is below 0, so a member only answers with its status.
             CurrentBody::Inquire { .. } => Body::Attach { epoch: 0 },

@@ -39,7 +39,7 @@ pub enum MigrationError<E> {
     #[error("the {side} is {lifecycle}")]
     WrongLifecycle { side: Side, lifecycle: Lifecycle },
     #[error(
-        "slots {:?} of {array} of the {side} speak only protocol version 1, which cannot express a \
+        "slots {:?} of {array} of the {side} speak only protocol version 1 or 2, which cannot express a safe \
          migration; upgrade the {side} first",
         Vec::from_iter(slots.iter().map(|slot| slot.0))
     )]

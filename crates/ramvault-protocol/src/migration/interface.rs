@@ -30,6 +30,9 @@ pub trait Environment {
 
     fn report_progress(&self, step: Step, completed_count: u64, total_count: u64);
 
+    /// Returns whether a read failed because its array is lost.
+    fn is_lost(error: &Self::Error) -> bool;
+
     /// Returns whether the attachment was fenced or refused, or sent to a lost array, so that a repetition fails too.
     fn is_permanent(error: &Self::Error) -> bool;
 }

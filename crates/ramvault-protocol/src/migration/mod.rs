@@ -136,7 +136,7 @@ impl Migration {
         Ok(())
     }
 
-    /// The source may take long to commit, so this withdraws the request if the target fails meanwhile.
+    /// The source may take long to commit, so this asks only while the target answers, and gives up once it never can.
     async fn retire_source<E: Environment>(
         &self,
         environment: &E,
@@ -152,10 +152,19 @@ impl Migration {
                 // A sleep may block and a read may be ready at once, so the retirement needs this to be polled.
                 yield_once().await;
                 interval = MAX_CHECK_INTERVAL.min(interval + interval / 4);
-                if let Err(error) = self.check_target_homes::<E>(target, Step::Retire).await {
-                    drop(source.export(ExportCommand::End));
-                    return error;
-                }
+                let is_silent = match self.check_target_homes::<E>(target, Step::Retire).await {
+                    Ok(()) => false,
+                    Err(MigrationError::Interrupted { cause, .. })
+                        if !E::is_permanent(&cause) && !E::is_lost(&cause) =>
+                    {
+                        true
+                    }
+                    Err(error) => {
+                        drop(source.export(ExportCommand::End));
+                        return error;
+                    }
+                };
+                drop(source.export(ExportCommand::SetRetirementSuspended(is_silent)));
             }
         });
         std::future::poll_fn(|context| match retirement.as_mut().poll(context) {

@@ -70,8 +70,9 @@ impl OnlineMigration {
         migration.check_arguments()?;
         migration.check_batch_limits()?;
         let create_error = |cause| MigrationError::Interrupted { step: Step::Probe(Side::Source), cause };
-        source.export(ExportCommand::Start).await.map_err(create_error)?;
+        let status = source.export(ExportCommand::Start).await.map_err(create_error)?;
         let guard = ExportGuard(source);
+        migration.check_accepted_batches(&status)?;
 
         let condition = migration.plan_online_import(environment, self.source_epoch).await?;
         // A signer that is still the owner proves that the probe saw no target that another migration activated.
@@ -261,6 +262,10 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
     }
 
     async fn run_command(&self, step: Step, command: ExportCommand) -> Result<ExportStatus, E> {
-        self.source.export(command).await.map_err(|cause| MigrationError::Interrupted { step, cause })
+        let status =
+            self.source.export(command).await.map_err(|cause| MigrationError::Interrupted { step, cause })?;
+        // No batch is accepted after `Pause`, so this never fails a frozen volume.
+        self.settings.migration.check_accepted_batches(&status)?;
+        Ok(status)
     }
 }

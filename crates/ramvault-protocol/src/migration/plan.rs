@@ -4,7 +4,7 @@
 //! fails instead of fencing a later migration or the target's signer.
 
 use super::{Environment, Migration, MigrationError, Result, Side, Step, VolumeDescription};
-use crate::volume::{ArraySurvey, AttachCondition, MAX_BATCH_SECTORS, VolumeLayout};
+use crate::volume::{ArraySurvey, AttachCondition, ExportStatus, MAX_BATCH_SECTORS, VolumeLayout};
 use crate::{Epoch, Lifecycle};
 
 pub(super) enum Plan {
@@ -78,6 +78,7 @@ impl Migration {
         // An earlier release may have retired the source for such a target, which is then the only way on.
         if !source.leading_lifecycle.is_retired() {
             self.check_batch_limits()?;
+            self.check_source_versions(&source)?;
         }
         self.check_source_homes(&mut source)?;
         Ok(Plan::Copy {
@@ -158,6 +159,29 @@ impl Migration {
         }
         let [expected, actual] = layouts.map(get_batch_limit);
         if actual < expected { Err(MigrationError::TargetCacheTooSmall { expected, actual }) } else { Ok(()) }
+    }
+
+    /// Every volume maps sectors to homes with a key of its own, so a batch within one home of the source spans
+    /// homes of the target.
+    pub(super) fn check_accepted_batches<E>(
+        &self,
+        status: &ExportStatus,
+    ) -> std::result::Result<(), MigrationError<E>> {
+        match status.has_accepted_batch && !can_batch_any_sectors(&self.target.layout) {
+            true => Err(MigrationError::TargetWithoutCacheArray),
+            false => Ok(()),
+        }
+    }
+
+    /// A member of protocol version 2 could retire the source long after the migration has given up.
+    fn check_source_versions<E>(&self, source: &Survey<E>) -> std::result::Result<(), MigrationError<E>> {
+        for (index, array) in source.arrays.iter().enumerate() {
+            if let Some(slots) = array.map(|array| array.version_2_slots).filter(|slots| !slots.is_empty()) {
+                let array = self.source.layout.get_array_name(index);
+                return Err(MigrationError::OutdatedMembers { side: Side::Source, array, slots });
+            }
+        }
+        Ok(())
     }
 
     /// A home may be missing only if all its sectors are discarded and a cache array can retire it.

@@ -204,7 +204,7 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn check_batch(
-        &self,
+        &mut self,
         sectors: impl ExactSizeIterator<Item = u64> + Clone,
     ) -> Result<Locations, InvalidArgument> {
         let limit =
@@ -224,6 +224,7 @@ impl<C> VolumeState<C> {
         {
             return Err(InvalidArgument::BatchAcrossHomes);
         }
+        self.has_accepted_batch |= locations.len() > 1;
         Ok(locations)
     }
 

@@ -117,7 +117,7 @@ pub enum InvalidArgument {
     #[error("the volume is {lifecycle}{}", get_advice(*lifecycle))]
     InactiveVolume { lifecycle: Lifecycle },
     #[error(
-        "slots {:?} of {array} speak only protocol version 1, which has no retirement; upgrade them first",
+        "slots {:?} of {array} speak only protocol version 1 or 2, which has no safe retirement; upgrade them first",
         Vec::from_iter(slots.iter().map(Slot::index))
     )]
     OutdatedMembers { array: ArrayName, slots: SlotSet },

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{InvalidArgument, OperationId, Outcome, Overload, VolumeError, VolumeState, VolumeStatus};
 use crate::sector_set::SectorSet;
-use crate::{SectorIndex, Timestamp};
+use crate::{ArrayCommand, SectorIndex, Timestamp};
 
 /// Completes at once, with `Outcome::Export`.
 #[derive(Clone, Debug)]
@@ -25,6 +25,8 @@ pub enum ExportCommand {
     Pause { timeout: Duration },
     /// Holds calls for good, if the export is paused, no operation is open and no sector is pending.
     Freeze,
+    /// Stops or resumes asking for a retirement, whose caller keeps waiting. It needs no `Start`.
+    SetRetirementSuspended(bool),
     /// Stops holding calls and asking for a retirement. A frozen volume fails, because its retirement may still commit.
     End,
 }
@@ -45,6 +47,8 @@ pub struct ExportStatus {
     pub phase: ExportPhase,
     /// The sectors with a write that was sent after they were last taken.
     pub pending_count: u64,
+    /// Whether this attachment has accepted a batch of several sectors.
+    pub has_accepted_batch: bool,
     /// The result of `ListSectors` or `TakeSectors`, without duplicates.
     pub sectors: Vec<u64>,
     /// Operations that wait for `FinishErasures`. Their sectors are among `sectors`.
@@ -102,6 +106,9 @@ impl<C> VolumeState<C> {
             (ExportCommand::End, _) => self.end_export(),
             (_, VolumeStatus::Failed(error)) => return Err(error.clone()),
             (ExportCommand::Start, _) => self.start_export()?,
+            (&ExportCommand::SetRetirementSuspended(is_suspended), _) => {
+                self.lifecycle_change.iter_mut().for_each(|change| change.is_suspended = is_suspended);
+            }
             _ => {}
         }
         let is_drained = self.scheduler.get_open_count() == 0 && self.lifecycle_change.is_none();
@@ -134,6 +141,7 @@ impl<C> VolumeState<C> {
             }
             _ => {}
         }
+        status.has_accepted_batch = self.has_accepted_batch;
         (status.phase, status.pending_count) = (export.phase, export.pending_sectors.len() as u64);
         self.run_woken_operations();
         Ok(Outcome::Export(status.into()))
@@ -143,7 +151,8 @@ impl<C> VolumeState<C> {
         if self.export.is_some() || self.lifecycle_change.is_some() {
             return Err(VolumeError::Overloaded(Overload::LifecycleChange));
         }
-        self.check_member_versions()?;
+        self.check_member_versions(|members| members.version_1.union(members.version_2))?;
+        self.commands.extend((0..self.arrays.len()).map(|array| (array, ArrayCommand::AnnounceExport)));
         self.export = Some(Box::default());
         Ok(())
     }

@@ -9,7 +9,7 @@ use super::{
     InvalidArgument, Outcome, Overload, UnknownCause, VolumeConfig, VolumeError, VolumeLayout, VolumeState,
     VolumeStatus, WriteRouting,
 };
-use crate::{ArrayCommand, Epoch, Lifecycle, Timestamp};
+use crate::{ArrayCommand, Epoch, Lifecycle, MemberStates, SlotSet, Timestamp};
 
 /// A writer stops asking its members for a lifecycle unless the command is repeated.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -38,6 +38,8 @@ pub(super) struct LifecycleChange<C> {
     pub remaining_arrays: BTreeSet<usize>,
     caller: Option<(C, Timestamp)>,
     renewal_time: Timestamp,
+    /// While it is set, the members' requests expire unless an array has committed the change.
+    pub is_suspended: bool,
 }
 
 impl<C> LifecycleChange<C> {
@@ -47,6 +49,7 @@ impl<C> LifecycleChange<C> {
             remaining_arrays: (0..array_count).collect(),
             caller: None,
             renewal_time: Timestamp::ZERO,
+            is_suspended: false,
         }
     }
 }
@@ -122,6 +125,9 @@ impl<C> VolumeState<C> {
             .map_or_else(|| [self.get_first_array()].into(), |change| change.remaining_arrays.clone());
         let Some(change) = &mut self.lifecycle_change else { return };
         change.renewal_time = self.now.saturating_add(RENEWAL_INTERVAL);
+        if change.is_suspended && change.remaining_arrays.len() == self.arrays.len() {
+            return;
+        }
         let command = ArrayCommand::ChangeLifecycle(change.lifecycle);
         self.attach_unretired_homes();
         self.commands.extend(arrays.into_iter().map(|array| (array, command.clone())));
@@ -139,14 +145,17 @@ impl<C> VolumeState<C> {
             let is_repetition = change.lifecycle == lifecycle && change.caller.is_none();
             return is_repetition.then_some(()).ok_or(VolumeError::Overloaded(Overload::LifecycleChange));
         }
-        self.check_member_versions()
+        self.check_member_versions(|members| members.version_1)
     }
 
-    pub(super) fn check_member_versions(&self) -> Result<(), VolumeError> {
-        match self.arrays.iter().position(|array| !array.members.version_1.is_empty()) {
+    pub(super) fn check_member_versions(
+        &self,
+        get_outdated_slots: fn(MemberStates) -> SlotSet,
+    ) -> Result<(), VolumeError> {
+        match self.arrays.iter().position(|array| !get_outdated_slots(array.members).is_empty()) {
             Some(index) => {
                 let (array, slots) =
-                    (self.layout.get_array_name(index), self.arrays[index].members.version_1);
+                    (self.layout.get_array_name(index), get_outdated_slots(self.arrays[index].members));
                 Err(InvalidArgument::OutdatedMembers { array, slots }.into())
             }
             None => Ok(()),

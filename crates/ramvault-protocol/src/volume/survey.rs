@@ -19,6 +19,8 @@ pub struct ArraySurvey {
     pub is_owner_connected: bool,
     /// The members that speak only protocol version 1, which has no lifecycle.
     pub version_1_slots: SlotSet,
+    /// The members that speak only protocol version 2, in which a request to retire never expires.
+    pub version_2_slots: SlotSet,
 }
 
 impl<C> VolumeState<C> {
@@ -41,6 +43,7 @@ impl<C> VolumeState<C> {
             has_committed_entry: probe.has_committed_entry,
             is_owner_connected: probe.is_owner_connected,
             version_1_slots: state.members.version_1,
+            version_2_slots: state.members.version_2,
         })
     }
 

@@ -118,6 +118,7 @@ impl ArrayWriter {
             // A member that is still in the old segment would drop the messages that follow.
             for slot in self.record.get_occupied_slots().iter() {
                 self.send_to_slot(slot, Body::Record(self.record.clone()));
+                self.announce_export(slot);
             }
             self.restart_reads();
             self.raise_commit(self.record.start);

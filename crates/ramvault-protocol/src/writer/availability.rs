@@ -105,6 +105,7 @@ impl ArrayWriter {
             vacant: slots.difference(self.record.get_occupied_slots()).difference(blank),
             late: late.intersection(voters),
             version_1: self.select_slots(|link| link.is_version_1),
+            version_2: self.find_version_2_slots(),
             slot_count,
         }
     }

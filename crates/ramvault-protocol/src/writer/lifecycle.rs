@@ -6,7 +6,7 @@ use super::ArrayWriter;
 use super::attach::State;
 use crate::backoff::{compute_backoff, find_earliest};
 use crate::message::{Body, ChangeLifecycle};
-use crate::{ArrayEvent, Lifecycle, Slot, Timestamp};
+use crate::{ArrayEvent, Lifecycle, Slot, SlotSet, Timestamp};
 
 /// How long one command keeps the writer asking. A volume that has failed or given up sends no further one.
 const COMMAND_LIFETIME: Duration = Duration::from_secs(1);
@@ -22,6 +22,16 @@ pub(super) struct LifecycleRequest {
 }
 
 impl ArrayWriter {
+    pub(super) fn announce_export(&mut self, slot: Slot) {
+        if self.has_started_export && self.is_attached() {
+            self.send_to_slot(slot, Body::OwnerHasStartedExport);
+        }
+    }
+
+    pub(super) fn find_version_2_slots(&self) -> SlotSet {
+        self.select_slots(|link| link.presence.is_some_and(|presence| !presence.answers_label_checks))
+    }
+
     pub(super) fn start_lifecycle_change(&mut self, lifecycle: Lifecycle) {
         self.lifecycle_request.take_if(|request| request.lifecycle != lifecycle);
         let request = self.lifecycle_request.get_or_insert_with(|| LifecycleRequest {
@@ -59,7 +69,14 @@ impl ArrayWriter {
         let is_supported = version_2_voters.len() >= self.geometry.read_quorum()
             && self.select_slots(|link| link.is_version_1).is_empty();
         if is_supported {
-            version_2_voters.iter().for_each(|slot| self.send_lifecycle_request(slot));
+            // A request never expires in protocol version 2, and such a member may have been silent in the probe.
+            let current_voters = version_2_voters.difference(self.find_version_2_slots());
+            let receivers = if current_voters.len() > self.geometry.loss_tolerance() {
+                current_voters
+            } else {
+                version_2_voters
+            };
+            receivers.iter().for_each(|slot| self.send_lifecycle_request(slot));
         }
         for slot in self.record.get_occupied_slots().iter().filter(|_| is_due) {
             self.send_to_slot(slot, Body::Inquire { should_check_peers: false });

@@ -62,6 +62,7 @@ pub struct ArrayWriter {
 
     state: attach::State,
     spares_version_1_owner: bool,
+    has_started_export: bool,
     record: Arc<Record>,
     links: Vec<link::Link>,
     round_trip: link::RoundTrip,
@@ -106,6 +107,7 @@ impl ArrayWriter {
             now,
             state: attach::State::Idle,
             spares_version_1_owner: false,
+            has_started_export: false,
             links: vec![link::Link::default(); record.slots.len()],
             record,
             round_trip: link::RoundTrip::default(),
@@ -155,6 +157,10 @@ impl ArrayWriter {
                 self.start_attach(attach::Request { fixed_epoch: Some(epoch), min_epoch: 0, lifecycle })
             }
             ArrayCommand::ChangeLifecycle(lifecycle) => self.start_lifecycle_change(lifecycle),
+            ArrayCommand::AnnounceExport => {
+                self.has_started_export = true;
+                self.record.get_occupied_slots().iter().for_each(|slot| self.announce_export(slot));
+            }
             ArrayCommand::SpareVersion1Owner => self.spares_version_1_owner = true,
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= MAX_ENTRY_WRITES, "an entry cannot hold {} writes", writes.len());
@@ -223,6 +229,7 @@ impl ArrayWriter {
         self.now = now;
         if let Some(link) = self.links.get_mut(slot.index()) {
             link.retry_now(now);
+            self.announce_export(slot);
         }
     }
 
@@ -231,6 +238,16 @@ impl ArrayWriter {
         self.now = now;
         if let Some(link) = self.links.get_mut(slot.index()) {
             link.record_disconnect(now);
+        }
+    }
+
+    /// Tells the members that this writer will send nothing more. Only that lets `ramvault down` erase them.
+    pub fn announce_detach(&mut self) {
+        if self.record.is_owner(self.key) {
+            self.record
+                .get_occupied_slots()
+                .iter()
+                .for_each(|slot| self.send_to_slot(slot, Body::OwnerHasDetached));
         }
     }
 

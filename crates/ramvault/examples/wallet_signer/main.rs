@@ -79,6 +79,10 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
             _ => {}
         }
     }
+    // After a close, `ramvault down` can rule out that this signer is only cut off.
+    if let Some(signer) = signer {
+        ramvault::block_on(signer.volume.close())?;
+    }
     Ok(())
 }
 

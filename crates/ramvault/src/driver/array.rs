@@ -180,12 +180,17 @@ impl ArrayConnection {
         Some(ArrayLinks { connected_count: usize::from(self.slot_count) - failures.iter().count(), failures })
     }
 
-    /// Sends the final `commit`. Members would otherwise keep the last entries provisional until they seal.
+    /// Sends the final `commit`, without which the last entries stay provisional until a seal, and the detach notice.
     pub fn send_final_commit(&mut self, now: Timestamp) {
         if self.has_written {
             self.writer.handle_command(now, ArrayCommand::Confirm { token: u64::MAX });
-            self.send(now, &mut Reports::default());
-            while self.run_next_job(now, None) {}
+            self.writer.flush(now);
         }
+        self.writer.announce_detach();
+        while let Some(transmit) = self.writer.poll_transmit() {
+            self.endpoint.send(now, &transmit);
+        }
+        self.finish_send(now, &mut Reports::default());
+        while self.run_next_job(now, None) {}
     }
 }

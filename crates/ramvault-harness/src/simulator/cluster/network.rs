@@ -25,6 +25,7 @@ macro_rules! define_message_kinds {
                 match body {
                     // It is part of a probe, and a kind of its own would change what every seed draws.
                     Body::OwnerHasQuorum => Self::Inquire,
+                    Body::OwnerHasDetached | Body::OwnerHasStartedExport => Self::Inquire,
                     $(Body::$name { .. } => Self::$name),*
                 }
             }

@@ -19,11 +19,18 @@ use crate::script::SETTLING_TIME;
 const STEP_COUNT: usize = 10;
 
 /// Calls `interrupt` once for each message that a migration sends or gets, each time on a new cluster.
-fn interrupt_at_each_message(target_count: usize, interrupt: impl FnMut(&mut Testbed, RunningMigration)) {
-    for steps in
-        interrupt_at_messages(target_count, 1, |testbed| testbed.start_migration(TARGET, &[]), interrupt)
-    {
-        assert_eq!(steps.len(), STEP_COUNT, "{steps:?}");
+/// The interrupted migration runs with and without `may_fence_signer`. Later ones may fence it.
+fn interrupt_at_each_message(target_count: usize, mut interrupt: impl FnMut(&mut Testbed, RunningMigration)) {
+    for may_fence_signer in [true, false] {
+        let start_migration = |testbed: &mut Testbed| {
+            testbed.may_fence_signer = may_fence_signer;
+            let migration = testbed.start_migration(TARGET, &[]);
+            testbed.may_fence_signer = true;
+            migration
+        };
+        for steps in interrupt_at_messages(target_count, 1, start_migration, &mut interrupt) {
+            assert_eq!(steps.len(), STEP_COUNT, "{steps:?}");
+        }
     }
 }
 
@@ -81,6 +88,28 @@ fn a_migration_continues_after_a_crash_at_any_message() {
         testbed.assert_migrated(TARGET);
     });
     assert_eq!(outcomes, BTreeSet::from([vec![true, false], vec![false, false], vec![false, true]]));
+}
+
+#[test]
+fn a_migration_that_may_not_fence_continues_after_a_crash_at_any_message() {
+    interrupt_at_each_message(1, |testbed, migration| {
+        testbed.kill(migration.process);
+        spend_everywhere(testbed);
+        testbed.may_fence_signer = false;
+        testbed.migrate(TARGET).unwrap();
+        testbed.assert_migrated(TARGET);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the target served a written sector as unwritten")]
+fn a_target_refuses_signers_before_its_reservation() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::BeginImport);
+    testbed.kill(migration.process);
+    let value = testbed.run_signer(TARGET, async |signer| signer.connection.read(0).await);
+    let is_empty = value.is_ok_and(|value| value.content == SectorContent::Unwritten);
+    assert!(!is_empty, "the target served a written sector as unwritten");
 }
 
 /// Until it is reserved, the target is an empty volume of its own. The documented signer never gets there.

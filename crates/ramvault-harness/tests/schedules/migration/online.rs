@@ -388,6 +388,28 @@ fn writes_that_outpace_the_copy_leave_the_source_serving() {
 }
 
 #[test]
+fn a_signer_that_uses_batches_does_not_migrate_to_several_homes_without_a_cache_array() {
+    let mut testbed = start_testbed(false, 1, 0);
+    let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async |signer, _| {
+        signer.sleep(Duration::from_secs(2)).await;
+        // Two of any three sectors share a home.
+        let mut accepted_count = 0;
+        for sectors in [[0, 1], [0, 2], [1, 2]] {
+            let writes = sectors.map(|sector| SectorWrite { sector, body: None, expected_version: None });
+            let result = signer.connection.submit(Operation::WriteBatch(writes.into())).await;
+            accepted_count += usize::from(result.is_ok());
+        }
+        assert!(accepted_count > 0);
+        Vec::new()
+    });
+    assert_eq!(
+        testbed.wait_for_result(&migration.result),
+        Ok((Err(MigrationError::TargetWithoutCacheArray), Vec::new()))
+    );
+    assert_eq!(testbed.get_lifecycles(SOURCE), [Lifecycle::Active; 2]);
+}
+
+#[test]
 fn an_online_migration_refuses_an_unsuitable_target_and_a_second_call() {
     let create_shape = |home_count, has_cache| VolumeShape { capacity: CAPACITY, home_count, has_cache };
     let shapes = [create_shape(1, true), create_shape(1, true), create_shape(2, false)];

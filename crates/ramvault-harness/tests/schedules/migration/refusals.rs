@@ -142,6 +142,32 @@ fn a_member_of_protocol_version_1_stops_a_migration_and_a_retirement() {
 }
 
 #[test]
+fn a_source_member_of_protocol_version_2_stops_a_migration() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let member = list_members(&testbed, SOURCE, 2)[0];
+    let (array, slots) = (ArrayName::Cache, [Slot(0)].into_iter().collect());
+    (testbed.world.borrow_mut().cluster).hold_messages(move |envelope| {
+        envelope.from == member && envelope.get_kind() == MessageKind::Presence
+    });
+    testbed.convert_held_message = Some(|message| {
+        let mut bytes = ramvault_codec::SecretBytes::default();
+        message.encode_head(2, &mut bytes)?;
+        Some(Message::decode_version(2, &bytes).unwrap())
+    });
+    assert_refusal(
+        &mut testbed,
+        TARGET,
+        MigrationError::OutdatedMembers { side: Side::Source, array, slots },
+    );
+    let migration = super::online::start_migration(&mut testbed, TARGET);
+    let (step, cause) = (Step::Probe(Side::Source), InvalidArgument::OutdatedMembers { array, slots }.into());
+    assert_eq!(
+        testbed.wait_for_result(&migration.result),
+        Ok((Err(MigrationError::Interrupted { step, cause }), Vec::new()))
+    );
+}
+
+#[test]
 fn protocol_version_1_cannot_attach_a_retired_or_importing_array() {
     let mut testbed = start_testbed(false, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Activate);

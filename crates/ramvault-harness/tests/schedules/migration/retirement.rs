@@ -103,6 +103,36 @@ fn a_target_that_fails_during_a_stalled_retirement_ends_the_request() {
     assert_eq!(testbed.spend_all(SOURCE), Ok(()));
 }
 
+/// No message can make the retirement of one volume conditional on the state of another.
+#[test]
+#[should_panic(expected = "neither volume serves every sector")]
+fn a_target_that_is_lost_just_before_the_retirement_leaves_the_source_active() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Retire);
+    for member in list_members(&testbed, TARGET, 0) {
+        testbed.world.borrow_mut().cluster.kill(member);
+    }
+    let _ = testbed.wait_for_result(&migration.result);
+    assert!(
+        [SOURCE, TARGET].iter().any(|&volume| testbed.spend_all(volume).is_ok()),
+        "neither volume serves every sector"
+    );
+}
+
+#[test]
+fn a_cutover_resumes_after_an_outage_of_the_signers_network() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = super::online::start_migration(&mut testbed, TARGET);
+    testbed.wait_until("the retirement begins", |_| *migration.step.borrow() == Some(Step::Retire));
+    let writers = testbed.world.borrow().writer_processes.clone();
+    let rule = (testbed.world.borrow_mut().cluster)
+        .drop_messages(move |envelope| writers.borrow().contains_key(&envelope.from));
+    testbed.run_for(Duration::from_secs(8));
+    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    testbed.wait_for_result(&migration.result).unwrap().0.unwrap();
+    testbed.assert_migrated(TARGET);
+}
+
 /// The cache array commits while the call waits for a hidden home, or just after its timeout.
 #[test]
 fn a_signer_serves_nothing_once_the_cache_array_has_retired() {

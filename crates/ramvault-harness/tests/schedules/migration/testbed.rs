@@ -100,6 +100,10 @@ impl Environment for SimulatedEnvironment {
         self.step.replace(Some(step));
     }
 
+    fn is_lost(error: &VolumeError) -> bool {
+        matches!(error, VolumeError::Unavailable(cause) if cause.is_lost())
+    }
+
     fn is_permanent(error: &VolumeError) -> bool {
         matches!(
             error,

@@ -24,7 +24,9 @@ impl HostSet {
     /// key, so each must come from more of array 0 than a failure domain holds.
     pub(super) fn find_unendorsed_digests(&self) -> Result<Vec<Digest>> {
         let layouts = self.collect_valid_layouts()?;
-        let Some(base) = layouts.iter().max_by_key(|layout| layout.generation) else { return Ok(Vec::new()) };
+        let Some(base) = layouts.iter().max_by_key(|layout| layout.generation) else {
+            return self.find_majority_digests();
+        };
         let mut clients = self.create_clients(|_| true);
         clients.iter_mut().for_each(|client| client.volume_id = Some(base.volume_id));
         let reports = query_hosts(clients, ROTATION_TIMEOUT, query_signed_layouts);
@@ -55,6 +57,22 @@ impl HostSet {
         });
         let own_layout = load_layout(&self.directory)?.filter(is_unendorsed);
         collect_digests(confirmed.map(|(layout, _)| layout).chain(&own_layout))
+    }
+
+    /// Without a valid layout, nothing tells which hosts hold array 0, so a majority of all hosts must agree.
+    fn find_majority_digests(&self) -> Result<Vec<Digest>> {
+        let (layouts, required_count) = (self.query_layouts(), self.deployment.hosts.len() / 2 + 1);
+        let digests = layouts.iter().map(Layout::compute_digests).collect::<Result<Vec<_>, _>>()?;
+        let has_majority = |index: &usize| {
+            digests.iter().filter(|other| **other == digests[*index]).count() >= required_count
+        };
+        let layout = (0..layouts.len()).find(has_majority).map(|index| &layouts[index]);
+        ensure!(
+            layout.is_some() || layouts.len() < required_count,
+            "no key verifies the hosts' layouts, and no {required_count} hosts report the same one; start every \
+             host, or restore layout.json"
+        );
+        collect_digests(layout.into_iter())
     }
 
     /// Returns the running volume's layouts: the hosts' that the current keys verify, and the directory's own.
