@@ -20,6 +20,8 @@ A suspected loss now only changes what the candidate reports (`SetMissingMember`
 
 With 3 dead members and one corrupt cell, no candidate can finish: a silent slot prevents the proof that the sector is lost. Swapping after a timeout would destroy that sector if the members are only cut off.
 So the operator decides, with `declare-dead`. It names each occupancy, and refuses while any enclave has a session with the member.
+The first version only restarted the candidates. A tester's case with a corrupt provisional cell then still hung: the level had stalled, and the candidates had promised their swaps, so they could not exit.
+Such a candidate now sends the `Join` itself after 5 s (`a_candidate_whose_swap_is_not_decided_joins_once_its_incumbent_is_declared_dead`). That case was rerun with `declare-dead` added as its last step.
 
 ## Tests
 

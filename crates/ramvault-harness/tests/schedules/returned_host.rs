@@ -3,7 +3,7 @@
 use ramvault_harness::simulator::ReadValue::Written;
 use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, NodeId};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{CellLayout, PrefillKind, Role};
+use ramvault_protocol::{CellLayout, PrefillKind, PrefillStage, Role};
 
 use crate::script::*;
 
@@ -97,4 +97,23 @@ fn three_rebooted_slots_refill_despite_a_corrupt_cell() {
         nodes.iter().all(|&node| cluster.get_status(node).role == Role::Voter)
     });
     assert!(has_refilled, "the slots stay down without an operator");
+}
+
+#[test]
+fn a_candidate_whose_swap_is_not_decided_joins_once_its_incumbent_is_declared_dead() {
+    let mut script = Script::start();
+    let founder = script.founders[0];
+    script.kill(founder);
+    script.drop_messages(|envelope| matches!(envelope.message.body, Body::Leveled { .. }));
+    let node = start_enclave(&mut script, &[]);
+    script.wait_until("the candidate promises", |cluster| {
+        cluster.get_prefill_status(node).is_some_and(|status| status.stage == PrefillStage::Promised)
+    });
+    script.hold_messages(|envelope| matches!(envelope.message.body, Body::Join { .. }));
+    script.set_dead_members(node, &[founder], PrefillKind::Successor);
+    script.wait_until_held("it asks to join", |envelope| matches!(envelope.message.body, Body::Join { .. }));
+    script.heal();
+    script.wait_until("the founder is replaced", |cluster| {
+        cluster.get_record(0).find_slot(founder.get_key()).is_none()
+    });
 }

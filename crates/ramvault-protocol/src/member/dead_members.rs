@@ -2,8 +2,14 @@
 //!
 //! A `Join` replaces whichever member is silent for a moment. That costs nothing only if the member is dead.
 
+use std::time::Duration;
+
 use super::{Member, PrefillKind, Role};
+use crate::message::Body;
 use crate::{NodeKey, Segment, Timestamp};
+
+/// A granted `Join` discards the filled table, so the swap gets this much time first.
+const SWAP_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct DeadMembers {
     keys: Vec<NodeKey>,
@@ -12,6 +18,8 @@ pub(super) struct DeadMembers {
     has_version_1_member: bool,
     /// The value of `set_incumbent`. It applies only to a member that may be alive.
     incumbent: Option<(Segment, u8)>,
+    /// Since when the enclave has waited for its promised swap with a dead member, and in which segment.
+    swap_wait: Option<(Timestamp, Segment)>,
 }
 
 impl Member {
@@ -23,7 +31,8 @@ impl Member {
             Some(previous) => (previous.has_version_1_member, previous.incumbent),
             None => (false, self.incumbent),
         };
-        self.dead_members = Some(DeadMembers { keys, prefill_kind, has_version_1_member, incumbent });
+        self.dead_members =
+            Some(DeadMembers { keys, prefill_kind, has_version_1_member, incumbent, swap_wait: None });
         self.choose_join_method();
     }
 
@@ -42,6 +51,22 @@ impl Member {
     pub fn may_have_live_incumbent(&self) -> bool {
         let is_dead = |key| self.dead_members.as_ref().is_some_and(|state| state.keys.contains(&key));
         self.record.slots[self.slot.index()].member.is_some_and(|member| !is_dead(member.key))
+    }
+
+    /// A stalled level permits no swap, and needs a record that removes the dead members. A candidate that has
+    /// promised cannot exit to make room for a joiner, so it asks to join itself.
+    pub(super) fn join_after_swap_timeout(&mut self) {
+        let (is_waiting, segment) =
+            (self.has_promised_swap() && !self.may_have_live_incumbent(), self.record.segment);
+        let Some(state) = self.dead_members.as_mut().filter(|_| is_waiting) else { return };
+        state.swap_wait.take_if(|(_, wait_segment)| *wait_segment != segment);
+        if state.swap_wait.get_or_insert((self.now, segment)).0 + SWAP_TIMEOUT <= self.now {
+            let replaces = self.record.slots[self.slot.index()].join_segment;
+            self.joined_segment = Some(replaces);
+            for slot in self.get_other_slots().iter() {
+                self.send_to_slot(slot, Body::Join { slot: self.slot, replaces, margin: 0 });
+            }
+        }
     }
 
     pub(super) fn choose_join_method(&mut self) {

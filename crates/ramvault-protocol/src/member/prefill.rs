@@ -263,6 +263,7 @@ impl Member {
                 self.send(Destination::Address(slot), Body::GetRecord);
             }
         }
+        self.join_after_swap_timeout();
         // A standby does not wait, so that it gets the ranges that other candidates and joiners request.
         let is_deferred =
             kind == PrefillKind::Successor && stage == PrefillStage::Waiting && self.is_refill_paused();
