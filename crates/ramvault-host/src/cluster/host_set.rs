@@ -97,9 +97,10 @@ impl HostSet {
         }
         let clients = self.create_clients(filter);
         let download_build = |client: &HostClient| client.download_build(measurement, &self.directory);
-        let result = clients.iter().fold(Err(anyhow!("no host answers")), |result, client| {
-            result.or_else(|_| download_build(client))
-        });
+        let mut result = Err(anyhow!("no host answers"));
+        for client in &clients {
+            result = result.or_else(|_| download_build(client));
+        }
         result.with_context(|| format!("no reachable host has build {measurement}"))
     }
 
