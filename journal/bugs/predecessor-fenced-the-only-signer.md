@@ -18,3 +18,4 @@ Test: `a_predecessor_whose_home_was_silent_does_not_fence_the_only_signer`.
 ## Cost
 
 `UnavailableCause` has a new variant. The signer does not serve that home until it attaches again.
+The first version of the fix left that error retryable, so a caller would have repeated it for ever. The NBD server and the example signer now exit on it, as they did on `Fenced`.

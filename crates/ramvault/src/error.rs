@@ -92,7 +92,20 @@ impl Error {
     /// assert!(!Error::Fenced { epoch: 2 }.is_retryable());
     /// ```
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Unavailable { .. } | Self::Overloaded { .. })
+        matches!(self, Self::Unavailable { .. } | Self::Overloaded { .. }) && !self.needs_new_attach()
+    }
+
+    /// Returns whether the sector's home belongs to another signer, which need not be a successor.
+    ///
+    /// ```
+    /// use ramvault::{ArrayName, Error, UnavailableCause};
+    ///
+    /// let cause = UnavailableCause::OtherOwner { array: ArrayName::Home(0), epoch: 2 };
+    /// let error = Error::Unavailable { cause, connection_failures: Default::default() };
+    /// assert!(error.needs_new_attach() && !error.is_retryable() && !error.is_fenced());
+    /// ```
+    pub fn needs_new_attach(&self) -> bool {
+        matches!(self, Self::Unavailable { cause: UnavailableCause::OtherOwner { .. }, .. })
     }
 }
 

@@ -212,6 +212,7 @@ impl<S: SectorStore> Device<S> {
                 Err(error) => error,
             };
             let timeout = match error {
+                _ if error.needs_new_attach() => Duration::ZERO,
                 Error::Overloaded { .. } => self.outage_timeout.max(MIN_OVERLOAD_TIMEOUT),
                 Error::Unavailable { .. } | Error::OutcomeUnknown { cause: UnknownCause::Timeout(_) } => {
                     self.outage_timeout
@@ -238,7 +239,7 @@ impl<S: SectorStore> Device<S> {
     }
 
     fn report_error(&self, error: &Error, is_final: bool) {
-        if error.is_fenced() {
+        if error.is_fenced() || error.needs_new_attach() {
             let _ = self.fenced.set(error.clone());
         }
         let log_time = &mut self.log_times.lock().expect("no holder panics")[usize::from(is_final)];

@@ -73,6 +73,7 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
         match result.as_ref().err().and_then(|error| error.downcast_ref::<Error>()) {
             // Attaching again would fence the successor in turn.
             Some(error) if error.is_fenced() => bail!("another signer took over"),
+            Some(error) if error.needs_new_attach() => bail!("{error}"),
             Some(Error::InvalidArgument(
                 cause @ InvalidArgument::InactiveVolume { lifecycle: Lifecycle::Retired { .. } },
             )) => bail!("{cause}"),
