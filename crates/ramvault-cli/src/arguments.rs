@@ -90,7 +90,8 @@ impl AttachArguments {
                 true => SIGNER_CONNECTED,
                 false if status.can_rule_out_signer() => return Ok(()),
                 false => {
-                    "too few members answer to tell whether a signer is connected; pass --force to attach anyway"
+                    "too few members answer to tell whether a signer is connected, or the signer is paused or cut \
+                     off; pass --force to attach anyway"
                 }
             };
             ensure!(start.elapsed() < DISCONNECT_TIMEOUT, obstacle);

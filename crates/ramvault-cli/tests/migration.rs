@@ -290,6 +290,30 @@ fn down_does_not_erase_a_source_that_a_failed_migration_left_active() {
 }
 
 #[test]
+fn down_does_not_erase_the_source_of_an_unfinished_online_migration() {
+    let (source, target) = (TestCluster::start(1, CAPACITY), TestCluster::start(1, CAPACITY));
+    let volume = source.attach();
+    let expected = fill_volume(&volume, 1).unwrap();
+    let (credential, addresses) =
+        (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
+    let report_progress = |step, _, _| {
+        if step == ramvault::MigrationStep::Copy {
+            block_on(volume.close()).unwrap();
+        }
+    };
+    let spec = OnlineMigrationSpec {
+        report_progress: &report_progress,
+        ..OnlineMigrationSpec::new(&credential, &addresses)
+    };
+    volume.migrate_to(&spec).unwrap_err();
+    block_on(source.attach().close()).unwrap();
+    assert_refusal(source.run(&["down", "--yes"]), "the migration may be unfinished");
+    assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
+    assert_success(source.run(&["down", "--yes"]));
+    assert_copy(&target.attach(), &expected);
+}
+
+#[test]
 fn a_failed_migration_keeps_its_discard_list_and_extends_it_in_a_new_file() {
     let (source, target) = (TestCluster::start(3, CAPACITY), TestCluster::start(1, CAPACITY));
     block_on(source.attach().close()).unwrap();

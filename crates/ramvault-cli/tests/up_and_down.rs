@@ -304,12 +304,58 @@ fn down_refuses_under_a_paused_signer_whose_sessions_have_timed_out() {
         block_on(Volume::probe(&credential, &addresses)).is_ok()
             && !cluster.get_status().is_signer_connected()
     });
-    let output = run_down(cluster.directory());
+    let outputs = [run_down(cluster.directory()), cluster.read_sector(7)];
     signer.kill().unwrap();
     signer.wait().unwrap();
-    assert_refusal(output, "may be paused or cut off");
+    let [down_output, read_output] = outputs;
+    assert_refusal(down_output, "may be paused or cut off");
+    assert_refusal(read_output, "paused or cut off");
+    assert_success(cluster.run(&["read", "--force", "7"]));
+    assert_success(run_down(cluster.directory()));
+}
+
+/// Members cannot tell a killed signer from one whose relay has dropped it: both close their sockets.
+fn start_and_kill_signer(cluster: &TestCluster) {
+    let mut signer = cluster.command("bench").args(["--seconds=600", "--rate=10"]).spawn().unwrap();
+    wait_until("the signer runs its load", || cluster.directory().join("bench-filled").exists());
+    signer.kill().unwrap();
+    signer.wait().unwrap();
+    wait_until("the sessions end", || !cluster.get_status().is_signer_connected());
+}
+
+#[test]
+#[should_panic(expected = "read fenced a signer that may be cut off")]
+fn read_does_not_fence_a_signer_that_has_not_closed_the_volume() {
+    let cluster = TestCluster::start(1, 64);
+    start_and_kill_signer(&cluster);
+    assert!(!cluster.read_sector(7).status.success(), "read fenced a signer that may be cut off");
+}
+
+#[test]
+fn down_refuses_behind_relays_until_a_signer_has_closed_the_volume() {
+    let (cluster, _hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    start_and_kill_signer(&cluster);
+    assert_refusal(run_down(cluster.directory()), "may be paused or cut off");
     assert_success(cluster.read_sector(7));
     assert_success(run_down(cluster.directory()));
+}
+
+#[test]
+fn down_keeps_a_copy_of_the_credential_if_a_members_address_is_silent() {
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    let path = cluster.directory().join("credential");
+    let expected = fs::read(&path).unwrap();
+    let pids = Vec::from_iter(cluster.get_status().iter_members().filter_map(|member| member.pid));
+    hosts.iter_mut().for_each(|host| host.kill_daemon());
+    pids.into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
+    let old_directories: Vec<_> =
+        hosts.iter_mut().map(|host| host.restart_from_another_directory()).collect();
+    let output = cluster.run(&["down", "--yes", "--force"]);
+    for (directory, host) in old_directories.iter().zip(&hosts) {
+        directory.erase_enclaves(&host.name).unwrap();
+    }
+    let paths = [path.with_extension("old.1"), path];
+    assert!(paths.iter().any(|path| fs::read(path).is_ok_and(|actual| actual == expected)), "{output:?}");
 }
 
 #[test]

@@ -149,6 +149,12 @@ pub struct MemberReport {
     pub is_signer_connected: bool,
     /// The signer's session ended in silence, so it may be paused or cut off.
     pub has_signer_timed_out: bool,
+    /// The signer has said that it closed the volume, or none has attached.
+    pub has_signer_detached: bool,
+    /// A signer has begun to migrate the volume.
+    pub is_migration_source: bool,
+    /// It has promised to take no more writes, so a newer record may exist.
+    pub is_sealed: bool,
     pub is_memory_locked: bool,
     pub segment: u64,
     pub epoch: Epoch,
@@ -206,6 +212,9 @@ impl From<EnclaveStatus> for MemberReport {
             has_requested_all_ranges: member.has_requested_all_ranges,
             is_signer_connected: status.is_owner_connected,
             has_signer_timed_out: status.has_owner_timed_out,
+            has_signer_detached: member.has_owner_detached || record.owner.is_none(),
+            is_migration_source: member.is_migration_source,
+            is_sealed: member.is_sealed,
             is_memory_locked: status.memory_lock == MemoryLock::Locked,
             segment: record.segment.0,
             epoch: record.get_epoch(),
@@ -400,7 +409,10 @@ impl ClusterStatus {
         let has_cache = self.arrays.iter().any(|array| array.role == ArrayRole::Cache);
         self.arrays.iter().filter(|array| !has_cache || array.role == ArrayRole::Cache).any(|array| {
             let read_quorum = array.count_healthy() as i32 - array.loss_tolerance;
-            let silent = array.members.iter().filter(|member| !member.has_answered());
+            let silent = array
+                .members
+                .iter()
+                .filter(|member| !member.has_answered() || member.report.has_signer_timed_out);
             (silent.count() as i32) < read_quorum
         })
     }

@@ -370,8 +370,8 @@ impl Volume {
 
     /// Refuses new operations with [`Error::Closed`], waits for the open ones, and disconnects.
     ///
-    /// Closing is optional: an acknowledged write is durable without it. It fails only if an I/O
-    /// thread has failed.
+    /// Closing is optional: an acknowledged write is durable without it, but `ramvault down` then
+    /// needs `--force`. It fails only if an I/O thread has failed.
     pub fn close(&self) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         let receiver = self.get_driver().start_close();
         async { receiver.await.map_err(|_| Error::from_thread_failure()) }

@@ -12,7 +12,7 @@ use crate::files::{find_json, save_json};
 use crate::status::MemberReport;
 use crate::supervisor::OrphanedEnclave;
 use crate::volume_identity::VolumeIdentity;
-use crate::{ClusterDirectory, ClusterStatus, LifecycleState, LifecycleStatus, SlotStatus};
+use crate::{ClusterDirectory, ClusterStatus, LifecycleState, LifecycleStatus, MemberState, SlotStatus};
 
 /// How long members get to notice that a signer's connections have closed.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -109,7 +109,13 @@ impl Usage {
                 .clone()
         };
         let mut lifecycles: Vec<LifecycleStatus> = self.0.iter().filter_map(get_lifecycle).collect();
-        if self.has_unproven_quorum(volume, |report| report.lifecycle.is_some()) {
+        // Only an unsealed voter rules out a newer record. An array of too many blank enclaves is lost.
+        let is_current = |report: &MemberReport| {
+            report.lifecycle.is_some() && report.state != MemberState::Refilling && !report.is_sealed
+        };
+        if self.has_unproven_quorum(volume, is_current)
+            && self.has_unproven_quorum(volume, |report| report.is_blank)
+        {
             let lifecycle = probe_lifecycle().map_err(|error| {
                 anyhow!("cannot tell whether a migration is unfinished: {error:#}; {FORCE_HINT}")
             })?;
@@ -129,6 +135,9 @@ impl Usage {
             None if !is_finished && names_volume(&started_path)? => {
                 format!("{} names the volume as a source", started_path.display())
             }
+            None if !is_finished && self.iter_reports().any(|report| report.is_migration_source) => {
+                "a signer has begun to migrate the volume".to_owned()
+            }
             None => return Ok(()),
         };
         bail!(
@@ -142,8 +151,11 @@ impl Usage {
             Some("a signer is connected to the volume")
         } else if self.has_unproven_quorum(volume, |_| true) {
             Some("too few members answer to tell whether a signer is connected")
-        } else if self.has_unproven_quorum(volume, |report| !report.has_signer_timed_out) {
-            Some("the signer stopped answering without closing its connections, and may be paused or cut off")
+        } else if self.has_unproven_quorum(volume, is_unused) {
+            Some(
+                "too few members have heard the last signer close the volume, so it may be paused or cut off. If it \
+                 has ended, run `ramvault read --force 0` first",
+            )
         } else {
             None
         }
@@ -160,6 +172,13 @@ impl Usage {
     fn iter_reports(&self) -> impl Iterator<Item = &MemberReport> {
         self.0.iter().flatten().flatten()
     }
+}
+
+/// The end of a session proves nothing, because a relay or a timeout also ends that of a running signer.
+fn is_unused(report: &MemberReport) -> bool {
+    let is_inactive =
+        report.lifecycle.as_ref().is_some_and(|lifecycle| lifecycle.state != LifecycleState::Active);
+    report.has_signer_detached || report.is_blank || is_inactive
 }
 
 #[cfg(test)]
@@ -183,5 +202,30 @@ mod tests {
         assert_eq!(check_usage(None, Ok(Lifecycle::Active)), Ok(()));
         assert!(check_usage(None, Ok(retired)).unwrap_err().contains("may be unfinished"));
         assert!(check_usage(None, Err(anyhow!("timeout"))).unwrap_err().contains("cannot tell"));
+    }
+
+    #[test]
+    fn older_blank_and_sealed_members_prove_nothing() {
+        let directory =
+            ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1"));
+        let volume = VolumeIdentity::from_layout(&load_json(&directory.get_layout_path()).unwrap());
+        let create_usage = |reports: &[&MemberReport]| {
+            let reports = Vec::from_iter((0..13).map(|slot| reports.get(slot).copied().cloned()));
+            Usage(vec![reports; volume.arrays.len()])
+        };
+        // The fields that an older release omits have their defaults.
+        let voter = MemberReport {
+            state: MemberState::Voter,
+            lifecycle: Some(Lifecycle::Active.into()),
+            ..MemberReport::default()
+        };
+        assert!(create_usage(&[&voter; 13]).find_signer_obstacle(&volume).is_some());
+        let blank = MemberReport { state: MemberState::Refilling, is_blank: true, ..voter.clone() };
+        let sealed = MemberReport { is_sealed: true, ..voter.clone() };
+        let is_permitted = |reports: &[&MemberReport]| {
+            create_usage(reports).check_no_migration(&volume, &directory, || bail!("timeout")).is_ok()
+        };
+        assert!(!is_permitted(&[&blank, &blank, &blank, &voter]) && !is_permitted(&[&sealed; 4]));
+        assert!(is_permitted(&[&voter; 4]) && is_permitted(&[&blank; 13]));
     }
 }

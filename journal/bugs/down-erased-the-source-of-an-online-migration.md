@@ -1,0 +1,8 @@
+# `down` erased the source of an unfinished `migrate_to`
+
+Found by a model tester of the commands' fixes. The signer was killed during the copy, `down` succeeded, and the target stayed importing. The only guard was `migrating.json`, which the library cannot write.
+
+A signer now sends `OwnerHasStartedExport` to every member before it touches the target, and again with each new record and session. A member keeps that across owners, and one such member makes `down` refuse until `migrate` has succeeded.
+The record cannot hold the flag, because members of protocol version 2 must decode it. So it ends once every member has been replaced after that signer's exit. The source is then active and complete, like any volume that `down` erases.
+
+Cost: the source of a migration that was given up needs `--force`. The test is `down_does_not_erase_the_source_of_an_unfinished_online_migration`.
