@@ -17,6 +17,7 @@ A `Join` removes any member that misses one probe. Two paths sent one for a live
 
 Every enclave gets the keys that its host saw exit, and is a candidate for any other member. The keys are not stored, because a cloned disk would declare live members dead.
 A suspected loss now only changes what the candidate reports (`SetMissingMember`), and each round of heartbeats can withdraw it. That also covers a candidate that has begun to fill, so a fourth loss after a reboot is reported.
+The tester's case for that was rerun with fewer cache lines, because the signer now serves every sector that has a line.
 
 With 3 dead members and one corrupt cell, no candidate can finish: a silent slot prevents the proof that the sector is lost. Swapping after a timeout would destroy that sector if the members are only cut off.
 So the operator decides, with `declare-dead`. It names each occupancy, and refuses while any enclave has a session with the member.

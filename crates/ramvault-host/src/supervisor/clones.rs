@@ -29,10 +29,9 @@ impl Supervisor {
         let slot = self.get_slot(&mut table, id)?;
         self.advertise_address(id, reservation.address())?;
         let previous = slot.enclaves.pop();
-        // A hostile host can claim to have seen the exit.
-        previous.iter().filter_map(|enclave| enclave.get_key()).for_each(|key| slot.record_dead_member(key));
         (slot.listen_address, slot.reservation) = (reservation.address(), Some(reservation));
         slot.set_target(&target.certificate, target.array);
+        slot.omits_dead_members = true;
         drop(table);
         self.shared.start_slot(id);
         previous.with_context(|| format!("{id} had no process"))

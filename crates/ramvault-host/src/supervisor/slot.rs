@@ -84,6 +84,8 @@ pub(super) struct SlotState {
     pub start_count: u64,
     /// The keys of the slot's last enclaves that are known to have exited, oldest first.
     pub dead_members: Vec<NodeKey>,
+    /// Set only by fault tests, until the next target: as on a hostile host, its enclaves replace any silent member.
+    pub omits_dead_members: bool,
     /// Consecutive crashes, and the cause of the last.
     crash_count: u32,
     crash_cause: String,
@@ -104,6 +106,7 @@ impl SlotState {
             start_time: Instant::now(),
             start_count: 0,
             dead_members: Vec::new(),
+            omits_dead_members: false,
             crash_count: 0,
             crash_cause: String::new(),
             early_exit_count: 0,
@@ -125,6 +128,7 @@ impl SlotState {
             (self.crash_count, self.start_time) = (0, Instant::now());
             (self.replacement_method, self.early_exit_count) = Default::default();
         }
+        self.omits_dead_members = false;
         self.intent = Intent::Run(Target { certificate: certificate.clone(), label, array });
         self.reserve_port();
     }

@@ -126,7 +126,7 @@ impl SlotTable {
             if let Some((array_id, array)) = slot.get_target().and_then(|target| target.array.as_ref())
                 && enclave.get_array_id().is_none_or(|actual| actual == *array_id)
             {
-                enclave.set_array(array, Some(&slot.dead_members));
+                enclave.set_array(array, (!slot.omits_dead_members).then_some(&slot.dead_members));
             }
             let request = leave.and_then(|leave| self.create_leave_request(enclave, leave));
             let is_cancelled = self.is_memory_overcommitted && slot.is_filling_successor(enclave);
