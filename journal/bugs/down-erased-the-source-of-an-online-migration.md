@@ -6,3 +6,6 @@ A signer now sends `OwnerHasStartedExport` to every member before it touches the
 The record cannot hold the flag, because members of protocol version 2 must decode it. So it ends once every member has been replaced after that signer's exit. The source is then active and complete, like any volume that `down` erases.
 
 Cost: the source of a migration that was given up needs `--force`. The test is `down_does_not_erase_the_source_of_an_unfinished_online_migration`.
+
+`ramvault migrate` sends the notice too, once it has attached the source. Open: before that, only the directory that ran it has a guard, because an earlier attach would fence the signer of a migration that is then refused.
+`down_without_the_marker_file_does_not_erase_the_source_of_a_refused_migration` is expected to fail.

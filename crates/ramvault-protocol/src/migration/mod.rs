@@ -111,6 +111,8 @@ impl Migration {
 
         let epoch = source_condition.epoch;
         let source = attach(environment, Side::Source, source_condition).await?;
+        // It tells the members, which guard the source against `down` in any directory.
+        drop(source.export(ExportCommand::Start));
         let reader = Source { attachment: &source, epoch };
         let report = Comparison::new(self, environment, Some(reader), &target).run().await?;
 

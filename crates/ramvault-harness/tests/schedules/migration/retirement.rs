@@ -103,6 +103,15 @@ fn a_target_that_fails_during_a_stalled_retirement_ends_the_request() {
     assert_eq!(testbed.spend_all(SOURCE), Ok(()));
 }
 
+#[test]
+fn the_members_of_a_source_know_of_an_offline_migration_before_its_retirement() {
+    let mut testbed = start_testbed(true, 1, 0);
+    testbed.run_migration_until(TARGET, Step::Verify);
+    for member in list_members(&testbed, SOURCE, 2) {
+        assert!(testbed.world.borrow().cluster.get_status(member).is_migration_source);
+    }
+}
+
 /// No message can make the retirement of one volume conditional on the state of another.
 #[test]
 #[should_panic(expected = "neither volume serves every sector")]
