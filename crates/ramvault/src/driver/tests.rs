@@ -85,7 +85,9 @@ impl ModelArrays {
                 command_receiver.receive_messages(usize::MAX, &mut received);
                 for command in received {
                     let Some(command) = command else { return };
-                    let _ = event_sender.send(answer_command(command));
+                    if !matches!(command, ArrayCommand::AnnounceExport) {
+                        let _ = event_sender.send(answer_command(command));
+                    }
                 }
                 home_event.sleep_unless_pending(&command_receiver);
             }
