@@ -258,13 +258,10 @@ fn the_slots_of_a_dead_host_move_only_where_their_spares_fit() {
     assert_refusal(cluster.run(&["move", "--from", "h0", "--dead"]), "does not fit in memory");
 }
 
-/// A daemon knows only its own volume's reservations (journal/bugs/second-volume-overcommits-memory.md).
 #[test]
-#[should_panic(expected = "the second volume got the memory of the first one's spares")]
 fn a_second_volume_on_a_machine_leaves_the_first_one_room_for_its_spares() {
     if let Err(error) = check_isolation() {
-        support::privileges::skip_test(&format!("{error:#}"));
-        panic!("skipped, as if the second volume got the memory of the first one's spares");
+        return support::privileges::skip_test(&format!("{error:#}"));
     }
     // Each volume needs 220 MiB, half of it for spares that are not resident.
     let script = r#"echo "MemAvailable: 290000 kB" >/run/meminfo && mount --bind /run/meminfo /proc/meminfo &&

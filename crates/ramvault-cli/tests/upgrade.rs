@@ -204,3 +204,29 @@ fn a_revert_that_races_with_the_end_of_its_upgrade_leaves_no_retired_build_in_th
     cluster.kill_member(0, 0);
     cluster.wait_until_healthy();
 }
+
+#[test]
+fn members_that_rejoin_between_the_status_and_the_layout_are_still_upgraded() {
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--no-cache", "--sectors", "64"]);
+    let build =
+        Build::load(sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2").as_ref())
+            .unwrap();
+    let create_options = |timeout| UpgradeOptions { keep_min_release: true, margin: None, timeout };
+    // Once a voter runs the release, one generation takes all members that are down.
+    cluster.cluster().upgrade(&build, &create_options(Duration::ZERO), &|_, _, _| ()).unwrap_err();
+    wait_until("a voter runs release 2", || {
+        cluster.get_status().iter_members().any(|member| member.release == 2 && member.is_voter())
+    });
+    [11, 12].map(|slot| cluster.get_pid(0, slot)).into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
+    let once = std::sync::Once::new();
+    let restart_members = |step: &str, _, _| {
+        if step == "replacing members" {
+            once.call_once(|| {
+                cluster.kill_slots(&[11, 12]);
+                cluster.wait_until_healthy();
+            });
+        }
+    };
+    cluster.cluster().upgrade(&build, &create_options(TIMEOUT), &restart_members).unwrap();
+    assert!(cluster.get_status().iter_members().all(|member| member.release == 2));
+}

@@ -31,8 +31,17 @@ pub fn read_available_bytes() -> Option<u64> {
     read_available_bytes_under(Path::new("/"))
 }
 
+/// Ignores cgroups.
+pub fn read_machine_available_bytes() -> Option<u64> {
+    read_machine_bytes_under(Path::new("/"))
+}
+
+fn read_machine_bytes_under(root: &Path) -> Option<u64> {
+    read_field(&root.join("proc/meminfo"), "MemAvailable:").map(|kib| kib * 1024)
+}
+
 fn read_available_bytes_under(root: &Path) -> Option<u64> {
-    let machine_bytes = read_field(&root.join("proc/meminfo"), "MemAvailable:").map(|kib| kib * 1024);
+    let machine_bytes = read_machine_bytes_under(root);
     let memberships = fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
     let read_headroom = |hierarchy: &Hierarchy| {
         let cgroup = memberships.lines().find_map(|line| {

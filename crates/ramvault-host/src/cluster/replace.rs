@@ -108,6 +108,26 @@ fn select_slots(
     BTreeSet::from_iter(down.chain(next).map(SlotStatus::get_id)).into_iter().collect()
 }
 
+/// Returns at most one outdated voter per array that joined after its slot got `release`. The layout neither names
+/// it nor gives it a successor, so its host keeps it until the slot is planned again.
+fn select_unnamed_voters(layout: &Layout, status: &ClusterStatus, release: Release) -> Vec<SlotId> {
+    let select_member = |array: &ArrayStatus| {
+        let is_unnamed = |member: &SlotStatus| {
+            let planned = layout.get_member(member.get_id());
+            let leave = member.pending_leave.as_ref();
+            member.is_voter()
+                && !member.is_legacy
+                && member.release != release
+                && planned.certificate.release == release
+                && leave.is_some_and(|leave| leave.successor.is_none())
+                && planned.abandoned_join_segment != array.find_join_segment(member.slot)
+        };
+        let mut unsettled = array.members.iter().filter(|member| !is_settled(layout, member));
+        unsettled.clone().all(is_unnamed).then(|| unsettled.next())?.map(SlotStatus::get_id)
+    };
+    status.arrays.iter().filter_map(select_member).collect()
+}
+
 pub(super) fn check_min_release(status: &ClusterStatus, release: Release) -> Result<()> {
     let min_release = status.iter_members().map(|member| member.report.min_release).max().unwrap_or(0);
     ensure!(release >= min_release, "release {release} is retired: min_release is {min_release}");
@@ -159,7 +179,12 @@ impl Cluster {
                         || status.arrays[member.array].loss_tolerance >= join_margin.into()
                 })
             });
-            release.inspect(|&release| limit_untested_release(&mut selected, &base, &status, release));
+            if let Some(release) = release {
+                let mut unnamed = select_unnamed_voters(&base, &status, release);
+                unnamed.retain(|id| selected.iter().all(|other| other.array != id.array));
+                limit_untested_release(&mut selected, &base, &status, release);
+                selected.extend(unnamed);
+            }
             if !selected.is_empty() {
                 let mut layout = Layout::clone(&base);
                 for id in selected {

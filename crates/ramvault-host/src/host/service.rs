@@ -4,6 +4,7 @@ mod creation;
 mod health;
 mod maintenance;
 mod relay;
+mod reservation;
 mod standby;
 mod synchronization;
 mod voting;
@@ -45,6 +46,7 @@ pub(super) struct Service {
     keyring: Arc<Keyring>,
     health: health::Health,
     relay: RelayListener,
+    reservation: reservation::MemoryReservation,
     standbys: standby::Standbys,
     layout: Mutex<Option<Arc<Layout>>>,
     /// Saving `layout` has failed, and is retried.
@@ -77,6 +79,7 @@ impl Service {
             directory,
             deployment,
             health: Default::default(),
+            reservation: Default::default(),
             standbys: Default::default(),
             layout: Mutex::default(),
             is_layout_unsaved: AtomicBool::new(false),
@@ -274,6 +277,7 @@ impl Service {
             remove_path(&state_path)?;
         }
         *self.layout.lock() = None;
+        self.release_memory();
         *self.creation.lock() = Creation::default();
         self.is_bootstrapping.store(false, Ordering::Relaxed);
         self.supervisor.stop_all()?;

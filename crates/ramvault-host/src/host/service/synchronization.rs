@@ -117,6 +117,7 @@ impl Service {
         *self.creation.lock() = Creation::default();
         self.apply_activations(&layout);
         self.bind_relay(&layout);
+        self.reserve_memory(&layout);
         tracing::info!(generation = layout.generation, "layout applied");
         *self.layout.lock() = Some(layout);
         self.is_bootstrapping.store(false, Relaxed);
