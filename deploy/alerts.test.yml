@@ -67,6 +67,14 @@ tests:
         eval_time: 9m
         exp_samples: []
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 14m
+        exp_samples: []
+      # The sum of ten steps is just below 0.5, so the ratio last changes at 11m.
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="RamvaultRefillStalled"}', value: 2}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 18m
         exp_samples:
           - {labels: '{alertname="RamvaultRefillStalled"}', value: 2}

@@ -48,7 +48,7 @@ groups:
           summary: "{{ $value }} members on {{ $labels.instance }} run, but their peers cannot reach them."
       - alert: RamvaultRefillStalled
         # A joiner waits for the repair budget while another one of its host advances.
-        expr: (ramvault_member_up == 1 and ramvault_member_refill_ratio < 1 and max_over_time(ramvault_member_voter[5m]) == 0) unless on (instance) changes(ramvault_member_refill_ratio[5m]) > 0
+        expr: (ramvault_member_up == 1 and ramvault_member_refill_ratio < 1 and max_over_time(ramvault_member_voter[4m]) == 0) unless on (instance) changes(ramvault_member_refill_ratio[4m]) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
