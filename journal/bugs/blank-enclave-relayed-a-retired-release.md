@@ -1,6 +1,6 @@
 # A blank enclave passed on a retired release's record
 
-Found by a model reviewer, with state-machine tests. It needs an enclave build that the host can take over, which the brief's host cannot.
+Found by a model reviewer, with state-machine tests. It needs an enclave build that the host can take over, which the threat model excludes.
 
 A blank enclave knows only the genesis's `min_release`. It believed a forged record from a retired release and repeated it under its own identity. Voters that the record did not list wiped themselves.
 
@@ -10,3 +10,5 @@ Test: `a_blank_enclave_and_a_new_signer_ignore_a_record_that_retires_its_sender`
 
 **What remains**, by argument. A forger can list blank enclaves of the current release in a record with the old `min_release`, and replay the signed raise to them. They then decide a record that real voters accept. It can also deceive a new signer.
 No check of a record closes that: a blank enclave's only trusted input is the genesis, which admits the old release. It takes a minimum release in the attested identity and in the credential. The threat model keeps this exclusion.
+
+`a_new_signer_ignores_a_forged_record_with_the_first_min_release` is expected to fail. It shows the deceived signer; no test shows the fork of blank enclaves.

@@ -22,6 +22,7 @@ An enclave that may vote gets `HandOver`, unless a command has named its occupan
 ## Tests
 
 `a_voter_that_is_adopted_on_a_standby_while_paused_ends_only_by_a_swap`.
+`a_cancellation_during_a_swap_leaves_the_slot_a_voter` is the first trigger as a schedule, without a daemon. With margin 2, it ends both enclaves.
 `a_member_whose_standby_was_removed_votes_until_a_successor_has_filled` replaces `a_member_whose_standby_was_removed_leaves_for_another`, which required a voter to vacate its slot.
 
 ## Cost

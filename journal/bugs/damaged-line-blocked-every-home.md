@@ -34,3 +34,5 @@ Serving `s` from its home is a rollback in the first history, and nothing tells 
 
 `a_lost_line_fails_only_its_sector_if_its_label_is_lost` and `the_homes_serve_after_the_loss_of_the_cache_array` are expected to fail.
 A cache array that release 0.1.0 created has no labels, so any lost line is such a case. A refill does not copy unverified labels, so write a `Corrupt` sector soon.
+
+`an_attach_checks_the_labels_beside_a_member_of_version_2` is expected to fail: one older member disables the check before fencing.

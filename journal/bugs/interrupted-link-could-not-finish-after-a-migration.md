@@ -17,3 +17,5 @@ A half channel that the previous release left has no such record, so finish that
 ## Test
 
 `an_interrupted_link_continues_after_a_migration`.
+
+`an_interrupted_link_of_the_previous_release_continues_after_a_migration` is expected to fail.

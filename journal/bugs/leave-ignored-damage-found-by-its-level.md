@@ -16,3 +16,5 @@ A handover needs no second count, because it takes no slot down.
 `damage_that_the_level_of_a_leave_detects_stops_the_leave` could not read the sector before the fix. A leave's seal costs one more round trip.
 
 No count can include a cell that changes later, or that nobody has read. Margin 0 accepts that risk, and any higher margin covers one such member.
+
+`a_leave_at_margin_0_keeps_a_sector_with_an_undetected_corrupt_cell` is expected to fail. A fix would have every remaining member check all its tags before a leave; it was not built.

@@ -11,3 +11,5 @@
 **What remains.** A fault between that check and the join is not seen. Released members neither check a margin nor tell their peers of damage, so only their replacement ends that.
 
 **Test.** `a_silent_member_among_legacy_voters_moves_only_with_the_margin`.
+
+`a_damaged_member_of_version_1_counts_as_down` is expected to fail. It sends a current member's messages in protocol version 1.

@@ -17,3 +17,5 @@ A flood from the operator's own address, or from 64 addresses, still wins if it 
 ## Test
 
 `connections_without_a_key_do_not_lock_out_an_operator` and `eviction_takes_the_busiest_address_first_and_no_authenticated_connection`. The write timeout has no test.
+
+`a_handshake_outlasts_a_flood_from_its_own_address` is expected to fail.

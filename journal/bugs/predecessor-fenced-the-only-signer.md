@@ -19,3 +19,5 @@ Test: `a_predecessor_whose_home_was_silent_does_not_fence_the_only_signer`.
 
 `UnavailableCause` has a new variant. The signer does not serve that home until it attaches again.
 The first version of the fix left that error retryable, so a caller would have repeated it for ever. The NBD server and the example signer now exit on it, as they did on `Fenced`.
+
+The NBD server exits on `OtherOwner`: `a_server_whose_home_has_another_owner_answers_with_an_error_and_exits`.

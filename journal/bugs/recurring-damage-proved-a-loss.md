@@ -14,3 +14,5 @@ A count of all repairs was rejected: a member that repairs a large table would d
 **Not covered.** A member of an earlier release always reports 0. A wrong shard with a valid tag is not lacking in any answer, so enough of those in two consecutive gathers still count as a loss. A host cannot create them.
 
 Tests: `damage_that_recurs_in_a_second_gather_proves_no_loss` and `damage_that_recurs_in_a_second_read_is_not_reported_as_corrupt`.
+
+`damage_that_recurs_on_members_of_version_2_is_not_reported_as_corrupt` is expected to fail.

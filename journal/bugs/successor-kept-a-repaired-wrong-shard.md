@@ -11,3 +11,5 @@ Only decoding every sector would show those, at ten times the copy's traffic. A 
 A successor of an earlier release ignores the hint, so it must be restarted to take the slot.
 
 Test: `a_successor_repairs_a_copied_wrong_shard_that_its_incumbent_has_repaired`. The sweep now combines wrong shards with successors, which it used to avoid.
+
+`a_successor_that_replaces_a_silent_incumbent_repairs_a_copied_wrong_shard` is expected to fail.

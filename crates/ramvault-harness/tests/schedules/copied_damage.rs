@@ -97,6 +97,29 @@ fn a_successor_repairs_a_copied_wrong_shard_that_its_incumbent_has_repaired() {
     }
 }
 
+/// Open: only the incumbent knows of the wrong shard (`journal/bugs/successor-kept-a-repaired-wrong-shard.md`).
+#[test]
+#[should_panic(expected = "the successor votes with the wrong shard")]
+fn a_successor_that_replaces_a_silent_incumbent_repairs_a_copied_wrong_shard() {
+    let mut script = Script::start();
+    let (writer, incumbent) = (script.writer, script.founders[0]);
+    let copy_shard = |script: &Script, node| list_shards(script, node)[0].bytes.unwrap().to_vec();
+    let expected = copy_shard(&script, incumbent);
+    script.corrupt(incumbent, SECTOR, Corruption::FlipBitAndRetag(0));
+    let successor = script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Successor);
+    script.wait_until("the successor is ready", |cluster| {
+        cluster.get_prefill_status(successor).unwrap().stage == PrefillStage::Ready
+    });
+    script.drop_messages(move |envelope| envelope.from == incumbent && envelope.to == successor);
+    assert_eq!(script.read(writer, SECTOR), Written(V1));
+    script.run_for(Duration::from_millis(500));
+    assert_eq!(copy_shard(&script, incumbent), expected);
+
+    script.kill(incumbent);
+    script.wait_until_role(successor, Role::Voter);
+    assert!(copy_shard(&script, successor) == expected, "the successor votes with the wrong shard");
+}
+
 /// Eight members refuse catch-up, and the logs of the other four do not decode.
 #[test]
 fn a_sector_of_unknown_version_does_not_keep_a_laggard_from_the_other_sectors() {

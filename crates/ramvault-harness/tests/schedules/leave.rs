@@ -1,5 +1,6 @@
 //! A voter gives up its shards only if the array keeps the requested margin.
 
+mod cancellation;
 mod damage;
 mod distance;
 

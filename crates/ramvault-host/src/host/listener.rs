@@ -97,4 +97,20 @@ mod tests {
         }
         assert!(!evict_connection(&mut connections));
     }
+
+    /// Open: before it authenticates, only its address identifies an operator
+    /// (`journal/bugs/peers-without-a-key-filled-the-control-port.md`).
+    #[test]
+    #[should_panic(expected = "the operator's handshake was evicted")]
+    fn a_handshake_outlasts_a_flood_from_its_own_address() {
+        let mut connections = Vec::from_iter((0..64).map(|_| Connection {
+            peer_ip: [127, 0, 0, 1].into(),
+            stream: Weak::new(),
+            is_evictable: Arc::new(true.into()),
+            thread: thread::spawn(|| {}),
+        }));
+        let operator_id = connections[0].thread.thread().id();
+        assert!(evict_connection(&mut connections));
+        assert_eq!(connections[0].thread.thread().id(), operator_id, "the operator's handshake was evicted");
+    }
 }

@@ -253,3 +253,56 @@ fn a_home_that_answers_no_signer_does_not_hold_a_standby_back() {
     }
     assert_eq!(world.arrays[CACHE].owner_epoch, 2, "the standby did not attach");
 }
+
+/// Open: `journal/bugs/failed-attach-has-fenced.md`.
+#[test]
+#[should_panic(expected = "the attach has fenced the owner, but reports no effect")]
+fn an_attach_that_times_out_after_fencing_is_not_unavailable() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let standby = start_label_reads(&mut world);
+    world.advance_time(standby, 9 * SECOND);
+    let status = world.signers[standby].state.get_status();
+    assert!(
+        !matches!(status, VolumeStatus::Failed(VolumeError::Unavailable(_))),
+        "the attach has fenced the owner, but reports no effect"
+    );
+}
+
+/// Open: `journal/bugs/attach-outlasts-its-timeout.md`.
+#[test]
+#[should_panic(expected = "the attach has outlasted attach_timeout")]
+fn an_attach_ends_at_its_timeout_although_labels_arrive() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let standby = start_label_reads(&mut world);
+    world.advance_time(standby, 7 * SECOND);
+    world.signers[standby].connections[CACHE].unordered_commands.truncate(1);
+    world.run_round_trip(standby, CACHE);
+    world.advance_time(standby, 7 * SECOND);
+    let status = world.signers[standby].state.get_status();
+    assert_ne!(status, &VolumeStatus::Attaching, "the attach has outlasted attach_timeout");
+}
+
+/// Returns a standby that has fenced the owner, and has read no label yet.
+fn start_label_reads(world: &mut World) -> usize {
+    let (_, standby) = start_owner_and_standby(world);
+    for array in [0, 1, CACHE].repeat(10) {
+        world.run_round_trip(standby, array);
+        if world.arrays[CACHE].owner_epoch == 2 {
+            return standby;
+        }
+    }
+    panic!("the standby did not fence the owner");
+}
+
+/// Open: `journal/bugs/predecessor-serves-an-unreached-home.md`.
+#[test]
+#[should_panic(expected = "the predecessor got a commit")]
+fn a_predecessor_gets_no_commit_from_a_home_that_its_successor_has_not_reached() {
+    let mut world = World::new(64, 2, None, VolumeConfig::default());
+    let (predecessor, successor) = (world.attach_signer(), world.start_signer());
+    world.deliver_event(successor, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    assert_write_commits(&mut world, successor, 0, &[0]);
+    let write = world.write(predecessor, world.find_sectors(1)[0]);
+    world.run_arrays(predecessor, &[1]);
+    assert!(!matches!(world.get_result(write), Some(Ok(_))), "the predecessor got a commit");
+}

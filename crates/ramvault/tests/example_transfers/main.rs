@@ -199,6 +199,23 @@ fn an_interrupted_link_continues_after_a_migration() {
     }
 }
 
+/// Open: nothing tells that volume from a third one
+/// (`journal/bugs/interrupted-link-could-not-finish-after-a-migration.md`).
+#[test]
+#[should_panic(expected = "volume 2 did not get the second half")]
+fn an_interrupted_link_of_the_previous_release_continues_after_a_migration() {
+    // Volume 1 is the second partition, and volume 2 the target of its migration.
+    for id in [1, 2] {
+        let create_volume = |id| (Volume::new(id, 8, &FaultQueue::default()), ());
+        let mut volumes = [0, 1].map(create_volume);
+        block_on(link::link_volumes(&volumes)).unwrap();
+        // That release wrote nothing to the second volume before the first half.
+        volumes[1] = create_volume(id);
+        let result = block_on(link::link_volumes(&volumes));
+        assert!(result.is_ok(), "volume {id} did not get the second half: {result:?}");
+    }
+}
+
 #[test]
 fn no_wallet_in_a_partitions_own_sector_prevents_a_later_link() {
     let volumes = [0, 1, 2].map(|id| (Volume::new(id, 8, &FaultQueue::default()), ()));

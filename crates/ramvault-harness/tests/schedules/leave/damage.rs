@@ -1,10 +1,13 @@
 //! Bad tags that a member detects while the array gives up shards.
 
+use std::time::Duration;
+
 use ramvault_harness::simulator::ReadValue::Written;
 use ramvault_harness::simulator::{Corruption, MessageKind, NodeId};
 use ramvault_protocol::{LeaveRefusal, SlotSet};
 
 use super::request_leaves;
+use crate::old_sessions::deliver_held_in_version;
 use crate::script::*;
 
 fn block_repair(script: &mut Script, member: NodeId) {
@@ -68,5 +71,39 @@ fn a_write_with_bad_tags_survives_the_erasure_of_its_spares() {
         });
         assert_eq!(script.read(writer, SECTOR), Written(V2));
         script.resume_service(Written(V2));
+    }
+}
+
+/// Open: a leave checks no tags (`journal/bugs/leave-ignored-damage-found-by-its-level.md`).
+#[test]
+#[should_panic(expected = "the leave has lost the sector")]
+fn a_leave_at_margin_0_keeps_a_sector_with_an_undetected_corrupt_cell() {
+    let mut script = Script::start();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    assert_eq!(request_leaves(&mut script, &founders[11..], 0, SlotSet::default()), 2);
+    script.corrupt(founders[10], SECTOR, Corruption::FlipBit(SHARD_BIT));
+    request_leaves(&mut script, &founders[..1], 0, SlotSet::default());
+    assert_eq!(script.read(writer, SECTOR + 1), Written(V1));
+    assert_eq!(script.read(writer, SECTOR), Written(V1), "the leave has lost the sector");
+}
+
+/// Open: protocol version 1 cannot report damage (`journal/bugs/legacy-voters-ignored-the-join-margin.md`).
+#[test]
+#[should_panic(expected = "version 1: a member left without the margin")]
+fn a_damaged_member_of_version_1_counts_as_down() {
+    for version in [3, 1] {
+        let mut script = Script::start();
+        let (writer, leaver, damaged) = (script.writer, script.founders[0], script.founders[3]);
+        block_repair(&mut script, damaged);
+        script.corrupt(damaged, SECTOR, Corruption::FlipBit(SHARD_BIT));
+        assert_eq!(script.read(writer, SECTOR), Written(V1));
+        assert_eq!(script.get_status(damaged).damaged_count, 1);
+        script.hold_messages(move |envelope| envelope.from == damaged);
+        script.request_leave(leaver, 2, SlotSet::default());
+        for _ in 0..2_000 {
+            script.run_for(Duration::from_millis(1));
+            deliver_held_in_version(&mut script, version, |_| true);
+        }
+        assert!(script.is_alive(leaver), "version {version}: a member left without the margin");
     }
 }

@@ -1,5 +1,7 @@
 //! A cache line that is damaged beyond parity.
 
+use std::time::Duration;
+
 use ramvault_codec::Geometry;
 use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, ReadValue};
 use ramvault_protocol::message::Body;
@@ -8,6 +10,7 @@ use ramvault_protocol::volume::{
 };
 use ramvault_protocol::{ArrayCommand, CellLayout, Content, SectorIndex};
 
+use crate::old_sessions::deliver_held_in_version;
 use crate::script::*;
 use crate::scripted_signer::{CACHE_ARRAY, LINE_COUNT, Signer, create_volume_config};
 
@@ -90,6 +93,25 @@ fn an_attach_that_cannot_read_a_line_does_not_fence_the_signer_that_has_it() {
         standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
         owner.update_counter(&mut cluster, 2);
         assert_eq!(standby.read_counter(&mut cluster).1, 2);
+    }
+}
+
+/// Open: one such member disables the label check (`journal/bugs/damaged-line-blocked-every-home.md`).
+#[test]
+#[should_panic(expected = "version 2: the signer with the only copy was fenced")]
+fn an_attach_checks_the_labels_beside_a_member_of_version_2() {
+    for version in [3, 2] {
+        let (mut cluster, _owner) = start_with_damaged_line(Geometry::CACHE, [SHARD_BIT; DAMAGED_COUNT]);
+        let (expected, member) =
+            (cluster.get_record(CACHE_ARRAY).owner, cluster.get_members(CACHE_ARRAY)[12]);
+        cluster.hold_messages(move |envelope| envelope.from == member);
+        let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+        for _ in 0..4_000 {
+            standby.run_until(&mut cluster, Duration::from_millis(1), |_| false);
+            deliver_held_in_version(&mut cluster, version, |_| true);
+        }
+        let owner = cluster.get_record(CACHE_ARRAY).owner;
+        assert_eq!(owner, expected, "version {version}: the signer with the only copy was fenced");
     }
 }
 
