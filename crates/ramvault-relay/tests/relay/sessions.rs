@@ -1,7 +1,7 @@
 //! A client's session with one member, which moves between the relay and a direct connection.
 
 use std::io::Write;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -151,6 +151,35 @@ fn a_session_bypasses_a_relay_that_answers_but_opens_no_stream_to_its_member() {
     wait_until(|| {
         pair.run_iteration();
         assert!(pair.endpoints[0].get_counters().dial_count < 10, "no direct dial in {:?}", start.elapsed());
+        pair.endpoints[0].is_connected(Slot(0))
+    });
+    pair.deliver_message(true);
+}
+
+#[test]
+fn a_session_bypasses_a_relay_without_streams_when_the_configured_address_is_dead() {
+    let (listener, other_address) = bind_listener();
+    let (mut pair, relay) = Pair::start_with(|_| other_address);
+    let _stream = relay.dial_address(other_address);
+    let (mut other_member, _) = listener.accept().unwrap();
+    other_member.write_all(&SEALED_FRAME).unwrap();
+    // This session leaves a hint to the member's address.
+    pair.deliver_message(true);
+    // No relay serves this IP address, so its dials use sockets. Each closes without a session.
+    let dead_listener = TcpListener::bind("127.0.0.2:0").unwrap();
+    let dead_address = dead_listener.local_addr().unwrap();
+    std::thread::spawn(move || dead_listener.incoming().for_each(drop));
+    pair.endpoints[0].set_address(Slot(0), dead_address.into());
+    // The member is not polled, so the client's probes end the session.
+    while pair.endpoints[0].is_connected(Slot(0)) {
+        pair.origin -= Duration::from_secs(1);
+        pair.endpoints[0].handle_timeout(pair.origin.elapsed());
+    }
+    let max_dial_count = pair.endpoints[0].get_counters().dial_count + 12;
+    wait_until(|| {
+        pair.send_message(Body::Blank);
+        pair.run_iteration();
+        assert!(pair.endpoints[0].get_counters().dial_count < max_dial_count, "no direct dial to the member");
         pair.endpoints[0].is_connected(Slot(0))
     });
     pair.deliver_message(true);

@@ -188,6 +188,39 @@ fn an_unauthenticated_connection_opens_at_most_1024_streams() {
     assert_eq!(actual[..], encode_chunk(1024, 0, b""));
 }
 
+/// Returns how many bytes the member gets of the 4 MiB that the client sends on stream 0.
+fn count_forwarded_bytes(mut connection: TcpStream, member: TcpStream) -> usize {
+    let input = [encode_chunk(0, 0, &[0; 32 << 10]).repeat(128), encode_chunk(0, 0, b"")].concat();
+    let reader = thread::spawn(move || read_to_end(member).len());
+    // The relay closes an unauthenticated connection with input unread.
+    let _ = connection.write_all(&input);
+    reader.join().unwrap()
+}
+
+#[test]
+fn a_relay_forwards_only_1_mib_before_authentication() {
+    let (relay, listener) = start_relay();
+    let mut connection = TcpStream::connect(relay.address).unwrap();
+    connection.write_all(&encode_chunk(0, listener.local_addr().unwrap().port(), b"x")).unwrap();
+    let byte_count = count_forwarded_bytes(connection, listener.accept().unwrap().0);
+    // The read that crosses the limit is forwarded whole.
+    assert!(byte_count < 2 << 20, "the member got {byte_count} bytes");
+
+    let (connection, member) = open_connection(&relay, &listener);
+    assert_eq!(count_forwarded_bytes(connection, member), 4 << 20);
+}
+
+#[test]
+fn an_unauthenticated_connection_is_closed_although_its_stream_has_traffic() {
+    let (relay, listener) = start_relay();
+    let mut connection = TcpStream::connect(relay.address).unwrap();
+    connection.write_all(&encode_chunk(0, listener.local_addr().unwrap().port(), b"x")).unwrap();
+    let (mut member, _) = listener.accept().unwrap();
+    // A handshake frame whose payload looks like a sealed frame.
+    member.write_all(&[&[6, 0, 0, 0, 2], &SEALED_FRAME[..]].concat()).unwrap();
+    wait_until(|| connection.write_all(&encode_chunk(0, 0, b"x")).is_err());
+}
+
 #[test]
 fn a_client_without_markers_is_served_as_in_release_0_1_0() {
     let (relay, listener) = start_relay();

@@ -192,9 +192,10 @@ impl Endpoint {
             }
         });
         if let Some(slot) = slot {
-            self.handle_member_session(slot, key, address, is_dialed);
-            let has_bypassed_relay = self.dialers[slot.index()].must_bypass_relay();
-            self.dialers[slot.index()].failed_stream_count = 0;
+            self.handle_member_session(slot, key, address.clone(), is_dialed);
+            let Some(address) = address else { return };
+            let has_bypassed_relay = self.dialers[slot.index()].must_bypass_relay(&address);
+            self.dialers[slot.index()].clear_failed_streams(&address);
             // The streams may have failed only because the member was down, so the relay gets one more attempt.
             if let Some((slot, address)) = self.find_outdated_target(index).filter(|_| has_bypassed_relay) {
                 self.request_dial(slot, address);
@@ -237,11 +238,13 @@ impl Endpoint {
     }
 
     pub(super) fn remove_route(&mut self, now: Timestamp, index: usize, link: &Link) {
-        if let Some((slot, _)) = link.dial_target {
+        if let Some((slot, ref address)) = link.dial_target {
             let dialer = &mut self.dialers[slot.index()];
             if dialer.pending_connection.take_if(|pending| *pending == index).is_some() {
-                let is_stream = link.carrier.as_socket().is_none();
-                dialer.failed_stream_count = if is_stream { dialer.failed_stream_count + 1 } else { 0 };
+                match link.carrier.as_socket() {
+                    Some(_) => dialer.clear_failed_streams(address),
+                    None => dialer.record_failed_stream(address),
+                }
             }
             self.schedule_dial(slot);
         }

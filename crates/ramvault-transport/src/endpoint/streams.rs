@@ -40,7 +40,8 @@ impl Endpoint {
 
     /// Starts a connection for the next link that is added.
     pub(super) fn connect_carrier(&self, slot: Slot, address: &Address) -> io::Result<Carrier> {
-        let streams = self.streams.as_ref().filter(|_| !self.dialers[slot.index()].must_bypass_relay());
+        let streams =
+            self.streams.as_ref().filter(|_| !self.dialers[slot.index()].must_bypass_relay(address));
         let stream = streams.and_then(|streams| {
             let waker = streams.signal.create_waker(self.find_free_index());
             Some(Carrier::Stream(streams.dialer.open_stream(address, waker)?, streams.write_priority))
