@@ -25,6 +25,7 @@ pub struct Signer {
 impl Signer {
     /// Creates a wallet with a new key. If it exists, returns it unchanged.
     pub async fn create_wallet(&self, index: u64, balance: u64) -> anyhow::Result<Summary> {
+        self.check_wallet_index(index)?;
         let created = encode_sector(&Wallet::generate(balance)?)?;
         // A discarded sector differs from an unwritten one, so a deleted wallet's counter never restarts.
         let write_if_unwritten =
@@ -41,12 +42,7 @@ impl Signer {
     pub async fn sign_payment(&self, payment: &Payment) -> anyhow::Result<PaymentResult> {
         payment.validate_payee()?;
         let (payer_index, capacity) = (payment.wallet, self.volume.capacity());
-        ensure!(
-            payer_index < capacity,
-            AttemptFailed(format!(
-                "wallet {payer_index} is out of range: the capacity is {capacity} sectors"
-            ))
-        );
+        self.check_wallet_index(payer_index)?;
         let mut indexes = vec![payer_index];
         if let Payee::Wallet(index) | Payee::Remote { partition: index, .. } = payment.to
             && index != payer_index
@@ -66,9 +62,24 @@ impl Signer {
         })
     }
 
+    /// Lets `delete` and later payments drop a settled transfer's receipt. Call it only after sending the result.
+    pub async fn release_receipt(&self, payment: &Payment) -> anyhow::Result<()> {
+        let Payment { wallet: index, idempotency_key, .. } = *payment;
+        let remove_key = move |sectors: &mut [SectorUpdate]| {
+            let mut payer = decode_wallet(index, sectors[0].current())?;
+            if payer.unfetched_keys.remove(&idempotency_key) {
+                sectors[0].write(&encode_sector(&payer)?);
+            }
+            anyhow::Ok(())
+        };
+        self.volume.update_many(&[index], remove_key).await??;
+        Ok(())
+    }
+
     /// Applies a message from another signer, and returns the reply to send, if any.
     pub async fn deliver_message(&self, envelope: Envelope) -> anyhow::Result<Option<Envelope>> {
         let (partition, wallet_index) = (envelope.unverified.source, get_wallet_index(&envelope.unverified));
+        let destination = envelope.unverified.destination;
         let mut indexes = vec![partition];
         // An index that cannot be a wallet must get a recorded rejection. An error would never end the transfer.
         if wallet_index != partition && wallet_index < self.volume.capacity() {
@@ -76,7 +87,15 @@ impl Signer {
         }
         let update = self.volume.update_many(&indexes, move |sectors| apply_message(&envelope, sectors));
         // As with a signature, the reply may leave only after the commit. A volume error is never a rejection.
-        Ok(update.await??.value)
+        let result = update.await?;
+        if result.as_ref().is_err_and(|error| error.is::<AttemptFailed>())
+            && destination < self.volume.capacity()
+        {
+            // A volume with a channel to `destination` never becomes that partition.
+            let is_misrouted = decode_channel(destination, &self.volume.read(destination).await?).is_ok();
+            ensure!(!is_misrouted, "the message is for partition {destination}");
+        }
+        Ok(result?.value)
     }
 
     /// Returns the request of each pending transfer to `partition`.
@@ -86,6 +105,7 @@ impl Signer {
 
     /// Deletes an empty wallet, and returns once no member holds a shard of its key.
     pub async fn delete_wallet(&self, index: u64) -> anyhow::Result<()> {
+        self.check_wallet_index(index)?;
         let sector = self.volume.read(index).await?;
         let version = match sector.data() {
             Some(data) => {
@@ -112,6 +132,16 @@ impl Signer {
         drop(sector);
         Ok(self.volume.wait_erased(index, version).await?)
     }
+
+    /// The error is no refusal: after a migration to a larger volume, a delayed attempt is in range.
+    fn check_wallet_index(&self, index: u64) -> anyhow::Result<()> {
+        let capacity = self.volume.capacity();
+        ensure!(
+            index < capacity,
+            AttemptFailed(format!("wallet {index} is out of range: the capacity is {capacity} sectors"))
+        );
+        Ok(())
+    }
 }
 
 /// Returns the payer, and the result if the payment is pending or refused. Both sectors commit or neither does.
@@ -128,12 +158,7 @@ fn apply_payment(
     let mut payer = decode_payer()?;
     let result = match payer.find_state(payment)? {
         // A receipt settles an earlier unknown outcome: this update succeeds only if that write has committed.
-        Some(PaymentState::Paid { .. } | PaymentState::Refunded) => {
-            if !payer.unfetched_keys.remove(&payment.idempotency_key) {
-                return Ok((payer, None));
-            }
-            None
-        }
+        Some(PaymentState::Paid { .. } | PaymentState::Refunded) => return Ok((payer, None)),
         state => match start_payment(&mut payer, payment, other_sectors.first_mut()) {
             Ok(request) => request.map(PaymentResult::Pending),
             Err(error) if error.is::<LimitReached>() => return Err(error),
@@ -180,7 +205,14 @@ fn start_payment(
 }
 
 fn apply_message(envelope: &Envelope, sectors: &mut [SectorUpdate]) -> anyhow::Result<Option<Envelope>> {
-    let mut channel = decode_channel(envelope.unverified.source, sectors[0].current())?;
+    let source = envelope.unverified.source;
+    // `link` writes the lower partition's end first, so only its messages can arrive before their channel exists.
+    if source < envelope.unverified.destination && sectors[0].current().state() == SectorState::Unwritten {
+        bail!(AttemptFailed(format!(
+            "this volume has no channel to partition {source} until `link` completes"
+        )));
+    }
+    let mut channel = decode_channel(source, sectors[0].current())?;
     let mut wallet = sectors.get(1).and_then(|sector| Wallet::decode(sector.current().data()?).ok());
     let reply = channel.handle_message(wallet.as_mut(), envelope)?;
     sectors[0].write(&encode_sector(&channel)?);

@@ -1,5 +1,7 @@
 //! Three signers, their callers, and a host that keeps every message that it has ever seen.
 
+mod tests;
+
 use std::collections::BTreeSet;
 
 use library::block_on;
@@ -10,9 +12,9 @@ use rand_chacha::ChaCha8Rng;
 use crate::ledger::{Entry, Ledger};
 use crate::link::link_volumes;
 use crate::message::{Envelope, Message, MessageKind};
-use crate::model::{FAULTS, Fault, FaultQueue, InjectedFault, Volume};
+use crate::model::{FAULTS, Fault, FaultQueue, InjectedFault, Sector, Volume};
 use crate::signer::{PaymentResult, Signer};
-use crate::wallet::{AttemptFailed, LimitReached, Payee, Payment, PaymentState};
+use crate::wallet::{AttemptFailed, LimitReached, Payee, Payment, PaymentState, Wallet, encode_sector};
 
 const PARTITION_COUNT: u64 = 3;
 /// Sectors 0 to 2 are for the channels. Wallet 6 is created late.
@@ -108,6 +110,8 @@ impl Schedule {
                         }
                         PaymentResult::Refunded => PaymentState::Refunded,
                         PaymentResult::Refused(reason) => {
+                            let payment = &self.ledger.entries[*index].payment;
+                            assert_only_refusal_recorded(payment, &sectors, &signer.volume.get_sectors());
                             self.refused_indexes.insert(*index);
                             self.coverage.insert(reason.replace(char::is_numeric, ""));
                             return;
@@ -125,6 +129,10 @@ impl Schedule {
             Action::Create { wallet } => block_on(signer.create_wallet(*wallet, 0)).map(drop),
             Action::Delete { wallet } => block_on(signer.delete_wallet(*wallet)),
         };
+        // The example's `main.rs` does this after it has written the answer.
+        if let Some((index, PaymentState::Paid { .. } | PaymentState::Refunded)) = released_state {
+            block_on(signer.release_receipt(&self.ledger.entries[index].payment)).unwrap();
+        }
         let has_changed = signer.volume.get_sectors() != sectors;
         self.ledger.check_partition(partition, &signer.volume);
         if let Some((index, state)) = released_state {
@@ -232,6 +240,19 @@ impl Schedule {
             self.run_action(envelope.unverified.destination, &Action::Deliver(envelope), None).unwrap();
         }
         assert_eq!(self.ledger.count_pending(), 0);
+    }
+}
+
+fn assert_only_refusal_recorded(payment: &Payment, previous: &[Sector], current: &[Sector]) {
+    for (index, (previous, current)) in (0..).zip(previous.iter().zip(current)) {
+        if index == payment.wallet {
+            let mut payer = Wallet::decode(previous.data().unwrap()).unwrap();
+            payer.record_refusal(payment, "").unwrap();
+            let expected = encode_sector(&payer).unwrap();
+            assert!(current.data() == Some(&expected[..]), "a refused payment changed its payer");
+        } else {
+            assert!(current == previous, "a refused payment changed sector {index}");
+        }
     }
 }
 
