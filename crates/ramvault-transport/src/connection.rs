@@ -38,6 +38,10 @@ pub const MAX_SESSION_SILENCE: Duration =
 const MAX_CORRUPT_HELLOS: u32 = 8;
 /// Anyone can replay a `Hello`, and each answer takes memory until it is read. A dialer sends 11 copies at most.
 const MAX_WELCOME_COPIES: u32 = 16;
+/// A peer's probes wait behind its backlog, so the receiver of that backlog answers unasked at this interval.
+const PROGRESS_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+/// More than all probes together, so that they do not keep a connection whose length prefix is corrupt.
+const MIN_PROGRESS_BYTES: u64 = 1024;
 const BUFFER_RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 // The first byte of a sealed payload. A `CONTENT_HINTS` frame answers each probe.
@@ -109,6 +113,9 @@ pub(crate) struct Connection {
     retry_at: Timestamp,
     last_message_at: Timestamp,
     last_received_at: Timestamp,
+    last_progress_report_at: Timestamp,
+    /// The bytes of the reads that ended inside a frame, since `last_progress_report_at`.
+    unreported_bytes: u64,
 }
 
 impl Connection {
@@ -125,6 +132,8 @@ impl Connection {
             retry_at: Timestamp::MAX,
             last_message_at: now,
             last_received_at: now,
+            last_progress_report_at: now,
+            unreported_bytes: 0,
         }
     }
 
@@ -163,6 +172,18 @@ impl Connection {
             self.retry_at = self.retry_at.min(now + REPLY_TIMEOUT);
         }
         self.last_message_at = now;
+    }
+
+    /// Records a read that ended inside a frame. Returns whether to answer it like a probe.
+    pub(crate) fn record_partial_read(&mut self, now: Timestamp, byte_count: u64) -> bool {
+        self.unreported_bytes += byte_count;
+        let is_report_due = self.get_remote().is_some()
+            && self.unreported_bytes >= MIN_PROGRESS_BYTES
+            && now >= self.last_progress_report_at.max(self.last_message_at) + PROGRESS_REPORT_INTERVAL;
+        if is_report_due {
+            (self.last_progress_report_at, self.unreported_bytes) = (now, 0);
+        }
+        is_report_due
     }
 
     pub(crate) fn queue_probe(&mut self) {

@@ -24,6 +24,10 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The delay between connections, and the least time for which members stay on direct connections.
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Replaces `RETRY_DELAY` as that least time if a packet times out within `STABLE_INTERVAL` of a return. A
+/// saturated link answers an empty packet in time but no full one, and each move discards a session's backlog.
+const RETURN_BACKOFF: Duration = Duration::from_secs(30);
+const STABLE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// The system calls hold these locks and not `Link::state`, so no thread waits for one to queue its bytes.
 struct Connection {
@@ -58,6 +62,9 @@ pub(super) struct LinkState {
     last_id: u32,
     /// When the relay last failed to answer. `None` while it is preferred.
     failed_at: Option<Instant>,
+    /// When the relay last became preferred again.
+    returned_at: Option<Instant>,
+    backoff_deadline: Option<Instant>,
 }
 
 impl LinkState {
@@ -117,8 +124,13 @@ impl Link {
 
     fn close_connection(&self, state: &mut LinkState, error: &io::Error) {
         tracing::debug!(address = %self.relay.address, %error, "the connection to a relay failed");
-        let next =
-            LinkState { last_id: state.last_id, failed_at: Some(Instant::now()), ..Default::default() };
+        let next = LinkState {
+            last_id: state.last_id,
+            failed_at: Some(Instant::now()),
+            returned_at: state.returned_at,
+            backoff_deadline: state.backoff_deadline,
+            ..Default::default()
+        };
         std::mem::replace(state, next).inboxes.values().for_each(|inbox| inbox.close());
     }
 
@@ -208,9 +220,14 @@ impl Link {
             self.close_connection(state, &io::ErrorKind::TimedOut.into());
         } else if packet_age >= ANSWER_TIMEOUT {
             state.failed_at = Some(now);
-        } else if get_age(state.failed_at) >= RETRY_DELAY {
+            if state.returned_at.take().is_some_and(|time| now < time + STABLE_INTERVAL) {
+                state.backoff_deadline = Some(now + RETURN_BACKOFF);
+            }
+        } else if get_age(state.failed_at) >= RETRY_DELAY
+            && state.backoff_deadline.is_none_or(|deadline| now >= deadline)
+        {
             if state.connection.is_some() {
-                state.failed_at = None;
+                (state.failed_at, state.returned_at) = (None, Some(now));
             } else {
                 state.failed_at = Some(now);
                 self.connect(state);

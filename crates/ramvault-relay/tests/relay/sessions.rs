@@ -10,7 +10,7 @@ use ramvault_channel::LocalNode;
 use ramvault_channel::testing::TestKeys;
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{Destination, Message, SectorIndex, Segment, Slot, Transmit};
-use ramvault_transport::{Endpoint, EndpointEvent, EndpointSetup, Listener, Priority};
+use ramvault_transport::{Endpoint, EndpointEvent, EndpointSetup, Listener, Priority, StreamDialer};
 
 use crate::support::{SEALED_FRAME, TestRelay, bind_listener, wait_until};
 
@@ -183,4 +183,18 @@ fn a_session_bypasses_a_relay_without_streams_when_the_configured_address_is_dea
         pair.endpoints[0].is_connected(Slot(0))
     });
     pair.deliver_message(true);
+}
+
+#[test]
+fn a_session_stays_direct_if_its_relay_times_out_again_after_a_return() {
+    let (mut pair, relay) = Pair::start();
+    for _ in 0..2 {
+        pair.deliver_message(false);
+        let _guard = relay.pause_lock.write();
+        let _stream = relay.dial_address(pair.member_address);
+        pair.deliver_message(true);
+    }
+    // Without the backoff, the relay is preferred again within 2 s.
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(!relay.dialer.prefers_stream(&pair.member_address.into()));
 }

@@ -239,6 +239,7 @@ impl Endpoint {
         );
         if read_bytes > 0 && link.reader.has_partial_frame() {
             link.partial_frame_time = Some(now);
+            effects.is_probed |= link.connection.record_partial_read(now, read_bytes);
         }
         self.context.counters.read_call_count += 1;
         self.context.counters.received_bytes += read_bytes;

@@ -396,3 +396,38 @@ fn send_jobs_keep_the_order_and_survive_a_closed_link() {
     network.deliver_message(client, Destination::Address(Slot(1)), 1, 2);
     assert_eq!(network.get_node(1).received[..3], [0, 1, 2].map(|id| (client_key, id)));
 }
+
+#[test]
+fn a_session_stays_open_while_its_probes_wait_behind_a_slow_frame() {
+    let mut network = Network::start();
+    let proxy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = vec![Some(proxy.local_addr().unwrap().into())];
+    let client = network.add_node(LocalNode::client(&network.keys.credential_key), None, addresses);
+    network.wait_until(|network| network.get_node(client).endpoint.get_counters().dial_count > 0);
+    let sockets = [proxy.accept().unwrap().0, TcpStream::connect(network.get_tcp_address(0)).unwrap()];
+    for socket in &sockets {
+        socket.set_nonblocking(true).unwrap();
+        socket.set_nodelay(true).unwrap();
+    }
+    // 10 KiB per second in each direction.
+    let forward_bytes = |network: &mut Network| {
+        for (mut input, mut output) in [(&sockets[0], &sockets[1]), (&sockets[1], &sockets[0])] {
+            let mut buffer = [0; 1024];
+            if let Ok(count) = input.read(&mut buffer) {
+                output.write_all(&buffer[..count]).unwrap();
+            }
+        }
+        network.advance_time(Duration::from_millis(100));
+    };
+    network.wait_until(|network| {
+        forward_bytes(network);
+        network.count_connected(client) == SLOT_COUNT
+    });
+    assert!(network.send_message(client, Destination::Address(Slot(0)), 1, 96 << 10));
+    network.wait_until(|network| {
+        network.send_message(client, Destination::Address(Slot(0)), 2, 0);
+        forward_bytes(network);
+        assert!(network.get_node(client).endpoint.is_connected(Slot(0)), "the session was closed");
+        network.get_node(0).received.iter().any(|&(_, id)| id == 1)
+    });
+}
