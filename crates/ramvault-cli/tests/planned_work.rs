@@ -388,8 +388,10 @@ fn a_build_that_no_voter_runs_replaces_one_joiner_per_array() {
 fn a_daemon_is_not_restarted_with_an_address_on_which_it_cannot_listen() {
     let (cluster, hosts) = start_deployment(5);
     let path = hosts[0].directory().get_deployment_path();
-    let (text, listener) =
-        (std::fs::read_to_string(&path).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (text, listener) = (
+        std::fs::read_to_string(&path).unwrap(),
+        TcpListener::bind((hosts[0].address.address().ip(), 0)).unwrap(),
+    );
     let used_address = listener.local_addr().unwrap();
     for setting in [
         format!("metrics_address = \"{used_address}\""),

@@ -3,6 +3,7 @@
 use std::fmt::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::process::{Child, Output};
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use ramvault_host::{ClusterDirectory, PortReservation};
 use tempfile::TempDir;
@@ -69,6 +70,13 @@ impl Drop for TestHost {
     }
 }
 
+/// A killed host releases its ports, which a concurrent test on the same address could take before it returns.
+pub fn allocate_loopback_ip() -> Ipv4Addr {
+    static NEXT_INDEX: AtomicU8 = AtomicU8::new(1);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    Ipv4Addr::new(127, 128 + high % 127, low, NEXT_INDEX.fetch_add(1, Ordering::Relaxed))
+}
+
 pub struct TestDeployment {
     /// The operator's directory.
     pub directory: TempDir,
@@ -78,7 +86,8 @@ pub struct TestDeployment {
 impl TestDeployment {
     /// Starts one host per entry of `domains`, named `h0`, `h1` and so on. `settings` are TOML lines for each.
     pub fn start(domains: &[&str], settings: &str) -> Self {
-        Self::start_with(domains, |_| (Ipv4Addr::LOCALHOST, settings.to_owned()))
+        let ip = allocate_loopback_ip();
+        Self::start_with(domains, |_| (ip, settings.to_owned()))
     }
 
     /// `configure_host` returns the IP address and the settings of the host with an index.
