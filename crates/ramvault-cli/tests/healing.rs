@@ -222,8 +222,8 @@ fn down_erases_the_members_on_standbys() {
 fn slots_without_a_standby_are_named_and_a_spare_machine_covers_them() {
     // Each host has room for its 3 or 2 members of 5 MiB, and no more. The last one is not listed yet.
     let memory_mib = [15, 15, 15, 10, 10, 15];
-    let configure_host =
-        |index: usize| ([127, 0, 0, 1].into(), format!("memory_mib = {}", memory_mib[index]));
+    let ip = crate::support::deployment::allocate_loopback_ip();
+    let configure_host = |index: usize| (ip, format!("memory_mib = {}", memory_mib[index]));
     let deployment = TestDeployment::start_with(&DOMAINS[..6], configure_host);
     let path = deployment.directory.path().join("hosts.toml");
     let text = std::fs::read_to_string(&path).unwrap();

@@ -122,8 +122,8 @@ fn successors_get_neither_the_spares_nor_the_unwritten_tables_of_members() {
 fn a_successor_returns_the_memory_of_a_standby_before_that_starts() {
     // An enclave takes 5.3 MiB. Only h0 has room for a second one, and so it has the only standby.
     let domains = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m"];
-    let configure_host =
-        |index| ([127, 0, 0, 1].into(), format!("memory_mib = {}", if index == 0 { 11 } else { 6 }));
+    let ip = crate::support::deployment::allocate_loopback_ip();
+    let configure_host = |index| (ip, format!("memory_mib = {}", if index == 0 { 11 } else { 6 }));
     let TestDeployment { directory, mut hosts } = TestDeployment::start_with(&domains, configure_host);
     let options = VolumeOptions {
         array_count: 1,
