@@ -341,3 +341,14 @@ fn create_preshared_builder(key: &[u8; 32]) -> Result<snow::Builder<'_>, snow::E
 fn create_signed_builder() -> Result<snow::Builder<'static>, snow::Error> {
     snow::Builder::new(SIGNED_PATTERN.parse()?).prologue(SIGNED_PROLOGUE)
 }
+
+#[test]
+fn a_write_to_a_peer_that_does_not_read_ends_at_the_deadline() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let mut stream = DeadlineStream::new(stream, Instant::now() + Duration::from_millis(500)).unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(io::copy(&mut io::repeat(0), &mut stream)));
+    let error = receiver.recv_timeout(Duration::from_secs(60)).unwrap().unwrap_err();
+    assert!(matches!(error.kind(), io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock), "{error}");
+}
