@@ -190,8 +190,9 @@ fn an_unauthenticated_connection_opens_at_most_1024_streams() {
 
 /// Returns how many bytes the member gets of the 4 MiB that the client sends on stream 0.
 fn count_forwarded_bytes(mut connection: TcpStream, member: TcpStream) -> usize {
-    let input = [encode_chunk(0, 0, &[0; 32 << 10]).repeat(128), encode_chunk(0, 0, b"")].concat();
-    let reader = thread::spawn(move || read_to_end(member).len());
+    // The stream stays open, because a close discards what the member's socket has not yet taken.
+    let input = encode_chunk(0, 0, &[0; 32 << 10]).repeat(128);
+    let reader = thread::spawn(move || read_to_end(member.take(4 << 20)).len());
     // The relay closes an unauthenticated connection with input unread.
     let _ = connection.write_all(&input);
     reader.join().unwrap()
