@@ -13,4 +13,5 @@ mod repair_budget;
 mod restarts;
 mod returning_hosts;
 mod silent_members;
+mod unresponsive_enclaves;
 mod wrong_layouts;

@@ -6,6 +6,7 @@ use ramvault_harness::fleet::{Fleet, run_program};
 use ramvault_host::{Cluster, ClusterStatus};
 
 use crate::fixture::create_distinct_build;
+use crate::silent_members::start_deployment;
 use crate::support::privileges::{create_fleet, run_in_namespaces};
 use crate::support::{Signal, send_signal, wait_until};
 
@@ -94,4 +95,24 @@ fn a_slot_does_not_return_to_a_host_whose_enclave_ports_are_closed() {
         machine.remove_input_rules().unwrap();
         wait_for_healthy_array(&cluster, true);
     });
+}
+
+#[test]
+fn a_reinstalled_host_counts_voters_on_standbys_toward_the_majority() {
+    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
+    for index in [0, 1] {
+        hosts[index].kill();
+        wait_until("standbys have its slots", || cluster.get_status().is_healthy());
+    }
+    // The layout gives h2, h3 and h4 only 6 slots. The enclaves of h5 and h6 keep voting.
+    hosts[5..].iter_mut().for_each(|host| host.kill_daemon());
+    hosts[0].remove_state();
+    hosts[0].start();
+    wait_until("h0 has a layout", || hosts[0].directory().get_host_path("h0").join("state.json").exists());
+    hosts[5..].iter_mut().for_each(|host| host.start());
+    wait_until("its slots have returned", || {
+        let status = cluster.get_status();
+        status.is_healthy() && status.iter_members().any(|member| member.host == "h0")
+    });
+    cluster.assert_marker();
 }

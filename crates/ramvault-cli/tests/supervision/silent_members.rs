@@ -8,7 +8,10 @@ use ramvault_protocol::SectorIndex;
 
 use crate::fixture::is_running;
 use crate::support::deployment::{TestDeployment, TestHost};
-use crate::support::{Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
+use crate::support::{
+    ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, create_command, send_signal,
+    wait_until,
+};
 
 const DOMAINS: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];
 const SLOW_REFILL: &str = "--refill-seconds=10";
@@ -30,6 +33,30 @@ pub fn list_slots(cluster: &TestCluster, host: &str) -> Vec<usize> {
 
 pub fn list_pids(cluster: &TestCluster, host: &str) -> Vec<u32> {
     list_slots(cluster, host).into_iter().map(|slot| cluster.get_pid(0, slot)).collect()
+}
+
+/// From its next start, `host` has no memory for a successor.
+pub fn limit_memory(host: &TestHost) {
+    let (path, line) = (host.directory().get_deployment_path(), format!("name = {:?}", host.name));
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.replace(&line, &format!("{line}\nmemory_mib = 1"))).unwrap();
+}
+
+fn write_stable_sector(cluster: &TestCluster) {
+    assert_success(cluster.write_sector(8, b"lost"));
+    wait_until("no spare could replace a shard", || {
+        let is_at_rest = |report: &MemberReport| report.stable == report.last && report.stable >= 2;
+        cluster.get_status().iter_members().all(|member| is_at_rest(&member.report))
+    });
+}
+
+/// With three members down, no candidate can then finish.
+fn corrupt_stable_sector(cluster: &TestCluster) {
+    let geometry = cluster.cluster().get_layout().arrays[0].genesis.geometry;
+    let memory = EnclaveMemory::open(list_pids(cluster, "h1")[0], geometry).unwrap();
+    let mut cell = memory.read_cell(SectorIndex(8)).unwrap();
+    cell[100] ^= 1;
+    memory.write_cell(SectorIndex(8), &cell).unwrap();
 }
 
 fn send_signals(pids: &[u32], signal: Signal) {
@@ -89,14 +116,51 @@ fn a_fourth_loss_while_a_rebooted_host_fills_is_reported() {
     });
 }
 
+/// Reboots two hosts of a volume whose enclaves, like those of protocol version 2, refuse `SetMissingMember`.
+fn lose_array_of_previous_release() -> (TestCluster, Vec<TestHost>) {
+    let mut binary = std::fs::read(ENCLAVE).unwrap();
+    // The compiler may compare the request's name in words of 8 bytes.
+    for offset in 0..binary.len() {
+        if binary[offset..].starts_with(b"SetMissi") {
+            binary[offset] = b'X';
+        }
+    }
+    let deployment = TestDeployment::start(&DOMAINS[..5], "");
+    let path = deployment.directory.path().join("previous");
+    std::fs::write(&path, binary).unwrap();
+    let mut command = create_command("sign", deployment.directory.path());
+    assert_success(command.arg(&path).arg("--release=1").output().unwrap());
+    let (cluster, mut hosts) = deployment.create_volume(&[
+        "--arrays=1",
+        "--no-cache",
+        "--sectors=64",
+        "--enclave",
+        path.to_str().unwrap(),
+    ]);
+    hosts[..2].iter_mut().for_each(TestHost::kill);
+    hosts[..2].iter_mut().for_each(TestHost::start);
+    wait_until("the array is lost", || cluster.get_status().get_state() == ArrayState::Lost);
+    (cluster, hosts)
+}
+
+#[test]
+fn status_reports_a_loss_among_enclaves_of_the_previous_release() {
+    let (cluster, _hosts) = lose_array_of_previous_release();
+    assert!(String::from_utf8_lossy(&cluster.run(&["status"]).stdout).contains("lost"));
+}
+
+#[test]
+#[should_panic(expected = "the signer does not learn of the loss")]
+fn a_signer_learns_of_a_loss_among_enclaves_of_the_previous_release() {
+    let (cluster, _hosts) = lose_array_of_previous_release();
+    let result = cluster.attach_with_options(Default::default());
+    assert!(matches!(result, Err(ramvault::Error::Lost { .. })), "the signer does not learn of the loss");
+}
+
 #[test]
 fn declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector() {
     let (cluster, mut hosts) = start_deployment(5, &["--standbys=0"]);
-    assert_success(cluster.write_sector(8, b"lost"));
-    wait_until("no spare could replace a shard", || {
-        let is_at_rest = |report: &MemberReport| report.stable == report.last && report.stable >= 2;
-        cluster.get_status().iter_members().all(|member| is_at_rest(&member.report))
-    });
+    write_stable_sector(&cluster);
     let declare_dead = |slots: &str| cluster.run(&["declare-dead", "--array", "0", "--slots", slots]);
     let slots = Vec::from_iter(list_slots(&cluster, "h0").iter().map(usize::to_string)).join(",");
     assert_refusal(declare_dead("13"), "has no array 0 slot 13");
@@ -106,11 +170,7 @@ fn declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector() {
     assert_refusal(declare_dead(&slots), "is not dead");
 
     hosts[0].kill();
-    let geometry = cluster.cluster().get_layout().arrays[0].genesis.geometry;
-    let memory = EnclaveMemory::open(list_pids(&cluster, "h1")[0], geometry).unwrap();
-    let mut cell = memory.read_cell(SectorIndex(8)).unwrap();
-    cell[100] ^= 1;
-    memory.write_cell(SectorIndex(8), &cell).unwrap();
+    corrupt_stable_sector(&cluster);
     hosts[0].start();
     wait_until("three candidates lack only that sector", || {
         let status = cluster.get_status();
@@ -120,6 +180,46 @@ fn declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector() {
     assert_success(declare_dead(&slots));
     wait_until("all slots vote", || cluster.get_status().arrays[0].count_voters() == 13);
     cluster.assert_marker();
+}
+
+#[test]
+fn declare_dead_refuses_paused_members_on_the_source_host_of_a_move() {
+    let (cluster, mut hosts) = start_deployment(6, &["--standbys=0"]);
+    write_stable_sector(&cluster);
+    let slots = list_slots(&cluster, "h0");
+    send_signals(&list_pids(&cluster, "h0"), Signal::STOP);
+    hosts[0].kill_daemon();
+    corrupt_stable_sector(&cluster);
+    // It times out, after it has changed the layout.
+    let output = cluster.run(&["move", "--from=h0", "--dead", "--margin=0", "--timeout-seconds=1"]);
+    hosts[0].start();
+    wait_until("the sessions of the paused members have ended", || {
+        let status = cluster.get_status();
+        let mut connected_slots = status.iter_members().flat_map(|member| &member.report.connected_members);
+        status.hosts[0].error.is_none() && connected_slots.all(|&slot| !slots.contains(&slot.into()))
+    });
+    assert_eq!(list_slots(&cluster, "h0"), [0; 0], "{output:?}");
+    let output = cluster.run(&["declare-dead", "--array", "0", "--slots", &slots[0].to_string()]);
+    assert_refusal(output, "host h0 runs it");
+}
+
+#[test]
+fn declare_dead_refuses_a_paused_member_on_a_dropped_standby() {
+    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
+    hosts[0].kill();
+    let member = cluster.wait_until_healthy().arrays[0].members[0].clone();
+    // Members fill the domain of h0, so a command that finds a host there drops its standbys.
+    let path = cluster.directory().join("hosts.toml");
+    let get_fields = |domain: &str| format!("name = {:?}\ndomain = {domain:?}", member.host);
+    let domain = &hosts.iter().find(|host| host.name == member.host).unwrap().domain;
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.replace(&get_fields(domain), &get_fields(&hosts[0].domain))).unwrap();
+    assert_success(cluster.run(&["assign-standbys"]));
+    assert!(cluster.get_status().arrays[0].standbys.iter().all(|standby| standby.host != member.host));
+
+    send_signal(member.pid.unwrap(), Signal::STOP);
+    let output = cluster.run(&["declare-dead", "--array=0", "--slots=0"]);
+    assert_refusal(output, &format!("host {} runs it", member.host));
 }
 
 #[test]
@@ -153,9 +253,7 @@ fn a_successor_ends_a_pause_at_the_spare_limit_in_an_array_without_standbys() {
 fn a_pause_at_the_spare_limit_ends_without_memory_for_a_standby_or_a_successor() {
     let (cluster, mut hosts) =
         start_deployment(5, &["--standbys=0", "--grace-seconds=1", "--spare-limit=16"]);
-    let path = hosts[0].directory().get_deployment_path();
-    let text = std::fs::read_to_string(&path).unwrap();
-    std::fs::write(&path, text.replace("name = \"h0\"", "name = \"h0\"\nmemory_mib = 1")).unwrap();
+    limit_memory(&hosts[0]);
     hosts[0].kill_daemon();
     hosts[0].start();
     cluster.wait_until_healthy();

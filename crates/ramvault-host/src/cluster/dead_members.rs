@@ -2,22 +2,28 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::{Cluster, POLL_INTERVAL};
-use crate::control::{ChangeRequest, Request};
-use crate::{ArrayStatus, SlotId};
+use crate::control::{ChangeRequest, HostReport, Request};
+use crate::{ArrayStatus, ClusterStatus, SlotId, SlotStatus};
 
 impl Cluster {
     /// Has blank enclaves replace the present members of `slots`, and returns once the array has admitted them.
     pub fn declare_dead_members(&self, slots: &[SlotId], timeout: Duration) -> Result<()> {
         let (start, status, layout) = (Instant::now(), self.get_status(), self.get_layout());
+        self.check_standby_hosts(&layout, &status)?;
+        let answers = self.collect_slot_answers(&status)?;
         let mut declarations = Vec::new();
         for &id in slots {
             ensure!(layout.has_slot(id), "the volume has no {id}");
             let array = &status.arrays[id.array];
             let host = self.deployment().get_host(&array.members[usize::from(id.slot)].host)?;
-            declarations.push((id, find_silent_occupancy(array, id)?, self.hosts.create_client(host)));
+            declarations.push((
+                id,
+                find_silent_occupancy(array, &answers, id)?,
+                self.hosts.create_client(host),
+            ));
         }
         for &(slot, join_segment, ref client) in &declarations {
             let is_declared: bool =
@@ -39,18 +45,28 @@ impl Cluster {
         }
         Ok(())
     }
+
+    /// Returns every slot of the hosts that have answered in `status`, which keeps only one answer per slot.
+    fn collect_slot_answers(&self, status: &ClusterStatus) -> Result<Vec<SlotStatus>> {
+        let reports = self.hosts.run_on_hosts(
+            |host| status.hosts.iter().any(|other| other.name == host.name && other.error.is_none()),
+            |client| client.send_request::<HostReport>(Request::GetStatus { known_generation: u64::MAX }),
+        )?;
+        Ok(reports.into_iter().flat_map(|report| report.slots).collect())
+    }
 }
 
 /// Returns the join segment of the member of `id`, or refuses if anything shows that it is alive or needed.
-fn find_silent_occupancy(array: &ArrayStatus, id: SlotId) -> Result<u64> {
+fn find_silent_occupancy(array: &ArrayStatus, answers: &[SlotStatus], id: SlotId) -> Result<u64> {
     let member = &array.members[usize::from(id.slot)];
+    // The member may run where the layout no longer puts it, and any enclave that does not answer may be it.
+    for answer in answers.iter().chain([member]).filter(|answer| answer.get_id() == id) {
+        if let Some(pid) = answer.pid.filter(|_| !answer.report.is_blank) {
+            bail!("the member of {id} is not dead: host {} runs it as process {pid}", answer.host);
+        }
+    }
     let has_session = array.members.iter().any(|peer| peer.report.connected_members.contains(&id.slot));
     ensure!(!has_session, "the member of {id} is not dead: it has a session with another enclave");
-    ensure!(
-        member.pid.is_none() || member.report.is_blank,
-        "the member of {id} is not dead: host {} runs it",
-        member.host
-    );
     ensure!(
         member.has_answered(),
         "{id} has no enclave that could replace its member; start host {}, or run `ramvault move --dead`",

@@ -82,6 +82,10 @@ pub(crate) struct SlotActivity {
     pub id: SlotId,
     pub port: u16,
     pub stage: Stage,
+    /// Set while an enclave of the slot is unresponsive: the stage without it, and without a successor that could
+    /// not get its port. Healing goes by this. Only `stage` shows whether a member may still exist.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub responsive_stage: Option<Stage>,
     /// The occupancy, if the enclave has reported that it is a member.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub join_segment: Option<u64>,
@@ -113,6 +117,10 @@ impl Stage {
 }
 
 impl Heartbeat {
+    pub fn exclude_unresponsive_enclaves(&mut self) {
+        self.slots.iter_mut().for_each(|slot| slot.stage = slot.responsive_stage.unwrap_or(slot.stage));
+    }
+
     pub fn find_slot(&self, id: SlotId) -> Option<&SlotActivity> {
         self.slots.iter().find(|slot| slot.id == id)
     }

@@ -195,6 +195,18 @@ impl Enclave {
         self.state.lock().is_unresponsive
     }
 
+    /// Returns whether a status request from before the start of `successor` is still unanswered.
+    pub(super) fn was_silent_before(&self, successor: &Self) -> bool {
+        successor.is_successor()
+            && self.state.lock().status_requested_at.is_some_and(|time| time < successor.started_at)
+    }
+
+    /// Returns whether the last `SetMissingMember` named the member that `status` lists for its slot.
+    pub(super) fn is_incumbent_missing(&self, status: &EnclaveStatus) -> bool {
+        let incumbent = status.member.record.slots.get(status.slot.index()).and_then(|slot| slot.member);
+        incumbent.is_some_and(|member| self.state.lock().missing_member == Some(Some(member.key)))
+    }
+
     pub(super) fn is_adopted(&self) -> bool {
         self.state.lock().is_adopted
     }

@@ -19,6 +19,19 @@ fn kill_replaced_enclave(enclave: &Enclave, cause: &str) {
     enclave.process.send_kill_signal();
 }
 
+/// Returns whether `enclave` does not answer, and cannot be the slot's member once `successor` votes.
+/// One that has never answered this host process may vote in another volume.
+pub(super) fn may_kill_after_swap(enclave: &Enclave, successor: &Enclave) -> bool {
+    enclave.is_unresponsive()
+        && enclave.get_array_id().is_some_and(|id| successor.get_array_id() == Some(id))
+        && match enclave.get_join_segment() {
+            // An enclave has one occupancy in its life.
+            Some(segment) => successor.get_join_segment().is_none_or(|other| segment < other),
+            // It may have joined since its last status, but not after a successor that it never saw.
+            None => enclave.was_silent_before(successor),
+        }
+}
+
 impl SlotState {
     /// Ends the enclaves that the slot's voter on this host has made unnecessary.
     pub fn remove_surplus_enclaves(&self) {
@@ -32,8 +45,7 @@ impl SlotState {
         let others = self.enclaves.iter().filter(|other| other.pid() != voter.pid());
         for enclave in others.filter(|other| other.get_array_id() == voter.get_array_id()) {
             match enclave.get_join_segment() {
-                // An enclave has one occupancy in its life, and the voter's began later.
-                Some(segment) if Some(segment) < voter.get_join_segment() && enclave.is_unresponsive() => {
+                _ if voter.get_join_segment().is_some() && may_kill_after_swap(enclave, voter) => {
                     kill_replaced_enclave(enclave, "it does not answer")
                 }
                 None if !self.get_target().is_some_and(|target| target.is_served_by(voter)) => {}

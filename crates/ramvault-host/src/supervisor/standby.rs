@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use ramvault_enclave::control::EnclaveStatus;
 use ramvault_protocol::{ArrayId, PrefillStage, Role};
 
+use super::replaced_members::may_kill_after_swap;
 use super::slot::SlotState;
 use super::{Enclave, RepairShare, Supervisor};
 use crate::standby::{SlotActivity, Stage, StallReport};
@@ -47,6 +48,19 @@ fn get_stage(status: &EnclaveStatus, read_quorum: usize) -> Stage {
         (_, Some(prefill)) if prefill.stage >= PrefillStage::Ready => Stage::Ready,
         _ => Stage::Filling,
     }
+}
+
+/// See [`SlotActivity::responsive_stage`].
+fn find_responsive_stage(slot: &SlotState, read_quorum: usize) -> Option<Stage> {
+    let (unresponsive, responsive): (Vec<_>, Vec<_>) =
+        slot.enclaves.iter().partition(|enclave| enclave.is_unresponsive());
+    let stages = responsive.into_iter().filter_map(|enclave| {
+        let stage = enclave.read_last_status(|status| get_stage(status, read_quorum))?;
+        let can_bind_port = unresponsive.iter().all(|other| may_kill_after_swap(other, enclave));
+        let can_finish = stage != Stage::Filling || slot.get_exit_loop_cause().is_none();
+        (stage.is_member() || (can_bind_port && can_finish)).then_some(stage)
+    });
+    (!unresponsive.is_empty()).then(|| stages.max().unwrap_or(Stage::Stalled))
 }
 
 impl Supervisor {
@@ -99,15 +113,9 @@ impl Supervisor {
                 stage.unwrap_or(if enclave.is_adopted() { Stage::Voter } else { Stage::Stalled })
             });
             let empty_stage = if startable_ids.contains(&slot.id) { Stage::Filling } else { Stage::Stalled };
-            let stage = match stages.clone().max().or(array.map(|_| empty_stage))? {
+            let stage = match stages.max().or(array.map(|_| empty_stage))? {
                 // An enclave that keeps exiting will not finish.
                 Stage::Filling if slot.get_exit_loop_cause().is_some() => Stage::Stalled,
-                // The slot can return from a standby to the successor of an enclave that does not answer.
-                _ if slot.enclaves.iter().any(|enclave| enclave.is_unresponsive())
-                    && stages.clone().any(|stage| stage == Stage::Ready) =>
-                {
-                    Stage::Ready
-                }
                 stage => stage,
             };
             let read_min_release =
@@ -117,6 +125,7 @@ impl Supervisor {
                 id: slot.id,
                 port: slot.listen_address.port(),
                 stage,
+                responsive_stage: find_responsive_stage(slot, read_quorum),
                 min_release: member.and_then(read_min_release).unwrap_or(0),
                 join_segment: member.and_then(|enclave| enclave.get_join_segment()),
                 stall_report: member

@@ -27,7 +27,10 @@ impl Supervisor {
             self.shared.table.lock().slots.values().flat_map(|slot| slot.enclaves.iter().cloned()).collect();
         request_statuses(&enclaves, start);
         let wait_for_answer = |enclave: &Arc<Enclave>| {
-            Some((Arc::as_ptr(enclave), enclave.wait_for_status(start, start + STATUS_TIMEOUT)?))
+            let mut status = enclave.wait_for_status(start, start + STATUS_TIMEOUT)?;
+            // A build of protocol version 2 refuses `SetMissingMember`.
+            status.may_have_incumbent &= !enclave.is_incumbent_missing(&status);
+            Some((Arc::as_ptr(enclave), status))
         };
         let mut answers: HashMap<_, _> = enclaves.iter().filter_map(wait_for_answer).collect();
 

@@ -154,6 +154,7 @@ impl Service {
                 self.supervisor.kill_retired_enclaves(layout.arrays[array].genesis.compute_id(), min_release);
             }
         }
+        heartbeats.values_mut().for_each(Heartbeat::exclude_unresponsive_enclaves);
         let stalled_members = StalledMembers::new(layout, &heartbeats);
         stalled_members.mark_activities(&mut heartbeats);
         self.mark_unreachable_successors(layout, &mut heartbeats);
@@ -168,7 +169,9 @@ impl Service {
         if !self.get_layout().is_some_and(|current| Arc::ptr_eq(&current, layout)) {
             return;
         }
-        heartbeats.insert(self.config.name.clone(), self.create_heartbeat());
+        let mut own_heartbeat = self.create_heartbeat();
+        own_heartbeat.exclude_unresponsive_enclaves();
+        heartbeats.insert(self.config.name.clone(), own_heartbeat);
         let previous = self.standbys.activations.lock().clone();
         let mut activations = self.reconcile_activations(layout);
         let round = Round { layout, host_name, heartbeats: &heartbeats };

@@ -1,5 +1,6 @@
 //! Keeps a host's layout equal to the cluster's newest, without an operator's command.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,6 +14,7 @@ use crate::agreement::Acceptor;
 use crate::control::{HostClient, Request, query_hosts};
 use crate::files::save_json_with_checksum;
 use crate::layout::ReportedLayouts;
+use crate::standby::Heartbeat;
 use crate::{Deployment, Layout};
 
 pub(super) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -192,7 +194,36 @@ impl Service {
         }
         let evidence = self.supervisor.collect_volume_evidence();
         let confirmed = layouts.select_volume(|layout| evidence.confirms_layout(layout));
-        confirmed
-            .or_else(|| layouts.select_served_volume().filter(|layout| !evidence.contradicts_layout(layout)))
+        confirmed.or_else(|| {
+            let served = layouts.select_volume(|layout| self.is_volume_served(layout, &layouts));
+            served.filter(|layout| !evidence.contradicts_layout(layout))
+        })
+    }
+
+    /// Returns whether most slots of array 0 belong to, or vote on, hosts that report the volume of `layout`.
+    /// A host that missed `down` still reports its volume, but has a minority of the slots.
+    fn is_volume_served(&self, layout: &Layout, reported: &ReportedLayouts) -> bool {
+        let is_reporter =
+            |host: &str| reported.0.iter().any(|(name, other)| name == host && other.has_same_volume(layout));
+        let array = &layout.arrays[0];
+        let own_members = (0..).zip(&array.members).filter(|(_, member)| is_reporter(&member.host));
+        let mut slots: BTreeSet<u8> = own_members.map(|(slot, _)| slot).collect();
+        let is_majority = |slots: &BTreeSet<u8>| 2 * slots.len() > array.members.len();
+        if is_majority(&slots) {
+            return true;
+        }
+        let mut clients = self.create_peer_clients();
+        clients.retain(|client| is_reporter(&client.host.name));
+        clients.iter_mut().for_each(|client| client.volume_id = Some(layout.volume_id));
+        let results = query_hosts(clients, PEER_TIMEOUT, |client| {
+            Ok((client.host.name.clone(), client.send_request(Request::GetHeartbeat)?))
+        });
+        let heartbeats: BTreeMap<String, Heartbeat> = results.into_iter().flatten().collect();
+        slots.extend(array.standbys.iter().filter_map(|standby| {
+            let mut activities = heartbeats.get(&standby.host)?.slots.iter();
+            let occupant = activities.find(|slot| slot.port == standby.address.port())?;
+            occupant.stage.is_member().then_some(occupant.id.slot)
+        }));
+        is_majority(&slots)
     }
 }

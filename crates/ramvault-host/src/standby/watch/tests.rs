@@ -20,7 +20,15 @@ fn get_id(slot: u8) -> SlotId {
 }
 
 fn create_activity(id: SlotId, port: u16, stage: Stage) -> SlotActivity {
-    SlotActivity { id, port, stage, join_segment: None, stall_report: None, min_release: 0 }
+    SlotActivity {
+        id,
+        port,
+        stage,
+        responsive_stage: None,
+        join_segment: None,
+        stall_report: None,
+        min_release: 0,
+    }
 }
 
 impl Simulation {

@@ -1,0 +1,88 @@
+//! An enclave that does not answer its host keeps its slot's port, and must not prevent or undo healing.
+
+use std::time::{Duration, Instant};
+
+use crate::fixture::is_running;
+use crate::silent_members::{limit_memory, list_pids, list_slots, start_deployment};
+use crate::support::deployment::TestHost;
+use crate::support::{Signal, TestCluster, send_signal, wait_until};
+
+/// With a grace period of 1 s, a successor starts after 12 s, and its slot would return 2 s after it has filled.
+const RETURN_TIME: Duration = Duration::from_secs(20);
+
+/// Reboots `host`, pauses the candidate of its only slot, and returns that process's id.
+fn pause_candidate(cluster: &TestCluster, host: &mut TestHost) -> u32 {
+    let (slot, mut pid) = (list_slots(cluster, &host.name)[0], None);
+    host.kill();
+    host.start();
+    wait_until("the candidate fills", || {
+        let member = &cluster.get_status().arrays[0].members[slot];
+        pid = member.pid.filter(|_| member.host == host.name && member.report.refill_progress > 0.0);
+        pid.is_some()
+    });
+    send_signal(pid.unwrap(), Signal::STOP);
+    pid.unwrap()
+}
+
+/// Returns the id of a paused member of which the new daemon of `host` has no status.
+fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost) -> u32 {
+    let pid = list_pids(cluster, &host.name)[0];
+    send_signal(pid, Signal::STOP);
+    host.kill_daemon();
+    host.start();
+    cluster.write_marker();
+    pid
+}
+
+#[test]
+fn a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port() {
+    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
+    let (slot, pid) = (list_slots(&cluster, "h6")[0], adopt_paused_member(&cluster, &mut hosts[6]));
+    std::thread::sleep(RETURN_TIME);
+    assert_ne!(cluster.wait_until_healthy().arrays[0].members[slot].host, "h6");
+    assert!(is_running(pid), "the host has killed an enclave whose array is unknown");
+    send_signal(pid, Signal::CONT);
+    wait_until("the slot has returned", || cluster.wait_until_healthy().arrays[0].members[slot].host == "h6");
+    cluster.assert_marker();
+}
+
+#[test]
+fn a_paused_candidate_is_killed_once_its_successor_votes() {
+    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=2", "--refill-seconds=10"]);
+    let pid = pause_candidate(&cluster, &mut hosts[6]);
+    wait_until("the candidate has freed its port", || !is_running(pid));
+    cluster.wait_until_healthy();
+    cluster.assert_marker();
+}
+
+#[test]
+fn a_standby_takes_the_slot_of_a_paused_candidate_without_a_successor() {
+    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=2", "--refill-seconds=10"]);
+    limit_memory(&hosts[6]);
+    let pid = pause_candidate(&cluster, &mut hosts[6]);
+    assert!(cluster.wait_until_healthy().iter_members().all(|member| member.host != "h6"));
+    assert!(is_running(pid));
+}
+
+#[test]
+fn a_paused_member_that_was_replaced_does_not_block_the_next_standby() {
+    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
+    let slot = list_slots(&cluster, "h6")[0];
+    limit_memory(&hosts[6]);
+    adopt_paused_member(&cluster, &mut hosts[6]);
+    let standby_host = cluster.wait_until_healthy().arrays[0].members[slot].host.clone();
+    hosts.iter_mut().find(|host| host.name == standby_host).unwrap().kill();
+    cluster.wait_until_healthy();
+    cluster.assert_marker();
+}
+
+#[test]
+#[should_panic(expected = "the slot stays down")]
+fn the_slot_of_an_unidentified_enclave_heals_without_a_standby() {
+    let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
+    adopt_paused_member(&cluster, &mut hosts[0]);
+    let start_time = Instant::now();
+    while !cluster.get_status().is_healthy() {
+        assert!(start_time.elapsed() < RETURN_TIME, "the slot stays down");
+    }
+}
