@@ -55,10 +55,10 @@ No member can prove that another is dead, so `lost` is a diagnosis, and no comma
 | silent, or in a crash loop | never | The incumbent may be paused, or may be what holds the port. |
 | a blank enclave answers | unless the incumbent may run elsewhere | After a `move` the layout names the occupancy that it left. A blank enclave does not announce itself to signers until the record has replaced that one. |
 | vacant | if 4 voters answer in that segment | With fewer, a later record could have refilled it unseen. |
-| refilling | if it still lacks ranges | With every range it can finish without a read quorum. |
+| refilling | if it lacks ranges that cannot arrive | With every range it can finish without a read quorum. |
 
 Counting only blank enclaves was not enough. When four members die a moment apart, the first joiners are admitted and then stall, which is the usual way to lose an array.
 The writer also counted blank enclaves by key, so one slot that restarted four times looked like four. It now counts slots.
 
 Hosts answer at different times, so `status` confirms a loss by a second round after 300 ms, in which the same joiners must have made no progress.
-One gap remains: a joiner whose last ranges are all held by a paused decoder looks stalled, and could finish. The state is never latched, so it corrects itself.
+A joiner whose ranges are only delayed looks stalled, so it must [prove](bugs/shared-refill-replies-reported-as-lost.md) that none is on its way. The state is never latched.

@@ -17,3 +17,5 @@ Test: `a_joiner_counts_as_lost_only_if_delayed_replies_cannot_complete_its_refil
 ## Cost
 
 An array that is lost while a joiner waits for its last window of ranges stays `Unavailable` for the signer.
+
+That rule was wrong with a second joiner. The [refill check](shared-refill-replies-reported-as-lost.md) has replaced it, and its cost.

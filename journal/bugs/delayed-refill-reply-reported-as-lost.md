@@ -9,3 +9,5 @@ A joiner now counts only while it has a range that it has not requested, for whi
 The cost: an array that is lost during the last window of a refill stays `unavailable`. Nobody can tell a dropped reply from a delayed one, and cancelling the requests would destroy an array that could recover.
 
 `a_joiner_whose_last_replies_may_be_delayed_is_no_loss` holds the rule.
+
+That rule was wrong with a second joiner. The [refill check](shared-refill-replies-reported-as-lost.md) has replaced it, and its cost.

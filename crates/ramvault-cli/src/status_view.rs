@@ -82,6 +82,13 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     lines.extend(lost.map(|(index, _)| {
         format!("error: array {index} is lost: too few members have their shards for a refill")
     }));
+    lines.extend(
+        status
+            .arrays
+            .iter()
+            .enumerate()
+            .filter_map(|(index, array)| format_spare_limit_warning(index, array)),
+    );
     lines.extend(format_lifecycles(status));
     lines.extend(format_isolation_warnings(status));
     lines.extend(status.find_deployment_fault().map(|fault| format!("warning: {fault}")));
@@ -104,6 +111,15 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     lines.extend(format_standby_warning(status));
     lines.extend(format_memory_warning(status));
     lines.join("\n") + "\n"
+}
+
+fn format_spare_limit_warning(index: usize, array: &ArrayStatus) -> Option<String> {
+    let mut reports = array.members.iter().map(|member| &member.report);
+    let limit = reports.find(|report| (1..=report.spare_count).contains(&report.spare_limit))?.spare_limit;
+    Some(format!(
+        "warning: array {index} pauses writes at its spare limit of {limit}; resume its unreachable or slow \
+         members, or replace them with `ramvault move`"
+    ))
 }
 
 /// Returns one line for each lifecycle that refuses signers. An interrupted migration can leave arrays behind.

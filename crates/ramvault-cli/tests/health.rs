@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ramvault::{ArrayName, Error, Options, UnavailableCause};
 use ramvault_harness::fleet::{CONTROL_PORT, Fleet, METRICS_PORT, Machine, run_ip, run_program};
-use ramvault_host::{ArrayState, Cluster, ClusterStatus};
+use ramvault_host::{ArrayState, Cluster, ClusterStatus, MemberState};
 use support::deployment::TestDeployment;
 use support::privileges::{create_fleet, run_in_namespaces};
 use support::{Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
@@ -405,4 +405,41 @@ fn a_member_that_died_after_the_last_survey_counts_as_down() {
     // Its sessions stay open, like those of a dead machine.
     send_signal(pid, Signal::STOP);
     assert!(!cluster.get_status().arrays[0].members[0].is_voter());
+}
+
+#[test]
+fn status_names_the_spare_limit_only_while_writes_pause() {
+    let arguments = ["--arrays=1", "--sectors=64", "--no-cache", "--spare-limit=1"];
+    let cluster = TestCluster::start_with(&arguments);
+    let has_warning = || {
+        String::from_utf8_lossy(&cluster.run(&["status"]).stdout)
+            .contains("array 0 pauses writes at its spare limit of 1; resume")
+    };
+    let (volume, pid) = (cluster.attach(), cluster.get_pid(0, 0));
+    assert!(!has_warning());
+    send_signal(pid, Signal::STOP);
+    volume.write(0, b"value").wait().unwrap();
+    wait_until("status names the spare limit", has_warning);
+    send_signal(pid, Signal::CONT);
+    wait_until("the warning ends", || !has_warning());
+}
+
+#[test]
+fn a_reboot_that_blocks_a_joiners_refill_is_reported_as_a_loss() {
+    let arguments = ["--arrays=1", "--no-cache", "--sectors=160000", "--refill-seconds=10"];
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
+    cluster.attach().write(0, b"value").wait().unwrap();
+    let members = cluster.get_status().arrays.remove(0).members;
+    let count_members =
+        |index: &usize| members.iter().filter(|member| member.host == format!("h{index}")).count();
+    let host_index = (0..hosts.len()).find(|index| count_members(index) == 3).unwrap();
+    let slot = members.iter().position(|member| member.host != format!("h{host_index}")).unwrap();
+    send_signal(members[slot].pid.unwrap(), Signal::KILL);
+    wait_until("the joiner refills", || {
+        let report = &cluster.get_status().arrays[0].members[slot].report;
+        report.state == MemberState::Refilling && !report.is_blank
+    });
+    hosts[host_index].kill();
+    hosts[host_index].start();
+    wait_until("the array is lost", || cluster.get_status().get_state() == ArrayState::Lost);
 }

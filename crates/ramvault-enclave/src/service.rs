@@ -253,6 +253,15 @@ impl Service {
                 if matches!(message.body, Body::Inquire { .. } | Body::Attach(_)) {
                     self.member.set_owner_connected(self.is_owner_connected());
                 }
+                if matches!(
+                    message.body,
+                    Body::Join { .. } | Body::IncumbentIsMissing { .. } | Body::RefillCheck { .. }
+                ) {
+                    let members = self.member.record().iter_members();
+                    let disconnected = members.filter(|(_, member)| !self.endpoint.has_session(member.key));
+                    let slots = disconnected.map(|(slot, _)| slot).collect();
+                    self.member.set_disconnected_slots(slots);
+                }
                 self.survey.observe_message(now, from, &message, self.member.record());
                 let segment = message.segment;
                 if matches!(from, Peer::Client(_))
@@ -290,6 +299,11 @@ impl Service {
             tracing::info!(array_id = %self.array_id, slot = %self.slot, ?role, segment, epoch, "role or segment changed");
         }
         while let Some(transmit) = self.member.poll_transmit() {
+            if matches!(transmit.message.body, Body::Prefill(_)) && self.is_incumbent_missing() {
+                let (segment, body) =
+                    (transmit.message.segment, Body::IncumbentIsMissing { slot: self.slot });
+                self.endpoint.send(now, &Transmit { message: Message { segment, body }, ..transmit });
+            }
             if !(matches!(transmit.message.body, Body::Blank) && self.may_have_incumbent()) {
                 self.endpoint.send(now, &transmit);
             }

@@ -144,8 +144,8 @@ pub struct MemberReport {
     pub is_blank: bool,
     /// From 0 to 1.
     pub refill_progress: f64,
-    /// The replies that would finish its refill may only be delayed.
-    pub has_requested_all_ranges: bool,
+    /// It has proven that its refill cannot finish.
+    pub is_refill_blocked: bool,
     pub is_signer_connected: bool,
     /// The signer's session ended in silence, so it may be paused or cut off.
     pub has_signer_timed_out: bool,
@@ -209,7 +209,7 @@ impl From<EnclaveStatus> for MemberReport {
             damaged_count: member.damaged_count,
             is_blank: matches!(member.role, Role::Blank | Role::Prefilling),
             refill_progress: compute_refill_progress(member),
-            has_requested_all_ranges: member.has_requested_all_ranges,
+            is_refill_blocked: member.is_refill_blocked,
             is_signer_connected: status.is_owner_connected,
             has_signer_timed_out: status.has_owner_timed_out,
             has_signer_detached: member.has_owner_detached || record.owner.is_none(),

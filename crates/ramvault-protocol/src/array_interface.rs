@@ -148,6 +148,8 @@ pub struct MemberStates {
     pub version_1: SlotSet,
     /// Members that have answered in protocol version 2.
     pub version_2: SlotSet,
+    /// Whether a member is at its `spare_limit`, which pauses the writes.
+    pub is_spare_memory_full: bool,
     pub slot_count: u8,
 }
 
@@ -167,7 +169,7 @@ impl MemberStates {
 impl fmt::Display for MemberStates {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.is_healthy() {
-            return formatter.write_str("no member is known to be late");
+            formatter.write_str("no member is known to be late")?;
         }
         let causes = [
             (self.blank, "restarted blank"),
@@ -179,6 +181,9 @@ impl fmt::Display for MemberStates {
         for (index, (slots, cause)) in causes.iter().filter(|(slots, _)| !slots.is_empty()).enumerate() {
             let slots: Vec<_> = slots.iter().map(Slot::index).collect();
             write!(formatter, "{}slots {slots:?} {cause}", if index == 0 { "" } else { ", " })?;
+        }
+        if self.is_spare_memory_full {
+            formatter.write_str("; writes pause at the spare limit: resume the missing members, or replace them with `ramvault move`")?;
         }
         Ok(())
     }

@@ -191,11 +191,34 @@ pub enum Body {
     OwnerHasDetached,
     /// The owner has begun to copy the volume to another. Since version 3.
     OwnerHasStartedExport,
+
+    /// A joiner asks for an answer once no shard of `restarted_slots` can complete a gather. Since version 3.
+    RefillCheck {
+        request_id: u64,
+        restarted_slots: SlotSet,
+    },
+    /// `needs_gather` is set by a joiner whose own check was answered, and which lacks a range. Since version 3.
+    RefillCheckReply {
+        request_id: u64,
+        needs_gather: bool,
+    },
+    /// A candidate's `Blank` for joiners: no host seems to run the member of `slot`. Since version 3.
+    IncumbentIsMissing {
+        slot: Slot,
+    },
 }
 
 impl Body {
     fn requires_version_3(&self) -> bool {
-        matches!(self, Self::OwnerHasQuorum | Self::OwnerHasDetached | Self::OwnerHasStartedExport)
+        matches!(
+            self,
+            Self::OwnerHasQuorum
+                | Self::OwnerHasDetached
+                | Self::OwnerHasStartedExport
+                | Self::RefillCheck { .. }
+                | Self::RefillCheckReply { .. }
+                | Self::IncumbentIsMissing { .. }
+        )
     }
 
     /// Returns the sender's progress, if this message reports it.
@@ -224,7 +247,7 @@ pub struct Presence {
     pub is_owner_connected: bool,
     /// Whether fewer than a read quorum answer this member, and the owner has not reported one either.
     pub lacks_quorum: bool,
-    /// Whether its refill has yet to request a range, which only a read quorum can supply.
+    /// Whether it has proven that its refill cannot finish. In version 2, any unfinished refill sets it.
     pub is_missing_ranges: bool,
     /// Whether it answers the `FetchLabels` of any signer. Protocol version 3 implies that.
     #[serde(skip)]

@@ -189,8 +189,14 @@ fn create_version_3_messages() -> Vec<Message> {
     let mut messages = create_version_2_messages();
     messages.push(Message { segment: Segment(7), body: Body::OwnerHasQuorum });
     messages.extend(
-        [Body::OwnerHasDetached, Body::OwnerHasStartedExport]
-            .map(|body| Message { segment: Segment(7), body }),
+        [
+            Body::OwnerHasDetached,
+            Body::OwnerHasStartedExport,
+            Body::RefillCheck { request_id: 84, restarted_slots: SlotSet::from_iter([Slot(2)]) },
+            Body::RefillCheckReply { request_id: 84, needs_gather: true },
+            Body::IncumbentIsMissing { slot: Slot(2) },
+        ]
+        .map(|body| Message { segment: Segment(7), body }),
     );
     for message in &mut messages {
         if let Body::FetchReply { shards, .. } = &mut message.body {

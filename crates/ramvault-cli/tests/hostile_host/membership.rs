@@ -7,6 +7,7 @@ use ramvault_harness::proxy::{Action, Parties};
 use ramvault_protocol::MemberConfig;
 
 use crate::fixture::*;
+use crate::support::wait_until;
 
 #[test]
 fn acknowledged_write_survives_three_delayed_and_three_killed_members() {
@@ -126,4 +127,26 @@ fn writes_pause_at_the_spare_limit_and_three_paused_members_keep_their_slots() {
     fixture.wait_until_stable(HOME);
     let _paused_processes = fixture.pause_members(HOME, &[1, 2, 3]).unwrap();
     assert_sectors(&fixture.attach(), 0..SECTOR_COUNT, 1);
+}
+
+#[test]
+#[should_panic(expected = "the read waits for a paused write")]
+fn a_sector_is_readable_while_its_write_pauses_at_the_spare_limit() {
+    const SPARE_LIMIT: u64 = 64;
+    let config = MemberConfig { spare_limit: Some(SPARE_LIMIT), ..MemberConfig::default() };
+    let fixture = Fixture::start(&create_home_options(4 * SPARE_LIMIT, config));
+    let volume = fixture.attach();
+    let _paused_processes = fixture.pause_members(HOME, &[0, 6, 12]).unwrap();
+    write_sectors(&volume, 0..SPARE_LIMIT, 1);
+    fixture.wait_for_members(HOME, &[1], |member| member.spare_count == SPARE_LIMIT);
+    wait_until("a write's error names the spare limit", || {
+        let result =
+            volume.with_deadline(Instant::now() + REFUSAL_TIMEOUT).write(0, &create_value(0, 2)).wait();
+        result.is_err_and(|error| error.to_string().contains("writes pause at the spare limit"))
+    });
+    assert_sectors(&volume, 1..SPARE_LIMIT, 1);
+    assert!(
+        volume.with_deadline(Instant::now() + REFUSAL_TIMEOUT).read(0).wait().is_ok(),
+        "the read waits for a paused write"
+    );
 }

@@ -136,6 +136,17 @@ fn a_member_that_does_not_vote_leaves_at_once() {
 }
 
 #[test]
+fn a_member_that_answers_probes_but_does_not_promise_adds_no_margin() {
+    let mut script = Script::start();
+    let (leaver, member) = (script.founders[0], script.founders[12]);
+    let prepares = script
+        .drop_messages(move |envelope| envelope.to == member && envelope.get_kind() == MessageKind::Prepare);
+    assert_eq!(request_leaves(&mut script, &[leaver], 2, SlotSet::default()), 0);
+    script.remove_rule(prepares);
+    assert_eq!(request_leaves(&mut script, &[leaver], 2, SlotSet::default()), 1);
+}
+
+#[test]
 fn no_partition_lets_leaves_pass_the_margin() {
     let mut leave_count = 0;
     for seed in 0..100 {

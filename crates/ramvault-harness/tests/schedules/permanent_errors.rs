@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ramvault_harness::simulator::ReadValue::{Corrupt, Written};
 use ramvault_harness::simulator::{Cluster, Corruption, MessageKind, NodeId};
-use ramvault_protocol::{ArrayCommand, ArrayEvent, Role};
+use ramvault_protocol::message::Body;
+use ramvault_protocol::{ArrayCommand, ArrayEvent, Role, Slot};
 
 use crate::script::*;
 
@@ -112,20 +113,54 @@ fn blank_enclaves_beside_a_silent_majority_do_not_make_an_array_lost() {
     script.resume_service(Written(V1));
 }
 
+/// Restarts slots 10 to 12, and ends their sessions with all but `connected_member`. Returns whether a probe reports a loss.
+fn probe_after_three_restarts(script: &mut Script, connected_member: Option<NodeId>) -> bool {
+    script.run_for(Duration::from_millis(50));
+    (10..SLOT_COUNT).for_each(|slot| _ = script.restart_member(0, slot));
+    let members = script.get_members(0)[..10].to_vec();
+    for member in members.into_iter().filter(|&member| Some(member) != connected_member) {
+        script.set_disconnected_slots(member, (10..SLOT_COUNT as u8).map(Slot).collect());
+    }
+    let standby = start_probe(script);
+    script.run_for(2 * SETTLING_TIME);
+    has_reported_loss(script, standby)
+}
+
+/// The decoders also send a joiner the ranges that only a second joiner has requested.
 #[test]
-fn a_joiner_counts_as_lost_only_if_delayed_replies_cannot_complete_its_refill() {
-    for is_last_range_delayed in [true, false] {
+fn an_array_that_delayed_refill_replies_restore_is_not_reported_as_lost() {
+    for has_second_joiner in [false, true] {
         let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
         let range_count = script.get_status(script.founders[0]).range_count;
-        let (_, replies) = script.pause_refill(0, if is_last_range_delayed { range_count - 1 } else { 0 });
-        script.run_for(Duration::from_millis(100));
-        (10..SLOT_COUNT).for_each(|slot| _ = script.restart_member(0, slot));
-        let standby = start_probe(&mut script);
-        script.run_for(SETTLING_TIME);
-        assert_eq!(has_reported_loss(&script, standby), !is_last_range_delayed);
-        if is_last_range_delayed {
-            script.release(replies);
-            script.resume_service(Written(V1));
+        let (joiner, replies) = script.pause_refill(0, if has_second_joiner { 0 } else { range_count - 1 });
+        // A session delivers in order.
+        let later_replies = script.hold_messages(move |envelope| {
+            envelope.to == joiner && matches!(envelope.message.body, Body::RefillCheckReply { .. })
+        });
+        if has_second_joiner {
+            script.cycle_member(1);
         }
+        assert!(!probe_after_three_restarts(&mut script, None), "has_second_joiner: {has_second_joiner}");
+        script.release(replies);
+        script.release(later_replies);
+        script.resume_service(Written(V1));
     }
+}
+
+#[test]
+fn a_loss_at_the_first_or_last_range_of_a_refill_is_reported() {
+    for is_last_range in [false, true] {
+        let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
+        let range_count = script.get_status(script.founders[0]).range_count;
+        script.pause_refill(0, if is_last_range { range_count - 1 } else { 0 });
+        assert!(probe_after_three_restarts(&mut script, None), "is_last_range: {is_last_range}");
+    }
+}
+
+#[test]
+fn a_joiner_is_not_lost_while_a_decoder_has_a_session_with_a_dead_member() {
+    let mut script = Script::start();
+    script.pause_refill(0, 0);
+    let decoder = script.founders[1];
+    assert!(!probe_after_three_restarts(&mut script, Some(decoder)));
 }

@@ -115,9 +115,7 @@ impl ArrayStatus {
                 _ if is_record_current && self.find_join_segment(member.slot).is_none() => true,
                 MemberState::Refilling if report.is_blank => !has_incumbent,
                 // With every range in place or on its way, it can become a voter without a read quorum.
-                MemberState::Refilling => {
-                    member.has_answered() && report.refill_progress < 1.0 && !report.has_requested_all_ranges
-                }
+                MemberState::Refilling => report.is_refill_blocked,
                 MemberState::Voter | MemberState::Unreachable => false,
             }
         };

@@ -25,6 +25,7 @@ mod proposal_reasons;
 mod proposer;
 mod ranges;
 mod refill;
+mod refill_check;
 mod refill_decoder;
 mod refill_window;
 mod repair;
@@ -135,6 +136,11 @@ pub struct Member {
     /// The moving average of the time from the start of a gather to a reply.
     fetch_latency: std::time::Duration,
     refill: Option<refill::Refill>,
+    refill_check: Option<refill_check::RefillCheck>,
+    /// See `set_disconnected_slots`.
+    disconnected_slots: crate::SlotSet,
+    /// The slots for which a candidate has sent `IncumbentIsMissing` in this segment.
+    missing_slots: crate::SlotSet,
     /// Set while the role is `Prefilling`.
     prefill: Option<prefill::Prefill>,
     candidates: candidates::Candidates,
@@ -211,6 +217,9 @@ impl Member {
             gathers: Vec::new(),
             fetch_latency: Default::default(),
             refill: None,
+            refill_check: None,
+            disconnected_slots: Default::default(),
+            missing_slots: Default::default(),
             prefill: None,
             candidates: candidates::Candidates::default(),
             sent_ranges: VecDeque::new(),
@@ -364,8 +373,10 @@ impl Member {
                 Peer::Member(identity) => match (self.record.find_slot(identity.key), body) {
                     (Some(slot), body) => self.handle_peer_message(slot, body),
                     (None, Body::Join { slot, replaces, margin }) => {
-                        self.handle_join(identity, slot, replaces, margin)
+                        self.handle_join(identity, slot, replaces, margin);
+                        self.send_refill_check()
                     }
+                    (None, Body::IncumbentIsMissing { slot }) => self.handle_missing_incumbent(slot),
                     (None, body) => {
                         self.forward_repair_hints(identity.key, &body);
                         self.handle_candidate_message(identity, body)
@@ -397,6 +408,7 @@ impl Member {
 
     fn handle_peer_message(&mut self, from: Slot, body: Body) {
         self.peers.record_answer(from);
+        self.refill_check.take_if(|check| check.restarted_slots.contains(from));
         if let Some(progress) = body.get_progress() {
             self.adopt_progress(from, progress);
             if !progress.is_voter && from != self.slot && matches!(body, Body::Status { .. }) {
@@ -410,6 +422,12 @@ impl Member {
             Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
             Body::Refill { range, first_needed_range } if self.is_voter() || from == self.slot => {
                 self.handle_refill_request(from, range, first_needed_range);
+            }
+            Body::RefillCheck { request_id, restarted_slots } => {
+                self.handle_refill_check(from, request_id, restarted_slots)
+            }
+            Body::RefillCheckReply { request_id, needs_gather } => {
+                self.handle_refill_check_reply(from, request_id, needs_gather)
             }
             Body::Probe { probe_id } => self.handle_probe(from, probe_id),
             Body::Fetch(fetch) => self.handle_peer_fetch(from, &fetch),

@@ -101,7 +101,7 @@ impl Member {
             is_owner_connected: self.record.owner.is_some() && self.is_owner_connected,
             lacks_quorum,
             answers_label_checks: true,
-            is_missing_ranges: self.refill.as_ref().is_some_and(|refill| refill.has_unrequested_range()),
+            is_missing_ranges: self.is_refill_blocked(),
         };
         self.send(Destination::Node(key), Body::Presence(presence));
     }

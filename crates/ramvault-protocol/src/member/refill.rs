@@ -58,11 +58,6 @@ impl Refill {
         self.done_count
     }
 
-    /// The reply for a range that has been requested may only be delayed.
-    pub fn has_unrequested_range(&self) -> bool {
-        self.is_done[self.next_range as usize..].contains(&false)
-    }
-
     /// Returns when the window, `host_limit` and `max_refill_rate` allow the next range, if one remains.
     fn find_next_range_time(&self, host_limit: Option<HostLimit>) -> Option<Timestamp> {
         let has_next = (self.next_range as usize) < self.is_done.len();

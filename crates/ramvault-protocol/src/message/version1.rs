@@ -202,6 +202,8 @@ impl Message {
             CurrentBody::Attach(attach) if attach.lifecycle != Lifecycle::Active => return None,
             CurrentBody::WrongLifecycle | CurrentBody::ChangeLifecycle(_) | CurrentBody::FetchLabels(_) => return None,
             CurrentBody::Prefill(_) | CurrentBody::PrefillReply { .. } | CurrentBody::OwnerHasQuorum => return None,
+            CurrentBody::RefillCheck { .. } | CurrentBody::RefillCheckReply { .. } => return None,
+            CurrentBody::IncumbentIsMissing { .. } => return None,
             CurrentBody::OwnerHasDetached | CurrentBody::OwnerHasStartedExport => return None,
             CurrentBody::Attach(attach) => Body::Attach { epoch: attach.epoch },
             // No owner's epoch is below 0, so a member only answers with its status.

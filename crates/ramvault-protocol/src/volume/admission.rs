@@ -188,6 +188,9 @@ impl<C> VolumeState<C> {
             if !self.is_home_ready(home) && !self.is_line_read(&self.scheduler[id].step, entry) {
                 self.scheduler.block(id);
                 self.arrays[home].attach_waiters.push(id);
+                if self.scheduler[id].targets.len() > 1 {
+                    self.attach_lock_deadline = Some(self.attach.deadline);
+                }
             }
         }
         id
@@ -237,7 +240,10 @@ impl<C> VolumeState<C> {
 
     pub(super) fn check_admission(&self, locations: &[HomeLocation]) -> Result<(), VolumeError> {
         self.check_volume_admission(locations[0].home)?;
-        locations.iter().try_for_each(|location| self.check_availability(location.home))
+        if locations.iter().all(|location| location.home == locations[0].home) {
+            return self.check_availability(locations[0].home);
+        }
+        locations.iter().try_for_each(|location| self.check_cross_home_availability(location.home))
     }
 
     /// Checks the volume, its limit and the deciding array of `home`.

@@ -4,7 +4,7 @@
 use std::mem;
 
 use super::sectors::EntryKey;
-use super::{OperationId, VolumeState};
+use super::{OperationId, VolumeError, VolumeState, VolumeStatus};
 
 impl<C> VolumeState<C> {
     /// A batch joins all its queues in one step. Every queue then orders any two operations the
@@ -22,9 +22,23 @@ impl<C> VolumeState<C> {
         self.scheduler[id].has_locks = true;
     }
 
+    /// For an operation that also locks sectors of other homes, and so must not wait for a home that is reported silent.
+    pub(super) fn check_cross_home_availability(&self, home: usize) -> Result<(), VolumeError> {
+        if self.arrays[home].unavailability.is_some() && matches!(self.status, VolumeStatus::Serving { .. }) {
+            return Err(VolumeError::Unavailable(self.explain_unavailability(home)));
+        }
+        self.check_availability(home)
+    }
+
+    pub(super) fn expire_attach_locks(&mut self) {
+        if self.attach_lock_deadline.take_if(|deadline| *deadline <= self.now).is_some() {
+            (0..self.layout.home_count()).for_each(|home| self.fail_lock_holders_if_unavailable(home));
+        }
+    }
+
     /// An operation that waits for `home` would otherwise lock its sectors of other homes until its timeout.
     pub(super) fn fail_lock_holders_if_unavailable(&mut self, home: usize) {
-        let Err(error) = self.check_availability(home) else { return };
+        let Err(error) = self.check_cross_home_availability(home) else { return };
         let holders = self.scheduler.iter().filter(|(_, operation)| {
             let homes = operation.targets.iter().map(|target| self.sectors[target.entry].location.home);
             let sector_count = homes.filter(|&other| other == home).count();

@@ -90,6 +90,8 @@ pub struct VolumeState<C> {
     pub(super) awaited_write_count: usize,
     /// When to look for expired operations next.
     pub(super) expiry_deadline: Option<Timestamp>,
+    /// When to fail the operations that lock sectors of one home while another has not attached.
+    pub(super) attach_lock_deadline: Option<Timestamp>,
     pub(super) zero_body: Body,
     pub(super) commands: VecDeque<(usize, ArrayCommand)>,
     pub(super) completions: VecDeque<Completion<C>>,
@@ -124,6 +126,7 @@ impl<C> VolumeState<C> {
             corrupt_sectors: SectorSet::default(),
             awaited_write_count: 0,
             expiry_deadline: None,
+            attach_lock_deadline: None,
             zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes())),
             commands: (0..layout.array_count()).rev().map(|array| (array, ArrayCommand::Probe)).collect(),
             completions: VecDeque::new(),
@@ -175,6 +178,11 @@ impl<C> VolumeState<C> {
     pub fn is_idle(&self) -> bool {
         self.scheduler.get_open_count() == 0
             && self.arrays.iter().all(|array| array.get_open_write_count() == 0)
+    }
+
+    /// Whether a write of `sector` has been sent and not committed. Reads of it wait for that commit.
+    pub fn has_uncommitted_write(&self, sector: u32) -> bool {
+        self.sectors.find_key(sector).is_some_and(|key| !self.is_committed(self.sectors[key].last_write))
     }
 
     /// Takes an event from the `ArrayWriter` of `array`, an index as in `VolumeLayout`.

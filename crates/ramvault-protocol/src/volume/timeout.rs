@@ -24,6 +24,7 @@ impl<C> VolumeState<C> {
             self.get_lifecycle_renewal_time(),
             self.get_pause_deadline(),
             self.expiry_deadline,
+            self.attach_lock_deadline,
             call_deadline,
         ])
     }
@@ -33,6 +34,7 @@ impl<C> VolumeState<C> {
         self.advance_clock(now);
         self.finish_survey_if_complete();
         self.expire_attach();
+        self.expire_attach_locks();
         self.expire_lifecycle_change();
         self.expire_pause();
         self.expire_deadlines();
@@ -84,7 +86,15 @@ impl<C> VolumeState<C> {
 
     pub(super) fn explain_timeout(&self, operation: &OpenOperation<C>) -> VolumeError {
         let timeout = operation.timeout.unwrap_or(self.config.operation_timeout);
-        let homes = operation.targets.iter().map(|target| self.sectors[target.entry].location.home);
+        // It may be queued behind an operation that waits for another home.
+        let lock_owners = operation.targets.iter().filter_map(|target| self.sectors[target.entry].lock_owner);
+        let owner_targets =
+            lock_owners.filter(|_| operation.has_locks).flat_map(|owner| &self.scheduler[owner].targets);
+        let homes = operation
+            .targets
+            .iter()
+            .chain(owner_targets)
+            .map(|target| self.sectors[target.entry].location.home);
         let deciding = self.layout.get_deciding_array(self.sectors[operation.targets[0].entry].location.home);
         let arrays = [deciding].into_iter().chain(homes);
         let cause = arrays.clone().find_map(|array| {
@@ -100,7 +110,11 @@ impl<C> VolumeState<C> {
             // An array with a late member comes first, and a `wait_erased` waits only for open stable waits.
             let slowest = arrays.min_by_key(|&array| {
                 let state = &self.arrays[array];
-                (is_erasure && state.stable_waits.get_open_count() == 0, state.members.is_healthy())
+                (
+                    is_erasure && state.stable_waits.get_open_count() == 0,
+                    !state.members.is_spare_memory_full,
+                    state.members.is_healthy(),
+                )
             });
             self.describe_timeout_after(slowest.unwrap_or(deciding), timeout)
         });

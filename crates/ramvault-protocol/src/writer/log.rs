@@ -166,7 +166,7 @@ impl ArrayWriter {
         }
     }
 
-    fn is_spare_memory_full(&self) -> bool {
+    pub(super) fn is_spare_memory_full(&self) -> bool {
         let is_blocking = |link: &Link| {
             link.tally.is_spare_memory_full && !link.is_silent(self.now, self.config.unreachable_timeout)
         };

@@ -1,8 +1,11 @@
 //! Writes and updates of a sector take effect in the order of their calls.
 
+use std::time::Duration;
+
 use ramvault_protocol::ArrayEvent;
 use ramvault_protocol::volume::{
-    Operation, SectorContent, SectorWrite, UpdateDecision, VolumeError, VolumeVersion, WriteRouting,
+    Operation, SectorContent, SectorWrite, UpdateDecision, VolumeConfig, VolumeError, VolumeVersion,
+    WriteRouting,
 };
 
 use crate::model::UNAVAILABILITY;
@@ -64,4 +67,59 @@ fn a_conflict_names_the_first_sector_that_differs_also_if_it_must_be_loaded() {
     let batch = world.submit(signer, Operation::WriteBatch(writes.into()));
     world.run_all_arrays(signer);
     assert!(matches!(world.get_result(batch), Some(Err(VolumeError::Conflict { sector: 0, .. }))));
+}
+
+#[test]
+fn an_unavailable_home_locks_no_sector_of_another_home() {
+    for attached_arrays in [&[0, CACHE][..], &[0, 1, CACHE]] {
+        let mut world = create_world(WriteRouting::Automatic);
+        let signer = world.start_signer();
+        world.run_arrays(signer, attached_arrays);
+        let sectors = [0, 1].map(|home| world.find_sectors(home)[0]);
+        for is_reported in [false, true] {
+            let calls = [world.begin_update_many(signer, &sectors), world.write_batch(signer, &sectors)];
+            let write = world.write(signer, sectors[0]);
+            if !is_reported {
+                world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+            }
+            world.run_round_trip(signer, CACHE);
+            world.get_written_version(write);
+            for call in calls {
+                assert!(matches!(world.get_result(call), Some(Err(VolumeError::Unavailable(_)))));
+            }
+        }
+        world.deliver_event(signer, 1, ArrayEvent::Availability(Ok(())));
+        let batch = world.write_batch(signer, &sectors);
+        world.run_all_arrays(signer);
+        world.get_written_version(batch);
+    }
+}
+
+#[test]
+fn a_home_that_misses_attach_timeout_locks_no_sector_of_another_home() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.start_signer();
+    world.run_arrays(signer, &[0, CACHE]);
+    let remaining_time = Duration::from_millis(1);
+    world.advance_time(signer, VolumeConfig::default().attach_timeout - remaining_time);
+    let sectors = [0, 1].map(|home| world.find_sectors(home)[0]);
+    let batch = world.write_batch(signer, &sectors);
+    let write = world.write(signer, sectors[0]);
+    world.advance_time(signer, remaining_time);
+    world.run_round_trip(signer, CACHE);
+    world.get_written_version(write);
+    assert!(matches!(world.get_result(batch), Some(Err(VolumeError::Unavailable(_)))));
+}
+
+#[test]
+#[should_panic(expected = "the write waits for another home")]
+fn a_silent_home_locks_no_sector_of_another_home_before_it_is_reported() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    let sectors = [0, 1].map(|home| world.find_sectors(home)[0]);
+    world.begin_update_many(signer, &sectors);
+    let write = world.write(signer, sectors[0]);
+    world.advance_time(signer, Duration::from_secs(1));
+    world.run_arrays(signer, &[0, CACHE]);
+    assert!(matches!(world.get_result(write), Some(Ok(_))), "the write waits for another home");
 }

@@ -81,15 +81,20 @@ impl Adversary {
         }
     }
 
-    /// Starts a standby for each dead member of an array, but only while a live one is at its `spare_limit`.
-    pub fn end_write_pauses(&mut self, cluster: &mut Cluster) {
+    /// Starts a standby for each dead member of an array, but only while a live one is at its `spare_limit`, and
+    /// once `advance_reads` has returned true.
+    pub fn end_write_pauses(
+        &mut self,
+        cluster: &mut Cluster,
+        mut advance_reads: impl FnMut(&mut Cluster) -> bool,
+    ) {
         for array in 0..cluster.get_array_count() {
             let members = cluster.get_record(array).iter_members();
             let (live_members, dead_members): (Vec<_>, Vec<_>) = members
                 .map(|(slot, member)| (slot, NodeId::from_key(member.key)))
                 .partition(|&(_, node)| cluster.is_alive(node));
             let mut statuses = live_members.iter().map(|&(_, node)| cluster.get_status(node));
-            if statuses.all(|status| status.spare_count < status.spare_limit) {
+            if statuses.all(|status| status.spare_count < status.spare_limit) || !advance_reads(cluster) {
                 continue;
             }
             let live_nodes = list_live_nodes(cluster, array);

@@ -115,6 +115,11 @@ impl Cluster {
         self.call_member(id, |member, now| member.request_handover(now, margin));
     }
 
+    /// The simulated network has no sessions. The caller must deliver no message of `slots` to `id` after this.
+    pub fn set_disconnected_slots(&mut self, id: NodeId, slots: SlotSet) {
+        self.call_member(id, |member, _| member.set_disconnected_slots(slots));
+    }
+
     fn call_member(&mut self, id: NodeId, call: impl FnOnce(&mut Member, Timestamp)) {
         let node = &mut self.nodes[id.0];
         if let (Process::Member { member, .. }, true) = (&mut node.process, node.is_alive) {

@@ -26,6 +26,8 @@ macro_rules! define_message_kinds {
                     // It is part of a probe, and a kind of its own would change what every seed draws.
                     Body::OwnerHasQuorum => Self::Inquire,
                     Body::OwnerHasDetached | Body::OwnerHasStartedExport => Self::Inquire,
+                    Body::RefillCheck { .. } | Body::RefillCheckReply { .. } => Self::Status,
+                    Body::IncumbentIsMissing { .. } => Self::Blank,
                     $(Body::$name { .. } => Self::$name),*
                 }
             }

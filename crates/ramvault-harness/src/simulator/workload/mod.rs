@@ -33,8 +33,8 @@ pub(super) trait Workload {
     /// end, after which it can start again.
     fn advance_final_check(&mut self, cluster: &mut Cluster, redundancy: Redundancy) -> Option<&'static str>;
 
-    /// Returns false while an operation is open that must finish even if writes pause at `spare_limit`.
-    fn is_blocked_only_by_writes(&self) -> bool;
+    /// Call it while writes pause at `spare_limit`. Returns true once the reads that must finish anyway have.
+    fn advance_reads_during_pause(&mut self, cluster: &mut Cluster) -> bool;
 
     /// Runs the checks that need the whole history, and adds this workload's counters.
     fn finish(&mut self, cluster: &Cluster, coverage: &mut Coverage);

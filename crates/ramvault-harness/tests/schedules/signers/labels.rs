@@ -8,7 +8,7 @@ use ramvault_protocol::message::Body;
 use ramvault_protocol::volume::{
     Operation, SectorWrite, UnavailableCause, VolumeConfig, VolumeError, VolumeStatus,
 };
-use ramvault_protocol::{ArrayCommand, CellLayout, Content, SectorIndex};
+use ramvault_protocol::{ArrayCommand, CellLayout, Content, Role, SectorIndex};
 
 use crate::old_sessions::deliver_held_in_version;
 use crate::script::*;
@@ -141,4 +141,19 @@ fn the_label_of_a_rolled_back_write_does_not_replace_that_of_a_lost_sector() {
     script.submit(successor, ArrayCommand::ReadLabel { token: u64::MAX, sector: SectorIndex(SECTOR) });
     script.run_for(SETTLING_TIME);
     assert_eq!(script.get_read_value(successor, u64::MAX), Some(ReadValue::Corrupt));
+}
+
+/// Open: a refill copies no label of an undecodable line (`journal/bugs/refill-drops-the-label-of-a-lost-line.md`).
+#[test]
+#[should_panic(expected = "an intact sector is unreadable")]
+fn the_label_of_a_lost_line_survives_refills() {
+    let (mut cluster, _) = start_with_damaged_line(Geometry::CACHE, [BODY_BIT; DAMAGED_COUNT]);
+    for slot in DAMAGED_COUNT..DAMAGED_COUNT + 4 {
+        let joiner = cluster.restart_member(CACHE_ARRAY, slot);
+        cluster.wait_until("the joiner votes", |cluster| cluster.get_status(joiner).role == Role::Voter);
+    }
+    let mut signer = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    let read = signer.submit(Operation::Read { sector: (SECTOR + 1).into() });
+    let result = signer.wait_for_result(&mut cluster, read, SETTLING_TIME);
+    assert!(matches!(result, Some(Ok(_))), "an intact sector is unreadable: {result:?}");
 }

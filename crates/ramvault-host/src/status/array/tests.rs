@@ -113,7 +113,7 @@ fn the_fourth_slot_that_needs_a_refill_loses_the_array() {
 
     members[3].report = MemberReport { state: MemberState::Refilling, ..members[4].report.clone() };
     assert_eq!(derive_state(&members).0, ArrayState::Unavailable);
-    members[3].report.refill_progress = 0.5;
+    members[3].report.is_refill_blocked = true;
     assert_eq!(derive_state(&members).0, ArrayState::Lost);
 }
 
@@ -156,8 +156,7 @@ fn a_joiner_whose_last_replies_may_be_delayed_is_no_loss() {
     let mut members = create_members();
     members[..3].iter_mut().for_each(restart_blank);
     let joiner = &mut members[3].report;
-    (joiner.state, joiner.refill_progress, joiner.has_requested_all_ranges) =
-        (MemberState::Refilling, 0.9, true);
+    (joiner.state, joiner.refill_progress) = (MemberState::Refilling, 0.9);
     assert_eq!(derive_state(&members).0, ArrayState::Unavailable);
 }
 

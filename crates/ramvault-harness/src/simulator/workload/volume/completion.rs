@@ -47,14 +47,19 @@ impl VolumeWorkload {
             signer.epoch,
             start.owner_epoch
         );
-        self.final_step = self.final_step.map(|step| step + u64::from(result.is_ok()));
+        if let Request::ReadDuringPause { sector } = request {
+            self.next_pause_sector = self.next_pause_sector.max(sector + u64::from(result.is_ok()));
+            self.coverage.add("reads_during_pauses", result.is_ok().into());
+        } else {
+            self.final_step = self.final_step.map(|step| step + u64::from(result.is_ok()));
+        }
         for (sector, value) in start.kept_values.into_iter().filter(|_| result.is_ok()) {
             self.history.observe_read(sector, value.version, Some(value.content), &start.floors);
             self.coverage.add("kept_inputs", 1);
         }
         match (request, result) {
             (Request::KeepAll, Ok(Outcome::Unchanged)) => {}
-            (Request::Read { sector }, Ok(Outcome::Read(value))) => {
+            (Request::Read { sector } | Request::ReadDuringPause { sector }, Ok(Outcome::Read(value))) => {
                 self.known[sector as usize] = (value.version, get_balance(&value));
                 self.history.observe_read(sector, value.version, Some(value.content), &start.floors);
                 self.coverage.add("volume_reads", 1);

@@ -48,6 +48,8 @@ pub(in crate::simulator) struct VolumeWorkload {
     update_count: usize,
     /// The operations of the final check that have succeeded, or `None` before it.
     final_step: Option<u64>,
+    /// The next sector to read while writes pause at `spare_limit`.
+    next_pause_sector: u64,
     coverage: Coverage,
 }
 
@@ -83,6 +85,7 @@ impl VolumeWorkload {
             erased_below: vec![Default::default(); shape.capacity as usize],
             update_count: 0,
             final_step: None,
+            next_pause_sector: 0,
             coverage: Coverage::default(),
             random,
         }
@@ -366,9 +369,27 @@ impl Workload for VolumeWorkload {
         Some("the final operations succeed")
     }
 
-    /// Any operation of a volume, an attach included, can wait behind a write.
-    fn is_blocked_only_by_writes(&self) -> bool {
-        true
+    /// Reads every sector that has no uncommitted write.
+    fn advance_reads_during_pause(&mut self, cluster: &mut Cluster) -> bool {
+        let sector = self.next_pause_sector;
+        if sector == self.layout.capacity() {
+            return true;
+        }
+        let owner_epoch =
+            (0..self.layout.array_count()).map(|array| cluster.get_record(array).get_epoch()).max();
+        let Some(index) =
+            self.signers.iter().position(|signer| signer.epoch == owner_epoch && !signer.must_attach_again)
+        else {
+            return false;
+        };
+        let volume = &self.signers[index].volume;
+        if volume.has_uncommitted_write(sector as u32) {
+            self.next_pause_sector += 1;
+        } else if volume.get_open_operation_count() < volume.get_config().max_open_operations {
+            self.submit(cluster, index, Operation::Read { sector }, Request::ReadDuringPause { sector });
+            self.drain_signer(cluster, index);
+        }
+        false
     }
 
     fn finish(&mut self, cluster: &Cluster, coverage: &mut Coverage) {

@@ -15,6 +15,9 @@ pub(super) enum Request {
     Read {
         sector: u64,
     },
+    ReadDuringPause {
+        sector: u64,
+    },
     Write {
         write_index: usize,
     },
