@@ -30,18 +30,7 @@ impl HostSet {
         if clients.len() < 2 {
             return Ok(());
         }
-        let reports = query_hosts(clients, STATUS_TIMEOUT, |client| {
-            let report: HostReport =
-                client.send_request(Request::GetStatus { known_generation: u64::MAX })?;
-            Ok((client.host.name.clone(), report))
-        });
-        let (mut probers, mut members) = (BTreeSet::new(), Targets::new());
-        for (name, report) in reports.into_iter().flatten() {
-            probers.extend(report.version.map(|_| name.clone()));
-            let voters = report.slots.iter().filter(|slot| slot.is_voter());
-            members
-                .insert(name, voters.map(|slot| Probe { address: slot.address, greeting: None }).collect());
-        }
+        let (probers, members) = list_probers_and_voters(clients.clone());
         let is_target =
             |host: &HostConfig| probers.contains(&host.name) && new_slot_counts.contains_key(&host.name);
         let check_id = generate_random_id();
@@ -58,7 +47,13 @@ impl HostSet {
             .and_then(|ports| {
                 self.probe_targets(|host| probers.contains(&host.name), ports.into_iter().collect())
             })
-            .and_then(|()| self.probe_targets(is_target, members));
+            .and_then(|()| {
+                probe_lasting_members(
+                    members,
+                    |targets| self.probe_targets(is_target, targets),
+                    || list_probers_and_voters(clients.clone()).1,
+                )
+            });
         let closed = open_ports(BTreeMap::new());
         result.and(closed.map(drop))
     }
@@ -81,6 +76,41 @@ impl HostSet {
     }
 }
 
+fn list_probers_and_voters(clients: Vec<HostClient>) -> (BTreeSet<String>, Targets) {
+    let reports = query_hosts(clients, STATUS_TIMEOUT, |client| {
+        let report: HostReport = client.send_request(Request::GetStatus { known_generation: u64::MAX })?;
+        Ok((client.host.name.clone(), report))
+    });
+    let (mut probers, mut members) = (BTreeSet::new(), Targets::new());
+    for (name, report) in reports.into_iter().flatten() {
+        probers.extend(report.version.map(|_| name.clone()));
+        let voters = report.slots.iter().filter(|slot| slot.is_voter());
+        members.insert(name, voters.map(|slot| Probe { address: slot.address, greeting: None }).collect());
+    }
+    (probers, members)
+}
+
+/// A member that exits meanwhile, as for another command's move, is no sign of a firewall.
+fn probe_lasting_members(
+    mut members: Targets,
+    probe_targets: impl Fn(Targets) -> Result<()>,
+    list_members: impl Fn() -> Targets,
+) -> Result<()> {
+    let count_probes = |targets: &Targets| targets.values().flatten().count();
+    while let Err(error) = probe_targets(members.clone()) {
+        let probe_count = count_probes(&members);
+        for (name, current) in list_members() {
+            if let Some(probes) = members.get_mut(&name) {
+                probes.retain(|probe| current.iter().any(|other| other.address == probe.address));
+            }
+        }
+        if count_probes(&members) == probe_count {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
 fn probe_from_host(client: &HostClient, targets: &Targets) -> Result<()> {
     let others = targets.iter().filter(|(name, _)| **name != client.host.name);
     let probes: Vec<_> =
@@ -95,4 +125,29 @@ fn probe_from_host(client: &HostClient, targets: &Targets) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_targets(ports: &[u16]) -> Targets {
+        let probes =
+            ports.iter().map(|&port| Probe { address: ([127, 0, 0, 1], port).into(), greeting: None });
+        Targets::from([("h0".to_owned(), probes.collect())])
+    }
+
+    #[test]
+    fn a_refused_probe_fails_the_check_unless_its_member_has_exited() {
+        let refuse_port_2 = |targets: Targets| {
+            anyhow::ensure!(targets["h0"].iter().all(|probe| probe.address.port() != 2), "refused");
+            Ok(())
+        };
+        let is_passed = |current: Targets| {
+            probe_lasting_members(create_targets(&[1, 2]), refuse_port_2, || current.clone()).is_ok()
+        };
+        assert!(is_passed(create_targets(&[1])));
+        assert!(!is_passed(create_targets(&[2])));
+        assert!(!is_passed(Targets::new()), "a silent host shows no exit");
+    }
 }
