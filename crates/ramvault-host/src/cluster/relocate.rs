@@ -11,7 +11,7 @@ use super::capacity::{compute_member_bytes, describe_target};
 use super::margin::get_attainable_margin;
 use super::replace::{Replacement, has_no_member, has_session, is_down, supports_prefill};
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
-use crate::control::Request;
+use crate::control::{HostReport, Request};
 use crate::placement::{Location, Planner};
 use crate::status::Presence;
 use crate::{ClusterStatus, HostConfig, Layout, MemberLayout, MemberState, SlotHosts, SlotId, SlotStatus};
@@ -34,13 +34,19 @@ impl Cluster {
         let _lock = self.hosts.lock_directory()?;
         let source = options.source.to_lowercase();
         let (status, layout) = (self.settle_source(&source)?, self.get_layout());
-        let slots = self.list_source_slots(&layout, &status, &source);
+        let slots = self.list_source_slots(&layout, &status, &source)?;
         if slots.is_empty() {
             self.deployment().get_host(&source)?;
-        } else {
+        }
+        // A silent source does not report the slots on its standbys.
+        let may_have_occupant = layout.iter_members().any(|(id, member)| {
+            may_vote_on_host(&status, id, &source)
+                && !status.arrays[id.array].lists_abandoned_member(id.slot, member)
+        });
+        if !slots.is_empty() || (may_have_occupant && !options.is_dead) {
             check_source(&status, &source, options.is_dead)?;
         }
-        let targets = self.place_slots(&layout, &status, &source, &options.targets)?;
+        let targets = self.place_slots(&layout, &status, &source, &slots, &options.targets)?;
         if !options.is_dead {
             self.check_move_margins(&layout, &status, &targets, options.margin)?;
         }
@@ -111,12 +117,30 @@ impl Cluster {
     }
 
     /// Includes the slots on the standbys of `source` that cannot return to their own hosts.
-    fn list_source_slots(&self, layout: &Layout, status: &ClusterStatus, source: &str) -> Vec<SlotId> {
+    fn list_source_slots(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        source: &str,
+    ) -> Result<Vec<SlotId>> {
+        // A standby hands over only to an address that its host can reach.
+        let mut unreachable_addresses = Vec::new();
+        if self.standby_hosts.lock().values().any(|host| host == source) {
+            let client = self.hosts.create_client(self.deployment().get_host(source)?);
+            let report: HostReport =
+                client.send_request(Request::GetStatus { known_generation: u64::MAX })?;
+            unreachable_addresses = report.unreachable_addresses;
+        }
         let is_moved = |&(id, member): &(SlotId, &MemberLayout)| {
-            let can_return = is_reachable(status, &member.host) && !is_drained(status, &member.host);
+            let is_blocked = unreachable_addresses.contains(&member.address)
+                || status.arrays[id.array].standbys.iter().any(|standby| {
+                    standby.slot == Some(id.slot) && standby.layout_host_crash_loop_cause.is_some()
+                });
+            let can_return =
+                is_reachable(status, &member.host) && !is_drained(status, &member.host) && !is_blocked;
             member.host == source || (!can_return && self.get_current_host(layout, id) == source)
         };
-        layout.iter_members().filter(is_moved).map(|(id, _)| id).collect()
+        Ok(layout.iter_members().filter(is_moved).map(|(id, _)| id).collect())
     }
 
     /// After a reboot of `source`, its dead members' sessions would make their slots look occupied.
@@ -194,21 +218,25 @@ impl Cluster {
         Ok(())
     }
 
-    /// An earlier run may have moved a slot whose member still votes on the silent host `name`.
+    /// An earlier run may have moved a slot whose member still votes on the silent host `name`, and a member that
+    /// its peers reach but no host reports may vote on a standby there.
     fn wait_for_abandoned_members(&self, name: &str, timeout: Duration) -> Result<()> {
         let start = Instant::now();
         loop {
             let (status, layout) = (self.get_status(), self.get_layout());
             let abandoned = layout.iter_members().find(|(id, member)| {
                 let array = &status.arrays[id.array];
-                array.lists_abandoned_member(id.slot, member)
-                    && array.slot_hosts.list_slots(|host| host == name).contains(&id.slot)
+                // A voter that passes the probes of its layout address runs on its own host.
+                let may_occupy_standby = !array.members[usize::from(id.slot)].is_voter()
+                    && array.members.iter().any(|peer| peer.report.connected_members.contains(&id.slot));
+                (may_occupy_standby || array.lists_abandoned_member(id.slot, member))
+                    && may_vote_on_host(&status, *id, name)
             });
             let Some((id, _)) = abandoned else { return Ok(()) };
             ensure!(
                 start.elapsed() < timeout,
-                "{id} may still vote on host {name} after {timeout:?}, so keep its machine running; start its daemon, \
-                 and run the command again"
+                "{id} may still vote on host {name} after {timeout:?}, so keep its machine running; start the daemons \
+                 that do not answer, and run the command again"
             );
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -244,6 +272,7 @@ impl Cluster {
         layout: &Layout,
         status: &ClusterStatus,
         source: &str,
+        slots: &[SlotId],
         target_names: &[String],
     ) -> Result<BTreeMap<SlotId, String>> {
         let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
@@ -276,7 +305,6 @@ impl Cluster {
         let hosts = self.deployment().hosts.iter().filter(is_target);
         let candidates: Vec<_> =
             hosts.map(|host| describe_target(host, &member_bytes, layout, status)).collect();
-        let slots = self.list_source_slots(layout, status, source);
         ensure!(!candidates.is_empty() || slots.is_empty(), "no other host is reachable and undrained");
         let mut planner = Planner { candidates, domain_limit: 0 };
 
@@ -305,6 +333,10 @@ impl Cluster {
         }
         Ok(targets)
     }
+}
+
+fn may_vote_on_host(status: &ClusterStatus, id: SlotId, host_name: &str) -> bool {
+    status.arrays[id.array].slot_hosts.list_slots(|host| host == host_name).contains(&id.slot)
 }
 
 /// An occupied standby counts even in its slot's own domain, because another slot may occupy it later.
