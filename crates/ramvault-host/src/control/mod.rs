@@ -53,6 +53,8 @@ pub(crate) enum Request {
     GetHeartbeat,
     /// `Vec<(usize, PeerAnswer)>`, by array: what the members in `slots` tell this host's members.
     SurveyMembers { slots: Vec<SlotId> },
+    /// `Vec<u16>`: those of `ports` at which the host cannot open a connection to its peer `peer_name`.
+    ProbePeer { peer_name: String, ports: Vec<u16> },
     /// `Vec<Probe>`: listens for 30 s, or until the next such request of `check_id`, where `count` new enclaves would.
     OpenProbePorts { check_id: u64, count: usize },
     /// `Vec<Result<(), ProbeFailure>>`.
@@ -114,6 +116,7 @@ impl Request {
             Self::GetStatus { .. }
             | Self::GetLayout { .. }
             | Self::SurveyMembers { .. }
+            | Self::ProbePeer { .. }
             | Self::GetRecentStatus => Access::Read,
             Self::HasBuild { .. } | Self::GetBuild { .. } | Self::GetVotes | Self::GetHeartbeat => {
                 Access::Peer

@@ -173,6 +173,7 @@ impl Service {
                 | Request::GetBuild { .. }
                 | Request::GetVotes
                 | Request::SurveyMembers { .. }
+                | Request::ProbePeer { .. }
                 | Request::GetRecentStatus
                 | Request::GetHeartbeat
                 | Request::Change(ChangeRequest::AnnounceReboot { .. })
@@ -194,6 +195,7 @@ impl Service {
             Request::GetRecentStatus => to_value(self.get_recent_report()),
             Request::GetHeartbeat => to_value(self.create_heartbeat()),
             Request::SurveyMembers { slots } => to_value(self.survey_members(&slots)),
+            Request::ProbePeer { peer_name, ports } => to_value(self.probe_peer(&peer_name, &ports)?),
             Request::OpenProbePorts { check_id, count } => to_value(self.open_probe_ports(check_id, count)?),
             Request::ProbeAddresses { probes } => to_value(run_probes(&probes, CHECK_TIMEOUT)?),
             Request::GetLayout { known_generation } => to_value(get_newer_layout(known_generation)),

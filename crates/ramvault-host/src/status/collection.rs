@@ -1,6 +1,7 @@
 //! Asks the hosts for their reports, and the peers of silent hosts' members for what they see.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
 use std::thread;
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use ramvault_enclave::control::PeerAnswer;
 
-use super::{ArrayState, ArrayStatus, ClusterStatus, MemberState};
+use super::{ArrayState, ArrayStatus, ClusterStatus, MemberState, SlotStatus};
 use crate::control::{HostClient, HostReport, Request, query_hosts};
 use crate::{HostConfig, Layout, SlotId};
 
@@ -17,6 +18,8 @@ use crate::{HostConfig, Layout, SlotId};
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(1700);
 /// How long a host may be silent before the others are asked about its members.
 const SURVEY_DELAY: Duration = Duration::from_millis(400);
+/// Above a host's timeout for one probe, so that a late report does not hide a firewall.
+const MIN_PROBE_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// Lets the refill replies arrive that were on their way when the last needed voter failed.
 const LOSS_CONFIRMATION_DELAY: Duration = Duration::from_millis(300);
 
@@ -65,26 +68,83 @@ impl StatusSources<'_> {
 
     fn collect_once(&self, select_layout: impl Fn(&[&HostReport]) -> Arc<Layout>) -> ClusterStatus {
         let (known_generation, (sender, receiver)) = (self.layout.generation, channel());
+        let (known_layout, (voter_sender, voter_receiver)) = (self.layout.clone(), channel());
+        let own_sender = voter_sender.clone();
         let request_report = move |client: &HostClient| {
             let report = client.send_request::<HostReport>(Request::GetStatus { known_generation })?;
             sender.send(client.host.name.clone()).ok();
+            voter_sender.send((client.host.name.clone(), list_unlisted_voters(&known_layout, &report))).ok();
             Ok(report)
         };
         let (reports, peer_answers) = thread::scope(|scope| {
             let survey = thread::Builder::new().spawn_scoped(scope, || self.survey_silent_hosts(receiver));
+            let prober =
+                thread::Builder::new().spawn_scoped(scope, || self.probe_unlisted_voters(voter_receiver));
             let own_report = self.own_host.map(|host| {
-                let create_report = move || host.create_report(known_generation);
+                let create_report = move || {
+                    let report = host.create_report(known_generation);
+                    own_sender
+                        .send((host.get_config().name.clone(), list_unlisted_voters(&self.layout, &report)))
+                        .ok();
+                    report
+                };
                 (host.get_config(), thread::Builder::new().spawn_scoped(scope, create_report))
             });
             let results = query_hosts(self.clients.clone(), STATUS_TIMEOUT, request_report);
             let mut reports: Vec<(&HostConfig, Result<HostReport>)> =
                 self.clients.iter().map(|client| &client.host).zip(results).collect();
             reports.extend(own_report.map(|(host, thread)| (host, join_thread(thread))));
+            let failed_probes = join_thread(prober).unwrap_or_default();
+            for (host, report) in &mut reports {
+                let Ok(report) = report else { continue };
+                let own_probes = failed_probes.iter().filter(|(name, _)| *name == host.name);
+                report.unreachable_addresses.extend(own_probes.map(|(_, address)| address));
+            }
             (reports, join_thread(survey).unwrap_or_default())
         });
         let layout =
             select_layout(&Vec::from_iter(reports.iter().filter_map(|(_, report)| report.as_ref().ok())));
         ClusterStatus::new(&layout, reports, &peer_answers)
+    }
+
+    /// Hosts probe only the layout's addresses by themselves. `voters` yields each host that has reported, with its
+    /// voters' other addresses. Returns each host that cannot connect to one, with that address.
+    fn probe_unlisted_voters(
+        &self,
+        voters: Receiver<(String, Vec<SocketAddr>)>,
+    ) -> Vec<(String, SocketAddr)> {
+        let deadline = Instant::now() + STATUS_TIMEOUT;
+        let get_timeout = || deadline.saturating_duration_since(Instant::now());
+        thread::scope(|scope| {
+            let start_probe = |(name, addresses): (String, Vec<_>)| {
+                let timeout = get_timeout().max(MIN_PROBE_REQUEST_TIMEOUT);
+                thread::Builder::new()
+                    .spawn_scoped(scope, move || self.probe_host(&name, &addresses, timeout))
+            };
+            let hosts = std::iter::from_fn(|| voters.recv_timeout(get_timeout()).ok());
+            let threads: Vec<_> =
+                hosts.filter(|(_, addresses)| !addresses.is_empty()).map(start_probe).collect();
+            threads.into_iter().flat_map(join_thread).flatten().collect()
+        })
+    }
+
+    fn probe_host(
+        &self,
+        name: &str,
+        addresses: &[SocketAddr],
+        timeout: Duration,
+    ) -> Vec<(String, SocketAddr)> {
+        let (peer_name, ports) = (name.to_owned(), Vec::from_iter(addresses.iter().map(SocketAddr::port)));
+        let clients = self.clients.iter().filter(|client| client.host.name != name).cloned();
+        let results = query_hosts(clients.collect(), timeout, move |client| {
+            let request = Request::ProbePeer { peer_name: peer_name.clone(), ports: ports.clone() };
+            Ok((client.host.name.clone(), client.send_request::<BTreeSet<u16>>(request)?))
+        });
+        let list_failures = |(host, ports): (String, BTreeSet<u16>)| {
+            let unreachable = addresses.iter().filter(move |address| ports.contains(&address.port()));
+            unreachable.map(move |&address| (host.clone(), address))
+        };
+        results.into_iter().flatten().flat_map(list_failures).collect()
     }
 
     /// `answered_hosts` yields each host that has reported, and ends when no request is open.
@@ -107,6 +167,24 @@ impl StatusSources<'_> {
         answers.extend(results.into_iter().flatten().flatten());
         answers
     }
+}
+
+impl SlotStatus {
+    /// False for the incumbent of a moved slot, and for a member whose standby `layout` has dropped.
+    pub(crate) fn is_address_listed(&self, layout: &Layout) -> bool {
+        let is_own =
+            |host: &str, address: SocketAddr| host == self.host && address.port() == self.address.port();
+        layout.arrays.get(self.array).is_some_and(|array| {
+            array.members.iter().any(|member| is_own(&member.host, member.address))
+                || array.standbys.iter().any(|standby| is_own(&standby.host, standby.address))
+        })
+    }
+}
+
+fn list_unlisted_voters(known_layout: &Layout, report: &HostReport) -> Vec<SocketAddr> {
+    let layout = report.newer_layout.as_deref().unwrap_or(known_layout);
+    let voters = report.slots.iter().filter(|slot| slot.is_voter() && !slot.is_address_listed(layout));
+    voters.map(|slot| slot.address).collect()
 }
 
 fn join_thread<T>(thread: std::io::Result<thread::ScopedJoinHandle<'_, T>>) -> Result<T> {

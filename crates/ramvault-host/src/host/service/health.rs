@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use ramvault_enclave::control::PeerAnswer;
 use ramvault_protocol::{Role, Slot, SlotSet};
@@ -29,10 +29,33 @@ const SURVEY_TIMEOUT: Duration = Duration::from_millis(600);
 const SURVEY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const ENCLAVE_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// When each address was last probed, and whether it answered.
+#[derive(Default)]
+struct ProbeCache(Mutex<BTreeMap<SocketAddr, (Instant, bool)>>);
+
+impl ProbeCache {
+    fn list_unreachable(&self, addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
+        let mut cache = self.0.lock();
+        cache.retain(|_, (time, _)| time.elapsed() < PROBE_LIFETIME);
+        let (cached, expired): (Vec<_>, Vec<_>) =
+            addresses.into_iter().partition(|address| cache.contains_key(address));
+        let mut unreachable: Vec<_> = cached.into_iter().filter(|address| !cache[address].1).collect();
+        for (&address, result) in expired.iter().zip(probe_members(&expired)) {
+            unreachable.extend(result.is_err().then_some(address));
+            // A refusal is cheap to repeat, and usually ends within milliseconds, when the enclave has restarted.
+            if !matches!(result, Err(ProbeFailure::Refused(_))) {
+                cache.insert(address, (Instant::now(), result.is_ok()));
+            }
+        }
+        unreachable
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Health {
-    /// When each address was last probed, and whether it answered.
-    probes: Mutex<BTreeMap<SocketAddr, (Instant, bool)>>,
+    probes: ProbeCache,
+    /// Separate, so that `ProbePeer` does not wait for the probes of a report.
+    peer_probes: ProbeCache,
     recent_report: Mutex<Option<(Instant, HostReport)>>,
     /// Whether the last cluster status showed a fault in this host's arrays.
     has_fault: AtomicBool,
@@ -127,19 +150,29 @@ impl Service {
             .chain(standbys.map(|standby| (&standby.host, standby.address)));
         let peers = addresses.filter(|(host, _)| **host != self.config.name);
         let addresses: Vec<_> = peers.map(|(_, address)| address).take(MAX_PROBE_COUNT).collect();
-        let mut cache = self.health.probes.lock();
-        cache.retain(|_, (time, _)| time.elapsed() < PROBE_LIFETIME);
-        let (cached, expired): (Vec<_>, Vec<_>) =
-            addresses.into_iter().partition(|address| cache.contains_key(address));
-        let mut unreachable: Vec<_> = cached.into_iter().filter(|address| !cache[address].1).collect();
-        for (&address, result) in expired.iter().zip(probe_members(&expired)) {
-            unreachable.extend(result.is_err().then_some(address));
-            // A refusal is cheap to repeat, and usually ends within milliseconds, when the enclave has restarted.
-            if !matches!(result, Err(ProbeFailure::Refused(_))) {
-                cache.insert(address, (Instant::now(), result.is_ok()));
-            }
-        }
-        unreachable
+        self.health.probes.list_unreachable(addresses)
+    }
+
+    /// Returns those of `ports` at which this host cannot open a connection to the host `peer_name`.
+    pub(super) fn probe_peer(&self, peer_name: &str, ports: &[u16]) -> Result<Vec<u16>> {
+        ensure!(
+            ports.len() <= MAX_PROBE_COUNT,
+            "{} ports exceed the limit of {MAX_PROBE_COUNT}",
+            ports.len()
+        );
+        // The status key permits this request, so only `hosts.toml` may choose the destination.
+        let peer = self.create_peer_clients().into_iter().find(|client| client.host.name == peer_name);
+        let peer = peer.with_context(|| format!("hosts.toml lists no peer {peer_name:?}"))?.host;
+        ensure!(
+            peer.get_port_range().is_none_or(|range| ports.iter().all(|port| range.contains(port))),
+            "a requested port is outside the `ports` of host {peer_name}"
+        );
+        let ips = BTreeSet::from_iter(peer.resolve_public_addresses()?.iter().map(SocketAddr::ip));
+        let iter_addresses = |port| ips.iter().map(move |&ip| SocketAddr::new(ip, port));
+        let addresses = ports.iter().copied().flat_map(iter_addresses).collect();
+        let unreachable = BTreeSet::from_iter(self.health.peer_probes.list_unreachable(addresses));
+        let is_unreachable = |&port: &u16| iter_addresses(port).all(|address| unreachable.contains(&address));
+        Ok(ports.iter().copied().filter(is_unreachable).collect())
     }
 
     fn list_blocked_standbys(&self, layout: &Layout) -> Vec<SocketAddr> {
@@ -183,14 +216,15 @@ impl Service {
             own_host: Some(self),
             layout: layout.clone(),
         };
+        // Recent reports do not probe a member at an address that the layout omits.
         let is_healthy = |status: &ClusterStatus| {
             let own_arrays = status
                 .arrays
                 .iter()
                 .filter(|array| array.members.iter().any(|member| member.host == self.config.name));
-            own_arrays
-                .flat_map(|array| &array.members)
-                .all(|member| member.is_healthy() && member.has_answered())
+            own_arrays.flat_map(|array| &array.members).all(|member| {
+                member.is_healthy() && member.has_answered() && member.is_address_listed(layout)
+            })
         };
         let recent =
             (!self.health.has_fault.load(Ordering::Relaxed)).then(|| sources.collect_recent_status());
