@@ -9,7 +9,8 @@ use serde::de::DeserializeOwned;
 use super::commit::{draw_backoff, is_legacy_host};
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_reachable};
 use crate::control::{ChangeRequest, HostClient, Request, query_hosts};
-use crate::{ClusterStatus, SlotStatus};
+use crate::status::Presence;
+use crate::{ClusterStatus, SlotId, SlotStatus};
 
 /// Two drains that have blocked each other both cancel, and each waits a random time up to this.
 const MAX_DRAIN_BACKOFF: Duration = Duration::from_secs(3);
@@ -49,8 +50,10 @@ impl Cluster {
         let client = &self.create_maintenance_client(name)?;
         let (name, start) = (&client.host.name, Instant::now());
         let (mut is_requested, mut must_back_off) = (false, false);
+        let mut drained_slots = DrainedSlots::default();
         loop {
-            let status = self.get_status();
+            let mut status = self.get_status();
+            drained_slots.remove_unknown_hosts(&mut status, name);
             let margins = self.plan_drain(&status, name, margin).inspect_err(|_| {
                 // The lease ends the drain if this request is lost.
                 is_requested.then(|| send_change::<()>(client, ChangeRequest::CancelDrain));
@@ -127,6 +130,31 @@ impl Cluster {
             .map(plan_array)
             .collect::<Result<_>>()
             .with_context(|| format!("cannot drain host {name}"))
+    }
+}
+
+/// The slots that a drain has seen on its host, each with the join segment of its last member there.
+#[derive(Default)]
+struct DrainedSlots(BTreeMap<SlotId, Option<u64>>);
+
+impl DrainedSlots {
+    /// No host reports a member that has left `host_name`, so `status` counts its slot on the silent hosts too.
+    /// It cannot vote there while the record lists that member or none.
+    fn remove_unknown_hosts(&mut self, status: &mut ClusterStatus, host_name: &str) {
+        for member in status.iter_members().filter(|member| member.host == host_name) {
+            let segment = member.report.join_segments.get(usize::from(member.slot)).copied().flatten();
+            let last_segment = self.0.entry(member.get_id()).or_default();
+            *last_segment = segment.filter(|_| !member.report.is_blank).max(*last_segment);
+        }
+        for (id, last_segment) in &self.0 {
+            let array = &mut status.arrays[id.array];
+            if array.find_join_segment(id.slot) <= *last_segment {
+                array.slot_hosts =
+                    std::mem::take(&mut array.slot_hosts).filter_entries(|slot, host, presence| {
+                        slot != id.slot || host == host_name || presence != Presence::Unknown
+                    });
+            }
+        }
     }
 }
 
