@@ -134,22 +134,25 @@ pub(super) fn check_min_release(status: &ClusterStatus, release: Release) -> Res
     Ok(())
 }
 
-/// Until a voter runs `release`, keeps each array at one slot with it, because the build may not start.
+/// Gives `release` to one slot per array among the hosts on which no voter runs it, because it may not start there.
 fn limit_untested_release(
     selected: &mut Vec<SlotId>,
     layout: &Layout,
     status: &ClusterStatus,
     release: Release,
 ) {
-    if status
-        .iter_members()
-        .any(|member| member.is_voter() && member.has_answered() && member.release == release)
-    {
-        return;
-    }
-    let upgraded = layout.iter_members().filter(|(_, member)| member.certificate.release == release);
+    let voters = status.iter_members().filter(|member| member.is_voter() && member.has_answered());
+    let tested_hosts: BTreeSet<_> =
+        voters.filter(|member| member.release == release).map(|member| &member.host).collect();
+    let get_member = |id: SlotId| &status.arrays[id.array].members[usize::from(id.slot)];
+    let is_tested = |id| tested_hosts.contains(&get_member(id).host);
+    // Its current build does not start either, and a revert must be able to repair it.
+    let needs_repair = |id| !tested_hosts.is_empty() && get_member(id).crash_loop_cause.is_some();
+    let upgraded =
+        layout.iter_members().filter(|&(id, member)| member.certificate.release == release && !is_tested(id));
     let mut trial_slots: BTreeMap<_, _> = upgraded.map(|(id, _)| (id.array, id)).collect();
-    selected.retain(|&id| *trial_slots.entry(id.array).or_insert(id) == id);
+    selected
+        .retain(|&id| is_tested(id) || needs_repair(id) || *trial_slots.entry(id.array).or_insert(id) == id);
 }
 
 impl Cluster {
