@@ -14,6 +14,8 @@ use crate::{Layout, SlotId};
 
 /// No array has this margin.
 const UNATTAINABLE_MARGIN: u8 = u8::MAX;
+const UNNAMED_VOTER_OBSTACLE: &str = "it has no successor, and no command has named it, which older commands \
+    never do; run `upgrade` with the `ramvault` command of this host's release";
 
 /// What the layout permits for the previous enclave of a slot.
 pub(super) struct LeaveTerms {
@@ -66,9 +68,7 @@ impl SlotTable {
             true if is_foreign => {
                 Some("it votes in an array that the host's layout does not list".to_owned())
             }
-            true if !is_permitted => {
-                Some("it has no successor, and no command has named it; run `ramvault upgrade`".to_owned())
-            }
+            true if !is_permitted => Some(UNNAMED_VOTER_OBSTACLE.to_owned()),
             _ => self.find_build_obstacle(slot),
         };
         let margin = terms.map_or(UNATTAINABLE_MARGIN, |terms| terms.margin);
