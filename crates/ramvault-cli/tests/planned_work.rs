@@ -6,8 +6,9 @@ mod voter_locations;
 
 use std::net::TcpListener;
 use std::path::Path;
+use std::time::Duration;
 
-use ramvault_host::{ClusterStatus, MemberState};
+use ramvault_host::{Build, ClusterStatus, MemberState, UpgradeOptions};
 use support::deployment::{TestDeployment, TestHost};
 use support::updates::UpdateLoad;
 use support::{ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
@@ -433,4 +434,82 @@ fn a_successor_counts_as_down_until_it_has_the_port_of_its_slot() {
     });
     drop(listener);
     cluster.wait_until_healthy();
+}
+
+/// Commits the first generations of an upgrade. `on_step` gets the index of each step, after the step's status.
+fn begin_upgrade(cluster: &TestCluster, binary: &str, on_step: impl Fn(usize)) {
+    let options = UpgradeOptions { keep_min_release: true, margin: Some(1), timeout: Duration::ZERO };
+    let step_count = std::cell::Cell::new(0);
+    let report_progress = |step: &str, _, _| {
+        if step == "replacing members" {
+            on_step(step_count.replace(step_count.get() + 1));
+        }
+    };
+    let result =
+        cluster.cluster().upgrade(&Build::load(binary.as_ref()).unwrap(), &options, &report_progress);
+    assert!(step_count.get() >= 2, "{result:?}");
+}
+
+#[test]
+fn a_build_that_runs_only_on_other_hosts_replaces_one_down_member_per_array() {
+    let (cluster, _hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g"], None);
+    let binary = sign_second_release(&cluster, Path::new(ENCLAVE));
+    cluster.wait_until_healthy();
+    begin_upgrade(&cluster, &binary, |_| ());
+    wait_until("a voter runs release 2", || {
+        cluster.get_status().iter_members().any(|member| member.release == 2 && member.is_voter())
+    });
+    let status = cluster.wait_until_healthy();
+    let members: Vec<_> = status.iter_members().filter(|member| member.host == "h5").collect();
+    assert_eq!(members.len(), 2);
+    members.iter().for_each(|member| send_signal(member.pid.unwrap(), Signal::STOP));
+    let output = cluster.run(&["upgrade", &binary, "--margin", "1", "--timeout-seconds", "1"]);
+    members.iter().for_each(|member| send_signal(member.pid.unwrap(), Signal::CONT));
+    cluster.get_status();
+    let layout = cluster.cluster().get_layout();
+    let upgraded = members
+        .iter()
+        .filter(|member| layout.arrays[0].members[usize::from(member.slot)].certificate.release == 2);
+    assert_eq!(upgraded.count(), 1, "{output:?}");
+}
+
+#[test]
+#[should_panic(expected = "the voter left without a successor")]
+fn a_voter_that_resumes_during_an_upgrade_waits_for_its_successor() {
+    let (cluster, _hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f"], SLOW_REFILL_RATE);
+    let (binary, pid) = (sign_second_release(&cluster, Path::new(ENCLAVE)), cluster.get_pid(0, 12));
+    send_signal(pid, Signal::STOP);
+    cluster.run(&["upgrade", &binary, "--margin", "2", "--timeout-seconds", "1"]);
+    send_signal(pid, Signal::CONT);
+    wait_until("the successor fills", || {
+        let member = &cluster.get_status().arrays[0].members[12];
+        assert_eq!(member.pid, Some(pid), "the voter left without a successor");
+        member.is_voter() && member.get_successor().is_some_and(|successor| successor.refill_progress > 0.0)
+    });
+}
+
+#[test]
+fn a_host_that_keeps_an_unnamed_voter_asks_for_the_command_of_its_release() {
+    let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f"], None);
+    let path = hosts[0].directory().get_deployment_path();
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(&path, text.replace("name = \"h0\"", "name = \"h0\"\nmemory_mib = 1")).unwrap();
+    hosts[0].kill_daemon();
+    hosts[0].start();
+    cluster.wait_until_healthy();
+    let get_obstacle = || cluster.get_status().arrays[0].members[0].pending_leave.clone()?.obstacle;
+    begin_upgrade(&cluster, &sign_second_release(&cluster, Path::new(ENCLAVE)), |index| {
+        if index == 0 {
+            // As after an older command, the layout does not name the occupancy that votes.
+            cluster.kill_slots(&[0]);
+            cluster.wait_until_healthy();
+        } else if index == 1 {
+            let mut obstacle = String::new();
+            wait_until("the host keeps the voter", || {
+                obstacle = get_obstacle().unwrap_or_default();
+                obstacle.contains("no command has named it")
+            });
+            assert!(obstacle.contains("command of this host's release"), "{obstacle}");
+        }
+    });
 }

@@ -2,12 +2,16 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::net::TcpListener;
 use std::num::NonZeroU32;
+use std::path::Path;
 
-use ramvault_host::{Build, Cluster, ClusterDirectory, MoveOptions, StandbyPolicy, VolumeOptions};
+use ramvault_harness::fleet::run_ip;
+use ramvault_host::{Build, Cluster, ClusterDirectory, MoveOptions, SlotId, StandbyPolicy, VolumeOptions};
 use ramvault_protocol::MemberConfig;
 
 use crate::support::deployment::{TestDeployment, TestHost};
+use crate::support::privileges::{create_fleet, run_in_namespaces};
 use crate::support::{
     ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until,
 };
@@ -23,7 +27,12 @@ pub fn start_with_spare_host(
     max_refill_rate: Option<NonZeroU32>,
 ) -> (TestCluster, Vec<TestHost>) {
     let deployment = TestDeployment::start(domains, "");
-    let path = deployment.directory.path().join("hosts.toml");
+    create_volume_with_spare_host(deployment.directory.path(), max_refill_rate);
+    (TestCluster::adopt(deployment.directory), deployment.hosts)
+}
+
+fn create_volume_with_spare_host(directory: &Path, max_refill_rate: Option<NonZeroU32>) {
+    let path = directory.join("hosts.toml");
     let text = fs::read_to_string(&path).unwrap();
     fs::write(&path, text.rsplit_once("[[host]]").unwrap().0).unwrap();
     let options = VolumeOptions {
@@ -33,11 +42,10 @@ pub fn start_with_spare_host(
         standby_policy: StandbyPolicy { count: 0, grace_seconds: 3600 },
         ..VolumeOptions::default()
     };
-    let directory = ClusterDirectory::new(deployment.directory.path());
+    let directory = ClusterDirectory::new(directory);
     let build = Build::sign(ENCLAVE.as_ref(), 1, &directory.load_release_key().unwrap()).unwrap();
     Cluster::create(&directory, &options, &build, &|_, _, _| ()).unwrap();
     fs::write(&path, text).unwrap();
-    (TestCluster::adopt(deployment.directory), deployment.hosts)
 }
 
 /// Returns while slot 0 votes on h0, and the layout gives it to `target`.
@@ -132,4 +140,118 @@ fn a_move_stops_when_healed_slots_have_filled_its_target() {
     let error = cluster.cluster().move_slots(&options, &kill_host).unwrap_err();
     assert!(error.to_string().contains("failure domain g has no room"), "{error:#}");
     assert_eq!(cluster.get_status().arrays[0].count_occupied_standbys(), 2);
+}
+
+/// Returns once h4 is dead, and its 2 slots vote on standbys of h6, which has no slot of its own.
+fn start_with_healed_host() -> (TestCluster, Vec<TestHost>) {
+    let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g"], None);
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "2", "--grace-seconds", "1"]));
+    hosts[4].kill();
+    wait_until("the slots of h4 vote on h6", || {
+        let status = cluster.get_status();
+        status.is_healthy() && status.iter_members().filter(|member| member.host == "h6").count() == 2
+    });
+    (cluster, hosts)
+}
+
+#[test]
+fn a_silent_host_with_voters_on_its_standbys_is_not_empty() {
+    let (cluster, mut hosts) = start_with_healed_host();
+    hosts[6].kill_daemon();
+    assert_refusal(cluster.run(&["move", "--from", "h6"]), "host h6 is unreachable");
+    let arguments = ["move", "--from", "h6", "--dead", "--timeout-seconds", "1"];
+    assert_refusal(cluster.run(&arguments), "may still vote on host h6");
+}
+
+#[test]
+fn a_move_includes_a_healed_slot_whose_own_host_cannot_start_it() {
+    let (cluster, mut hosts) = start_with_healed_host();
+    let layout = cluster.cluster().get_layout();
+    let bind_port =
+        |id: SlotId| TcpListener::bind(layout.arrays[0].members[usize::from(id.slot)].address).unwrap();
+    let _listeners: Vec<_> = layout.get_host_slots("h4").into_iter().map(bind_port).collect();
+    hosts[4].start();
+    wait_until("h4 fails to start its slots", || {
+        let standbys = &cluster.get_status().arrays[0].standbys;
+        standbys.iter().all(|standby| standby.layout_host_crash_loop_cause.is_some())
+    });
+    let arguments = ["move", "--from", "h6", "--to", "h1,h2", "--margin", "2", "--timeout-seconds", "30"];
+    assert_success(cluster.run(&arguments));
+    assert!(cluster.wait_until_healthy().iter_members().all(|member| member.host != "h6"));
+}
+
+#[test]
+fn a_drain_does_not_count_its_stopped_members_on_a_silent_host() {
+    let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g", "a"], None);
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "6"]));
+    let status = cluster.wait_until_healthy();
+    let count_members = |name: &str| status.iter_members().filter(|member| member.host == name).count();
+    let standby = status.arrays[0].standbys.iter().find(|standby| count_members(&standby.host) == 2).unwrap();
+    hosts.iter_mut().find(|host| host.name == standby.host).unwrap().kill_daemon();
+    assert_eq!(count_members("h6"), 1);
+    // The second run has never seen the member.
+    for _ in 0..2 {
+        assert_success(cluster.run(&["restart-host", "h6", "--drain"]));
+        let slot = status.iter_members().find(|member| member.host == "h6").unwrap().slot;
+        wait_until("the slot is vacant", || cluster.get_status().arrays[0].find_join_segment(slot).is_none());
+    }
+}
+
+#[test]
+fn a_moved_voter_behind_a_firewall_counts_as_down() {
+    run_in_namespaces(|| {
+        let fleet = create_fleet(&["a", "b", "c", "d", "e", "f"]);
+        fleet.start_daemons().unwrap();
+        create_volume_with_spare_host(&fleet.operator_directory, SLOW_REFILL_RATE);
+        let cluster = Cluster::open(&fleet.operator_directory).unwrap();
+        let get_member = || cluster.get_status().arrays[0].members[0].clone();
+        let arguments = ["--from", "h0", "--to", "h5", "--margin", "2", "--timeout-seconds", "1"];
+        wait_until("the handover has begun", || {
+            fleet.create_command("move").args(arguments).output().unwrap();
+            get_member().get_successor().is_some()
+        });
+        fleet.machines[5].power_off().unwrap();
+        wait_until("the incumbent counts as healthy", || get_member().is_healthy());
+
+        // Its sessions stay open, so only a probe shows the firewall.
+        let rule = format!("tcp dport {} tcp flags & (syn | ack) == syn drop", get_member().address.port());
+        fleet.machines[0].add_input_rule(&rule).unwrap();
+        wait_until("the incumbent counts as down", || !get_member().disconnected_hosts.is_empty());
+        fleet.machines[0].remove_input_rules().unwrap();
+        wait_until("the incumbent counts as healthy again", || get_member().is_healthy());
+    });
+}
+
+#[test]
+fn a_move_includes_a_healed_slot_whose_own_host_is_behind_a_firewall() {
+    run_in_namespaces(|| {
+        let fleet = create_fleet(&["a", "b", "c", "d", "e", "f", "g"]);
+        fleet.start_daemons().unwrap();
+        create_volume_with_spare_host(&fleet.operator_directory, None);
+        let cluster = Cluster::open(&fleet.operator_directory).unwrap();
+        let run_command =
+            |name, arguments: &[&str]| fleet.create_command(name).args(arguments).output().unwrap();
+        assert_success(run_command("assign-standbys", &["--standbys", "2", "--grace-seconds", "1"]));
+        // A frozen host keeps its firewall, and its replaced members exit when they resume.
+        let pids = run_ip("netns pids h4").unwrap();
+        let signal_host = |signal| pids.lines().for_each(|pid| send_signal(pid.parse().unwrap(), signal));
+        signal_host(Signal::STOP);
+        wait_until("the slots of h4 vote on h6", || {
+            cluster
+                .get_status()
+                .iter_members()
+                .filter(|member| member.host == "h6" && member.is_voter())
+                .count()
+                == 2
+        });
+        for (_, member) in cluster.get_layout().iter_members().filter(|(_, member)| member.host == "h4") {
+            let rule = format!("tcp dport {} tcp flags & (syn | ack) == syn drop", member.address.port());
+            fleet.machines[4].add_input_rule(&rule).unwrap();
+        }
+        signal_host(Signal::CONT);
+        wait_until("h4 answers", || cluster.get_status().hosts[4].error.is_none());
+        // h0 is full, so a plan that includes the slots is refused before any change.
+        let arguments = ["--from", "h6", "--to", "h0", "--timeout-seconds", "1"];
+        assert_refusal(run_command("move", &arguments), "already holds 3 members");
+    });
 }
