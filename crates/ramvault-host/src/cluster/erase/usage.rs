@@ -12,7 +12,10 @@ use crate::files::{find_json, save_json};
 use crate::status::MemberReport;
 use crate::supervisor::OrphanedEnclave;
 use crate::volume_identity::VolumeIdentity;
-use crate::{ClusterDirectory, ClusterStatus, LifecycleState, LifecycleStatus, MemberState, SlotStatus};
+use crate::{
+    ArrayState, ArrayStatus, ClusterDirectory, ClusterStatus, LifecycleState, LifecycleStatus, MemberState,
+    SlotStatus,
+};
 
 /// How long members get to notice that a signer's connections have closed.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,11 +62,20 @@ impl Usage {
                 && member.pid.is_none()
                 && member.crash_loop_cause.is_none()
         };
-        let list_reports = |members: &[SlotStatus]| {
-            let members = members.iter().filter(|member| !is_erased(member));
-            members.map(|member| member.has_answered().then(|| member.report.clone())).collect()
+        let has_silent_host = status.hosts.iter().any(|host| host.error.is_some());
+        let list_reports = |array: &ArrayStatus| {
+            // A blank enclave cannot answer for a member that may run elsewhere.
+            let may_hide_member = |report: &MemberReport| {
+                report.is_blank
+                    && array.state != ArrayState::Lost
+                    && (report.may_have_incumbent || has_silent_host)
+            };
+            let get_report = |member: &SlotStatus| {
+                (member.has_answered() && !may_hide_member(&member.report)).then(|| member.report.clone())
+            };
+            array.members.iter().filter(|member| !is_erased(member)).map(get_report).collect()
         };
-        Self(status.arrays.iter().map(|array| list_reports(&array.members)).collect())
+        Self(status.arrays.iter().map(list_reports).collect())
     }
 
     pub fn from_enclaves(volume: &VolumeIdentity, enclaves: &[OrphanedEnclave]) -> Self {
@@ -202,6 +214,31 @@ mod tests {
         assert_eq!(check_usage(None, Ok(Lifecycle::Active)), Ok(()));
         assert!(check_usage(None, Ok(retired)).unwrap_err().contains("may be unfinished"));
         assert!(check_usage(None, Err(anyhow!("timeout"))).unwrap_err().contains("cannot tell"));
+    }
+
+    #[test]
+    fn blank_standbys_do_not_answer_for_cut_off_members() {
+        let directory =
+            ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1"));
+        let volume = VolumeIdentity::from_layout(&load_json(&directory.get_layout_path()).unwrap());
+        let is_permitted = |array_state: &str, has_signer_detached: bool| {
+            let create_member = |slot: u8| {
+                serde_json::json!({
+                    "array": 0, "slot": slot, "host": "h0", "address": "127.0.0.1:1", "pid": 1, "release": 1,
+                    "restart_count": 0, "resident_bytes": 0, "join_segments": vec![0; 13], "is_blank": slot < 4,
+                    "may_have_incumbent": slot < 4, "has_signer_detached": has_signer_detached && slot >= 4,
+                })
+            };
+            let members = Vec::from_iter((0..13).map(create_member));
+            let array = serde_json::json!({"role": "home", "state": array_state, "loss_tolerance": -1, "members": members});
+            let status =
+                serde_json::json!({"capacity": 1, "hosts": [], "arrays": vec![array; volume.arrays.len()]});
+            Usage::from_status(&serde_json::from_value(status).unwrap())
+                .find_signer_obstacle(&volume)
+                .is_none()
+        };
+        assert!(!is_permitted("unavailable", false), "four blank standbys ruled out a signer");
+        assert!(is_permitted("unavailable", true) && is_permitted("lost", false));
     }
 
     #[test]
