@@ -47,6 +47,21 @@ fn a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port() {
 }
 
 #[test]
+fn a_standby_takes_the_slot_of_an_unidentified_enclave_in_an_idle_array() {
+    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=2"]);
+    let (slot, pid) = (list_slots(&cluster, "h6")[0], list_pids(&cluster, "h6")[0]);
+    send_signal(pid, Signal::STOP);
+    hosts[6].kill_daemon();
+    hosts[6].start();
+    wait_until("a standby has the slot", || {
+        let status = cluster.get_status();
+        status.is_healthy() && status.arrays[0].members[slot].host != "h6"
+    });
+    assert!(is_running(pid), "the host has killed an enclave whose array is unknown");
+    cluster.assert_marker();
+}
+
+#[test]
 fn a_paused_candidate_is_killed_once_its_successor_votes() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=2", "--refill-seconds=10"]);
     let pid = pause_candidate(&cluster, &mut hosts[6]);

@@ -164,3 +164,14 @@ fn a_joiner_is_not_lost_while_a_decoder_has_a_session_with_a_dead_member() {
     let decoder = script.founders[1];
     assert!(!probe_after_three_restarts(&mut script, Some(decoder)));
 }
+
+/// The refill check needs every remaining member's answer (journal/bugs/silent-member-hides-a-loss-during-a-refill.md).
+#[test]
+#[should_panic(expected = "the loss is not reported")]
+fn a_loss_during_a_refill_is_reported_although_another_member_is_silent() {
+    let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
+    script.pause_refill(0, 0);
+    let silent_member = script.founders[1];
+    script.isolate(&[silent_member]);
+    assert!(probe_after_three_restarts(&mut script, None), "the loss is not reported");
+}

@@ -47,6 +47,17 @@ impl SlotTable {
 }
 
 impl Supervisor {
+    /// Returns the anonymous memory of the largest enclave of each slot that stays on this host.
+    pub(crate) fn measure_slot_bytes(&self) -> u64 {
+        let table = self.shared.table.lock();
+        let slots = table.slots.values().filter(|slot| slot.get_target().is_some());
+        let slot_pids = Vec::from_iter(
+            slots.map(|slot| Vec::from_iter(slot.enclaves.iter().map(|enclave| enclave.pid()))),
+        );
+        drop(table);
+        slot_pids.into_iter().filter_map(|pids| pids.into_iter().filter_map(get_anonymous_bytes).max()).sum()
+    }
+
     pub(crate) fn measure_memory_capacity(&self) -> u64 {
         let plans = self.shared.table.lock().list_memory_plans();
         measure_capacity(&plans)

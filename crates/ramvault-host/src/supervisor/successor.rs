@@ -60,7 +60,13 @@ impl SlotState {
 
     fn lacks_successor(&self) -> bool {
         let [enclave] = &self.enclaves[..] else { return false };
-        self.awaits_local_successor(enclave) || self.is_unresponsive_member(enclave)
+        self.awaits_local_successor(enclave)
+            || (self.is_unresponsive_member(enclave) && !self.needs_standby(enclave))
+    }
+
+    /// The host may not kill an enclave whose array is unknown, so a successor would vote without the slot's port.
+    fn needs_standby(&self, enclave: &Enclave) -> bool {
+        enclave.get_array_id().is_none() && self.get_target().is_some_and(|target| target.has_standbys())
     }
 
     /// Its successor decodes from the other members, and takes the slot only if `enclave` is then still silent.

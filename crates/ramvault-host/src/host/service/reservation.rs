@@ -2,9 +2,10 @@
 //!
 //! The amount is in the name of an abstract socket, which needs no disk and ends with the daemon.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -21,7 +22,9 @@ const LISTING_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct MemoryReservation {
-    socket: Mutex<Option<UnixDatagram>>,
+    id: OnceLock<String>,
+    /// With its name.
+    socket: Mutex<Option<(String, UnixDatagram)>>,
     listing: Mutex<Option<(Instant, BTreeSet<String>)>>,
 }
 
@@ -33,21 +36,25 @@ fn list_reservations() -> BTreeSet<String> {
 }
 
 impl Service {
-    /// Reserves the spares of this host's members in `layout`, and its standbys.
+    /// Reserves what this host's members and standbys in `layout` have yet to make resident.
+    /// The caller holds `change_lock`.
     pub(super) fn reserve_memory(&self, layout: &Layout) {
-        let get_bytes = |array: usize, select| layout.arrays[array].compute_member_bytes(select);
-        let spare_bytes = layout.get_host_slots(&self.config.name).into_iter().map(|id| {
-            get_bytes(id.array, MemoryPlan::get_total_bytes)
-                - get_bytes(id.array, MemoryPlan::get_resting_bytes)
-        });
+        let member_arrays = layout.get_host_slots(&self.config.name).into_iter().map(|id| id.array);
         let standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
-        let standby_bytes = standbys.map(|(array, _)| get_bytes(array, MemoryPlan::get_total_bytes));
-        let (volume, bytes) = (VolumeId(layout.volume_id), spare_bytes.chain(standby_bytes).sum::<u64>());
-        let name = format!("{NAME_PREFIX}{volume}/{:x}/{bytes}", generate_random_id());
-        let socket =
-            SocketAddr::from_abstract_name(name).and_then(|address| UnixDatagram::bind_addr(&address));
-        *self.reservation.socket.lock() =
-            socket.inspect_err(|error| tracing::warn!(%error, "cannot publish the reserved memory")).ok();
+        let planned_bytes: u64 = (member_arrays.chain(standbys.map(|(array, _)| array)))
+            .map(|array| layout.arrays[array].compute_member_bytes(MemoryPlan::get_total_bytes))
+            .sum();
+        let bytes = planned_bytes.saturating_sub(self.supervisor.measure_slot_bytes());
+        let id = self.reservation.id.get_or_init(|| format!("{:x}", generate_random_id()));
+        let name = format!("{NAME_PREFIX}{}/{id}/{bytes}", VolumeId(layout.volume_id));
+        let mut current = self.reservation.socket.lock();
+        if current.as_ref().is_some_and(|(current_name, _)| *current_name == name) {
+            return;
+        }
+        match SocketAddr::from_abstract_name(&name).and_then(|address| UnixDatagram::bind_addr(&address)) {
+            Ok(socket) => *current = Some((name, socket)),
+            Err(error) => tracing::warn!(%error, "cannot publish the reserved memory"),
+        }
     }
 
     pub(super) fn release_memory(&self) {
@@ -61,8 +68,10 @@ impl Service {
         listing.take_if(|(time, _)| time.elapsed() >= LISTING_LIFETIME);
         let (_, names) = listing.get_or_insert_with(|| (Instant::now(), list_reservations()));
         let others = names.iter().filter(|name| name.split('/').next() != own_volume.as_deref());
+        // A daemon that updates its amount during the listing appears twice.
+        let amounts: BTreeMap<_, _> = others.filter_map(|name| name.rsplit_once('/')).collect();
         let reserved_bytes =
-            others.filter_map(|name| name.rsplit('/').next()?.parse().ok()).fold(0, u64::saturating_add);
+            amounts.values().filter_map(|bytes| bytes.parse().ok()).fold(0, u64::saturating_add);
         // They come out of the machine's memory, not out of this host's cgroup.
         let machine_bytes = ramvault_enclave::read_machine_available_bytes().unwrap_or(available_bytes);
         available_bytes.saturating_sub(machine_bytes.saturating_sub(reserved_bytes)).min(reserved_bytes)

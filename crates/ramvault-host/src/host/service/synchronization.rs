@@ -66,6 +66,9 @@ impl Service {
         self.recover_votes();
         let _guard = self.change_lock.lock();
         self.expire_drain();
+        if let Some(layout) = self.get_layout() {
+            self.reserve_memory(&layout);
+        }
         if let Err(error) = self.restore_drain_files() {
             tracing::error!(error = format!("{error:#}"), "cannot save the drain");
         }
