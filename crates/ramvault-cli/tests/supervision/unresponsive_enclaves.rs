@@ -27,6 +27,8 @@ fn pause_candidate(cluster: &TestCluster, host: &mut TestHost) -> u32 {
 /// Returns the id of a paused member of which the new daemon of `host` has no status.
 fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost) -> u32 {
     let pid = list_pids(cluster, &host.name)[0];
+    // Otherwise `write_marker` is refused.
+    wait_until("no member reports a signer", || !cluster.get_status().is_signer_connected());
     send_signal(pid, Signal::STOP);
     host.kill_daemon();
     host.start();
@@ -95,9 +97,10 @@ fn a_paused_member_that_was_replaced_does_not_block_the_next_standby() {
 #[should_panic(expected = "the slot stays down")]
 fn the_slot_of_an_unidentified_enclave_heals_without_a_standby() {
     let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    adopt_paused_member(&cluster, &mut hosts[0]);
+    let pid = adopt_paused_member(&cluster, &mut hosts[0]);
     let start_time = Instant::now();
-    while !cluster.get_status().is_healthy() {
+    // One status can be healthy although the paused process still has the slot's port.
+    while !cluster.get_status().is_healthy() || is_running(pid) {
         assert!(start_time.elapsed() < RETURN_TIME, "the slot stays down");
     }
 }
