@@ -26,6 +26,15 @@ pub(super) struct HostSet {
     pub relays: Mutex<Vec<Relay>>,
 }
 
+pub(crate) struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// A close alone keeps the lock while a child that another thread has forked holds the descriptor.
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
 impl HostSet {
     pub fn load(directory: &ClusterDirectory, volume_id: Option<ArrayId>) -> Result<Self> {
         let deployment = Deployment::load(&directory.get_deployment_path())?;
@@ -57,9 +66,10 @@ impl HostSet {
     }
 
     /// Excludes other commands that change the layout from this directory, whose files they would share.
-    pub fn lock_directory(&self) -> Result<File> {
+    pub fn lock_directory(&self) -> Result<DirectoryLock> {
         let path = self.directory.path().join("lock");
         try_lock_file(&path)?
+            .map(DirectoryLock)
             .with_context(|| format!("another `create`, `move` or `upgrade` holds {}", path.display()))
     }
 
