@@ -52,6 +52,13 @@ fn a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port() {
 fn a_standby_takes_the_slot_of_an_unidentified_enclave_in_an_idle_array() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=2"]);
     let (slot, pid) = (list_slots(&cluster, "h6")[0], list_pids(&cluster, "h6")[0]);
+    // A member that has missed a write gets its standby before any successor starts.
+    wait_until("the last write is stable on every member", || {
+        let status = cluster.get_status();
+        let last = status.iter_members().map(|member| member.report.last).max();
+        !status.is_signer_connected()
+            && status.iter_members().all(|member| Some(member.report.stable) == last)
+    });
     send_signal(pid, Signal::STOP);
     hosts[6].kill_daemon();
     hosts[6].start();
