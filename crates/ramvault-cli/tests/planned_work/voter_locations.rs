@@ -164,19 +164,42 @@ fn a_silent_host_with_voters_on_its_standbys_is_not_empty() {
 }
 
 #[test]
-fn a_move_includes_a_healed_slot_whose_own_host_cannot_start_it() {
+fn a_silent_host_is_not_empty_although_the_old_addresses_of_its_voters_accept_connections() {
     let (cluster, mut hosts) = start_with_healed_host();
+    let _listeners = bind_slot_ports(&cluster, "h4");
+    hosts[6].kill_daemon();
+    wait_until("only peers report the healed voters", || cluster.get_status().arrays[0].count_voters() == 13);
+    let arguments = ["move", "--from", "h6", "--dead", "--timeout-seconds", "1"];
+    assert_refusal(cluster.run(&arguments), "may still vote on host h6");
+}
+
+fn bind_slot_ports(cluster: &TestCluster, host_name: &str) -> Vec<TcpListener> {
     let layout = cluster.cluster().get_layout();
     let bind_port =
         |id: SlotId| TcpListener::bind(layout.arrays[0].members[usize::from(id.slot)].address).unwrap();
-    let _listeners: Vec<_> = layout.get_host_slots("h4").into_iter().map(bind_port).collect();
+    layout.get_host_slots(host_name).into_iter().map(bind_port).collect()
+}
+
+#[test]
+fn a_move_includes_a_healed_slot_whose_own_host_cannot_start_it() {
+    check_move_of_blocked_slots(&["--to", "h1,h2"]);
+}
+
+#[test]
+fn a_move_does_not_choose_the_host_that_cannot_start_the_slot() {
+    check_move_of_blocked_slots(&[]);
+}
+
+fn check_move_of_blocked_slots(target_arguments: &[&str]) {
+    let (cluster, mut hosts) = start_with_healed_host();
+    let _listeners = bind_slot_ports(&cluster, "h4");
     hosts[4].start();
     wait_until("h4 fails to start its slots", || {
         let standbys = &cluster.get_status().arrays[0].standbys;
         standbys.iter().all(|standby| standby.layout_host_crash_loop_cause.is_some())
     });
-    let arguments = ["move", "--from", "h6", "--to", "h1,h2", "--margin", "2", "--timeout-seconds", "30"];
-    assert_success(cluster.run(&arguments));
+    let arguments = ["move", "--from", "h6", "--margin", "2", "--timeout-seconds", "30"];
+    assert_success(cluster.run(&[&arguments, target_arguments].concat()));
     assert!(cluster.wait_until_healthy().iter_members().all(|member| member.host != "h6"));
 }
 

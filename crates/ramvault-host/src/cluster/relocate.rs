@@ -226,8 +226,9 @@ impl Cluster {
             let (status, layout) = (self.get_status(), self.get_layout());
             let abandoned = layout.iter_members().find(|(id, member)| {
                 let array = &status.arrays[id.array];
-                // A voter that passes the probes of its layout address runs on its own host.
-                let may_occupy_standby = !array.members[usize::from(id.slot)].is_voter()
+                // Only a host's report locates a voter. A hung enclave passes the probes of its address too.
+                let slot_status = &array.members[usize::from(id.slot)];
+                let may_occupy_standby = !(slot_status.is_voter() && slot_status.has_answered())
                     && array.members.iter().any(|peer| peer.report.connected_members.contains(&id.slot));
                 (may_occupy_standby || array.lists_abandoned_member(id.slot, member))
                     && may_vote_on_host(&status, *id, name)
@@ -297,7 +298,10 @@ impl Cluster {
         let is_target = |host: &&HostConfig| {
             let is_named = target_names.iter().any(|name| name.eq_ignore_ascii_case(&host.name));
             let is_available = is_reachable(status, &host.name) && !is_drained(status, &host.name);
+            // A slot on a standby moves only if it cannot return to its own host.
+            let is_own_host = slots.iter().any(|&id| layout.get_member(id).host == host.name);
             host.name != source
+                && !is_own_host
                 && is_available
                 && !is_too_old(&host.name)
                 && (is_named || target_names.is_empty())
@@ -305,7 +309,10 @@ impl Cluster {
         let hosts = self.deployment().hosts.iter().filter(is_target);
         let candidates: Vec<_> =
             hosts.map(|host| describe_target(host, &member_bytes, layout, status)).collect();
-        ensure!(!candidates.is_empty() || slots.is_empty(), "no other host is reachable and undrained");
+        ensure!(
+            !candidates.is_empty() || slots.is_empty(),
+            "no other host is reachable and undrained, and can run the slots"
+        );
         let mut planner = Planner { candidates, domain_limit: 0 };
 
         let mut targets = BTreeMap::new();
