@@ -429,7 +429,7 @@ fn a_reboot_that_blocks_a_joiners_refill_is_reported_as_a_loss() {
     let arguments = ["--arrays=1", "--no-cache", "--sectors=160000", "--refill-seconds=10"];
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
     cluster.attach().write(0, b"value").wait().unwrap();
-    let members = cluster.get_status().arrays.remove(0).members;
+    let members = cluster.wait_until_healthy().arrays.remove(0).members;
     let count_members =
         |index: &usize| members.iter().filter(|member| member.host == format!("h{index}")).count();
     let host_index = (0..hosts.len()).find(|index| count_members(index) == 3).unwrap();

@@ -176,9 +176,9 @@ fn a_stopped_migration_cannot_activate_its_target_after_another_one_has_finished
     let start_cluster = || TestCluster::start_with(&["--arrays", "1", "--sectors", "600", "--no-cache"]);
     let (source, target, stale_target) = (start_cluster(), start_cluster(), start_cluster());
     fill_volume(&source.attach(), 1).unwrap();
+    let members = [0, 1, 2, 3].map(|slot| source.get_pid(0, slot));
     // The copy cannot end while four of the source's members are stopped, so the signal is never late.
     let mut stale = run_migration_until(&source, &stale_target, "probing the target");
-    let members = [0, 1, 2, 3].map(|slot| source.get_pid(0, slot));
     members.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
     BufReader::new(stale.stderr.as_mut().unwrap())
         .lines()
