@@ -434,7 +434,7 @@ fn a_reboot_that_blocks_a_joiners_refill_is_reported_as_a_loss() {
         |index: &usize| members.iter().filter(|member| member.host == format!("h{index}")).count();
     let host_index = (0..hosts.len()).find(|index| count_members(index) == 3).unwrap();
     let slot = members.iter().position(|member| member.host != format!("h{host_index}")).unwrap();
-    send_signal(members[slot].pid.unwrap(), Signal::KILL);
+    send_signal(cluster.get_pid(0, slot), Signal::KILL);
     wait_until("the joiner refills", || {
         let report = &cluster.get_status().arrays[0].members[slot].report;
         report.state == MemberState::Refilling && !report.is_blank
