@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Token};
@@ -34,6 +34,8 @@ const EMPTY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Until a member has authenticated the client, further streams are closed, and further input stays unread.
 const MAX_UNAUTHENTICATED_STREAMS: usize = 1024;
 const MAX_UNAUTHENTICATED_BYTES: usize = 1 << 20;
+const CLIENT_CLOSE_KINDS: [ErrorKind; 3] =
+    [ErrorKind::UnexpectedEof, ErrorKind::ConnectionReset, ErrorKind::BrokenPipe];
 const CLIENT_TOKEN: Token = Token(usize::MAX);
 
 struct Member {
@@ -99,10 +101,14 @@ pub fn serve_relay_connection(
             return Ok(());
         }
         match session.run_iteration(&mut events, &mut buffer) {
-            Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset) => {
-                return Ok(());
+            Err(error) if CLIENT_CLOSE_KINDS.contains(&error.kind()) => return Ok(()),
+            Err(error) if error.kind() != ErrorKind::Interrupted => {
+                if session.is_authenticated {
+                    connection.shutdown(Shutdown::Both).ok();
+                    session.wait_for_member_timeouts(&mut events, &mut buffer);
+                }
+                return Err(error);
             }
-            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
     }
@@ -132,12 +138,13 @@ impl<F: Fn(u16) -> Option<SocketAddr>> Session<F> {
         // Before the next packet, whose members the finished answers would otherwise wait for.
         let result = self.write_client(now);
         // Also after a failed write, because a client closes right after its last commit.
-        if self.can_read_client() {
-            self.read_client(now, buffer)?;
-        } else if self.client.is_closing {
-            return Err(ErrorKind::UnexpectedEof.into());
-        }
-        result?;
+        let read_result = match self.can_read_client() {
+            true => self.read_client(now, buffer),
+            false if self.client.is_closing => Err(ErrorKind::UnexpectedEof.into()),
+            false => Ok(()),
+        };
+        // Only the first call reports a timeout. A later read looks like a close.
+        result.and(read_result)?;
         self.write_client(now)?;
         if now >= self.idle_deadline.min(self.empty_deadline) {
             return Err(io::Error::new(
@@ -146,6 +153,31 @@ impl<F: Fn(u16) -> Option<SocketAddr>> Session<F> {
             ));
         }
         Ok(())
+    }
+
+    /// A member takes a close for the client's exit. This client may only be cut off, so each member must end its
+    /// stream itself, by its own timeout or for the client's next session.
+    fn wait_for_member_timeouts(&mut self, events: &mut Events, buffer: &mut [u8]) {
+        let deadline = Instant::now() + IDLE_TIMEOUT;
+        while !self.members.is_empty() && Instant::now() < deadline {
+            let has_input = self.members.values().any(|member| member.socket.is_readable);
+            let timeout =
+                if has_input { Duration::ZERO } else { deadline.saturating_duration_since(Instant::now()) };
+            if self
+                .poll
+                .poll(events, Some(timeout))
+                .is_err_and(|error| error.kind() != ErrorKind::Interrupted)
+            {
+                return;
+            }
+            for event in &*events {
+                let member = u32::try_from(event.token().0).ok().and_then(|id| self.members.get_mut(&id));
+                member.into_iter().for_each(|member| member.socket.record_readiness(event));
+            }
+            self.members.retain(|_, Member { socket, .. }| {
+                !socket.is_readable || socket.receive_bytes(buffer).is_ok()
+            });
+        }
     }
 
     fn can_read_client(&self) -> bool {

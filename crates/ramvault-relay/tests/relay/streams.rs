@@ -244,6 +244,29 @@ fn a_client_that_reads_no_answer_loses_its_connection() {
     assert!((0..256).any(|_| connection.write_all(&markers).is_err()));
 }
 
+/// A member must not take a signer that is cut off for one that has exited.
+#[test]
+fn a_stream_stays_open_after_the_relay_has_dropped_its_client() {
+    let (listener, address) = bind_listener();
+    let (relay_listener, relay_address) = bind_listener();
+    let mut connection = TcpStream::connect(relay_address).unwrap();
+    let relay = thread::spawn(move || {
+        ramvault_relay::serve_relay_connection(&relay_listener.accept()?.0, |_| Some(address), || true)
+    });
+    connection.write_all(&encode_chunk(0, address.port(), b"x")).unwrap();
+    let mut member = accept_stream(&listener);
+    connection.read_exact(&mut encode_chunk(0, 0, &SEALED_FRAME)).unwrap();
+    connection.set_write_timeout(Some(Duration::from_secs(5))).unwrap();
+    let markers = encode_chunk(2, 1, b"").repeat(1 << 17);
+    assert!((0..256).any(|_| connection.write_all(&markers).is_err()));
+
+    member.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    let result = member.read(&mut [0]).map_err(|error| error.kind());
+    assert_eq!(result, Err(ErrorKind::WouldBlock), "the relay closed the stream");
+    drop(member);
+    assert!(relay.join().unwrap().is_err());
+}
+
 #[test]
 fn random_input_ends_only_its_own_connection() {
     let (relay, listener) = start_relay();
