@@ -1,5 +1,12 @@
 //! The subcommands of `ramvault`.
 
+/// Replaces the standard macro, whose panic on a full or closed standard error would stop a command midway.
+macro_rules! eprintln {
+    ($($arguments:tt)*) => {{
+        std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($arguments)*))).ok();
+    }};
+}
+
 mod arguments;
 mod commands;
 mod nbd;

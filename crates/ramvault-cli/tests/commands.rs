@@ -217,3 +217,13 @@ fn a_closed_output_pipe_is_not_an_error() {
         assert_success(output);
     }
 }
+
+#[test]
+fn a_full_standard_error_changes_no_exit_code() {
+    let cluster = TestCluster::start(1, 64);
+    for (sector, expected_code) in [("7", 0), ("64", 1)] {
+        let full_device = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        let output = cluster.command("read").args(["--force", sector]).stderr(full_device).output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_code), "sector {sector}");
+    }
+}
