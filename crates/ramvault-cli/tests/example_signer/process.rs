@@ -18,7 +18,7 @@ use crate::support::{Signal, TIMEOUT, TestCluster, send_signal};
 const PANIC_EXIT_STATUS: i32 = 101;
 
 /// Cargo builds another package's examples only on request, so the test makes that request.
-static EXECUTABLE: LazyLock<PathBuf> = LazyLock::new(|| {
+pub static EXECUTABLE: LazyLock<PathBuf> = LazyLock::new(|| {
     let output = Command::new(env!("CARGO"))
         .args(["build", "--workspace", "--example", "wallet_signer", "--message-format=json"])
         .args((!cfg!(debug_assertions)).then_some("--release"))

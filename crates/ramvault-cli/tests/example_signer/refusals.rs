@@ -66,3 +66,17 @@ fn a_committed_payment_is_not_refused_after_a_migration_a_deletion_or_a_loss() {
     let answer = SignerProcess::start(&target).call(&target, &payment);
     assert!(answer["failed"].as_str().is_some_and(|text| text.contains("lost")), "{answer}");
 }
+
+#[test]
+fn a_byte_order_mark_causes_no_refusal() {
+    let cluster = TestCluster::start(1, 64);
+    let path = cluster.directory().join("edited-addresses.json");
+    let addresses = std::fs::read_to_string(cluster.directory().join("addresses.json")).unwrap();
+    std::fs::write(&path, format!("\u{feff}{addresses}")).unwrap();
+    let request = format!("\u{feff}{}\r\n", json!({ "create": { "wallet": 1, "balance": 100 } }));
+    let mut command = std::process::Command::new(&*crate::process::EXECUTABLE);
+    command.arg(cluster.directory().join("credential")).arg(path);
+    let output = crate::support::run_with_input(&mut command, request.as_bytes());
+    let answer: Value = serde_json::from_slice(&assert_success(output)).unwrap();
+    assert!(answer.get("refused").is_none(), "{answer}");
+}

@@ -4,7 +4,9 @@
 //! The keys and the partition numbers are stored in the volumes, where the host cannot change them.
 
 use anyhow::{Context, bail, ensure};
-use ramvault::{Addresses, Credential, Sector, SectorState, Version, Volume, VolumeId};
+use ramvault::{
+    Addresses, Credential, Error, InvalidArgument, Lifecycle, Sector, SectorState, Version, Volume, VolumeId,
+};
 
 use crate::channel::Channel;
 use crate::wallet::{encode_sector, generate_key};
@@ -20,9 +22,14 @@ struct Partition {
 }
 
 /// Makes the volume at index `p` partition `p`. A repeat finishes an interrupted call, or adds partitions.
+///
+/// A retired volume takes no index, and must precede its successor. That identifies a successor without an identity.
 pub async fn link_volumes(volumes: &[(Credential, Addresses)]) -> anyhow::Result<()> {
     let mut partitions: Vec<Partition> = Vec::new();
-    for (number, (credential, addresses)) in (0..).zip(volumes) {
+    // The id of the first retired volume since the last partition, and the successor of the last one.
+    let mut retirement: Option<(VolumeId, VolumeId)> = None;
+    for (credential, addresses) in volumes {
+        let number = partitions.len() as u64;
         ensure!(
             credential.cache().is_some(),
             "partition {number} has no cache array, which `update_many` needs"
@@ -32,12 +39,29 @@ pub async fn link_volumes(volumes: &[(Credential, Addresses)]) -> anyhow::Result
             partitions.iter().all(|other| other.volume_id != volume_id),
             "volume {volume_id} is listed twice"
         );
-        let volume = Volume::attach(credential, addresses).await?;
-        let first_volume_id = decode_identity(&volume.read(number).await?).unwrap_or(volume_id);
-        let partition = Partition { number, volume_id, first_volume_id, volume };
-        // A sector that is in use must fail the call before any volume has half of a channel.
-        partition.check_reserved_sectors(volumes.len() as u64).await?;
-        partitions.push(partition);
+        let (original_id, expected_id) = retirement.take().unwrap_or((volume_id, volume_id));
+        ensure!(
+            volume_id == expected_id,
+            "volume {original_id} is retired in favor of volume {expected_id}, not {volume_id}"
+        );
+        let volume = match Volume::attach(credential, addresses).await {
+            Err(Error::InvalidArgument(InvalidArgument::InactiveVolume {
+                lifecycle: Lifecycle::Retired { successor: Some(successor) },
+            })) => {
+                retirement = Some((original_id, successor));
+                continue;
+            }
+            result => result?,
+        };
+        let first_volume_id = decode_identity(&volume.read(number).await?).unwrap_or(original_id);
+        partitions.push(Partition { number, volume_id, first_volume_id, volume });
+    }
+    if let Some((original_id, successor)) = retirement {
+        bail!("volume {original_id} is retired in favor of volume {successor}, which must follow it");
+    }
+    // A sector that is in use must fail the call before any volume has half of a channel.
+    for partition in &partitions {
+        partition.check_reserved_sectors(partitions.len() as u64).await?;
     }
     for (index, second) in partitions.iter().enumerate() {
         for first in &partitions[..index] {
@@ -60,7 +84,11 @@ async fn link_pair(first: &Partition, second: &Partition) -> anyhow::Result<()> 
         }
         // This compares the keys, because a migration changes a volume's id.
         (Some(channel), Some(peer_channel)) if channel.key == peer_channel.key => Ok(()),
-        _ => bail!("partition {} or {} is already linked to another volume", first.number, second.number),
+        _ => bail!(
+            "partition {} or {} is already linked to another volume. If that was migrated, list it before its successor",
+            first.number,
+            second.number
+        ),
     }
 }
 

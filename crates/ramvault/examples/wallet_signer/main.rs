@@ -14,6 +14,7 @@ use std::io::{BufRead, Read, Write};
 use anyhow::{Context, bail, ensure};
 use ramvault::{Addresses, Credential, Error, InvalidArgument, Lifecycle, Volume};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use message::Envelope;
@@ -60,7 +61,12 @@ fn main() -> anyhow::Result<()> {
 fn load_volume_files(credential_path: &str, addresses_path: &str) -> anyhow::Result<(Credential, Addresses)> {
     let credential = Credential::load(credential_path)?;
     let addresses = std::fs::read(addresses_path).with_context(|| format!("cannot read {addresses_path}"))?;
-    Ok((credential, serde_json::from_slice(&addresses).context("the addresses are not valid")?))
+    Ok((credential, parse_json(&addresses).context("the addresses are not valid")?))
+}
+
+/// An editor may have saved the file with a byte order mark.
+fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
+    serde_json::from_slice(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes))
 }
 
 fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Result<()> {
@@ -149,7 +155,7 @@ async fn handle_request(
     addresses: &Addresses,
 ) -> anyhow::Result<Response> {
     ensure!(line.len() <= MAX_REQUEST_BYTES, "the request exceeds {MAX_REQUEST_BYTES} bytes");
-    let request = serde_json::from_slice(line)?;
+    let request = parse_json(line)?;
     let signer = match signer {
         Some(signer) => signer,
         None => signer.insert(Signer { volume: Volume::attach(credential, addresses).await? }),

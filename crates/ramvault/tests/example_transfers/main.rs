@@ -199,21 +199,27 @@ fn an_interrupted_link_continues_after_a_migration() {
     }
 }
 
-/// Open: nothing tells that volume from a third one
-/// (`journal/bugs/interrupted-link-could-not-finish-after-a-migration.md`).
 #[test]
-#[should_panic(expected = "volume 2 did not get the second half")]
 fn an_interrupted_link_of_the_previous_release_continues_after_a_migration() {
-    // Volume 1 is the second partition, and volume 2 the target of its migration.
-    for id in [1, 2] {
-        let create_volume = |id| (Volume::new(id, 8, &FaultQueue::default()), ());
-        let mut volumes = [0, 1].map(create_volume);
-        block_on(link::link_volumes(&volumes)).unwrap();
-        // That release wrote nothing to the second volume before the first half.
-        volumes[1] = create_volume(id);
-        let result = block_on(link::link_volumes(&volumes));
-        assert!(result.is_ok(), "volume {id} did not get the second half: {result:?}");
+    let create_volume = |id| Volume::new(id, 8, &FaultQueue::default());
+    let [first, mut source, mut interim, target, other] = [0, 1, 2, 3, 4].map(create_volume);
+    let link = |volumes: &[&Volume]| {
+        block_on(link::link_volumes(&Vec::from_iter(volumes.iter().map(|&volume| (volume.clone(), ())))))
+    };
+    // That release wrote nothing to the second volume before the first half.
+    link(&[&first, &create_volume(1)]).unwrap();
+    source.successor = Some(interim.compute_volume_id());
+    interim.successor = Some(target.compute_volume_id());
+    for volumes in [&[&first, &target][..], &[&first, &source, &other], &[&first, &source, &interim]] {
+        assert!(link(volumes).is_err());
     }
+    assert!([&target, &other].iter().all(|volume| volume.get_sectors()[0].data().is_none()));
+    link(&[&first, &source, &interim, &target]).unwrap();
+    let [key, peer_key] = [(&first, 1), (&target, 0)].map(|(volume, index)| {
+        channel::Channel::decode(volume.get_sectors()[index].data().unwrap()).unwrap().key
+    });
+    assert_eq!(key, peer_key);
+    link(&[&first, &target]).unwrap();
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use anyhow::{bail, ensure};
-pub use library::{SECTOR_BYTES, SectorState, Updated, Version, VolumeId};
+pub use library::{Error, InvalidArgument, Lifecycle, SECTOR_BYTES, SectorState, Updated, Version, VolumeId};
 
 /// The signer has no state outside its volume, so an error is also a crash at that point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +67,8 @@ pub type FaultQueue = Rc<RefCell<VecDeque<Option<Fault>>>>;
 #[derive(Clone)]
 pub struct Volume {
     id: u8,
+    /// Set if the volume is retired.
+    pub successor: Option<VolumeId>,
     sectors: Rc<RefCell<Vec<Sector>>>,
     fenced_sectors: Rc<RefCell<Vec<Sector>>>,
     faults: FaultQueue,
@@ -78,7 +80,13 @@ pub type Addresses = ();
 impl Volume {
     pub fn new(id: u8, capacity: u64, faults: &FaultQueue) -> Self {
         let sectors = RefCell::new(vec![Sector(SectorState::Unwritten, Rc::default()); capacity as usize]);
-        Self { id, fenced_sectors: sectors.clone().into(), sectors: sectors.into(), faults: faults.clone() }
+        Self {
+            id,
+            successor: None,
+            fenced_sectors: sectors.clone().into(),
+            sectors: sectors.into(),
+            faults: faults.clone(),
+        }
     }
 
     pub fn get_sectors(&self) -> Vec<Sector> {
@@ -103,8 +111,10 @@ impl Volume {
         VolumeId(ramvault_protocol::ArrayId([self.id; 32]))
     }
 
-    pub async fn attach(credential: &Credential, _: &Addresses) -> anyhow::Result<Self> {
-        Ok(credential.clone())
+    pub async fn attach(credential: &Credential, _: &Addresses) -> Result<Self, Error> {
+        let Some(successor) = credential.successor else { return Ok(credential.clone()) };
+        let lifecycle = Lifecycle::Retired { successor: Some(successor) };
+        Err(Error::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }))
     }
 
     pub fn capacity(&self) -> u64 {
