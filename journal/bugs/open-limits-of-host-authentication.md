@@ -7,3 +7,11 @@ Argued by a model's reading of the documents. Each is reproduced by a test that 
 | A host that also controls the network can answer in another's name, and so lie to `status` or `down` | Every host is installed with the same files, so nothing distinguishes them. A key per host needs a new enrollment step, and was not built. It gains little while each host holds the simulated platform key, with which it can pass for any enclave. | `a_host_cannot_answer_in_the_name_of_another` |
 | A host that missed a rotation accepts the old key until any host or command reaches it | It has received nothing since the rotation, so it cannot know. Requiring a majority's confirmation before each change was rejected, because it would lock the operator out in an outage. `rotate-key` names such hosts. | `an_isolated_host_that_missed_a_rotation_refuses_the_old_key` |
 | Under a control key of 0.1.0, no layout's signature is verified | Every host holds that secret and could sign, and hosts of 0.1.0 drop signatures. One `rotate-key` ends it. | `a_shared_key_of_control_protocol_1_verifies_values` |
+
+## Why none has a fix
+
+Each needs a secret key. A host that only drops, delays, replays and reorders messages and restarts processes has none of these attacks, and none reaches a sector's secrecy or freshness.
+
+- **Another's name.** A host is installed from the same files as every other, so whoever has one disk can compute everything that another host can. Only a secret per host, whose public half reaches the operator outside the network, changes that. No existing deployment has one, and a key that is pinned at first use comes over the attacker's network.
+- **A missed rotation.** The isolated host has the same input as in a run without a rotation in which the other machines have failed. There it must obey the same key, or the operator could neither erase nor drain it. An expiry of keys would need a trusted clock, and still leaves its lifetime.
+- **The shared key.** The operator's only secret is one that every host has, so any host can produce whatever the operator can. No check can tell their values apart. A new secret is the only remedy, and that is `rotate-key`.

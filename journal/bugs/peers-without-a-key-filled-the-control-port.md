@@ -13,6 +13,7 @@ At the limit, a new connection replaces the oldest unauthenticated one of the ad
 The replies before authentication do not amplify: a connection gets one handshake message, one hello of at most 256 KiB and one refusal.
 
 A flood from the operator's own address, or from 64 addresses, still wins if it opens 64 connections within one handshake.
+No eviction rule prevents that. Until the caller has answered the host's fresh challenge, a replay of its bytes from its address looks the same, so with bounded connections enough replays displace it. Whoever can send from that address on the path can also drop the connection.
 
 ## Test
 

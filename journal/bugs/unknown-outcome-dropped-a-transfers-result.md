@@ -14,7 +14,10 @@ Cost: one more update per transfer. If it fails, or the signer dies before it, t
 
 ## Still open
 
-The host can drop a written answer, and a `delete` or 32nd payment that the caller has already sent then drops the receipt. The signer cannot tell that from a delivered answer. It would need an authenticated acknowledgment: the example authenticates no caller, and every existing caller would stop after 31 payments. That was not attempted.
+The host can drop a written answer, and a `delete` or 32nd payment that the caller has already sent then drops the receipt. No signer can prevent that.
+In one run the caller gets the result and sends `delete`. In another the host drops the result, and delivers a `delete` that the caller sent early. The signer has the same input in both, and must delete in the first. Waiting for more repeats does not help, because the host can replay them, and a sector cannot keep every result.
+
+So the caller must hold something back until it has the result. An acknowledgment request would be that, and would stop every caller of 0.2.0 after 31 payments. Holding back the `delete` and the 32nd payment is the same protection without a new request, and is the documented rule for every payment.
 
 ## Tests
 

@@ -9,3 +9,8 @@ So the signer must choose its volume by proof, and the documented rule was too w
 
 Reconsidered: a target that is created as importing would never serve. But `create` would have to name the source in a new genesis format, and migrations refuse every other target. A signer with the credential of an ordinary new volume would still find it empty, so that moves the window and keeps it.
 `a_target_refuses_signers_before_its_reservation` is expected to fail.
+
+## Proof that a target cannot be told from a new volume
+
+Take two runs that create a volume with the same random bytes. In the first, a signer attaches, and must read an empty volume. In the second, a migration to it has begun, and the host holds all of that migration's messages before the same signer attaches.
+Every member and the signer get the same input in both, so they give the same answer. Only the creation or the signer's own input can differ, and both are the operator's choice of which volume is meant, which the documented rule takes from the source.
