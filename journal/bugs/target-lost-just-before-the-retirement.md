@@ -1,9 +1,31 @@
-# A target that is lost just before the retirement takes its sectors along
+# A target that lost a home around the retirement took its sectors along
 
-Found by a model tester of migration, and open. If a home of the target exceeds its fault limit after its last answer to the migration, the intact source still retires.
+Found by a model tester of migration. If a home of the target exceeded its fault limit after its last answer to the migration, the intact source still retired, and those sectors were lost.
+Reading the code showed a wider case: after a crash between the retirement and the activation, such a loss made every later `migrate` fail in its probe, so the whole volume was lost.
 
-No protocol avoids that. The source's members decide on the messages that they have. A run in which the target fails just after its last message gives them the same messages as one in which it lives, where they must retire.
-Letting the source serve again would need proof that the target never served, and a lost array cannot give that: the host could show blank enclaves while the real ones serve. The same loss a moment after the activation costs the same sectors.
+## Cause
 
-The checks of the target limit the window to one operation timeout and 4 s, or longer for a record that was already proposed.
-`a_target_that_is_lost_just_before_the_retirement_leaves_the_source_active` is expected to fail.
+No check closes the window. A run in which the target fails just after its last message gives the source's members the same messages as one in which it lives, where they must retire. The first fix only shortened it, to one operation timeout and 4 s.
+The loss itself came from two other rules: the target activated without its home, and a retired source could go only to the volume that it names.
+
+## Fix
+
+- The target's homes are read again after the retirement. A target without one stays importing, which proves that it has never served.
+- An importing array can retire in favor of a successor. `migrate --failed-target` copies the retired source to a new volume, retires the failed target's leading array from `Importing`, and only then activates the new one. That array decides between its own activation and its retirement, so only one volume ever serves.
+
+A retired record does not say whether its volume served. The new target does: it imports from the source, whereas the successor of a volume that served imports from that volume, and is never empty again.
+
+Rejected: letting the source serve again, since signers have been told that its retirement is final. Activating the failed target and retiring it at once needs no new transition, but a crash in between would lose the proof.
+
+Cost: one more read per home in the cutover. A target without a home used to serve its other sectors, and now serves none until it is replaced, which needs the source and a third volume's memory. The failed target needs enclaves of this release.
+
+## Still open, and why no fix exists
+
+If the target's leading array is lost, nothing can prove that it never served: the host could show blank enclaves while the real ones serve, and a second copy would then bring old counters back.
+The same holds for a home that is lost between its last read and the activation, which looks like one that served a write and was lost then.
+
+## Tests
+
+`a_target_that_loses_a_home_just_before_the_retirement_is_replaced` replaces `a_target_that_is_lost_just_before_the_retirement_leaves_the_source_active`, which demanded the impossible. It has the same fault, and requires that exactly one volume serves every sector.
+The other tests of `migration/replacement.rs` race the two targets, and `a_target_that_loses_a_home_after_the_retirement_is_replaced` uses real processes.
+Expected to fail: `a_target_that_loses_its_cache_array_just_before_the_retirement_is_replaced`.

@@ -2,9 +2,9 @@
 
 mod support;
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, PipeReader, Read, Write};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 use std::time::Duration;
 
 use ramvault::{
@@ -44,6 +44,29 @@ fn run_migration_until(source: &TestCluster, target: &TestCluster, step: &str) -
     let mut child = command.arg("--force").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     BufReader::new(child.stderr.as_mut().unwrap()).lines().find(|line| line.as_ref().unwrap() == step);
     child
+}
+
+/// Returns the command and its standard error, once it has probed the source. That pipe is full then, so the
+/// command attaches nothing until the caller reads.
+fn run_migration_until_blocked(source: &TestCluster, target: &TestCluster) -> (Child, BufReader<PipeReader>) {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    let capacity = rustix::pipe::fcntl_getpipe_size(&writer).unwrap();
+    writer.write_all(&vec![b'\n'; capacity - "probing the source\nprobing the target\n".len()]).unwrap();
+    let mut command = create_migration(source, target);
+    let child = command.arg("--force").stdout(Stdio::piped()).stderr(writer).spawn().unwrap();
+    wait_until("the pipe is full", || rustix::io::ioctl_fionread(&reader).unwrap() == capacity as u64);
+    (child, BufReader::new(reader))
+}
+
+/// Returns once no thread of the process runs.
+fn stop_process(pid: u32) {
+    send_signal(pid, Signal::STOP);
+    wait_until("every thread has stopped", || {
+        let tasks = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap();
+        let mut states =
+            tasks.filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("stat")).ok());
+        states.all(|state| state.contains(") T ") || state.contains(") Z "))
+    });
 }
 
 fn try_attach(cluster: &TestCluster) -> Result<Volume, Error> {
@@ -177,20 +200,20 @@ fn a_stopped_migration_cannot_activate_its_target_after_another_one_has_finished
     let (source, target, stale_target) = (start_cluster(), start_cluster(), start_cluster());
     fill_volume(&source.attach(), 1).unwrap();
     let members = [0, 1, 2, 3].map(|slot| source.get_pid(0, slot));
-    // The copy cannot end while four of the source's members are stopped, so the signal is never late.
-    let mut stale = run_migration_until(&source, &stale_target, "probing the target");
-    members.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
-    BufReader::new(stale.stderr.as_mut().unwrap())
-        .lines()
-        .find(|line| line.as_ref().unwrap() == "attaching the source");
-    send_signal(stale.id(), Signal::STOP);
+    // The command waits for its output to be read, and then for four stopped members, so no signal can be late.
+    let (stale, mut output) = run_migration_until_blocked(&source, &stale_target);
+    members.iter().for_each(|&pid| stop_process(pid));
+    (&mut output).lines().find(|line| line.as_ref().unwrap() == "attaching the source").unwrap().unwrap();
+    stop_process(stale.id());
     members.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
 
     let expected = fill_volume(&source.attach(), 2).unwrap();
     assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
     send_signal(stale.id(), Signal::CONT);
     // If the pause outlasted its attach timeout, it fails with that instead of the retirement.
-    assert_refusal(stale.wait_with_output().unwrap(), "the source");
+    let mut stderr = Vec::new();
+    output.read_to_end(&mut stderr).unwrap();
+    assert_refusal(Output { stderr, ..stale.wait_with_output().unwrap() }, "the source");
     assert!(matches!(
         get_refusing_lifecycle(&try_attach(&stale_target).unwrap_err()),
         Lifecycle::Importing { .. }
@@ -227,6 +250,55 @@ fn the_sectors_of_a_lost_home_are_listed_and_given_up_only_on_request() {
             }
         }
     }
+}
+
+/// Migrates online, and panics between the retirement and the activation.
+fn crash_before_activation(signer: Volume, target: &TestCluster) {
+    let (credential, addresses) =
+        (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
+    let report_progress = |step, _, _| assert!(step != ramvault::MigrationStep::Activate);
+    let spec = OnlineMigrationSpec {
+        report_progress: &report_progress,
+        ..OnlineMigrationSpec::new(&credential, &addresses)
+    };
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| signer.migrate_to(&spec).unwrap())).unwrap_err();
+}
+
+#[test]
+fn the_source_of_a_later_migration_does_not_pass_for_a_failed_target() {
+    let [first, second, third] = [(); 3].map(|()| TestCluster::start(1, 64));
+    assert_success(create_migration(&first, &second).arg("--force").output().unwrap());
+    crash_before_activation(second.attach(), &third);
+    let mut command = create_migration(&first, &third);
+    let output = command.args(["--force", "--failed-target"]).arg(second.directory()).output().unwrap();
+    assert_refusal(output, "the target is importing");
+    assert_refusal(second.run(&["down", "--yes"]), "nothing was erased");
+}
+
+#[test]
+fn a_target_that_loses_a_home_after_the_retirement_is_replaced() {
+    let [source, failed, target] = [1, 2, 1].map(|array_count| TestCluster::start(array_count, CAPACITY));
+    let signer = source.attach();
+    let expected = fill_volume(&signer, 1).unwrap();
+    let pids = [0, 1, 2, 3].map(|slot| failed.get_pid(1, slot));
+    crash_before_activation(signer, &failed);
+    for signal in [Signal::STOP, Signal::KILL] {
+        pids.iter().for_each(|&pid| send_signal(pid, signal));
+    }
+    wait_until("the home is lost", || failed.get_status().arrays[1].state == ramvault_host::ArrayState::Lost);
+    assert_refusal(create_migration(&source, &failed).arg("--force").output().unwrap(), "--failed-target");
+    assert_refusal(
+        create_migration(&source, &target).arg("--force").output().unwrap(),
+        "the source is retired",
+    );
+
+    let mut command = create_migration(&source, &target);
+    assert_success(command.args(["--force", "--failed-target"]).arg(failed.directory()).output().unwrap());
+    assert_eq!(get_refusing_lifecycle(&try_attach(&failed).unwrap_err()), get_retirement(&target));
+    for cluster in [&source, &failed] {
+        assert_success(cluster.run(&["down", "--yes"]));
+    }
+    assert_copy(&target.attach(), &expected);
 }
 
 #[test]

@@ -45,7 +45,7 @@ impl Lifecycle {
         matches!(
             (self, next),
             (Self::Active, Self::Importing { .. } | Self::Retired { .. })
-                | (Self::Importing { .. }, Self::Active)
+                | (Self::Importing { .. }, Self::Active | Self::Retired { successor: Some(_) })
         )
     }
 }

@@ -71,7 +71,9 @@ pub use creation::{
 pub use credential::{Credential, CredentialError};
 pub use error::{ConnectionFailures, Error};
 pub use metrics::MetricsSnapshot;
-pub use migration::{MigrationError, MigrationSpec, migrate_unused_volume, migrate_volume};
+pub use migration::{
+    MigrationError, MigrationSpec, migrate_unused_volume, migrate_volume, replace_migration_target,
+};
 pub use online_migration::{OnlineMigrationReport, OnlineMigrationSpec};
 pub use operation::Operation;
 pub use options::Options;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ramvault_protocol::migration::{self, Environment, Migration, Side, VolumeDescription};
+use ramvault_protocol::migration::{self, Environment, FailedTarget, Migration, Side, VolumeDescription};
 use ramvault_protocol::volume::{
     ArraySurvey, AttachCondition, Operation as VolumeOperation, Outcome, UnknownCause, VolumeError,
     VolumeState, VolumeStatus,
@@ -62,16 +62,26 @@ pub struct MigrationSpec<'a> {
 /// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 pub fn migrate_volume(spec: &MigrationSpec<'_>) -> Result<MigrationReport, MigrationError> {
-    run_migration(spec, true)
+    run_migration(spec, &[], true)
 }
 
 /// Like [`migrate_volume`], but fails instead of fencing a connected signer.
 pub fn migrate_unused_volume(spec: &MigrationSpec<'_>) -> Result<MigrationReport, MigrationError> {
-    run_migration(spec, false)
+    run_migration(spec, &[], false)
+}
+
+/// Like [`migrate_unused_volume`], for a retired source whose target lost a home before it was activated.
+/// `failed_targets` has that target, and then any that failed to replace it. None of them will ever serve.
+pub fn replace_migration_target(
+    spec: &MigrationSpec<'_>,
+    failed_targets: &[(&Credential, &Addresses)],
+) -> Result<MigrationReport, MigrationError> {
+    run_migration(spec, failed_targets, false)
 }
 
 fn run_migration(
     spec: &MigrationSpec<'_>,
+    failed_targets: &[(&Credential, &Addresses)],
     may_fence_signer: bool,
 ) -> Result<MigrationReport, MigrationError> {
     let migration = Migration {
@@ -92,9 +102,19 @@ fn run_migration(
         ..Options::default()
     };
     let MigrationSpec { source, target, report_progress, .. } = *spec;
-    let volumes =
-        Volumes { source: Some(source), target, options, report_progress, drivers: Default::default() };
-    let report = block_on(migration.run(&volumes))?;
+    let create_environment = |target| Volumes {
+        source: Some(source),
+        target,
+        options: options.clone(),
+        report_progress,
+        drivers: Default::default(),
+    };
+    let volumes = create_environment(target);
+    let failed_targets = Vec::from_iter(failed_targets.iter().map(|&failed| FailedTarget {
+        volume: failed.0.describe_volume(),
+        environment: create_environment(failed),
+    }));
+    let report = block_on(migration.replace_targets(&volumes, &failed_targets))?;
     // The process may exit next, and the members must first get the detach notices.
     volumes.drivers.take().iter().for_each(|driver| _ = block_on(driver.start_close()));
     Ok(report)

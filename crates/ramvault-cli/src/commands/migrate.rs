@@ -10,8 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use indicatif::HumanCount;
 use ramvault::{
-    MigrationError, MigrationReport, MigrationSpec, MigrationStep, migrate_unused_volume, migrate_volume,
+    Error, MigrationError, MigrationReport, MigrationSpec, MigrationStep, migrate_unused_volume,
+    migrate_volume, replace_migration_target,
 };
+use ramvault_host::Cluster;
+use ramvault_protocol::migration::Side;
 
 use self::sector_list::{load_discard_list, save_sector_list};
 use crate::arguments::{AttachArguments, ClusterArguments};
@@ -36,6 +39,10 @@ pub struct Arguments {
     /// Give up the sectors in FILE, one index per line: they become discarded sectors
     #[arg(long = "discard-sectors", value_name = "FILE")]
     discard_list_path: Option<PathBuf>,
+
+    /// The volume that the retired source names, if it lost a home before it served. Repeat it for a failed replacement
+    #[arg(long = "failed-target", value_name = "DIR")]
+    failed_directories: Vec<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -52,7 +59,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let discarded_sectors = arguments.discard_list_path.as_deref().map(load_list).transpose()?;
     let (discarded_sectors, report_progress) =
         (discarded_sectors.unwrap_or_default(), create_progress_reporter());
-    let run_migration = if arguments.source.force { migrate_volume } else { migrate_unused_volume };
+    let failed_targets: Vec<_> =
+        arguments.failed_directories.iter().map(|path| Cluster::open(path)).collect::<Result<_, _>>()?;
+    let failed_credentials: Vec<_> =
+        failed_targets.iter().map(Cluster::load_credential).collect::<Result<_, _>>()?;
+    let run_migration = |spec: &MigrationSpec| match (failed_targets.is_empty(), arguments.source.force) {
+        (true, true) => migrate_volume(spec),
+        (true, false) => migrate_unused_volume(spec),
+        (false, _) => {
+            // A status refreshes the addresses.
+            failed_targets.iter().for_each(|failed| drop(failed.get_status()));
+            let addresses = Vec::from_iter(failed_targets.iter().map(Cluster::get_addresses));
+            replace_migration_target(spec, &Vec::from_iter(failed_credentials.iter().zip(&addresses)))
+        }
+    };
     let mut attempt_count = 0;
     let result = loop {
         arguments.source.check_signer(&source).context("cannot attach the source")?;
@@ -72,8 +92,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let report =
         result.map_err(|error| explain_error(&error, discarded_sectors, &arguments.target_directory))?;
-    source
-        .record_finished_migration()
+    (failed_targets.iter().chain([&source]))
+        .try_for_each(Cluster::record_finished_migration)
         .context("the migration has succeeded, but `down` will need --force")?;
     write_output(format_report(&report, &arguments).as_bytes()).map(drop)
 }
@@ -109,6 +129,13 @@ fn explain_error(
                 Err(cause) => anyhow!("{error}\n{cause:#}"),
             }
         }
+        MigrationError::Interrupted {
+            step: MigrationStep::Probe(Side::Target) | MigrationStep::Activate,
+            cause: Error::Lost { .. },
+        } => anyhow!(
+            "{error}\nKeep both volumes, and migrate to another one. If the source is retired, add --failed-target {}",
+            target_directory.display()
+        ),
         MigrationError::OutdatedProbe { .. } | MigrationError::Interrupted { .. } => {
             anyhow!("{error}\nRun the same command again to continue")
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Step;
 use crate::volume::ArrayName;
-use crate::{Epoch, Lifecycle, SlotSet};
+use crate::{Epoch, Lifecycle, SlotSet, VolumeId};
 
 /// A message names at most this many sectors. The error's field has all of them.
 const MAX_NAMED_SECTORS: usize = 20;
@@ -75,6 +75,10 @@ pub enum MigrationError<E> {
          {timeout:?}"
     )]
     CutoverTimeout { attempt_count: usize, timeout: Duration },
+    #[error(
+        "volume {volume} is {lifecycle}; only a target that still imports from the source can be replaced"
+    )]
+    IrreplaceableTarget { volume: VolumeId, lifecycle: Lifecycle },
     /// Another call continues.
     #[error("{step} failed: {cause}")]
     Interrupted { step: Step, cause: E },

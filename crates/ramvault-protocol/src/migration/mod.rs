@@ -7,28 +7,35 @@
 //! 2. The attachment that read the copy retires the source. Any later attach makes that fail.
 //! 3. The attachment that verified the copy activates the target, after rule 2 has succeeded.
 
+mod batches;
 mod copy;
 mod error;
 mod interface;
 mod online;
 mod plan;
+mod replacement;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
+use self::batches::BatchCheck;
 use self::copy::{Comparison, Source};
 pub use self::error::{MigrationError, Side};
 pub use self::interface::{Attachment, Environment, Step};
 pub use self::online::OnlineMigration;
 use self::plan::Plan;
+pub use self::replacement::FailedTarget;
 use crate::volume::{AttachCondition, ExportCommand, HomeLocation, VolumeLayout};
 use crate::{Epoch, Lifecycle, SectorIndex, VolumeId};
 
 /// Between two checks of the target during the retirement. It starts low, because a sleep prolongs a cutover.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How often the target's homes may be silent after the retirement, unless `lifecycle_attempt_count` is higher.
+const MIN_ACTIVATION_CHECK_COUNT: usize = 4;
 
 /// The public description of the source or the target.
 #[derive(Clone, Debug)]
@@ -73,9 +80,28 @@ type Result<T, E> = std::result::Result<T, MigrationError<<E as Environment>::Er
 impl Migration {
     /// Returns once the source is retired and the target is active. The caller may drop the future at any point.
     pub async fn run<E: Environment>(&self, environment: &E) -> Result<MigrationReport, E> {
-        match self.create_plan(environment).await? {
-            Plan::Copy { source, target, reservation_epoch } => {
-                return self.copy_and_switch(environment, source, target, reservation_epoch).await;
+        self.replace_targets(environment, &[]).await
+    }
+
+    /// Like `run`, for a source that has retired in favor of the first of `failed_targets`, which never served.
+    /// Each further one was to replace the one before it.
+    pub async fn replace_targets<E: Environment>(
+        &self,
+        environment: &E,
+        failed_targets: &[FailedTarget<E>],
+    ) -> Result<MigrationReport, E> {
+        match self.create_plan(environment, failed_targets).await? {
+            Plan::Copy { source, target, reservation_epoch, batch_check } => {
+                return self
+                    .copy_and_switch(
+                        environment,
+                        source,
+                        target,
+                        reservation_epoch,
+                        &batch_check,
+                        failed_targets,
+                    )
+                    .await;
             }
             Plan::ActivateHomes { target } => {
                 let target = attach(environment, Side::Target, target).await?;
@@ -92,6 +118,8 @@ impl Migration {
         source_condition: AttachCondition,
         mut target_condition: AttachCondition,
         reservation_epoch: Option<Epoch>,
+        batch_check: &BatchCheck,
+        failed_targets: &[FailedTarget<E>],
     ) -> Result<MigrationReport, E> {
         // The target comes first, so that its refusal fences no signer of the source.
         let may_have_served = target_condition.lifecycles.contains(&Some(Lifecycle::Active));
@@ -113,12 +141,12 @@ impl Migration {
         let source = attach(environment, Side::Source, source_condition).await?;
         // It tells the members, which guard the source against `down` in any directory.
         drop(source.export(ExportCommand::Start));
-        let reader = Source { attachment: &source, epoch };
+        let reader = Source { attachment: &source, epoch, batch_check };
         let report = Comparison::new(self, environment, Some(reader), &target).run().await?;
 
         environment.report_progress(Step::Verify, 1, 1);
         self.check_target_homes::<E>(&target, Step::Verify).await?;
-        self.switch_volumes(environment, &source, &target).await?;
+        self.switch_volumes(environment, &source, &target, failed_targets).await?;
         Ok(report)
     }
 
@@ -144,8 +172,9 @@ impl Migration {
         environment: &E,
         source: &E::Attachment,
         target: &E::Attachment,
+        successor: VolumeId,
     ) -> Result<(), E> {
-        let retired = Lifecycle::Retired { successor: Some(self.target.id) };
+        let retired = Lifecycle::Retired { successor: Some(successor) };
         let mut retirement = pin!(self.change_lifecycle(environment, source, Step::Retire, retired));
         let mut target_failure = pin!(async {
             let mut interval = MIN_CHECK_INTERVAL;
@@ -181,9 +210,33 @@ impl Migration {
         environment: &E,
         source: &E::Attachment,
         target: &E::Attachment,
+        failed_targets: &[FailedTarget<E>],
     ) -> Result<(), E> {
-        self.retire_source(environment, source, target).await?;
+        self.retire_source(environment, source, target, self.get_source_successor(failed_targets)).await?;
+        if let Some(failed) = failed_targets.last() {
+            self.retire_failed_target(failed).await?;
+        }
+        self.wait_for_target_homes(environment, target).await?;
         self.change_lifecycle(environment, target, Step::Activate, Lifecycle::Active).await
+    }
+
+    /// A target that has lost a home must stay importing, because only then can another volume replace it.
+    async fn wait_for_target_homes<E: Environment>(
+        &self,
+        environment: &E,
+        target: &E::Attachment,
+    ) -> Result<(), E> {
+        for _ in 1..self.lifecycle_attempt_count.max(MIN_ACTIVATION_CHECK_COUNT) {
+            match self.check_target_homes::<E>(target, Step::Activate).await {
+                Err(MigrationError::Interrupted { cause, .. })
+                    if !E::is_permanent(&cause) && !E::is_lost(&cause) =>
+                {
+                    environment.sleep(self.retry_delay).await;
+                }
+                result => return result,
+            }
+        }
+        self.check_target_homes::<E>(target, Step::Activate).await
     }
 
     async fn change_lifecycle<E: Environment>(

@@ -7,7 +7,9 @@ use std::pin::Pin;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
+use super::batches::BatchCheck;
 use super::copy::{Comparison, Source};
+use super::plan::can_batch_any_sectors;
 use super::{Attachment, Environment, Migration, MigrationError, Result, Side, Step, attach};
 use crate::volume::{ExportCommand, ExportPhase, ExportStatus, HomeLocation, OperationId, VolumeLayout};
 use crate::{Epoch, Lifecycle, SectorIndex};
@@ -46,6 +48,7 @@ struct OnlineCopy<'a, E: Environment> {
     batch_delay: Duration,
     /// They wait for every member of the target's arrays, so the copy does not wait for them.
     erasures: Vec<OpenErasure<'a>>,
+    batch_check: BatchCheck,
     copied_count: u64,
 }
 
@@ -91,6 +94,7 @@ impl OnlineMigration {
             batch_size: self.batch_size,
             batch_delay: self.batch_delay,
             erasures: Vec::new(),
+            batch_check: BatchCheck::new(!can_batch_any_sectors(&migration.target.layout)),
             copied_count: 0,
         };
         if may_have_served {
@@ -100,7 +104,7 @@ impl OnlineMigration {
         copy.copy_until_frozen().await?;
         let copied_count = copy.copied_count;
         drop(copy);
-        migration.switch_volumes(environment, source, &target).await?;
+        migration.switch_volumes(environment, source, &target, &[]).await?;
         std::mem::forget(guard);
         Ok((target, copied_count))
     }
@@ -238,7 +242,11 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         let (migration, target) = (&self.settings.migration, self.target);
         let command = ExportCommand::TakeSectors { sectors, max_erasure_count: self.batch_size };
         let batch = self.run_command(step, command).await?;
-        let source = Source { attachment: self.source, epoch: self.settings.source_epoch };
+        let source = Source {
+            attachment: self.source,
+            epoch: self.settings.source_epoch,
+            batch_check: &self.batch_check,
+        };
         let comparison = Comparison::for_batch(migration, self.environment, Some(source), target);
         self.copied_count += comparison.compare_sectors(batch.sectors).await?.copied_count;
         for &(id, sector) in &batch.erasures {

@@ -3,7 +3,8 @@
 //! Each attach is conditional on the epoch and the lifecycles that were probed here, so a stale plan
 //! fails instead of fencing a later migration or the target's signer.
 
-use super::{Environment, Migration, MigrationError, Result, Side, Step, VolumeDescription};
+use super::batches::BatchCheck;
+use super::{Environment, FailedTarget, Migration, MigrationError, Result, Side, Step, VolumeDescription};
 use crate::volume::{ArraySurvey, AttachCondition, ExportStatus, MAX_BATCH_SECTORS, VolumeLayout};
 use crate::{Epoch, Lifecycle};
 
@@ -13,6 +14,7 @@ pub(super) enum Plan {
         target: AttachCondition,
         /// The target's own next epoch, for a reservation that must not outbid a signer.
         reservation_epoch: Option<Epoch>,
+        batch_check: BatchCheck,
     },
     /// The target's leading array is active, so a signer may have written, and nothing may be copied.
     ActivateHomes {
@@ -22,9 +24,9 @@ pub(super) enum Plan {
 }
 
 /// The arrays that answered, by index.
-struct Survey<E> {
+pub(super) struct Survey<E> {
     arrays: Vec<Option<ArraySurvey>>,
-    leading_lifecycle: Lifecycle,
+    pub leading_lifecycle: Lifecycle,
     /// Why the first of the other arrays did not.
     failure: Option<E>,
 }
@@ -34,7 +36,11 @@ impl<E> Survey<E> {
         self.arrays.iter().flatten()
     }
 
-    fn create_condition(&self, epoch: Epoch) -> AttachCondition {
+    pub fn get_max_epoch(&self) -> Epoch {
+        self.iter_arrays().map(|array| array.epoch).max().unwrap_or(0)
+    }
+
+    pub fn create_condition(&self, epoch: Epoch) -> AttachCondition {
         let get_lifecycle = |array: &Option<ArraySurvey>| array.map(|array| array.lifecycle);
         AttachCondition { epoch, lifecycles: self.arrays.iter().map(get_lifecycle).collect() }
     }
@@ -53,18 +59,36 @@ impl<E> Survey<E> {
 }
 
 impl Migration {
-    pub(super) async fn create_plan<E: Environment>(&self, environment: &E) -> Result<Plan, E> {
+    pub(super) async fn create_plan<E: Environment>(
+        &self,
+        environment: &E,
+        failed_targets: &[FailedTarget<E>],
+    ) -> Result<Plan, E> {
         self.check_arguments()?;
         // In this order, a retired source proves that the target's probe sees the import or its end.
         let mut source = probe_volume(environment, Side::Source, &self.source).await?;
-        source.check_lifecycles(Side::Source, Lifecycle::Retired { successor: Some(self.target.id) })?;
-        let source_epoch = source.iter_arrays().map(|array| array.epoch).max().unwrap_or(0);
+        let successor = Some(self.get_source_successor(failed_targets));
+        source.check_lifecycles(Side::Source, Lifecycle::Retired { successor })?;
+        if !failed_targets.is_empty() && !source.leading_lifecycle.is_retired() {
+            return Err(MigrationError::WrongLifecycle {
+                side: Side::Source,
+                lifecycle: source.leading_lifecycle,
+            });
+        }
+        let is_target_named =
+            source.leading_lifecycle.is_retired() && self.check_failed_targets(failed_targets).await?;
+        let source_epoch = source.get_max_epoch();
         let (target, epoch) = self.probe_target(environment, source_epoch).await?;
         // A signer that attaches to the source after its probe takes the same epoch, and so is not fenced.
         let (source_epoch, target_epoch) = (source_epoch + 1, epoch + 2);
 
         let importing = Lifecycle::Importing { source: self.source.id };
-        if source.leading_lifecycle.is_retired() && target.leading_lifecycle != importing {
+        // The last of `failed_targets` may have served, and be the source of an unfinished migration.
+        let is_foreign = |array: &&ArraySurvey| matches!(array.lifecycle, Lifecycle::Importing { source } if source != self.source.id);
+        if let Some(array) = target.iter_arrays().find(is_foreign).filter(|_| !failed_targets.is_empty()) {
+            return Err(MigrationError::WrongLifecycle { side: Side::Target, lifecycle: array.lifecycle });
+        }
+        if is_target_named && target.leading_lifecycle != importing {
             let has_importing_home = target.iter_arrays().any(|array| array.lifecycle == importing);
             if !has_importing_home || target.leading_lifecycle != Lifecycle::Active {
                 return Ok(Plan::Complete);
@@ -76,8 +100,10 @@ impl Migration {
         self.check_signer(Side::Source, &source)?;
         self.check_signer(Side::Target, &target)?;
         // An earlier release may have retired the source for such a target, which is then the only way on.
-        if !source.leading_lifecycle.is_retired() {
+        if !is_target_named {
             self.check_batch_limits()?;
+        }
+        if !source.leading_lifecycle.is_retired() {
             self.check_source_versions(&source)?;
         }
         self.check_source_homes(&mut source)?;
@@ -89,6 +115,7 @@ impl Migration {
                 .map(|array| array.epoch + 1)
                 .max()
                 .filter(|_| !self.may_fence_signer),
+            batch_check: BatchCheck::new(!is_target_named && !can_batch_any_sectors(&self.target.layout)),
         })
     }
 
@@ -200,7 +227,7 @@ impl Migration {
     }
 }
 
-fn can_batch_any_sectors(layout: &VolumeLayout) -> bool {
+pub(super) fn can_batch_any_sectors(layout: &VolumeLayout) -> bool {
     layout.cache_array().is_some() || layout.home_count() == 1
 }
 
@@ -209,7 +236,7 @@ fn get_batch_limit(layout: &VolumeLayout) -> usize {
 }
 
 /// Fails unless the leading array answers.
-async fn probe_volume<E: Environment>(
+pub(super) async fn probe_volume<E: Environment>(
     environment: &E,
     side: Side,
     volume: &VolumeDescription,

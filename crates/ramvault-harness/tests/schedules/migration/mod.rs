@@ -3,6 +3,7 @@
 mod interruptions;
 mod online;
 mod refusals;
+mod replacement;
 mod retirement;
 mod signer;
 mod testbed;

@@ -401,3 +401,32 @@ fn a_home_that_is_hidden_from_the_retirement_keeps_the_target_inactive() {
     assert_eq!(testbed.migrate(TARGET).unwrap().copied_count, 1);
     testbed.assert_migrated(TARGET);
 }
+
+#[test]
+fn the_batch_of_an_earlier_signer_stops_a_migration_to_several_homes_without_a_cache_array() {
+    use ramvault_protocol::volume::{Operation, SectorWrite};
+
+    for is_online in [false, true] {
+        let mut testbed = start_testbed(false, 1, 0);
+        let accepted_count = testbed.run_signer(SOURCE, async |signer| {
+            signer.connection.discard(5).await?;
+            let mut accepted_count = 0;
+            // Two of any three sectors share a home.
+            for sectors in [[5, 6], [5, 7], [6, 7]] {
+                let writes = sectors.map(|sector| SectorWrite { sector, body: None, expected_version: None });
+                let result = signer.connection.submit(Operation::WriteBatch(writes.into())).await;
+                accepted_count += usize::from(result.is_ok());
+            }
+            Ok(accepted_count)
+        });
+        assert!(accepted_count.unwrap() > 0);
+        let error = if is_online {
+            let migration = super::online::start_migration(&mut testbed, TARGET);
+            testbed.wait_for_result(&migration.result).unwrap().0.err()
+        } else {
+            testbed.migrate(TARGET).err()
+        };
+        assert_eq!(error, Some(MigrationError::TargetWithoutCacheArray), "is_online: {is_online}");
+        assert_eq!(testbed.get_lifecycles(SOURCE), [Lifecycle::Active; 2]);
+    }
+}

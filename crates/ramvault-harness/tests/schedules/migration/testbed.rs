@@ -1,20 +1,20 @@
 //! Migrations and signers as simulated processes, and the oracle that checks them.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
 use ramvault_harness::simulator::{ClusterConfig, Envelope};
 use ramvault_protocol::migration::{
-    Attachment, Environment, Migration, MigrationError, MigrationReport, Side, Step,
+    Attachment, Environment, FailedTarget, Migration, MigrationError, MigrationReport, Side, Step,
 };
 use ramvault_protocol::volume::{
     ArraySurvey, AttachCondition, InvalidArgument, Operation, Outcome, UnknownCause, VolumeConfig,
     VolumeError, VolumeState, VolumeStatus, WriteRouting,
 };
-use ramvault_protocol::{Lifecycle, Message, Timestamp};
+use ramvault_protocol::{Lifecycle, Message, Timestamp, VolumeId};
 
 use super::signer::{Ledger, Signer, spend_all};
 use super::world::{Connection, Executor, Process, ProcessId, ResultCell, VolumeShape, World};
@@ -38,8 +38,12 @@ pub struct Testbed {
     pub write_routing: WriteRouting,
     /// For the offline migrations that start from now on.
     pub may_fence_signer: bool,
+    /// For the offline migrations that start from now on.
+    pub failed_targets: Vec<usize>,
     executor: Executor,
     ledger: Rc<RefCell<Ledger>>,
+    /// The volumes that have retired while they were importing, with their successors.
+    replaced_volumes: BTreeMap<usize, VolumeId>,
     /// The arrays that have been importing.
     imported_arrays: BTreeSet<usize>,
     /// While it is set, each held message is delivered as this function converts it.
@@ -143,7 +147,9 @@ impl Testbed {
             executor,
             write_routing: WriteRouting::Automatic,
             may_fence_signer: true,
+            failed_targets: Vec::new(),
             ledger: Rc::default(),
+            replaced_volumes: BTreeMap::new(),
             imported_arrays: BTreeSet::new(),
             convert_held_message: None,
         };
@@ -161,7 +167,8 @@ impl Testbed {
         self.world.borrow().get_lifecycles(volume)
     }
 
-    /// Also checks that an array ends its import only after the source has retired in favor of its volume.
+    /// Also checks that an array ends its import only after the source has retired in favor of its volume,
+    /// or of a chain of volumes that never served and ends with it.
     pub fn run_step(&mut self) {
         self.executor.run_step();
         if let Some(convert_message) = self.convert_held_message {
@@ -178,9 +185,23 @@ impl Testbed {
                 if let Lifecycle::Importing { .. } = world.cluster.get_record(array).lifecycle {
                     self.imported_arrays.insert(array);
                 } else if self.imported_arrays.remove(&array) {
+                    if let Lifecycle::Retired { successor } = world.cluster.get_record(array).lifecycle {
+                        self.replaced_volumes.insert(volume, successor.unwrap());
+                        continue;
+                    }
+                    assert!(
+                        !self.replaced_volumes.contains_key(&volume),
+                        "exclusion: a replaced volume is active"
+                    );
+                    let mut id = world.volumes[volume].id;
+                    while let Some((&replaced, _)) =
+                        self.replaced_volumes.iter().find(|(_, next)| **next == id)
+                    {
+                        id = world.volumes[replaced].id;
+                    }
                     let lifecycles = world.get_lifecycles(SOURCE);
                     let guards = &lifecycles[world.volumes[SOURCE].layout.cache_array().unwrap_or(0)..];
-                    let retired = Lifecycle::Retired { successor: Some(world.volumes[volume].id) };
+                    let retired = Lifecycle::Retired { successor: Some(id) };
                     assert!(
                         guards.iter().all(|&guard| guard == retired),
                         "exclusion: the source is {lifecycles:?}"
@@ -256,8 +277,18 @@ impl Testbed {
         };
         let step = Rc::new(RefCell::new(None));
         let environment_step = step.clone();
+        let failed_indexes = self.failed_targets.clone();
         let (process, result) = self.spawn(async move |process| {
-            migration.run(&SimulatedEnvironment { process, target, step: environment_step }).await
+            let create_environment = |target| SimulatedEnvironment {
+                process: process.clone(),
+                target,
+                step: environment_step.clone(),
+            };
+            let failed_targets = Vec::from_iter(failed_indexes.into_iter().map(|index| FailedTarget {
+                volume: process.world.borrow().volumes[index].clone(),
+                environment: create_environment(index),
+            }));
+            migration.replace_targets(&create_environment(target), &failed_targets).await
         });
         RunningMigration { process, result, step }
     }

@@ -139,7 +139,8 @@ impl Usage {
         };
         let is_finished = names_volume(&directory.get_migration_path())?;
         let is_needed = |lifecycle: &LifecycleStatus| {
-            lifecycle.state == LifecycleState::Importing || (lifecycle.has_successor && !is_finished)
+            // The lost home of a replaced target stays importing.
+            !is_finished && (lifecycle.state == LifecycleState::Importing || lifecycle.has_successor)
         };
         let started_path = directory.get_started_migration_path();
         let cause = match lifecycles.into_iter().find(is_needed) {

@@ -1,0 +1,126 @@
+//! A retired source is migrated again if its target has lost a home, and only if that target never serves.
+
+use ramvault_protocol::migration::{MigrationError, Step};
+
+use super::refusals::list_members;
+use super::testbed::{SOURCE, Testbed};
+use super::{OTHER_TARGET, TARGET, start_testbed};
+use crate::script::SETTLING_TIME;
+
+const THIRD_TARGET: usize = 3;
+
+/// Migrates to `target`, which loses `array` after its last check before the retirement.
+fn lose_array_before_retirement(testbed: &mut Testbed, target: usize, array: usize) {
+    let migration = testbed.run_migration_until(target, Step::Retire);
+    for member in list_members(testbed, target, array) {
+        testbed.world.borrow_mut().cluster.kill(member);
+    }
+    assert!(testbed.wait_for_result(&migration.result).is_err());
+}
+
+/// Leaves the source retired, and an intact `TARGET` importing.
+fn crash_before_activation(testbed: &mut Testbed) {
+    let migration = testbed.run_migration_until(TARGET, Step::Activate);
+    testbed.kill(migration.process);
+}
+
+#[track_caller]
+fn assert_only_serving_volume(testbed: &mut Testbed, expected: usize) {
+    let volume_count = testbed.world.borrow().volumes.len();
+    for volume in 0..volume_count {
+        let result = testbed.spend_all(volume);
+        assert_eq!(result.is_ok(), volume == expected, "volume {volume}: {result:?}");
+    }
+}
+
+#[test]
+fn a_target_that_loses_a_home_just_before_the_retirement_is_replaced() {
+    for (has_cache, home) in [(true, 0), (false, 1)] {
+        let mut testbed = start_testbed(has_cache, 2, 0);
+        lose_array_before_retirement(&mut testbed, TARGET, home);
+        assert!(testbed.migrate(OTHER_TARGET).is_err());
+        testbed.failed_targets = vec![TARGET];
+        testbed.migrate(OTHER_TARGET).unwrap();
+        assert_only_serving_volume(&mut testbed, OTHER_TARGET);
+        assert!(testbed.migrate(OTHER_TARGET).unwrap().was_complete);
+        assert_only_serving_volume(&mut testbed, OTHER_TARGET);
+    }
+}
+
+#[test]
+fn a_replacement_that_loses_a_home_is_replaced_in_turn() {
+    let mut testbed = start_testbed(true, 3, 0);
+    for target in [TARGET, OTHER_TARGET] {
+        lose_array_before_retirement(&mut testbed, target, 0);
+        testbed.failed_targets.push(target);
+    }
+    for incomplete_chain in [vec![TARGET], vec![OTHER_TARGET], vec![OTHER_TARGET, TARGET]] {
+        testbed.failed_targets = incomplete_chain;
+        assert!(testbed.migrate(THIRD_TARGET).is_err());
+    }
+    testbed.failed_targets = vec![TARGET, OTHER_TARGET];
+    testbed.migrate(THIRD_TARGET).unwrap();
+    assert_only_serving_volume(&mut testbed, THIRD_TARGET);
+}
+
+#[test]
+fn a_target_that_has_served_is_not_replaced() {
+    let mut testbed = start_testbed(true, 2, 0);
+    crash_before_activation(&mut testbed);
+    testbed.failed_targets = vec![TARGET];
+    let replacement = testbed.run_migration_until(OTHER_TARGET, Step::Retire);
+    // The source's retirement needs no message now, so only the failed target can stop the replacement.
+    testbed.pause_during(replacement.process, |testbed| {
+        testbed.failed_targets.clear();
+        testbed.migrate(TARGET).unwrap();
+        testbed.spend_all(TARGET).unwrap();
+    });
+    assert!(testbed.wait_for_result(&replacement.result).is_err());
+    testbed.failed_targets = vec![TARGET];
+    let result = testbed.migrate(OTHER_TARGET);
+    assert!(matches!(result, Err(MigrationError::IrreplaceableTarget { .. })), "{result:?}");
+    assert_only_serving_volume(&mut testbed, TARGET);
+}
+
+/// Pauses or kills the replacement ever later, and meanwhile continues the first migration.
+#[test]
+fn of_a_target_and_its_replacement_exactly_one_activates() {
+    for (has_cache, is_killed) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut winners = std::collections::BTreeSet::new();
+        for step_count in (0..).step_by(23) {
+            let mut testbed = start_testbed(has_cache, 2, 0);
+            crash_before_activation(&mut testbed);
+            testbed.failed_targets = vec![TARGET];
+            let replacement = testbed.run_migration_until(OTHER_TARGET, Step::Retire);
+            (0..step_count).for_each(|_| testbed.run_step());
+            let has_finished = replacement.result.borrow().is_some();
+            if is_killed {
+                testbed.kill(replacement.process);
+            }
+            testbed.pause_during(replacement.process, |testbed| {
+                testbed.failed_targets.clear();
+                let _ = testbed.migrate(TARGET);
+            });
+            testbed.run_for(SETTLING_TIME);
+            testbed.failed_targets = vec![TARGET];
+            let winner = if testbed.migrate(OTHER_TARGET).is_ok() { OTHER_TARGET } else { TARGET };
+            assert_only_serving_volume(&mut testbed, winner);
+            winners.insert(winner);
+            if has_finished {
+                break;
+            }
+        }
+        assert_eq!(winners.len(), 2);
+    }
+}
+
+/// Open: only that array can prove that the target never served (`journal/bugs/target-lost-just-before-the-retirement.md`).
+#[test]
+#[should_panic(expected = "no volume serves every sector")]
+fn a_target_that_loses_its_cache_array_just_before_the_retirement_is_replaced() {
+    let mut testbed = start_testbed(true, 2, 0);
+    lose_array_before_retirement(&mut testbed, TARGET, 1);
+    testbed.failed_targets = vec![TARGET];
+    let is_replaced = testbed.migrate(OTHER_TARGET).is_ok();
+    assert!(is_replaced || testbed.spend_all(SOURCE).is_ok(), "no volume serves every sector");
+}
