@@ -8,6 +8,10 @@
 
 **Fix.** One rule, `may_kill_after_swap`, decides both whether the host kills the enclave and whether its successor counts for healing. It now covers a candidate that has been silent since before its successor started. It excludes an enclave that was adopted while hung: that one's array is unknown, and with a wrong state file it may vote in another volume. Its slot stays on the standby.
 
-**Open.** Without a standby, the slot of such an enclave stays down until the process resumes or an operator kills it: `the_slot_of_an_unidentified_enclave_heals_without_a_standby` is expected to fail. Killing it by its socket name was rejected, because that name has no array id.
+**Second fix.** Without a standby, the slot of such an enclave stayed down. Killing it by its control socket's name was rejected, because a founder gets that name before its array exists, and renaming the socket would hide the enclave from `down` for a moment.
+An assigned enclave now listens at a second name, which has its array's id. A host reads that when it adopts the enclave, and checks the listener's pid, because anyone can take a name. The rule for the kill is unchanged.
+`the_slot_of_an_unidentified_enclave_heals_without_a_standby` passes. It accepted any healthy status once the process had ended; it now requires a new pid as the slot's voter, an open port, and a read that needs the successor's shard. The two tests that need an unknown array use a build without the second name, with the same assertions.
+
+**Open.** A running enclave of 0.2.0 cannot be made to publish anything while it hangs: `the_slot_of_a_hung_enclave_of_the_previous_release_heals_without_a_standby` is expected to fail. An upgrade ends that.
 
 **Tests.** `a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port`, `a_paused_candidate_is_killed_once_its_successor_votes`.

@@ -20,7 +20,7 @@ use ramvault_transport::{Address, TransportStatus};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{ControlClient, ControlError};
-pub use self::server::get_peer_credentials;
+pub use self::server::{create_array_socket_prefix, get_peer_credentials};
 pub use crate::survey::{PeerAnswer, PeerView};
 
 /// The longest request or response line.

@@ -116,27 +116,32 @@ fn a_fourth_loss_while_a_rebooted_host_fills_is_reported() {
     });
 }
 
-/// Reboots two hosts of a volume whose enclaves, like those of protocol version 2, refuse `SetMissingMember`.
-fn lose_array_of_previous_release() -> (TestCluster, Vec<TestHost>) {
+/// Creates a volume whose build lacks the feature that the string `name` stands for, as an earlier release does.
+pub fn start_deployment_without(
+    name: &[u8],
+    host_count: usize,
+    options: &[&str],
+) -> (TestCluster, Vec<TestHost>) {
     let mut binary = std::fs::read(ENCLAVE).unwrap();
-    // The compiler may compare the request's name in words of 8 bytes.
     for offset in 0..binary.len() {
-        if binary[offset..].starts_with(b"SetMissi") {
+        if binary[offset..].starts_with(name) {
             binary[offset] = b'X';
         }
     }
-    let deployment = TestDeployment::start(&DOMAINS[..5], "");
+    let deployment = TestDeployment::start(&DOMAINS[..host_count], "");
     let path = deployment.directory.path().join("previous");
     std::fs::write(&path, binary).unwrap();
     let mut command = create_command("sign", deployment.directory.path());
     assert_success(command.arg(&path).arg("--release=1").output().unwrap());
-    let (cluster, mut hosts) = deployment.create_volume(&[
-        "--arrays=1",
-        "--no-cache",
-        "--sectors=64",
-        "--enclave",
-        path.to_str().unwrap(),
-    ]);
+    deployment.create_volume(
+        &[&["--arrays=1", "--no-cache", "--enclave", path.to_str().unwrap()], options].concat(),
+    )
+}
+
+/// Reboots two hosts of a volume whose enclaves, like those of protocol version 2, refuse `SetMissingMember`.
+fn lose_array_of_previous_release() -> (TestCluster, Vec<TestHost>) {
+    // The compiler may compare the request's name in words of 8 bytes.
+    let (cluster, mut hosts) = start_deployment_without(b"SetMissi", 5, &["--sectors=64"]);
     hosts[..2].iter_mut().for_each(TestHost::kill);
     hosts[..2].iter_mut().for_each(TestHost::start);
     wait_until("the array is lost", || cluster.get_status().get_state() == ArrayState::Lost);

@@ -1,14 +1,24 @@
 //! An enclave that does not answer its host keeps its slot's port, and must not prevent or undo healing.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::fixture::is_running;
-use crate::silent_members::{limit_memory, list_pids, list_slots, start_deployment};
+use crate::silent_members::{
+    limit_memory, list_pids, list_slots, start_deployment, start_deployment_without,
+};
 use crate::support::deployment::TestHost;
-use crate::support::{Signal, TestCluster, send_signal, wait_until};
+use crate::support::{Signal, TIMEOUT, TestCluster, send_signal, wait_until, wait_with_timeout};
 
 /// With a grace period of 1 s, a successor starts after 12 s, and its slot would return 2 s after it has filled.
 const RETURN_TIME: Duration = Duration::from_secs(20);
+
+/// Its enclaves, like those of release 0.2.0, do not publish their array.
+fn start_unidentified_deployment(host_count: usize, options: &[&str]) -> (TestCluster, Vec<TestHost>) {
+    let options = [&["--sectors=1000"], options].concat();
+    let (cluster, hosts) = start_deployment_without(b"ramvault-array/", host_count, &options);
+    cluster.write_marker();
+    (cluster, hosts)
+}
 
 /// Reboots `host`, pauses the candidate of its only slot, and returns that process's id.
 fn pause_candidate(cluster: &TestCluster, host: &mut TestHost) -> u32 {
@@ -38,7 +48,7 @@ fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost) -> u32 {
 
 #[test]
 fn a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port() {
-    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
+    let (cluster, mut hosts) = start_unidentified_deployment(7, &["--grace-seconds=1"]);
     let (slot, pid) = (list_slots(&cluster, "h6")[0], adopt_paused_member(&cluster, &mut hosts[6]));
     std::thread::sleep(RETURN_TIME);
     assert_ne!(cluster.wait_until_healthy().arrays[0].members[slot].host, "h6");
@@ -50,7 +60,7 @@ fn a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port() {
 
 #[test]
 fn a_standby_takes_the_slot_of_an_unidentified_enclave_in_an_idle_array() {
-    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=2"]);
+    let (cluster, mut hosts) = start_unidentified_deployment(7, &["--grace-seconds=2"]);
     let (slot, pid) = (list_slots(&cluster, "h6")[0], list_pids(&cluster, "h6")[0]);
     // A member that has missed a write gets its standby before any successor starts.
     wait_until("the last write is stable on every member", || {
@@ -100,14 +110,31 @@ fn a_paused_member_that_was_replaced_does_not_block_the_next_standby() {
     cluster.assert_marker();
 }
 
+/// Asserts that the hung process has ended, and that the slot's next voter has its port and its shards.
+fn assert_healing_without_a_standby(cluster: &TestCluster, hosts: &mut [TestHost], timeout: Duration) {
+    let (slot, pid) = (list_slots(cluster, "h0")[0], adopt_paused_member(cluster, &mut hosts[0]));
+    wait_with_timeout("the hung enclave has freed its port", timeout, || !is_running(pid));
+    wait_until("its successor votes", || {
+        let status = cluster.get_status();
+        let member = &status.arrays[0].members[slot];
+        status.is_healthy() && member.is_voter() && member.pid.is_some_and(|other| other != pid)
+    });
+    std::net::TcpStream::connect(cluster.cluster().get_layout().arrays[0].members[slot].address).unwrap();
+    // Ten members remain only with the successor.
+    assert_eq!(list_slots(cluster, "h1").len(), 3);
+    hosts[1].kill();
+    cluster.assert_marker();
+}
+
 #[test]
-#[should_panic(expected = "the slot stays down")]
 fn the_slot_of_an_unidentified_enclave_heals_without_a_standby() {
     let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    let pid = adopt_paused_member(&cluster, &mut hosts[0]);
-    let start_time = Instant::now();
-    // One status can be healthy although the paused process still has the slot's port.
-    while !cluster.get_status().is_healthy() || is_running(pid) {
-        assert!(start_time.elapsed() < RETURN_TIME, "the slot stays down");
-    }
+    assert_healing_without_a_standby(&cluster, &mut hosts, TIMEOUT);
+}
+
+#[test]
+#[should_panic(expected = "timed out waiting until the hung enclave has freed its port")]
+fn the_slot_of_a_hung_enclave_of_the_previous_release_heals_without_a_standby() {
+    let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
+    assert_healing_without_a_standby(&cluster, &mut hosts, RETURN_TIME);
 }

@@ -7,6 +7,7 @@ use std::os::unix::net::{SocketAddr, UnixStream};
 
 use mio::net::UnixListener;
 use mio::{Interest, Registry, Token};
+use ramvault_protocol::ArrayId;
 
 use super::connection::Connection;
 use super::{Request, RequestError, Response};
@@ -19,6 +20,8 @@ pub(crate) struct ControlServer {
     /// Oldest first, so that an earlier host's requests precede those of its successor.
     connections: Vec<Connection>,
     listener: Option<UnixListener>,
+    /// It accepts nothing. See [`create_array_socket_prefix`].
+    array_listener: Option<UnixListener>,
 }
 
 /// The result of one step of the server.
@@ -37,7 +40,7 @@ impl ControlServer {
     pub(crate) fn new(stream: UnixStream, registry: &Registry) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
         let connection = Connection::new(mio::net::UnixStream::from_std(stream), registry)?;
-        Ok(Self { connections: vec![connection], listener: None })
+        Ok(Self { connections: vec![connection], listener: None, array_listener: None })
     }
 
     /// Handles at most one request or connection, so that the host cannot starve the member.
@@ -54,7 +57,15 @@ impl ControlServer {
                     self.listener = Some(bind_listener(&name, registry)?);
                     Ok(Response::Done)
                 }
-                Request::Assign(_) => handle_request(request).inspect(|_| is_assigned = true),
+                Request::Assign(ref assignment) => {
+                    let array_id = assignment.genesis.compute_id();
+                    let response = handle_request(request)?;
+                    is_assigned = true;
+                    // Without it, a later host only cannot replace this enclave while it hangs.
+                    self.array_listener =
+                        self.listener.as_ref().and_then(|listener| publish_array(listener, array_id));
+                    Ok(response)
+                }
                 request => handle_request(request),
             });
             match result.map_err(|error| error.kind()) {
@@ -89,6 +100,19 @@ impl ControlServer {
         }
         Ok(())
     }
+}
+
+/// An assigned enclave listens at this abstract name, followed by its array's id, so that a host can identify it
+/// while it hangs. `socket_name` is that of its control socket, whose last field is random.
+pub fn create_array_socket_prefix(socket_name: &str) -> String {
+    format!("ramvault-array/{}/", socket_name.rsplit('/').next().unwrap_or_default())
+}
+
+fn publish_array(listener: &UnixListener, array_id: ArrayId) -> Option<UnixListener> {
+    let address = listener.local_addr().ok()?;
+    let prefix = create_array_socket_prefix(str::from_utf8(address.as_abstract_name()?).ok()?);
+    let digits = String::from_iter(array_id.0.map(|byte| format!("{byte:02x}")));
+    UnixListener::bind_addr(&SocketAddr::from_abstract_name(prefix + &digits).ok()?).ok()
 }
 
 fn bind_listener(name: &str, registry: &Registry) -> Result<UnixListener, RequestError> {

@@ -15,8 +15,8 @@ use std::os::unix::net::{self, UnixDatagram, UnixStream};
 use anyhow::{Context, Result, ensure};
 use ramvault_channel::{ReleaseCertificate, generate_random_bytes};
 use ramvault_codec::compute_digest;
-use ramvault_enclave::control::get_peer_credentials;
-use ramvault_protocol::Release;
+use ramvault_enclave::control::{create_array_socket_prefix, get_peer_credentials};
+use ramvault_protocol::{ArrayId, Release};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, geteuid};
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -55,6 +55,24 @@ pub(super) struct FoundEnclave {
     pub label: EnclaveLabel,
     pub process: Process,
     pub socket: UnixStream,
+    /// The socket names in which it may have published its array.
+    array_socket_names: Vec<String>,
+}
+
+impl FoundEnclave {
+    /// Returns `None` for a build before release 0.3.0. Anyone can take a name, so the listener's process counts.
+    pub fn find_array_id(&self) -> Option<ArrayId> {
+        self.array_socket_names.iter().find_map(|name| {
+            let pid = get_peer_credentials(connect_socket(name).ok()?).ok()?.pid;
+            let bytes = hex::decode(name.rsplit('/').next()?).ok()?.try_into().ok()?;
+            (pid as u32 == self.process.pid).then_some(ArrayId(bytes))
+        })
+    }
+}
+
+fn connect_socket(name: &str) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
+    socket.connect(&SockAddr::unix(format!("\0{name}"))?).map(|()| socket)
 }
 
 /// The socket names of one host of one directory. Later releases must keep reading this format.
@@ -137,9 +155,14 @@ impl SocketNames {
         let listing = [read_listing()?, read_listing()?].concat();
         let listing = String::from_utf8_lossy(&listing);
         let names = listing.lines().filter_map(|line| Some(line.split_once(" @")?.1));
+        let other_names: BTreeSet<_> =
+            names.clone().filter(|name| name.starts_with("ramvault-")).map(str::to_owned).collect();
         let names = names.filter(|name| self.strip_prefix(name).is_some() && !known_names.contains(*name));
-        Ok(names.map(str::to_owned).collect::<BTreeSet<_>>().into_iter().filter_map(|name| {
-            self.connect_enclave(&name)
+        Ok(names.map(str::to_owned).collect::<BTreeSet<_>>().into_iter().filter_map(move |name| {
+            let prefix = create_array_socket_prefix(&name);
+            let array_names =
+                other_names.range(prefix.clone()..).take_while(|name| name.starts_with(&prefix));
+            self.connect_enclave(&name, array_names.cloned().collect())
                 .with_context(|| format!("cannot connect to enclave @{name}"))
                 .transpose()
         }))
@@ -151,13 +174,12 @@ impl SocketNames {
     }
 
     /// Returns `None` if `name` is not a live enclave of this user.
-    fn connect_enclave(&self, name: &str) -> Result<Option<FoundEnclave>> {
+    fn connect_enclave(&self, name: &str, array_socket_names: Vec<String>) -> Result<Option<FoundEnclave>> {
         let Some(label) = self.parse_enclave_name(name) else { return Ok(None) };
-        let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
-        match socket.connect(&SockAddr::unix(format!("\0{name}"))?) {
+        let socket = match connect_socket(name) {
             Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Ok(None),
             result => result?,
-        }
+        };
         let libc::ucred { pid, uid, .. } = get_peer_credentials(&socket)?;
         if uid != geteuid().as_raw() {
             ensure!(Some(uid) != self.directory_owner, "it belongs to uid {uid}; run as that user");
@@ -169,7 +191,13 @@ impl SocketNames {
             return Ok(None);
         }
         let socket = OwnedFd::from(socket).into();
-        Ok(Some(FoundEnclave { socket_name: name.to_owned(), label, process: process?, socket }))
+        Ok(Some(FoundEnclave {
+            socket_name: name.to_owned(),
+            label,
+            process: process?,
+            socket,
+            array_socket_names,
+        }))
     }
 }
 

@@ -71,6 +71,8 @@ struct State {
     /// The key of the last `SetMissingMember`. `None` if an earlier host process may have sent one.
     missing_member: Option<Option<NodeKey>>,
     is_adopted: bool,
+    /// What an adopted enclave has published, which needs no answer from it.
+    published_array_id: Option<ArrayId>,
     /// When the unanswered `GetStatus` was sent.
     status_requested_at: Option<Instant>,
     /// Set by `check_responsiveness`, until the next status.
@@ -133,12 +135,14 @@ impl Enclave {
 
     /// Takes over an enclave of an earlier host process. It has an array, because one without exits with its host.
     pub(super) fn adopt(found: FoundEnclave, ip: IpAddr) -> io::Result<Self> {
-        let FoundEnclave { socket_name, label, process, socket } = found;
+        let published_array_id = found.find_array_id();
+        let FoundEnclave { socket_name, label, process, socket, .. } = found;
         let (log, enclave_log) = io::pipe()?;
         let address = SocketAddr::new(ip, label.port);
         let enclave = Self::new(label, address, Some(socket_name), process, (socket, log.into()));
         let mut state = enclave.state.lock();
         (state.is_assignment_sent, state.is_adopted) = (true, true);
+        state.published_array_id = published_array_id;
         let request = Request::Supervise { socket_name: None };
         enclave.send_request(&mut state, RequestKind::Other, &request, &[enclave_log.as_fd()]);
         enclave.send_status_request(&mut state);
@@ -233,9 +237,9 @@ impl Enclave {
         self.state.lock().is_legacy
     }
 
-    /// Returns the array that its last status named.
+    /// Returns the array that its last status named, or that it had published before its adoption.
     pub(super) fn get_array_id(&self) -> Option<ArrayId> {
-        self.read_last_status(|status| status.array_id)
+        self.read_last_status(|status| status.array_id).or_else(|| self.state.lock().published_array_id)
     }
 
     /// Returns the occupancy that its last status showed, if that record listed it.

@@ -91,7 +91,7 @@ fn query_enclaves(names: &SocketNames, skipped_names: &BTreeSet<String>) -> Resu
     while found_enclaves.peek().is_some() {
         let (deadline, mut queries) = (Instant::now() + STATUS_TIMEOUT, Vec::new());
         for found in found_enclaves.by_ref().take(MAX_OPEN_QUERIES) {
-            let FoundEnclave { socket_name, label, process, socket } = found?;
+            let FoundEnclave { socket_name, label, process, socket, .. } = found?;
             let mut client = ControlClient::new(socket);
             let client = client.send_request(&Request::GetStatus, deadline).map(|()| client);
             queries.push((

@@ -20,7 +20,7 @@ fn kill_replaced_enclave(enclave: &Enclave, cause: &str) {
 }
 
 /// Returns whether `enclave` does not answer, and cannot be the slot's member once `successor` votes.
-/// One that has never answered this host process may vote in another volume.
+/// One whose array is unknown may vote in another volume.
 pub(super) fn may_kill_after_swap(enclave: &Enclave, successor: &Enclave) -> bool {
     enclave.is_unresponsive()
         && enclave.get_array_id().is_some_and(|id| successor.get_array_id() == Some(id))

@@ -40,7 +40,7 @@ impl Supervisor {
         for enclave in self.shared.monitor.list_enclaves() {
             if !enclave.may_hold_shards() {
                 evidence.founder_keys.extend(enclave.get_key());
-            } else if enclave.get_array_id().is_none() {
+            } else if enclave.read_last_status(|_| ()).is_none() {
                 enclave.wait_for_status(start, start + STATUS_TIMEOUT);
             }
             let role = enclave.read_last_status(|status| status.member.role);
