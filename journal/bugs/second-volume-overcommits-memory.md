@@ -6,11 +6,23 @@
 
 **Cause.** A daemon reported the machine's available memory. Another daemon's [written tables](second-volume-took-unwritten-tables.md) are resident and so were counted, but its spares and free standbys were not.
 
-**Fix.** Each daemon publishes that amount in the name of an abstract socket, and subtracts other volumes' amounts from the memory that it reports for placement.
+**First fix.** Each daemon publishes that amount in the name of an abstract socket, and subtracts other volumes' amounts from the memory that it reports.
+That missed a daemon that was stopped, older or in another network namespace, a shared cgroup limit, and a `create` at the same time. Successors ignored the amounts altogether.
 
-**Cost.** A local user can forge a reservation, which makes placement refuse or choose a lower spare limit.
+**Second fix.** One survey, in `reservations.rs`, feeds the one capacity that placement and successors use.
 
-**What remains.** A daemon that is stopped, older or in another network namespace is not seen, and neither is a `create` that runs at the same time. Two volumes under one cgroup limit are compared only with the machine's memory. `memory_mib` covers these.
-Making the reservations resident would too, but would triple the memory of every idle volume.
+- It reads the sockets of every network namespace in which it sees a ramvault process.
+- An enclave that no published amount covers is charged three times its data segment, which bounds the table and a spare of two cells per sector. That needs nothing from the enclave, so it covers every release.
+- Each amount is subtracted from the machine, and from each cgroup limit that contains its process.
+- A command that raises a host's plan sends `ClaimMemory` first. The host publishes the claim, then surveys, then answers. Of two claims, the later survey sees the other, so both may fail but not both succeed.
 
-**Test.** `a_second_volume_on_a_machine_leaves_the_first_one_room_for_its_spares`.
+A standby's port has a lock, which is an abstract socket too, and so has the scope of the port: one network namespace.
+
+**Cost.** A local user can forge a reservation, which makes placement refuse or choose a lower spare limit. Each daemon reads `/proc` every 30 s, and reports can be that old; a claim that they misled is refused, and the rerun fits. An interrupted command's claim lasts 10 minutes. Uncovered enclaves with a reduced spare limit are overcharged.
+
+**Rejected.** Resident reservations would triple the memory of every idle volume, and free standbys would still need a process to hold theirs. `Committed_AS` counts every program's untouched mappings. A file in `/run` or `/dev/shm` is hidden by the same containers, and outlives its volume.
+
+**What cannot be seen.** Take two histories: in one, an idle volume runs in another container; in the other, an unrelated program with the same resident memory does, and will never grow. A daemon reads the same `/proc`, `/sys` and sockets in both, so it admits the same plan, and is wrong in the first. Only resident memory could tell them apart.
+The same holds for a volume with no process at all, as after a reboot, and for the free standbys and ports of a stopped daemon. `memory_mib` and separate `ports` cover these.
+
+**Tests.** All of `deployment/shared_machine.rs`, and `a_charge_counts_only_under_the_limits_that_contain_its_process`. `a_second_volume_in_another_container_leaves_the_first_one_room` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** Each report tests the host's free standbys. `status` names a taken one and does not count it, and `assign-standbys` gives it another port.
 
-Two volumes can still reserve one port for a free standby each. That shows only once either uses it, so their `ports` must not overlap.
+Two volumes could still reserve one port for a free standby each. A daemon now also holds an abstract socket per standby port, and other daemons skip such ports (`two_volumes_with_one_port_range_share_no_port`). A bind without `SO_REUSEADDR` was rejected as the test, because it also fails for a minute after any connection.
 
 **Test.** `a_standby_whose_port_is_taken_is_not_free_and_can_be_replaced`.

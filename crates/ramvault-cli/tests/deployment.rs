@@ -1,5 +1,7 @@
 //! Deployments of several hosts: placement, host failures and moves.
 
+#[path = "deployment/shared_machine.rs"]
+mod shared_machine;
 #[path = "deployment/stored_files.rs"]
 mod stored_files;
 mod support;
@@ -7,7 +9,6 @@ mod support;
 use std::net::{Ipv4Addr, TcpListener};
 
 use ramvault::{Volume, block_on};
-use ramvault_harness::fleet::{check_isolation, create_isolated_command};
 use ramvault_host::{Cluster, ClusterStatus};
 use support::deployment::{TestDeployment, TestHost};
 use support::enclave::read_process_number;
@@ -256,32 +257,4 @@ fn the_slots_of_a_dead_host_move_only_where_their_spares_fit() {
     let (cluster, mut hosts) = TestDeployment::start(&domains, "memory_mib = 80").create_volume(&arguments);
     hosts[0].kill();
     assert_refusal(cluster.run(&["move", "--from", "h0", "--dead"]), "does not fit in memory");
-}
-
-#[test]
-fn a_second_volume_on_a_machine_leaves_the_first_one_room_for_its_spares() {
-    // Each volume needs 220 MiB, half of it for spares that are not resident.
-    assert_second_volume_refused(&["--sectors", "10000", "--spare-limit", "10000"]);
-}
-
-#[test]
-fn a_second_volume_on_a_machine_leaves_the_first_one_room_for_its_unwritten_tables() {
-    assert_second_volume_refused(&["--sectors", "28000", "--spare-limit", "1000"]);
-}
-
-fn assert_second_volume_refused(arguments: &[&str]) {
-    if let Err(error) = check_isolation() {
-        return support::privileges::skip_test(&format!("{error:#}"));
-    }
-    let script = r#"echo "MemAvailable: 290000 kB" >/run/meminfo && mount --bind /run/meminfo /proc/meminfo &&
-        "$@" --dir /run/first && "$@" --dir /run/second"#;
-    let mut command = create_isolated_command("sh");
-    command.args(["-c", script, "sh", support::get_ramvault_path(), "up", "--arrays", "1", "--no-cache"]);
-    let output = command.args(arguments).output().unwrap();
-    assert!(!output.status.success(), "the second volume got the first one's memory");
-    assert!(
-        output.stdout.starts_with(b"healthy")
-            && String::from_utf8_lossy(&output.stderr).contains("does not fit"),
-        "{output:?}"
-    );
 }

@@ -12,7 +12,7 @@ mod scheduling;
 mod service;
 mod survey;
 
-pub use available_memory::{read_available_bytes, read_machine_available_bytes};
+pub use available_memory::{CgroupCharge, read_available_bytes, read_uncharged_bytes};
 pub use event_loop::run_enclave;
 pub use log::LossyLog;
 pub use memory::{MAX_TABLE_BYTES, disable_core_dumps};

@@ -22,6 +22,7 @@ mod local;
 mod logging;
 mod placement;
 mod probe;
+mod reservations;
 mod standby;
 mod status;
 mod supervisor;

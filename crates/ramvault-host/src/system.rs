@@ -3,6 +3,8 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixDatagram};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -58,6 +60,25 @@ impl PortReservation {
 
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+}
+
+/// Keeps other daemons from choosing a standby's port, which a [`PortReservation`] does not.
+pub(crate) struct PortLock {
+    _socket: UnixDatagram,
+}
+
+impl PortLock {
+    pub fn acquire(address: SocketAddr) -> io::Result<Self> {
+        Ok(Self { _socket: UnixDatagram::bind_addr(&Self::get_name(address)?)? })
+    }
+
+    pub fn is_held(address: SocketAddr) -> bool {
+        UnixDatagram::unbound().and_then(|socket| socket.connect_addr(&Self::get_name(address)?)).is_ok()
+    }
+
+    fn get_name(address: SocketAddr) -> io::Result<net::SocketAddr> {
+        net::SocketAddr::from_abstract_name(format!("ramvault-port/{address}"))
     }
 }
 

@@ -71,6 +71,7 @@ impl Cluster {
             layout.iter_standbys().all(|(_, standby)| addresses.insert(standby.address)),
             CONFLICT_MESSAGE
         );
+        self.claim_added_memory(base, &layout, status)?;
         layout.generation += 1;
         let layout = Arc::new(layout);
         let decided = self.decide_layout(base, Some(layout.clone()), status)?;

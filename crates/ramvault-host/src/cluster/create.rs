@@ -74,6 +74,16 @@ impl VolumeOptions {
         MemberConfig { max_refill_rate, ..self.member_config.clone() }
     }
 
+    /// Returns the planned memory of each host of `placement`.
+    fn compute_host_bytes(&self, placement: &[Vec<String>]) -> Result<BTreeMap<String, u64>> {
+        let mut host_bytes = BTreeMap::new();
+        for (&shape, hosts) in self.get_array_shapes()?.iter().zip(placement) {
+            let member_bytes = compute_member_bytes(shape, &self.member_config);
+            hosts.iter().for_each(|host| *host_bytes.entry(host.clone()).or_default() += member_bytes);
+        }
+        Ok(host_bytes)
+    }
+
     /// Returns the geometry and sector count of each array.
     fn get_array_shapes(&self) -> Result<Vec<(Geometry, u32)>> {
         let home_sector_count =
@@ -92,6 +102,10 @@ impl VolumeOptions {
         let homes = std::iter::repeat_n((self.geometry, home_sector_count), self.array_count);
         Ok(homes.chain(self.cache_geometry.map(|geometry| (geometry, line_count))).collect())
     }
+}
+
+fn compute_member_bytes((geometry, sector_count): (Geometry, u32), config: &MemberConfig) -> u64 {
+    MemoryPlan::new(geometry, sector_count, config).get_total_bytes() + MEMBER_OVERHEAD_BYTES
 }
 
 impl Cluster {
@@ -115,6 +129,7 @@ impl Cluster {
         options.standby_policy.validate()?;
         build.check_signer(&directory.load_public_key(KeyKind::Release)?)?;
         let (mut options, placement) = hosts.plan_placement(options)?;
+        let host_bytes = options.compute_host_bytes(&placement)?;
         let (layout, creation_id) = hosts.run_with_claim(|creation_id| {
             let mut slot_counts = BTreeMap::new();
             placement.iter().flatten().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
@@ -132,6 +147,7 @@ impl Cluster {
             }
             progress("uploading the build", 0, 1);
             hosts.distribute_build(build.certificate().measurement, |_| true)?;
+            hosts.claim_memory(creation_id, &host_bytes)?;
             let founders = hosts.start_founders(build, &placement, creation_id, progress)?;
             Ok((hosts.found_volume(&options, build, &placement, &founders)?, creation_id))
         })?;
@@ -155,8 +171,7 @@ impl HostSet {
                 let mut planner = Planner { candidates, domain_limit: 0 };
                 let place_array = |&(geometry, sector_count): &(Geometry, u32)| {
                     planner.domain_limit = self.get_domain_limit(geometry);
-                    let member_bytes = MemoryPlan::new(geometry, sector_count, config).get_total_bytes()
-                        + MEMBER_OVERHEAD_BYTES;
+                    let member_bytes = compute_member_bytes((geometry, sector_count), config);
                     planner.place_array(geometry.slot_count(), member_bytes)
                 };
                 shapes.iter().map(place_array).collect()
@@ -178,6 +193,8 @@ impl HostSet {
         };
         // An impossible file is refused without needing any host to run.
         fit_volume(&vec![u64::MAX; self.deployment.hosts.len()])?;
+        // The reports then show what other volumes have reserved by now.
+        self.claim_memory(0, &self.deployment.hosts.iter().map(|host| (host.name.clone(), 0)).collect())?;
         let get_report =
             |client: &HostClient| client.send_request(Request::GetStatus { known_generation: 0 });
         let reports: Vec<HostReport> = self.run_on_hosts(|_| true, get_report)?;

@@ -10,6 +10,7 @@ mod dead_members;
 mod erase;
 mod host_set;
 mod margin;
+mod memory_claims;
 mod reachability;
 mod relocate;
 mod replace;

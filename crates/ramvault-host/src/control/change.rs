@@ -22,6 +22,9 @@ pub(crate) enum ChangeRequest {
     ClaimHost { creation_id: u64 },
     /// `()`: ends a failed creation, and stops its founders.
     ReleaseHost { creation_id: u64 },
+    /// `()`: reserves a plan of `bytes` for this host until a layout has it, or fails if other volumes need that
+    /// memory. With 0, the host ends the claim and surveys its machine.
+    ClaimMemory { claim_id: u64, bytes: u64 },
     /// `usize`, the number of enclaves that still run: starts or renews a drain, with a margin for each array.
     RenewDrain { margins: BTreeMap<usize, u8> },
     /// `()`: keeps a finished drain until the machine reboots.

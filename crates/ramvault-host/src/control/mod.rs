@@ -178,6 +178,8 @@ pub(crate) struct HostReport {
     pub is_drained: bool,
     #[serde(default)]
     pub supports_standbys: bool,
+    #[serde(default)]
+    pub supports_memory_claims: bool,
     pub relay_port: Option<u16>,
     pub newer_layout: Option<Arc<Layout>>,
     pub version: Option<String>,

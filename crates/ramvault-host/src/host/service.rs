@@ -177,6 +177,7 @@ impl Service {
                 | Request::GetRecentStatus
                 | Request::GetHeartbeat
                 | Request::Change(ChangeRequest::AnnounceReboot { .. })
+                | Request::Change(ChangeRequest::ClaimMemory { .. })
                 | Request::ProbeAddresses { .. }
         ) || request.is_rotation();
         let is_discovery =
@@ -223,7 +224,7 @@ impl Service {
                 Ok(Value::Null)
             }
             Request::GetVotes => to_value(&*self.acceptor.lock()),
-            Request::Change(request) => Ok(self.handle_change(request)?),
+            Request::Change(request) => Ok(self.handle_change(request, volume_id)?),
             Request::RaiseMinRelease { slots, order } => {
                 self.supervisor.raise_min_release(&slots, &order);
                 Ok(Value::Null)
@@ -237,13 +238,16 @@ impl Service {
         }?)
     }
 
-    fn handle_change(&self, request: ChangeRequest) -> Result<Value> {
+    fn handle_change(&self, request: ChangeRequest, volume_id: Option<ArrayId>) -> Result<Value> {
         match request {
             ChangeRequest::CastVote { base, phase } => return Ok(to_value(self.cast_vote(base, phase)?)?),
             ChangeRequest::RenewDrain { margins } => return Ok(self.renew_drain(margins)?.into()),
             ChangeRequest::GetInstanceId => return Ok(self.instance_id.into()),
             ChangeRequest::ClaimHost { creation_id } => self.claim_host(creation_id)?,
             ChangeRequest::ReleaseHost { creation_id } => self.release_host(creation_id),
+            ChangeRequest::ClaimMemory { claim_id, bytes } => {
+                self.claim_memory(volume_id, claim_id, bytes)?
+            }
             ChangeRequest::ReserveStandbys { count } => {
                 return Ok(to_value(self.supervisor.reserve_standbys(count))?);
             }

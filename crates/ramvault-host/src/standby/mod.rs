@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use ramvault_protocol::MemoryPlan;
 use serde::{Deserialize, Serialize};
 pub(crate) use stalled_members::{StallReport, StalledMembers};
 pub(crate) use watch::{Activation, ActivationState, Activations, Round, Watch};
@@ -139,6 +140,15 @@ impl Layout {
     pub fn iter_standbys(&self) -> impl Iterator<Item = (usize, &StandbyLayout)> {
         let arrays = self.arrays.iter().enumerate();
         arrays.flat_map(|(index, array)| array.standbys.iter().map(move |standby| (index, standby)))
+    }
+
+    /// Returns the planned memory of the host's members and standbys.
+    pub(crate) fn compute_host_bytes(&self, host_name: &str) -> u64 {
+        let member_arrays = self.get_host_slots(host_name).into_iter().map(|id| id.array);
+        let standbys = self.iter_standbys().filter(|(_, standby)| standby.host == host_name);
+        (member_arrays.chain(standbys.map(|(array, _)| array)))
+            .map(|array| self.arrays[array].compute_member_bytes(MemoryPlan::get_total_bytes))
+            .sum()
     }
 
     /// Returns the advertised addresses of the host's members and standbys.

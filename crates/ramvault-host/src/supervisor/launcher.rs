@@ -86,6 +86,8 @@ impl Launcher {
         let context = || format!("cannot start {}", path.display());
         let (socket, enclave_socket) = UnixStream::pair().with_context(context)?;
         let mut command = Command::new(&path);
+        // Other volumes' daemons tell by this path which directory the enclave belongs to.
+        command.arg0(std::path::absolute(&path).with_context(context)?);
         command.stdin(OwnedFd::from(enclave_socket)).stdout(Stdio::null()).stderr(Stdio::piped());
         if let Some(oom_score) = self.oom_score.clone() {
             // Its own session keeps signals for the host's terminal or process group from the enclave.

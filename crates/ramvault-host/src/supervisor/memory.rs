@@ -1,21 +1,49 @@
 //! The memory of one host. Tables and spares become resident late, so each enclave is charged its plan.
 
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use ramvault_enclave::read_uncharged_bytes;
 use ramvault_protocol::MemoryPlan;
 
 use super::Supervisor;
 use super::slot::SlotState;
 use super::table::SlotTable;
-use crate::system::{get_anonymous_bytes, get_available_memory, subtract_host_reserve};
+use crate::reservations::{Reservation, survey_reservations};
+use crate::system::{get_anonymous_bytes, subtract_host_reserve};
 
-/// Returns the available memory, plus what the processes of `plans` already hold of their planned bytes.
-fn measure_capacity(plans: &[(u32, u64)]) -> u64 {
+/// The id of the volume, and that of the claim under which it was created.
+const MAX_OWN_VOLUME_COUNT: usize = 2;
+
+/// The last survey of the machine.
+#[derive(Default)]
+pub(super) struct MemorySurvey {
+    start_time: Option<Instant>,
+    reservations: Vec<Reservation>,
+    own_volumes: VecDeque<String>,
+}
+
+impl MemorySurvey {
+    /// Returns the available memory that no other volume has reserved, and how much their reservations have taken.
+    fn measure_unreserved_bytes(&self) -> (u64, u64) {
+        let is_foreign =
+            |other: &&Reservation| other.volume.as_ref().is_none_or(|id| !self.own_volumes.contains(id));
+        let charges = Vec::from_iter(self.reservations.iter().filter(is_foreign).map(|other| &other.charge));
+        let (available_bytes, unreserved_bytes) = read_uncharged_bytes(&charges).unwrap_or_default();
+        (unreserved_bytes, available_bytes - unreserved_bytes)
+    }
+}
+
+/// Returns the unreserved memory, plus what the processes of `plans` already hold of their planned bytes.
+/// Also returns what other volumes' reservations have taken from that.
+fn measure_capacity(plans: &[(u32, u64)], survey: &MemorySurvey) -> (u64, u64) {
     let read_usage =
         |&(pid, planned_bytes): &(u32, u64)| get_anonymous_bytes(pid).unwrap_or(0).min(planned_bytes);
     let earlier_usages = Vec::from_iter(plans.iter().map(read_usage));
-    let available_bytes = get_available_memory();
+    let (unreserved_bytes, reserved_bytes) = survey.measure_unreserved_bytes();
     // With the lower of two readings, no page counts twice if a process grows or exits meanwhile.
-    available_bytes
-        + plans.iter().zip(earlier_usages).map(|(plan, bytes)| read_usage(plan).min(bytes)).sum::<u64>()
+    let usages = plans.iter().zip(earlier_usages).map(|(plan, bytes)| read_usage(plan).min(bytes));
+    (unreserved_bytes + usages.sum::<u64>(), reserved_bytes)
 }
 
 impl SlotState {
@@ -39,7 +67,8 @@ impl SlotTable {
 
     /// Returns what the members' plans leave for successors.
     pub fn compute_free_bytes(&self) -> u64 {
-        let usable_bytes = subtract_host_reserve(measure_capacity(&self.list_memory_plans()));
+        let (capacity_bytes, _) = measure_capacity(&self.list_memory_plans(), &self.memory_survey.read());
+        let usable_bytes = subtract_host_reserve(capacity_bytes);
         let planned_bytes =
             self.slots.values().map(|slot| slot.get_member_bytes(MemoryPlan::get_total_bytes)).sum();
         usable_bytes.min(self.memory_limit_bytes.unwrap_or(u64::MAX)).saturating_sub(planned_bytes)
@@ -58,8 +87,30 @@ impl Supervisor {
         slot_pids.into_iter().filter_map(|pids| pids.into_iter().filter_map(get_anonymous_bytes).max()).sum()
     }
 
-    pub(crate) fn measure_memory_capacity(&self) -> u64 {
+    /// Returns the capacity, and what other volumes' reservations have taken from it.
+    pub(crate) fn measure_memory_capacity(&self) -> (u64, u64) {
         let plans = self.shared.table.lock().list_memory_plans();
-        measure_capacity(&plans)
+        measure_capacity(&plans, &self.memory_survey.read())
+    }
+
+    /// Omits the reservations under this name, which the volume's other hosts on this machine publish too.
+    pub(crate) fn add_own_volume(&self, volume: String) {
+        let volumes = &mut self.memory_survey.write().own_volumes;
+        volumes.push_front(volume);
+        volumes.truncate(MAX_OWN_VOLUME_COUNT);
+    }
+
+    /// Surveys the machine, unless the last survey started less than `max_age` ago.
+    pub(crate) fn survey_memory(&self, max_age: Duration) {
+        if self.memory_survey.read().start_time.is_some_and(|time| time.elapsed() < max_age) {
+            return;
+        }
+        let start_time = Some(Instant::now());
+        let own_pids = self.shared.monitor.list_enclaves().iter().map(|enclave| enclave.pid()).collect();
+        let reservations = survey_reservations(&self.directory, &own_pids);
+        let mut survey = self.memory_survey.write();
+        if survey.start_time < start_time {
+            (survey.start_time, survey.reservations) = (start_time, reservations);
+        }
     }
 }

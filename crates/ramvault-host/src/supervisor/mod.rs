@@ -52,7 +52,7 @@ use table::SlotTable;
 use tasks::Shared;
 
 use crate::control::Founder;
-use crate::system::{check_descriptor_limit, set_nice_offset};
+use crate::system::{PortLock, check_descriptor_limit, set_nice_offset};
 use crate::threads::{STATUS_NICE_OFFSET, spawn_restarting_thread};
 use crate::{ClusterDirectory, HostConfig, Layout, PortReservation, SlotId};
 
@@ -81,6 +81,8 @@ pub struct Supervisor {
     advertised_ip: Option<IpAddr>,
     translator: Option<Arc<dyn AddressTranslator>>,
     shared: Arc<Shared>,
+    /// Also that of the table. No other lock is taken while it is held.
+    memory_survey: Arc<RwLock<memory::MemorySurvey>>,
 }
 
 impl Supervisor {
@@ -109,8 +111,9 @@ impl Supervisor {
         });
         let (monitor, starter, budget) = (shared.clone(), shared.clone(), shared.clone());
         let advertised_ip = config.resolve_advertised_ip()?;
-        let supervisor =
-            Self { config: config.clone(), directory: directory.clone(), advertised_ip, translator, shared };
+        let memory_survey = shared.table.lock().memory_survey.clone();
+        let (config, directory) = (config.clone(), directory.clone());
+        let supervisor = Self { config, directory, advertised_ip, translator, shared, memory_survey };
         spawn_restarting_thread("monitor", move || {
             set_nice_offset(STATUS_NICE_OFFSET);
             monitor.run_monitor();
@@ -207,7 +210,7 @@ impl Supervisor {
                 }
             }
             if is_new {
-                table.standby_ports = self.reserve_standby_ports(layout);
+                self.reserve_standby_ports(&mut table.standby_ports, layout);
             }
             let create_terms = |(id, _): (SlotId, _)| {
                 (id, LeaveTerms::new(layout, id, arrays[id.array].0, &self.config.name))
@@ -341,7 +344,10 @@ impl Supervisor {
                 .context("cannot reserve a port");
         };
         let taken: BTreeSet<_> = table.slots.values().map(|slot| slot.listen_address.port()).collect();
-        let is_taken = |port| taken.contains(&port);
+        let is_foreign = |port| {
+            !table.standby_ports.contains(port) && PortLock::is_held(SocketAddr::new(self.shared.ip, port))
+        };
+        let is_taken = |port| taken.contains(&port) || is_foreign(port);
         let is_reserved = |port| is_taken(port) || table.standby_ports.contains(port);
         // A member needs a port more than a free standby does.
         PortReservation::reserve_in_range(self.shared.ip, ports.clone(), is_reserved)

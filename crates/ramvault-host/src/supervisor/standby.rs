@@ -1,7 +1,7 @@
 //! The supervisor's part in healing: the ports of standbys, and what its enclaves are doing.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ use super::replaced_members::may_kill_after_swap;
 use super::slot::SlotState;
 use super::{Enclave, RepairShare, Supervisor};
 use crate::standby::{SlotActivity, Stage, StallReport};
-use crate::system::check_descriptor_limit;
+use crate::system::{PortLock, check_descriptor_limit};
 use crate::{Layout, PortReservation, SlotId};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,12 +30,25 @@ pub(super) struct StandbyPorts {
     assigned: BTreeMap<u16, Option<PortReservation>>,
     /// Those of the last request for more.
     pending: Vec<PortReservation>,
+    /// For both kinds.
+    locks: BTreeMap<u16, PortLock>,
 }
 
 impl StandbyPorts {
     pub fn contains(&self, port: u16) -> bool {
         self.assigned.contains_key(&port)
             || self.pending.iter().any(|pending| pending.address().port() == port)
+    }
+
+    /// Releases the ports that are no longer listed, and locks the others unless another daemon has them.
+    fn update_locks(&mut self, ip: IpAddr) {
+        let pending_ports = self.pending.iter().map(|pending| pending.address().port());
+        let ports = BTreeSet::from_iter(self.assigned.keys().copied().chain(pending_ports));
+        let mut previous = std::mem::take(&mut self.locks);
+        let take_lock = |port| {
+            Some((port, previous.remove(&port).or_else(|| PortLock::acquire((ip, port).into()).ok())?))
+        };
+        self.locks = ports.into_iter().filter_map(take_lock).collect();
     }
 }
 
@@ -65,20 +78,20 @@ fn find_responsive_stage(slot: &SlotState, read_quorum: usize) -> Option<Stage> 
 
 impl Supervisor {
     /// Reserves the ports of this host's standbys in `layout`, and no others.
-    pub(super) fn reserve_standby_ports(&self, layout: &Layout) -> StandbyPorts {
+    pub(super) fn reserve_standby_ports(&self, ports: &mut StandbyPorts, layout: &Layout) {
         let standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
         let reserve_port =
             |port| (port, PortReservation::reserve_address(SocketAddr::new(self.shared.ip, port)).ok());
-        StandbyPorts {
-            assigned: standbys.map(|(_, standby)| reserve_port(standby.address.port())).collect(),
-            pending: Vec::new(),
-        }
+        ports.assigned = standbys.map(|(_, standby)| reserve_port(standby.address.port())).collect();
+        ports.pending.clear();
+        ports.update_locks(self.shared.ip);
     }
 
     /// Returns up to `count` advertised addresses, whose ports are kept until the next layout or call.
     pub(crate) fn reserve_standbys(&self, count: usize) -> Vec<SocketAddr> {
         let mut table = self.shared.table.lock();
         table.standby_ports.pending.clear();
+        table.standby_ports.update_locks(self.shared.ip);
         let used_count = table.slots.len() + table.standby_ports.assigned.len();
         while let index = table.standby_ports.pending.len()
             && index < count
@@ -86,6 +99,12 @@ impl Supervisor {
             && let Ok(reservation) = self.reserve_port(&table)
             && !table.standby_ports.contains(reservation.address().port())
         {
+            match PortLock::acquire(reservation.address()) {
+                Ok(lock) => table.standby_ports.locks.insert(reservation.address().port(), lock),
+                // Another daemon has just chosen it, so the next search skips it.
+                Err(_) if PortLock::is_held(reservation.address()) => continue,
+                Err(_) => break,
+            };
             table.standby_ports.pending.push(reservation);
         }
         let addresses = table.standby_ports.pending.iter().map(PortReservation::address);

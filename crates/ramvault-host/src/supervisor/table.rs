@@ -5,11 +5,13 @@ use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::RwLock;
 use ramvault_channel::Measurement;
 use ramvault_enclave::control::EnclaveStatus;
 
 use super::enclave::Enclave;
 use super::leave_rule::{LeaveTerms, create_cancellation};
+use super::memory::MemorySurvey;
 use super::repair_budget::{Joiner, RepairShare};
 use super::slot::{Intent, SlotState};
 use super::standby::StandbyPorts;
@@ -41,6 +43,7 @@ pub(super) struct SlotTable {
     pub repair_share: RepairShare,
     /// The host's `memory_mib`.
     pub memory_limit_bytes: Option<u64>,
+    pub memory_survey: Arc<RwLock<MemorySurvey>>,
     /// Successors have borrowed the memory of a new slot, such as a standby's. They leave, and then it starts.
     pub is_memory_overcommitted: bool,
     /// By array, while the host drains.
@@ -98,7 +101,8 @@ impl SlotTable {
     /// Forgets the layout. A drain continues.
     pub fn clear_slots(&mut self) {
         let (drain_margins, memory_limit_bytes) = (self.drain_margins.take(), self.memory_limit_bytes);
-        *self = Self { drain_margins, memory_limit_bytes, ..Self::default() };
+        let memory_survey = self.memory_survey.clone();
+        *self = Self { drain_margins, memory_limit_bytes, memory_survey, ..Self::default() };
     }
 
     /// Returns why the target of `slot` could not replace an enclave that leaves.

@@ -49,6 +49,7 @@ impl Service {
     }
 
     pub(super) fn release_host(&self, creation_id: u64) {
+        self.release_memory_claim(creation_id);
         let mut creation = self.creation.lock();
         let is_owner = creation.claim.take_if(|(owner, _)| *owner == creation_id).is_some();
         if is_owner && creation.founder_owner.take_if(|owner| *owner == creation_id).is_some() {

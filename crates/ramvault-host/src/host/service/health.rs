@@ -82,15 +82,12 @@ impl OwnHost for Service {
             let slots = self.supervisor.get_statuses();
             (slots, prober.ok().and_then(|prober| prober.join().ok()).unwrap_or_else(run_probes))
         });
-        let available_bytes = get_available_memory();
-        let reserved_bytes = self.count_reserved_bytes(layout.as_deref(), available_bytes);
+        let (capacity_bytes, reserved_bytes) = self.supervisor.measure_memory_capacity();
         HostReport {
             pid: std::process::id(),
             version: Some(env!("CARGO_PKG_VERSION").to_owned()),
-            available_memory_bytes: available_bytes - reserved_bytes,
-            memory_capacity_bytes: Some(
-                self.supervisor.measure_memory_capacity().saturating_sub(reserved_bytes),
-            ),
+            available_memory_bytes: get_available_memory().saturating_sub(reserved_bytes),
+            memory_capacity_bytes: Some(capacity_bytes),
             cpu_seconds: self.supervisor.get_cpu_seconds(),
             layout_generation: layout.as_ref().map(|layout| layout.generation),
             blocked_standbys: layout
@@ -100,6 +97,7 @@ impl OwnHost for Service {
             newer_layout: layout.filter(|layout| layout.generation > known_generation),
             is_drained: self.is_drained(),
             supports_standbys: true,
+            supports_memory_claims: true,
             relay_port: self.relay.get_port(),
             slots,
             unreachable_addresses,

@@ -1,79 +1,130 @@
-//! Tells other volumes' daemons on this machine of the memory that is planned here but not resident.
+//! Publishes the memory that is planned here but not resident, and admits a larger plan.
 //!
-//! The amount is in the name of an abstract socket, which needs no disk and ends with the daemon.
+//! A host publishes a claim before it surveys the machine, so the later of two hosts always sees the other's.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use ramvault_protocol::{MemoryPlan, VolumeId};
+use ramvault_protocol::{ArrayId, VolumeId};
 
 use super::Service;
 use crate::Layout;
-use crate::control::generate_random_id;
+use crate::reservations::create_reservation_name;
+use crate::system::subtract_host_reserve;
 
-/// Followed by `VOLUME/RANDOM_ID/BYTES`.
-const NAME_PREFIX: &str = "ramvault-reservation/";
-/// Bounds the cost of listing the machine's sockets while commands poll the status.
-const LISTING_LIFETIME: Duration = Duration::from_secs(1);
+/// Covers the time from a claim to its layout. It ends the claim of a command that was interrupted.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(600);
+const MAX_CLAIM_COUNT: usize = 64;
+/// Reports and successors go by the last survey. A claim always gets a new one.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(30);
+/// The steps of an upgrade share a survey for this long.
+const SURVEY_REUSE_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
-pub(super) struct MemoryReservation {
-    id: OnceLock<String>,
-    /// With its name.
-    socket: Mutex<Option<(String, UnixDatagram)>>,
-    listing: Mutex<Option<(Instant, BTreeSet<String>)>>,
-}
+pub(super) struct MemoryReservation(Mutex<State>);
 
-fn list_reservations() -> BTreeSet<String> {
-    // The kernel may skip a line while other sockets close, so one listing is not enough.
-    let bytes = [(); 2].map(|()| std::fs::read("/proc/net/unix").unwrap_or_default()).concat();
-    let get_name = |line: &str| Some(line.split_once(" @")?.1.strip_prefix(NAME_PREFIX)?.to_owned());
-    String::from_utf8_lossy(&bytes).lines().filter_map(get_name).collect()
+#[derive(Default)]
+struct State {
+    /// Until the first layout, the id of the last claim.
+    volume: String,
+    /// By the layout.
+    planned_bytes: u64,
+    /// The time and the planned bytes of each command's claim.
+    claims: BTreeMap<u64, (Instant, u64)>,
+    /// With its name.
+    socket: Option<(String, UnixDatagram)>,
 }
 
 impl Service {
-    /// Reserves what this host's members and standbys in `layout` have yet to make resident.
-    /// The caller holds `change_lock`.
-    pub(super) fn reserve_memory(&self, layout: &Layout) {
-        let member_arrays = layout.get_host_slots(&self.config.name).into_iter().map(|id| id.array);
-        let standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
-        let planned_bytes: u64 = (member_arrays.chain(standbys.map(|(array, _)| array)))
-            .map(|array| layout.arrays[array].compute_member_bytes(MemoryPlan::get_total_bytes))
-            .sum();
+    fn publish_reservation(&self, state: &mut State) -> Result<()> {
+        state
+            .claims
+            .retain(|_, (time, bytes)| time.elapsed() < CLAIM_LIFETIME && *bytes > state.planned_bytes);
+        let planned_bytes =
+            state.claims.values().map(|&(_, bytes)| bytes).fold(state.planned_bytes, u64::max);
+        if planned_bytes == 0 {
+            state.socket = None;
+            return Ok(());
+        }
         let bytes = planned_bytes.saturating_sub(self.supervisor.measure_slot_bytes());
-        let id = self.reservation.id.get_or_init(|| format!("{:x}", generate_random_id()));
-        let name = format!("{NAME_PREFIX}{}/{id}/{bytes}", VolumeId(layout.volume_id));
-        let mut current = self.reservation.socket.lock();
-        if current.as_ref().is_some_and(|(current_name, _)| *current_name == name) {
-            return;
+        let name = create_reservation_name(&self.directory, &state.volume, self.instance_id, bytes);
+        if state.socket.as_ref().is_none_or(|(current_name, _)| *current_name != name) {
+            let result =
+                SocketAddr::from_abstract_name(&name).and_then(|name| UnixDatagram::bind_addr(&name));
+            state.socket = Some((name, result.context("cannot publish the reserved memory")?));
         }
-        match SocketAddr::from_abstract_name(&name).and_then(|address| UnixDatagram::bind_addr(&address)) {
-            Ok(socket) => *current = Some((name, socket)),
-            Err(error) => tracing::warn!(%error, "cannot publish the reserved memory"),
+        Ok(())
+    }
+
+    fn change_reservation(&self, change: impl FnOnce(&mut State)) {
+        let mut state = self.reservation.0.lock();
+        change(&mut state);
+        self.publish_reservation(&mut state).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    }
+
+    fn set_volume(&self, state: &mut State, volume: String) {
+        if state.volume != volume {
+            self.supervisor.add_own_volume(volume.clone());
+            state.volume = volume;
         }
+    }
+
+    /// Reserves what this host's members and standbys in `layout` have yet to make resident.
+    pub(super) fn reserve_memory(&self, layout: &Layout) {
+        self.change_reservation(|state| {
+            self.set_volume(state, VolumeId(layout.volume_id).to_string());
+            state.planned_bytes = layout.compute_host_bytes(&self.config.name);
+        });
+    }
+
+    pub(super) fn refresh_reservations(&self) {
+        self.change_reservation(|_| ());
+        self.supervisor.survey_memory(SURVEY_INTERVAL);
     }
 
     pub(super) fn release_memory(&self) {
-        *self.reservation.socket.lock() = None;
+        self.change_reservation(|state| *state = State::default());
     }
 
-    /// Returns the part of `available_bytes` that other volumes than that of `layout` have reserved.
-    pub(super) fn count_reserved_bytes(&self, layout: Option<&Layout>, available_bytes: u64) -> u64 {
-        let own_volume = layout.map(|layout| VolumeId(layout.volume_id).to_string());
-        let mut listing = self.reservation.listing.lock();
-        listing.take_if(|(time, _)| time.elapsed() >= LISTING_LIFETIME);
-        let (_, names) = listing.get_or_insert_with(|| (Instant::now(), list_reservations()));
-        let others = names.iter().filter(|name| name.split('/').next() != own_volume.as_deref());
-        // A daemon that updates its amount during the listing appears twice.
-        let amounts: BTreeMap<_, _> = others.filter_map(|name| name.rsplit_once('/')).collect();
-        let reserved_bytes =
-            amounts.values().filter_map(|bytes| bytes.parse().ok()).fold(0, u64::saturating_add);
-        // They come out of the machine's memory, not out of this host's cgroup.
-        let machine_bytes = ramvault_enclave::read_machine_available_bytes().unwrap_or(available_bytes);
-        available_bytes.saturating_sub(machine_bytes.saturating_sub(reserved_bytes)).min(reserved_bytes)
+    pub(super) fn release_memory_claim(&self, claim_id: u64) {
+        self.change_reservation(|state| state.claims.retain(|id, _| *id != claim_id));
+    }
+
+    /// Raises this host's plan to `bytes`, unless other volumes have reserved that memory.
+    pub(super) fn claim_memory(&self, volume_id: Option<ArrayId>, claim_id: u64, bytes: u64) -> Result<()> {
+        if bytes == 0 {
+            self.release_memory_claim(claim_id);
+            self.supervisor.survey_memory(volume_id.map_or(Duration::ZERO, |_| SURVEY_REUSE_TIME));
+            return Ok(());
+        }
+        let mut state = self.reservation.0.lock();
+        ensure!(state.claims.len() < MAX_CLAIM_COUNT, "{MAX_CLAIM_COUNT} commands have claimed memory");
+        self.set_volume(&mut state, volume_id.map_or(format!("{claim_id:x}"), |id| VolumeId(id).to_string()));
+        state.claims.insert(claim_id, (Instant::now(), bytes));
+        let result = self.publish_reservation(&mut state);
+        drop(state);
+        result
+            .and_then(|()| self.check_planned_bytes(bytes))
+            .inspect_err(|_| self.release_memory_claim(claim_id))
+    }
+
+    fn check_planned_bytes(&self, bytes: u64) -> Result<()> {
+        self.supervisor.survey_memory(Duration::ZERO);
+        let (capacity_bytes, reserved_bytes) = self.supervisor.measure_memory_capacity();
+        let usable_bytes = subtract_host_reserve(capacity_bytes);
+        // Placement has checked the rest, and may have filled a capacity that varies by itself.
+        ensure!(
+            reserved_bytes == 0 || bytes <= usable_bytes,
+            "the plan does not fit in memory: it needs {} MiB, and {} MiB are left beside the {} MiB that other \
+             volumes have reserved; run the command again to plan for that",
+            bytes >> 20,
+            usable_bytes >> 20,
+            reserved_bytes >> 20
+        );
+        Ok(())
     }
 }

@@ -64,11 +64,9 @@ impl Service {
     pub fn synchronize_layout(&self) {
         self.catch_up();
         self.recover_votes();
+        self.refresh_reservations();
         let _guard = self.change_lock.lock();
         self.expire_drain();
-        if let Some(layout) = self.get_layout() {
-            self.reserve_memory(&layout);
-        }
         if let Err(error) = self.restore_drain_files() {
             tracing::error!(error = format!("{error:#}"), "cannot save the drain");
         }

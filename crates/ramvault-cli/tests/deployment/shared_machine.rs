@@ -1,0 +1,110 @@
+//! Two volumes on one machine never plan the same memory or the same port.
+
+use std::collections::BTreeSet;
+use std::process::Output;
+
+use ramvault_harness::fleet::{check_isolation, create_isolated_command};
+
+use crate::support::deployment::{TestDeployment, allocate_loopback_ip};
+use crate::support::get_ramvault_path;
+use crate::support::privileges::skip_test;
+
+/// Each volume needs 220 MiB, half of it for spares that are not resident.
+const SPARE_VOLUME: [&str; 4] = ["--sectors", "10000", "--spare-limit", "10000"];
+/// Room for one volume. The value does not fall as memory is used.
+const LIMIT_MACHINE: &str =
+    r#"echo "MemAvailable: 290000 kB" >/run/meminfo && mount --bind /run/meminfo /proc/meminfo"#;
+const LIMIT_CGROUP: &str = "mount -t tmpfs tmpfs /sys/fs/cgroup && mkdir /sys/fs/cgroup/memory &&
+    echo 296960000 | tee /sys/fs/cgroup/memory.max >/sys/fs/cgroup/memory/memory.limit_in_bytes";
+const CREATE_FIRST: &str = r#""$@" --dir /run/first"#;
+const CREATE_SECOND: &str = r#""$@" --dir /run/second"#;
+
+/// Runs `steps` in new namespaces until one fails. In them, `"$@"` creates a volume.
+fn run_steps(steps: &[&str], arguments: &[&str]) -> Option<Output> {
+    check_isolation().inspect_err(|error| skip_test(&format!("{error:#}"))).ok()?;
+    let mut command = create_isolated_command("sh");
+    command.args(["-c", &steps.join(" && "), "sh", get_ramvault_path(), "up", "--arrays", "1", "--no-cache"]);
+    Some(command.args(arguments).output().unwrap())
+}
+
+fn assert_second_volume_refused(steps: &[&str], arguments: &[&str]) {
+    let Some(output) = run_steps(steps, arguments) else { return };
+    assert!(!output.status.success(), "the second volume got the first one's memory");
+    assert!(
+        output.stdout.starts_with(b"healthy")
+            && String::from_utf8_lossy(&output.stderr).contains("does not fit"),
+        "{output:?}"
+    );
+}
+
+#[test]
+fn a_second_volume_on_a_machine_leaves_the_first_one_room_for_its_spares() {
+    assert_second_volume_refused(&[LIMIT_MACHINE, CREATE_FIRST, CREATE_SECOND], &SPARE_VOLUME);
+}
+
+#[test]
+fn a_second_volume_on_a_machine_leaves_the_first_one_room_for_its_unwritten_tables() {
+    let arguments = ["--sectors", "28000", "--spare-limit", "1000"];
+    assert_second_volume_refused(&[LIMIT_MACHINE, CREATE_FIRST, CREATE_SECOND], &arguments);
+}
+
+/// An older daemon publishes as little as one that is stopped.
+#[test]
+fn a_second_volume_leaves_room_for_enclaves_whose_daemon_is_stopped() {
+    let stop_daemon = r#"pid=$(grep -lx ramvault /proc/[0-9]*/comm | cut -d/ -f3) && kill -KILL $pid &&
+        while grep -q ramvault-reservation /proc/net/unix; do sleep 0.1; done"#;
+    assert_second_volume_refused(&[LIMIT_MACHINE, CREATE_FIRST, stop_daemon, CREATE_SECOND], &SPARE_VOLUME);
+}
+
+#[test]
+fn a_second_volume_leaves_room_for_one_in_another_network_namespace() {
+    let create_first = r#"unshare --net sh -c 'ip link set lo up && "$@"' sh "$@" --dir /run/first"#;
+    assert_second_volume_refused(&[LIMIT_MACHINE, create_first, CREATE_SECOND], &SPARE_VOLUME);
+}
+
+#[test]
+fn a_second_volume_leaves_room_for_one_under_the_same_cgroup_limit() {
+    assert_second_volume_refused(&[LIMIT_CGROUP, CREATE_FIRST, CREATE_SECOND], &SPARE_VOLUME);
+}
+
+#[test]
+fn volumes_that_are_created_at_once_do_not_share_memory() {
+    let create_all = r#"for name in a b c; do "$@" --dir /run/$name & done && wait"#;
+    let Some(output) = run_steps(&[LIMIT_MACHINE, create_all], &SPARE_VOLUME) else { return };
+    let volume_count =
+        String::from_utf8_lossy(&output.stdout).lines().filter(|line| line.starts_with("healthy")).count();
+    let refusal_count = String::from_utf8_lossy(&output.stderr).matches("does not fit").count();
+    assert!(volume_count <= 1 && volume_count + refusal_count == 3, "{output:?}");
+}
+
+/// Nothing of the first volume is visible (journal/bugs/second-volume-overcommits-memory.md).
+#[test]
+#[should_panic(expected = "the second volume got the first one's memory")]
+fn a_second_volume_in_another_container_leaves_the_first_one_room() {
+    check_isolation().expect("an expected failure cannot be skipped");
+    let create_second = r#"unshare --net --pid --fork --mount-proc sh -c '
+        mount --bind /run/meminfo /proc/meminfo && ip link set lo up && "$@"' sh "$@" --dir /run/second"#;
+    assert_second_volume_refused(&[LIMIT_MACHINE, CREATE_FIRST, create_second], &SPARE_VOLUME);
+}
+
+#[test]
+fn two_volumes_with_one_port_range_share_no_port() {
+    let ips = [(); 7].map(|()| allocate_loopback_ip());
+    let create_volume = || {
+        let configure_host = |index: usize| (ips[index], "ports = [9000, 9099]".to_owned());
+        TestDeployment::start_with(&["a", "b", "c", "d", "e", "f", "g"], configure_host).create_volume(&[
+            "--arrays=1",
+            "--no-cache",
+            "--sectors=64",
+        ])
+    };
+    let (volumes, mut addresses) = ([create_volume(), create_volume()], BTreeSet::new());
+    for (cluster, _) in &volumes {
+        let layout = cluster.cluster().get_layout();
+        assert!(layout.iter_standbys().count() > 0);
+        let members = layout.iter_members().map(|(_, member)| member.address);
+        for address in members.chain(layout.iter_standbys().map(|(_, standby)| standby.address)) {
+            assert!(addresses.insert(address), "both volumes have {address}");
+        }
+    }
+}
