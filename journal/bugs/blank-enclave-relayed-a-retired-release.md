@@ -12,3 +12,6 @@ Test: `a_blank_enclave_and_a_new_signer_ignore_a_record_that_retires_its_sender`
 No check of a record closes that: a blank enclave's only trusted input is the genesis, which admits the old release. It takes a minimum release in the attested identity and in the credential. The threat model keeps this exclusion.
 
 `a_new_signer_ignores_a_forged_record_with_the_first_min_release` is expected to fail. It shows the deceived signer; no test shows the fork of blank enclaves.
+
+**Why no signer can refuse it.** The test's record is what an honest array of release 1 decides after 13 restarts and an attach. A signer has the same credential and gets the same message in both cases, and must serve the honest one.
+Waiting for a quorum does not help, because one exploit runs in any number of enclaves. The attack needs an attested key that signs what the code would not. A host that drops, delays, replays and restarts has none.

@@ -10,12 +10,12 @@ And labels could be read only after fencing.
 
 ## Fix
 
-- A member sends the label's bytes of a damaged cell, marked as unverified, and keeps them when it gives the sector up. The signer decodes them together with at least 3 verified shards of the newest version, and checks the label's own tag.
-  The line then fails only its sector. The verified shards matter: a rolled-back write can have the same line and version, and a valid label for another sector.
+- A member [keeps a copy of each label outside the cell](refill-drops-the-label-of-a-lost-line.md), so a lost line fails only its sector.
+  The first fix sent the label's bytes of a damaged cell as unverified, and needed 3 intact cells beside them. It failed when the damage hit the label's bytes, as the tester's did, or after refills.
 - While a signer is connected, an attach or a migration first checks every label without fencing. It waits while one is unreadable, and fails as `UnreadableLine`.
 
 Tests: `a_lost_line_fails_only_its_sector_if_enough_cells_have_its_label`, `the_label_of_a_rolled_back_write_does_not_replace_that_of_a_lost_sector` and `an_attach_that_cannot_read_a_line_does_not_fence_the_signer_that_has_it`.
-The tester's script changes a byte of the label on all 7 members, and still fails. A copy that changes byte 100 of the shard instead passes.
+`a_lost_line_fails_only_its_sector_if_its_label_is_lost` has the tester's damage.
 
 ## Cost
 
@@ -23,16 +23,15 @@ A takeover from a connected signer reads the labels twice. The check is skipped 
 
 ## What stays open, and why
 
-If a label is lost, or the whole cache array, take two histories: in one, the line held an acknowledged write of sector `s`; in the other, of sector `t`. A write to a line sends nothing to any home, so every surviving member is in the same state after both.
+If the whole cache array is lost, or a line without a label, take two histories: in one, the line held an acknowledged write of sector `s`; in the other, of sector `t`. A write to a line sends nothing to any home, so every surviving member is in the same state after both.
 Serving `s` from its home is a rollback in the first history, and nothing tells it from the second. That holds for every `s`, so every home must refuse.
 
 | option | why it was not taken |
 |---|---|
 | Mark the sector at its home before its first write to a line | It is a new stored format, and adds the home's round trip that the cache array exists to avoid |
 | Let an operator serve the homes anyway, or rebuild the cache array from the running signer | Each is a new feature, and the first is a rollback |
-| Guess changed label bytes until the checksum matches | It repairs only one chosen byte. A host that changes the same byte on 7 members can change all 10 |
 
-`a_lost_line_fails_only_its_sector_if_its_label_is_lost` and `the_homes_serve_after_the_loss_of_the_cache_array` are expected to fail.
-A cache array that release 0.1.0 created has no labels, so any lost line is such a case. A refill does not copy unverified labels, so write a `Corrupt` sector soon.
+`the_homes_serve_after_the_loss_of_the_cache_array` and `a_lost_line_without_a_label_fails_only_its_sector` are expected to fail.
+A cache array that release 0.1.0 created has no labels, so any lost line is such a case. A migration gives the volume labels.
 
 `an_attach_checks_the_labels_beside_a_member_of_version_2` is expected to fail: one older member disables the check before fencing.

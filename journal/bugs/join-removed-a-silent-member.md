@@ -27,12 +27,17 @@ Such a candidate now sends the `Join` itself after 5 s (`a_candidate_whose_swap_
 ## Tests
 
 `a_move_of_a_silent_host_removes_no_member_before_its_successor_has_filled`, `a_standby_that_sees_too_few_voters_removes_no_paused_member`, `a_fourth_loss_while_a_rebooted_host_fills_is_reported`,
-`declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector` and `an_enclave_joins_without_an_observed_exit_only_beside_a_member_of_version_1`.
+`declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector` and `a_planned_enclave_joins_without_an_observed_exit_only_beside_a_member_of_version_1`.
 
 ## Cost, and what remains
 
 After a reboot, `stable` and `wait_erased` wait for the whole prefill, and with a reduced spare limit so can writes.
-A member of 0.1.0 serves no candidate, so while the array has one, an enclave on the slot's own host still joins without an observed exit.
-These two are expected to fail: `a_silent_member_outlasts_a_blank_enclave_beside_a_member_of_version_1`, and `three_rebooted_slots_refill_despite_a_corrupt_cell`, which has no operator.
+
+A member of 0.1.0 serves no candidate, so at first every enclave beside one joined without an observed exit. Now only the enclave of a `move` or `upgrade` does, for the occupancy whose margin the command has checked.
+After a reboot during the upgrade from 0.1.0, the slots so need `declare-dead`. The test is `a_silent_member_outlasts_a_blank_enclave_beside_a_member_of_version_1`. It now drops `Prefill`, as version 1 does.
+
+`three_rebooted_slots_refill_despite_a_corrupt_cell`, which has no operator, is expected to fail, and no safe rule passes it. Take a second history in which the three members are cut off, and the enclaves run on clones of their machines.
+Every running node gets the same messages in both. In the second, only one slot is down and the sector has 12 shards, so it must survive; but the three swaps leave it 9.
+Swapping only two would keep 10, and then a single crash loses a sector that had only two faults.
 Before this fix, an array without standbys ended that stall by itself.
 A hostile host can lie about an exit. That reaches only a member that is silent.

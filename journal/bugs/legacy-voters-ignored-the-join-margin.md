@@ -8,8 +8,8 @@
 
 **Fix.** Where no prefill is possible, the command moves a silent member only while the status shows the margin. The status also counts a member of 0.1.0 that has damaged sectors as down, which its peers cannot learn from it.
 
-**What remains.** A fault between that check and the join is not seen. Released members neither check a margin nor tell their peers of damage, so only their replacement ends that.
+**What remains.** A fault between that check and the join is not seen. Voters of 0.1.0 check no margin, and any of them can decide the record, so no newer code can refuse for them.
 
 **Test.** `a_silent_member_among_legacy_voters_moves_only_with_the_margin`.
 
-`a_damaged_member_of_version_1_counts_as_down` is expected to fail. It sends a current member's messages in protocol version 1.
+A newer member that leaves [reads the cells of its older peers](leave-ignored-damage-found-by-its-level.md) itself, so a damaged one counts as down: `a_damaged_member_of_version_1_counts_as_down`.

@@ -12,3 +12,10 @@ No case brings a key back: no read reaches these shards. Plaintext takes the dat
 | A failed migration's target | It may be unreachable, like the first case. `down` erases it. |
 
 Since the first two cannot be erased, they could only be made useless, by a data key that changes with each deletion. That key would need rollback-proof storage of its own, with the same problem, and is not built.
+
+## Why the first case has no fix
+
+Take two histories: the member is paused, or it is dead. No running node can tell them apart. After a crash, `wait_erased` must return, so it also returns in the first, and a paused process changes no byte.
+A member that wipes itself after a timeout fails for the same reason, because the host stops its clock. It would also turn a partition of four members into a lost array.
+
+The host that keeps such a member gains nothing from it: no quorum counts its answers, and it holds one or two of 10 shards of a ciphertext.

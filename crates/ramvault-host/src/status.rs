@@ -140,6 +140,8 @@ pub struct MemberReport {
     pub spare_count: u64,
     pub spare_limit: u64,
     pub damaged_count: u64,
+    /// It has damaged sectors, and each is damaged beyond parity.
+    pub has_only_lost_sectors: bool,
     /// No record lists this enclave yet.
     pub is_blank: bool,
     /// From 0 to 1.
@@ -207,6 +209,7 @@ impl From<EnclaveStatus> for MemberReport {
             spare_count: member.spare_count,
             spare_limit: member.spare_limit,
             damaged_count: member.damaged_count,
+            has_only_lost_sectors: member.has_only_lost_sectors,
             is_blank: matches!(member.role, Role::Blank | Role::Prefilling),
             refill_progress: compute_refill_progress(member),
             is_refill_blocked: member.is_refill_blocked,
@@ -287,6 +290,11 @@ impl SlotStatus {
     /// reach, and has no damaged sector. Its host may be down.
     pub fn is_healthy(&self) -> bool {
         self.is_voter() && self.report.damaged_count == 0
+    }
+
+    /// Returns whether planned work may count on the member. A sector that is already lost needs no margin.
+    pub(crate) fn counts_toward_margin(&self) -> bool {
+        self.is_healthy() || (self.is_voter() && self.report.has_only_lost_sectors)
     }
 }
 

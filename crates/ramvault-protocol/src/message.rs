@@ -206,6 +206,9 @@ pub enum Body {
     IncumbentIsMissing {
         slot: Slot,
     },
+
+    /// The `Fetch` of a repair that a `RepairHint` has caused. An earlier version than 4 gets a `Fetch`.
+    FetchSuspect(Fetch),
 }
 
 impl Body {
@@ -287,7 +290,7 @@ pub struct Attach {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeLifecycle {
     pub lifecycle: Lifecycle,
-    /// That of the receiver's last `Presence`. Only protocol version 3 has it, after the rest of the message.
+    /// That of the receiver's last `Presence`. Protocol version 3 and later have it, after the rest of the message.
     #[serde(skip)]
     pub challenge: Option<Timestamp>,
 }

@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use crate::SectorIndex;
 
 /// A sparse bitmap. It takes no memory while empty, and less than half a byte per possible sector.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct SectorSet {
     /// No word is 0.
     words: BTreeMap<u32, u64>,

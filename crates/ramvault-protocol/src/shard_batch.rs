@@ -58,8 +58,11 @@ const DATA: u8 = 2;
 const HAS_PRIMARY: u8 = 4;
 /// The spare follows the primary, if there is one.
 const HAS_SPARE: u8 = 8;
-/// An item without shards has the label's bytes from a damaged cell. Protocol version 2 ignores this bit.
-const HAS_UNVERIFIED_LABEL: u8 = 16;
+/// An item without shards has the version and the bytes of its label. Versions up to 3 ignore this bit, and
+/// version 3 has another use for 16.
+const HAS_LABEL: u8 = 32;
+/// Together with `HAS_LABEL`: the version is a discard, so no bytes follow it.
+const HAS_EMPTY_LABEL: u8 = 64;
 
 impl Item {
     /// Little endian: 8 bytes of version, 4 of sector, 3 of offset, and the kind.
@@ -105,10 +108,13 @@ impl Item {
 pub struct ShardBatch {
     items: SecretBytes,
     bytes: SecretBytes,
-    /// In a `FetchReply` of protocol version 3: how often the sender has lost a shard again that it may once have
+    /// In a `FetchReply` since protocol version 3: how often the sender has lost a shard again that it may once have
     /// reported as lacking. Otherwise 0.
     #[serde(skip)]
     pub recurrence_count: u64,
+    /// Set in a `FetchReply` of an earlier protocol version.
+    #[serde(skip)]
+    pub lacks_recurrence_count: bool,
 }
 
 /// Encodes only the items, for a message whose shards follow its last field.
@@ -130,6 +136,7 @@ impl ShardBatch {
     pub fn with_capacity(sector_count: usize, byte_count: usize) -> Self {
         Self {
             recurrence_count: 0,
+            lacks_recurrence_count: false,
             items: SecretBytes::with_capacity(sector_count * ITEM_BYTES),
             bytes: SecretBytes::with_capacity(byte_count),
         }
@@ -149,7 +156,7 @@ impl ShardBatch {
             items.extend_from_slice(&Item { offset, ..item }.to_bytes());
             offset += item.count_shards() * shard_bytes;
         }
-        (offset == bytes.len()).then_some(Self { items, bytes, recurrence_count: 0 })
+        (offset == bytes.len()).then_some(Self { items, bytes, ..Self::default() })
     }
 
     /// Omits the versions and offsets, so it suits only a batch of one version in which nothing was erased.
@@ -265,21 +272,35 @@ impl ShardBatch {
         self.get_item(index).kind & (EMPTY | HAS_PRIMARY) != 0
     }
 
-    /// The item at `index` must have no shard.
-    pub(crate) fn add_unverified_label(&mut self, index: usize, bytes: &[u8]) {
-        let item = self.get_item(index);
-        self.set_item(
-            index,
-            Item { offset: self.bytes.len(), kind: item.kind | HAS_UNVERIFIED_LABEL, ..item },
-        );
-        self.bytes.extend_from_slice(bytes);
+    /// Gives the item at `index`, in a batch of labels, this version and `label`. `None` is a discard.
+    pub(crate) fn replace_with_label(&mut self, index: usize, version: Version, label: Option<&[u8]>) {
+        let kind = if label.is_some() { DATA | HAS_PRIMARY } else { EMPTY };
+        self.set_item(index, Item { version, offset: self.bytes.len(), kind, ..self.get_item(index) });
+        self.bytes.extend_from_slice(label.unwrap_or_default());
     }
 
-    pub(crate) fn get_unverified_label(&self, label_geometry: Geometry, index: usize) -> Option<&[u8]> {
-        let Item { offset, kind, .. } = self.get_item(index);
-        self.bytes
-            .get(offset..offset + label_geometry.shard_bytes())
-            .filter(|_| kind & HAS_UNVERIFIED_LABEL != 0)
+    /// Adds a label to the item at `index`, which must have no shard. `None` is a discard.
+    pub(crate) fn attach_label(&mut self, index: usize, version: Version, label: Option<&[u8]>) {
+        let item = self.get_item(index);
+        let kind = item.kind | HAS_LABEL | if label.is_some() { 0 } else { HAS_EMPTY_LABEL };
+        self.set_item(index, Item { offset: self.bytes.len(), kind, ..item });
+        self.bytes.extend_from_slice(&version.0.to_le_bytes());
+        self.bytes.extend_from_slice(label.unwrap_or_default());
+    }
+
+    /// Returns the item at `index` as a batch of labels would have it.
+    pub(crate) fn get_label(&self, label_geometry: Geometry, index: usize) -> SectorShards<'_> {
+        let Item { sector, offset, kind, .. } = self.get_item(index);
+        let attached = self.bytes.get(offset..).filter(|_| kind & HAS_LABEL != 0);
+        let Some((version, bytes)) = attached.and_then(|bytes| bytes.split_first_chunk()) else {
+            // A geometry with labels has no spares, so the label is a prefix of the item's bytes.
+            return self.get(label_geometry, index);
+        };
+        let content = match kind & HAS_EMPTY_LABEL {
+            0 => Content::Data { primary: bytes.get(..label_geometry.shard_bytes()), spare: None },
+            _ => Content::Empty,
+        };
+        SectorShards { sector, version: Version(u64::from_le_bytes(*version)), content }
     }
 
     /// Accepts any `index`.

@@ -21,6 +21,8 @@ const FIXTURE_1: &str = include_str!("fixtures/messages-1.txt");
 const FIXTURE_2: &str = include_str!("fixtures/messages-2.txt");
 /// The same messages in version 3, in which `ChangeLifecycle` has a challenge.
 const FIXTURE_3: &str = include_str!("fixtures/messages-3.txt");
+/// The same messages in version 4, and then its own.
+const FIXTURE_4: &str = include_str!("fixtures/messages-4.txt");
 
 fn create_shard_batch() -> ShardBatch {
     let contents = [
@@ -66,6 +68,8 @@ fn create_version_1_messages() -> Vec<Message> {
     let (first, second) = (Version(41), Version(42));
     let sectors = vec![SectorIndex(1), SectorIndex(u32::MAX)];
     let entries = vec![Arc::new(Entry { version: Version(400), shards: create_shard_batch() })];
+    let mut fetched_shards = create_shard_batch();
+    fetched_shards.lacks_recurrence_count = true;
     let bodies = [
         Body::GetRecord,
         Body::Record(create_record()),
@@ -87,7 +91,7 @@ fn create_version_1_messages() -> Vec<Message> {
         }),
         Body::Sealed,
         Body::Fetch(Fetch { request_id, position: first, sectors: sectors.clone().into() }),
-        Body::FetchReply { request_id, progress, shards: create_shard_batch() },
+        Body::FetchReply { request_id, progress, shards: fetched_shards },
         Body::Status { progress, is_request: false },
         Body::Probe { probe_id: 61 },
         Body::ProbeReply {
@@ -200,7 +204,7 @@ fn create_version_3_messages() -> Vec<Message> {
     );
     for message in &mut messages {
         if let Body::FetchReply { shards, .. } = &mut message.body {
-            shards.recurrence_count = 83;
+            (shards.recurrence_count, shards.lacks_recurrence_count) = (83, false);
         }
         if let Body::Presence(presence) = &mut message.body {
             presence.answers_label_checks = true;
@@ -210,6 +214,26 @@ fn create_version_3_messages() -> Vec<Message> {
         }
     }
     messages
+}
+
+fn create_fetch() -> Fetch {
+    Fetch { request_id: 1000, position: Version(41), sectors: [SectorIndex(1)].into() }
+}
+
+fn create_version_4_messages() -> Vec<Message> {
+    let mut messages = create_version_3_messages();
+    messages.push(Message { segment: Segment(7), body: Body::FetchSuspect(create_fetch()) });
+    messages
+}
+
+#[test]
+fn an_earlier_version_gets_a_fetch_for_a_suspect_sector() {
+    let create_message = |body| Message { segment: Segment(7), body };
+    for version in 1..=3 {
+        let mut bytes = SecretBytes::default();
+        create_message(Body::FetchSuspect(create_fetch())).encode_head(version, &mut bytes).unwrap();
+        assert_eq!(Message::decode_version(version, &bytes), Ok(create_message(Body::Fetch(create_fetch()))));
+    }
 }
 
 fn format_line(version: u16, message: &Message) -> String {
@@ -227,6 +251,7 @@ fn every_message_keeps_its_encoding() {
         (1, create_version_1_messages(), FIXTURE_1),
         (2, create_version_2_messages(), FIXTURE_2),
         (3, create_version_3_messages(), FIXTURE_3),
+        (4, create_version_4_messages(), FIXTURE_4),
     ] {
         let actual: String = messages.iter().map(|message| format_line(version, message)).collect();
         assert!(
@@ -238,7 +263,7 @@ fn every_message_keeps_its_encoding() {
 
 #[test]
 fn the_fixture_lists_every_variant() {
-    for (version, fixture) in [(1, FIXTURE_1), (2, FIXTURE_2), (3, FIXTURE_3)] {
+    for (version, fixture) in [(1, FIXTURE_1), (2, FIXTURE_2), (3, FIXTURE_3), (4, FIXTURE_4)] {
         // Segment 7, the first variant index beyond the fixture, and zeros for any fields.
         let names = BTreeSet::from_iter(fixture.lines().filter_map(|line| line.split(' ').next()));
         for field_bytes in 0..256 {

@@ -151,12 +151,9 @@ fn undecodable_sector_blocks_no_refill_or_seal_and_an_overwrite_heals_it() {
     assert_sectors(&volume, 0..1, 3);
 }
 
-/// The 4 members count as down for every sector (journal/bugs/lost-sector-blocks-planned-work.md).
 #[test]
-#[should_panic(expected = "a lost sector has blocked the upgrade")]
 fn an_undecodable_sector_blocks_no_upgrade() {
-    let Scenario { fixture, tables, .. } =
-        Scenario::start(NO_SCRUB).expect("skipped, as if a lost sector has blocked the upgrade");
+    let Some(Scenario { fixture, tables, .. }) = Scenario::start(NO_SCRUB) else { return };
     for slot in 0..4 {
         let mut cell = tables[usize::from(slot)][0].clone();
         cell[CellLayout::HEADER_BYTES] ^= 1;
@@ -166,9 +163,12 @@ fn an_undecodable_sector_blocks_no_upgrade() {
     fixture.wait_for_members(HOME, &[0, 1, 2, 3], |member| member.damaged_count == 1);
     let key = fixture.cluster().directory().load_release_key().unwrap();
     let build = Build::sign(crate::support::ENCLAVE.as_ref(), 2, &key).unwrap();
-    let options = UpgradeOptions { keep_min_release: true, margin: Some(0), timeout: REFUSAL_TIMEOUT };
+    let options = UpgradeOptions { keep_min_release: true, margin: Some(0), timeout: TIMEOUT };
     fixture
         .cluster()
         .upgrade(&build, &options, &|_, _, _| ())
         .expect("a lost sector has blocked the upgrade");
+    let volume = fixture.attach();
+    assert_sectors(&volume, 1..SECTOR_COUNT, 2);
+    assert!(matches!(volume.read(0).wait(), Err(Error::Corrupt { .. })));
 }

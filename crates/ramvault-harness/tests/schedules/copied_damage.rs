@@ -97,9 +97,7 @@ fn a_successor_repairs_a_copied_wrong_shard_that_its_incumbent_has_repaired() {
     }
 }
 
-/// Open: only the incumbent knows of the wrong shard (`journal/bugs/successor-kept-a-repaired-wrong-shard.md`).
 #[test]
-#[should_panic(expected = "the successor votes with the wrong shard")]
 fn a_successor_that_replaces_a_silent_incumbent_repairs_a_copied_wrong_shard() {
     let mut script = Script::start();
     let (writer, incumbent) = (script.writer, script.founders[0]);

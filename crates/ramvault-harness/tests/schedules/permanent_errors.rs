@@ -165,6 +165,23 @@ fn a_joiner_is_not_lost_while_a_decoder_has_a_session_with_a_dead_member() {
     assert!(!probe_after_three_restarts(&mut script, Some(decoder)));
 }
 
+/// The ranges that a silent member has decoded can still restore the array, so no check may omit its answer.
+#[test]
+fn an_array_that_the_replies_of_a_silent_decoder_restore_is_not_reported_as_lost() {
+    let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
+    let decoder = script.founders[1];
+    script
+        .drop_messages(move |envelope| envelope.get_kind() == MessageKind::Refill && envelope.to != decoder);
+    let (joiner, replies) = script.pause_refill(0, 0);
+    script.cycle_member(2);
+    assert!(script.iter_held().all(|held| (held.from, held.to) == (decoder, joiner)));
+    let partition = script.isolate(&[decoder]);
+    assert!(!probe_after_three_restarts(&mut script, None));
+    script.remove_rule(partition);
+    script.release(replies);
+    script.resume_service(Written(V1));
+}
+
 /// The refill check needs every remaining member's answer (journal/bugs/silent-member-hides-a-loss-during-a-refill.md).
 #[test]
 #[should_panic(expected = "the loss is not reported")]

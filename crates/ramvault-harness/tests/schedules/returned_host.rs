@@ -55,12 +55,14 @@ fn the_successor_of_a_member_that_its_host_saw_exit_joins_without_a_prefill() {
 }
 
 #[test]
-fn an_enclave_joins_without_an_observed_exit_only_beside_a_member_of_version_1() {
+fn a_planned_enclave_joins_without_an_observed_exit_only_beside_a_member_of_version_1() {
     let mut script = Script::start();
     let founder = script.founders[0];
     script.kill(founder);
     script.drop_messages(|envelope| matches!(envelope.message.body, Body::Prefill(_)));
-    let node = start_enclave(&mut script, &[]);
+    let node = script.start_successor(0, 0, 0);
+    script.set_route(0, 0, node);
+    script.set_dead_members(node, &[], PrefillKind::Successor);
     script.run_for(SETTLING_TIME);
     assert_eq!(script.get_status(node).role, Role::Prefilling);
     script.report_version_1_member(node);
@@ -69,7 +71,6 @@ fn an_enclave_joins_without_an_observed_exit_only_beside_a_member_of_version_1()
 }
 
 #[test]
-#[should_panic(expected = "a blank enclave has replaced a live member")]
 fn a_silent_member_outlasts_a_blank_enclave_beside_a_member_of_version_1() {
     let mut script = Script::start();
     let founder = script.founders[0];
@@ -77,11 +78,16 @@ fn a_silent_member_outlasts_a_blank_enclave_beside_a_member_of_version_1() {
     let node = script.start_clone(0, 0, FIRST_RELEASE);
     script.set_dead_members(node, &[], PrefillKind::Successor);
     script.report_version_1_member(node);
+    // Members of version 1 serve no candidate. One that has filled could replace the founder without a loss.
+    script.drop_messages(|envelope| matches!(envelope.message.body, Body::Prefill(_)));
     script.run_for(SETTLING_TIME);
     assert!(
         script.get_record(0).find_slot(founder.get_key()).is_some(),
         "a blank enclave has replaced a live member"
     );
+    script.kill(founder);
+    script.set_dead_members(node, &[founder], PrefillKind::Successor);
+    script.wait_until_role(node, Role::Voter);
 }
 
 #[test]

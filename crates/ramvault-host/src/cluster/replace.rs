@@ -31,7 +31,7 @@ pub(super) struct Replacement<'a> {
 /// Returns whether the member is healthy, and is the one that `layout` describes.
 fn is_settled(layout: &Layout, member: &SlotStatus) -> bool {
     let release = layout.get_member(member.get_id()).certificate.release;
-    member.is_healthy()
+    member.counts_toward_margin()
         && member.has_answered()
         && member.pending_leave.is_none()
         && member.release == release
@@ -281,7 +281,7 @@ impl Cluster {
             _ if let Some(cause) = member.find_start_failure() => &format!("does not start: {cause}"),
             _ if !is_reachable(status, &member.host) => "is not a voter that its host reports",
             _ if !member.is_voter() => "is not a voter",
-            _ if !member.is_healthy() => "has damaged sectors, or its peers do not reach it",
+            _ if !member.counts_toward_margin() => "has damaged sectors, or its peers do not reach it",
             _ if let Some(successor) = member.get_successor() => &format!(
                 "has not left for its successor, which has {:.0}%",
                 successor.refill_progress * 100.0

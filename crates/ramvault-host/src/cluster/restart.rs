@@ -162,8 +162,13 @@ impl DrainedSlots {
 fn find_shortage(status: &ClusterStatus, name: &str, margins: &BTreeMap<usize, u8>) -> Option<String> {
     status.arrays.iter().zip(margins).find_map(|(array, (index, &margin))| {
         let is_affected = array.members.iter().any(|member| member.host == name && member.pid.is_some());
-        let tolerance = array.get_tolerance_without(|host| host == name);
-        let blocker = array.members.iter().find(|member| member.host != name && !member.is_healthy())?;
+        let mut others = array.members.iter().filter(|member| member.host != name);
+        let own_slots = array.slot_hosts.list_slots(|host| host == name);
+        let exempt = others.clone().filter(|member| {
+            member.counts_toward_margin() && !member.is_healthy() && !own_slots.contains(&member.slot)
+        });
+        let tolerance = array.get_tolerance_without(|host| host == name) + exempt.count() as i32;
+        let blocker = others.find(|member| !member.counts_toward_margin())?;
         (is_affected && tolerance < margin.into()).then(|| {
             format!(
                 "array {index} lacks the margin of {margin} while its slot {} on host {} is down",

@@ -56,7 +56,7 @@ impl Member {
 
     pub(super) fn handle_prepare(&mut self, from: Slot, ballot: Ballot) {
         if self.promise(from, ballot) {
-            let (accepted, is_damaged) = (self.acceptor.accepted.clone(), self.is_damaged());
+            let (accepted, is_damaged) = (self.acceptor.accepted.clone(), self.reduces_margin());
             let LogPosition { last, protected } = self.get_unforced_position();
             self.send_to_slot(from, Body::Promise { ballot, last, protected, accepted, is_damaged });
         }

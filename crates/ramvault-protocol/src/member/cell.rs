@@ -85,6 +85,15 @@ impl LogCell<'_> {
         self.bytes.is_none() || get_kind(self.counter) == KIND_MISSING
     }
 
+    /// Returns a value of this primary's kind, with `shard` as its bytes if it has any.
+    pub fn create_value<'a>(&self, shard: &'a [u8]) -> CellValue<'a> {
+        match get_kind(self.counter) {
+            KIND_EMPTY => CellValue::Empty,
+            KIND_SHARD => CellValue::Shard(shard),
+            _ => CellValue::Missing,
+        }
+    }
+
     /// Overwrites the table's `cell` with this primary, which has committed.
     pub fn copy_to_table(&self, cell: &mut [u8]) {
         cell.copy_from_slice(self.bytes.expect("only a spare has no cell"));

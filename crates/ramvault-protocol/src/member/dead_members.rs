@@ -37,7 +37,7 @@ impl Member {
     }
 
     /// Tells whether the record lists a member of protocol version 1. That serves no candidate, so an enclave
-    /// without shards can then enter the array only as a joiner.
+    /// without shards replaces the member that `set_incumbent` named as a joiner.
     pub fn set_version_1_presence(&mut self, now: Timestamp, is_present: bool) {
         if let Some(state) =
             self.dead_members.as_mut().filter(|state| state.has_version_1_member != is_present)
@@ -75,8 +75,10 @@ impl Member {
             return;
         };
         let may_be_alive = self.may_have_live_incumbent();
-        // A standby starts for silence alone, so it never joins on a guess.
-        let must_join = has_version_1_member && prefill_kind == PrefillKind::Successor;
+        // Only a command has checked the margin, which voters of version 1 ignore. A standby starts for silence alone.
+        let join_segment = self.record.slots[self.slot.index()].join_segment;
+        let is_planned = incumbent.is_some_and(|(planned_segment, _)| join_segment <= planned_segment);
+        let must_join = has_version_1_member && is_planned && prefill_kind == PrefillKind::Successor;
         self.incumbent = incumbent.filter(|_| may_be_alive && must_join);
         if may_be_alive && !must_join {
             self.start_prefill(prefill_kind);

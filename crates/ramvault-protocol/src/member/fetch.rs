@@ -123,12 +123,8 @@ impl Member {
         if self.sequence.last() < fetch.position {
             return None;
         }
-        let (mut shards, damaged) = self.storage.read_table(&fetch.sectors, reply_geometry.shard_bytes());
-        self.report_bad_tags(&damaged);
+        let mut shards = self.read_shards(&fetch.sectors, reply_geometry);
         shards.recurrence_count = self.repair.recurrence_count;
-        if reply_geometry.is_label() {
-            self.add_unverified_labels(&fetch.sectors, &mut shards);
-        }
         Some(Body::FetchReply { request_id: fetch.request_id, progress: self.get_progress(), shards })
     }
 
@@ -158,12 +154,14 @@ impl Member {
             start_time: self.now,
             attempt_count: 0,
         };
-        self.ask_sources(&mut task.gather, sources);
+        self.ask_sources(&mut task, sources);
         self.gathers.push(task);
     }
 
-    fn ask_sources(&mut self, gather: &mut Gather, sources: Targets) {
-        gather.asked = gather.asked.union(self.ask_targets(sources, &Body::Fetch(gather.request.clone())));
+    fn ask_sources(&mut self, GatherTask { gather, purpose, .. }: &mut GatherTask, sources: Targets) {
+        let is_suspect = *purpose == Purpose::Repair && self.has_hinted_sector(&gather.request.sectors);
+        let create_body = if is_suspect { Body::FetchSuspect } else { Body::Fetch };
+        gather.asked = gather.asked.union(self.ask_targets(sources, &create_body(gather.request.clone())));
     }
 
     /// A gather may outlive a write, and must not keep the shards that the write erases.
@@ -211,14 +209,15 @@ impl Member {
                 self.now + self.get_fetch_timeout(task.attempt_count).max(Duration::from_nanos(1));
             task.gather.asked = task.gather.get_answered_slots();
             if task.attempt_count <= MAX_ATTEMPTS {
-                self.ask_remaining_sources(&mut task.gather);
+                self.ask_remaining_sources(&mut task);
                 self.advance_gather(task);
             }
         }
     }
 
-    fn ask_remaining_sources(&mut self, gather: &mut Gather) {
-        self.ask_sources(gather, self.record.get_occupied_slots().difference(gather.asked).into());
+    fn ask_remaining_sources(&mut self, task: &mut GatherTask) {
+        let sources = self.record.get_occupied_slots().difference(task.gather.asked);
+        self.ask_sources(task, sources.into());
     }
 
     /// Finishes `task` if its answers suffice or no more are expected, and otherwise keeps it.
@@ -230,7 +229,7 @@ impl Member {
             return self.gathers.push(task);
         }
         if self.finish_gather(&task, is_final).is_none() {
-            self.ask_remaining_sources(&mut task.gather);
+            self.ask_remaining_sources(&mut task);
             self.gathers.push(task);
         }
     }

@@ -1,45 +1,46 @@
-//! Labels for a signer that has not attached yet, and the labels of damaged cells.
+//! Serves labels, and restores those of sectors that do not decode.
 
-use std::collections::BTreeMap;
+use ramvault_codec::{ErasureCode, Geometry, SecretBytes};
 
 use super::Member;
+use super::cell::CellValue;
+use crate::gather::{Gather, Resolution};
 use crate::message::{Body, Fetch, MAX_FETCH_SECTORS};
-use crate::{CellLayout, Destination, NodeKey, SectorIndex, ShardBatch};
-
-/// Beyond this many lost sectors, a member keeps no more labels.
-const MAX_LOST_LABELS: usize = 4_096;
-
-/// The label's bytes of each cell that was given up as lost. They hold no byte of the body.
-#[derive(Default)]
-pub(super) struct LostLabels(BTreeMap<SectorIndex, Box<[u8]>>);
-
-impl LostLabels {
-    pub fn remove(&mut self, sector: SectorIndex) {
-        self.0.remove(&sector);
-    }
-
-    pub fn insert(&mut self, sector: SectorIndex, bytes: Option<Box<[u8]>>) {
-        self.0.extend(bytes.filter(|_| self.0.len() < MAX_LOST_LABELS).map(|bytes| (sector, bytes)));
-    }
-}
+use crate::{Destination, NodeKey, SectorIndex, ShardBatch};
 
 impl Member {
-    /// Returns `None` in a geometry without labels. It does not check the cell's tag.
-    pub(super) fn get_unverified_label(&self, sector: SectorIndex) -> Option<&[u8]> {
-        let label_bytes = self.geometry.get_label_geometry()?.shard_bytes();
-        let stored = &self.storage.get_cells().get(sector)[CellLayout::HEADER_BYTES..][..label_bytes];
-        Some(self.repair.lost_labels.0.get(&sector).map_or(stored, |bytes| bytes))
-    }
-
-    /// Most damage misses a cell's label, and the signer can verify that without the cell's tag.
-    pub(super) fn add_unverified_labels(&self, sectors: &[SectorIndex], shards: &mut ShardBatch) {
+    /// Returns the committed shards of `sectors` in `reply_geometry`. A damaged cell gets its label from the copy.
+    pub(super) fn read_shards(&mut self, sectors: &[SectorIndex], reply_geometry: Geometry) -> ShardBatch {
+        let (mut shards, damaged) = self.storage.read_table(sectors, reply_geometry.shard_bytes());
+        self.report_bad_tags(&damaged);
         for (index, &sector) in sectors.iter().enumerate() {
             if !shards.is_intact(index)
-                && let Some(bytes) = self.get_unverified_label(sector)
+                && let Some((version, label)) = self.storage.labels.get(sector)
             {
-                shards.add_unverified_label(index, bytes);
+                if reply_geometry.is_label() {
+                    shards.replace_with_label(index, version, label);
+                } else {
+                    shards.attach_label(index, version, label);
+                }
             }
         }
+        shards
+    }
+
+    /// Takes this slot's shard of the label from a repair's `gather`, whose sector at `index` has not decoded.
+    pub(super) fn restore_label(&mut self, gather: &Gather, index: usize) {
+        let Some(geometry) = self.geometry.get_label_geometry() else { return };
+        let (mut code, mut shard) = (ErasureCode::new(geometry), SecretBytes::zeroed(geometry.shard_bytes()));
+        let (version, value) = match gather.extract_label(geometry, index).resolve(&mut code, 0) {
+            Resolution::Unknown | Resolution::Undecodable(_) => return,
+            Resolution::Empty(version) => (version, CellValue::Empty),
+            Resolution::Decoded(version, stripe) => {
+                code.encode_shard(&stripe, self.slot.index(), &mut shard);
+                (version, CellValue::Shard(&shard))
+            }
+        };
+        // A write that the member applies ends the repair's gather.
+        self.storage.labels.record_write(gather.request.sectors[index], version, value, true);
     }
 
     /// Answers a signer that is not the owner. It gets no byte of a body, and its `position` has no effect.
@@ -50,10 +51,14 @@ impl Member {
             self.counters.refused_messages += 1;
             return;
         }
-        let label_bytes = self.geometry.get_label_geometry().map_or(0, |geometry| geometry.shard_bytes());
-        let (mut shards, damaged) = self.storage.read_table(&sectors, label_bytes);
-        self.report_bad_tags(&damaged);
-        self.add_unverified_labels(&sectors, &mut shards);
+        let shards = match self.geometry.get_label_geometry() {
+            Some(geometry) => self.read_shards(&sectors, geometry),
+            None => {
+                let (shards, damaged) = self.storage.read_table(&sectors, 0);
+                self.report_bad_tags(&damaged);
+                shards
+            }
+        };
         self.send(
             Destination::Node(key),
             Body::FetchReply { request_id, progress: self.get_progress(), shards },

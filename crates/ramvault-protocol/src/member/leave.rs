@@ -50,6 +50,8 @@ impl Member {
     }
 
     fn add_leave_request(&mut self, margin: u8, companions: SlotSet, needs_successor: bool) {
+        // A request that has expired unnoticed must not pass on its tag check.
+        self.tag_check.take_if(|_| self.reasons.leave.as_ref().is_none_or(|old| old.expiry_time <= self.now));
         let previous = self.reasons.leave.take();
         self.reasons.leave = Some(LeaveRequest {
             required_count: self.geometry.read_quorum() + usize::from(margin),
@@ -73,18 +75,36 @@ impl Member {
         self.reasons.leave.as_ref().is_some_and(|request| !request.needs_successor)
     }
 
+    /// Returns the peers that have checked all their tags for this request, once that check has ended.
+    pub(super) fn get_checked_slots(&self) -> Option<SlotSet> {
+        self.tag_check.as_ref()?.get_result()
+    }
+
+    /// Returns true if the tag check has ended, and otherwise makes sure that it runs on the other `voters`.
+    pub(super) fn require_tag_check(&mut self, voters: SlotSet) -> bool {
+        if self.tag_check.is_none() {
+            self.start_tag_check(voters.intersection(self.get_other_slots()));
+        }
+        self.get_checked_slots().is_some()
+    }
+
     pub(super) fn get_leave_refusal(&self) -> Option<LeaveRefusal> {
         self.reasons.leave.as_ref()?.refusal
     }
 
     pub(super) fn expire_leave_request(&mut self) {
         self.reasons.leave.take_if(|request| request.expiry_time <= self.now);
+        if !self.may_vacate_slot() {
+            self.tag_check = None;
+        }
     }
 
     /// Returns a refusal if this member asks to leave, and `undamaged_voters` lack the margin.
     pub(super) fn find_leave_refusal(&self, undamaged_voters: SlotSet) -> Option<LeaveRefusal> {
         let &LeaveRequest { required_count, leaving_slots, .. } = self.reasons.leave.as_ref()?;
-        let voter_count = undamaged_voters.difference(leaving_slots).len();
+        let voters =
+            self.get_checked_slots().map_or(undamaged_voters, |slots| slots.intersection(undamaged_voters));
+        let voter_count = voters.difference(leaving_slots).len();
         (voter_count < required_count).then_some(LeaveRefusal { voter_count, required_count })
     }
 
@@ -93,6 +113,8 @@ impl Member {
         let refusal = self.find_leave_refusal(undamaged_voters);
         let Some(request) = &mut self.reasons.leave else { return false };
         request.refusal = refusal;
+        // The margin may return much later, and then takes a new check.
+        self.tag_check.take_if(|check| refusal.is_some() && check.get_result().is_some());
         refusal.is_none()
     }
 }

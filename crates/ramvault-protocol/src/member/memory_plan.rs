@@ -4,6 +4,7 @@ use ramvault_codec::Geometry;
 
 use super::cell::{CellCounter, CellLayout};
 use super::config::MemberConfig;
+use super::label_table::LabelTable;
 
 /// The memory of one enclave. The default spare limit keeps the whole plan within it where the table allows.
 const MAX_ENCLAVE_BYTES: u64 = 32 << 30;
@@ -15,7 +16,7 @@ const MIN_SPARE_DIVISOR: u64 = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MemoryPlan {
     pub table_bytes: u64,
-    /// The counters of the table's cells.
+    /// The counters of the table's cells, and the copies of their labels.
     pub counter_bytes: u64,
     /// Used only while a member is behind.
     pub spare_bytes: u64,
@@ -29,7 +30,8 @@ impl MemoryPlan {
         let (sector_count, cell_bytes) =
             (u64::from(sector_count), CellLayout::get_cell_bytes(geometry) as u64);
         let (table_bytes, bytes_per_spare) = (sector_count * cell_bytes, CELLS_PER_SPARE * cell_bytes);
-        let counter_bytes = sector_count * size_of::<CellCounter>() as u64;
+        let counter_bytes =
+            sector_count * (size_of::<CellCounter>() + LabelTable::get_bytes_per_sector(geometry)) as u64;
         let spare_capacity = MAX_ENCLAVE_BYTES.saturating_sub(table_bytes + counter_bytes) / bytes_per_spare;
         let default_limit = if spare_capacity >= sector_count {
             // A sector has one spare, so the count never reaches three quarters of this.

@@ -14,6 +14,7 @@ mod hints;
 #[cfg(feature = "inspection")]
 mod inspection;
 mod install;
+mod label_table;
 mod labels;
 mod leave;
 mod lifecycle_request;
@@ -40,6 +41,7 @@ mod storage;
 mod suspect_shards;
 mod swap;
 mod table;
+mod tag_check;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -150,6 +152,8 @@ pub struct Member {
     repair: repair::Repair,
     suspect_shards: suspect_shards::SuspectShards,
     scrub: scrub::Scrub,
+    /// Set only while the member asks to leave.
+    tag_check: Option<tag_check::TagCheck>,
 
     request_count: u64,
     /// Messages to this member's own slot, which take the same path as a peer's.
@@ -227,6 +231,7 @@ impl Member {
             repair: repair::Repair::default(),
             suspect_shards: suspect_shards::SuspectShards::default(),
             scrub: scrub::Scrub::default(),
+            tag_check: None,
             request_count: 0,
             loopback: VecDeque::new(),
             outbox: VecDeque::new(),
@@ -259,6 +264,7 @@ impl Member {
             self.handle_status_timeout();
             self.handle_recovery_timeouts();
             self.handle_scrub_timeout();
+            self.handle_tag_check_timeout();
             self.expire_candidates();
             self.handle_proposer_timeout();
         } else if self.role == Role::Prefilling {
@@ -296,6 +302,7 @@ impl Member {
             self.peers.status_deadline,
             self.get_recovery_deadline(),
             self.scrub.deadline,
+            self.tag_check.as_ref().and_then(|check| check.find_deadline()),
             self.get_candidate_deadline(),
             self.get_proposer_deadline(),
         ])
@@ -431,10 +438,15 @@ impl Member {
             }
             Body::Probe { probe_id } => self.handle_probe(from, probe_id),
             Body::Fetch(fetch) => self.handle_peer_fetch(from, &fetch),
+            Body::FetchSuspect(fetch) => {
+                self.record_peer_repair(from, &fetch.sectors);
+                self.handle_peer_fetch(from, &fetch)
+            }
             // This joiner's repair may wait for a dead slot, whose replacement may wait for a forced level.
             Body::Prepare { ballot } if self.has_copied_all_ranges() => self.handle_prepare(from, ballot),
             // A member that is still refilling cannot tell "never written" from "not copied yet".
             _ if !self.is_voter() => self.send_status(from),
+            Body::FetchLabels(fetch) => self.handle_tag_check(from, fetch),
             Body::CatchUp { request_id, after, until } => {
                 self.handle_catch_up(from, request_id, after, until)
             }
@@ -448,7 +460,10 @@ impl Member {
     /// Returns `body` unless it answers a request for shards.
     fn handle_shard_reply(&mut self, from: Slot, body: Body) -> Option<Body> {
         match body {
-            Body::FetchReply { request_id, shards, .. } => self.handle_fetch_reply(from, request_id, shards),
+            Body::FetchReply { request_id, shards, .. } => {
+                self.handle_tag_check_reply(from, request_id, &shards);
+                self.handle_fetch_reply(from, request_id, shards)
+            }
             Body::FetchDeclined { request_id, .. } => self.handle_fetch_declined(from, request_id),
             Body::CatchUpReply { request_id, progress, through, shards } => {
                 self.handle_catch_up_reply(

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ramvault_codec::{Geometry, wipe};
+use ramvault_codec::{Geometry, SecretBytes, wipe};
 
 use super::cell::{
     self, CellAddress, CellCodec, CellCounter, CellLayout, CellValue, INVALID_COUNTER, UNWRITTEN_COUNTER,
 };
 use super::cell_block::CellBlock;
+use super::label_table::LabelTable;
 use super::spares::Spares;
 use super::table::{Cells, TableMemory};
 use crate::{Content, Limits, SectorIndex, SectorShards, ShardBatch, Version};
@@ -17,6 +18,8 @@ use crate::{Content, Limits, SectorIndex, SectorShards, ShardBatch, Version};
 pub(super) struct ProvisionalEntry {
     pub primaries: CellBlock,
     pub spares: CellBlock,
+    /// The label's bytes of each primary, in the same order. A commit does not check the cells' tags.
+    labels: SecretBytes,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,6 +58,7 @@ pub(super) struct Storage {
     pub table: Box<dyn TableMemory>,
     /// For each sector, the counter of the one cell that is valid in `table`.
     counters: Vec<CellCounter>,
+    pub labels: LabelTable,
     /// No cell of the table has a higher version.
     newest_version: Version,
     pub spares: Spares,
@@ -99,6 +103,7 @@ impl Storage {
             codec: CellCodec::new(geometry, seed),
             table,
             counters: vec![UNWRITTEN_COUNTER; sector_count as usize],
+            labels: LabelTable::new(geometry, sector_count),
             newest_version: Version(0),
             spares: Spares::new(limits.spare_removal_step),
             provisional: BTreeMap::new(),
@@ -155,12 +160,20 @@ impl Storage {
         let spare_count = iter_values().filter(|(_, (_, spare))| *spare != CellValue::Missing).count();
         let mut primaries = CellBlock::with_capacity(self.cell_bytes, shards.len(), shards.len());
         let mut spares = CellBlock::with_capacity(self.cell_bytes, shards.len(), spare_count);
+        let label_bytes = self.labels.label_bytes();
+        let mut labels = SecretBytes::with_capacity(shards.len() * label_bytes);
         for (sector, (primary, spare)) in iter_values() {
+            let label = labels.append_zeroed(label_bytes);
+            if let Some(shard) = primary.get_shard() {
+                label.copy_from_slice(&shard[..label_bytes]);
+            }
             primaries.push(&mut self.codec, get_primary_address(sector), version, primary);
             spares.push(&mut self.codec, get_spare_address(sector), version, spare);
         }
         self.provisional_count += shards.len();
-        if let Some(replaced) = self.provisional.insert(version, ProvisionalEntry { primaries, spares }) {
+        if let Some(replaced) =
+            self.provisional.insert(version, ProvisionalEntry { primaries, spares, labels })
+        {
             self.provisional_count -= replaced.primaries.len();
         }
     }
@@ -247,7 +260,7 @@ impl Storage {
     pub fn apply_entry(
         &mut self,
         version: Version,
-        ProvisionalEntry { primaries, mut spares }: ProvisionalEntry,
+        ProvisionalEntry { primaries, mut spares, labels }: ProvisionalEntry,
         stable: Version,
     ) -> Vec<(SectorIndex, Outcome)> {
         let mut upcoming = primaries.iter().map(|primary| primary.sector);
@@ -261,6 +274,9 @@ impl Storage {
             } else if !outcome.is_logged() {
                 spares.remove(primary.sector);
             }
+            let label_bytes = self.labels.label_bytes();
+            let label = primary.create_value(&labels[index * label_bytes..][..label_bytes]);
+            self.labels.record_write(primary.sector, version, label, outcome.is_stored());
             outcomes.push((primary.sector, outcome));
         }
         if version > stable {
@@ -279,6 +295,7 @@ impl Storage {
             self.write_primary(sector, version, primary);
             self.newest_version = self.newest_version.max(version);
         }
+        self.labels.record_write(sector, version, primary, outcome.is_stored());
         if outcome.is_logged() && version > stable {
             self.store_spare(sector, version, spare);
         }
@@ -291,6 +308,7 @@ impl Storage {
         let is_unwritten = *counter == UNWRITTEN_COUNTER;
         if is_unwritten {
             *counter = INVALID_COUNTER;
+            self.labels.mark_unknown(sector);
         }
         is_unwritten
     }
@@ -399,6 +417,7 @@ impl Storage {
     pub fn wipe(&mut self) {
         self.roll_back();
         self.spares.clear();
+        self.labels.wipe();
         // Writing to an untouched page would make the kernel allocate it.
         let cells = (*self.table).as_mut().chunks_exact_mut(self.cell_bytes);
         for (cell, counter) in cells.zip(&mut self.counters) {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{Body, MAX_MESSAGE_BYTES, Message, version1};
 
 /// The version of [`Message`].
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 /// The oldest version that a session may have.
 pub const MIN_PROTOCOL_VERSION: u16 = 1;
 
@@ -40,6 +40,9 @@ impl Message {
         match version {
             1 => append_value(&version1::Message::downgrade(self.clone())?, output),
             2 if self.body.requires_version_3() => return None,
+            2 | 3 if let Body::FetchSuspect(fetch) = &self.body => {
+                append_value(&Self { segment: self.segment, body: Body::Fetch(fetch.clone()) }, output)
+            }
             _ => append_value(self, output),
         }
         if let (3.., Body::ChangeLifecycle(request)) = (version, &self.body) {
@@ -73,12 +76,17 @@ impl Message {
         if let (3.., Body::FetchReply { shards, .. }) = (version, &mut message.body) {
             (shards.recurrence_count, tail) = take_value(tail)?;
         }
+        if let Body::FetchReply { shards, .. } = &mut message.body {
+            shards.lacks_recurrence_count = version < 3;
+        }
         if let Body::Presence(presence) = &mut message.body {
             presence.answers_label_checks = version >= 3;
         }
         match &mut message.body {
             reply_with!(shards) => shards.set_shard_bytes(tail),
-            body if body.requires_version_3() && version < 3 => {
+            body if (body.requires_version_3() && version < 3)
+                || (matches!(body, Body::FetchSuspect(_)) && version < 4) =>
+            {
                 return Err(MessageError::Malformed { cause: format!("{body:?} in version {version}") });
             }
             _ if tail.is_empty() => {}

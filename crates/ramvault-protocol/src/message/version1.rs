@@ -204,6 +204,7 @@ impl Message {
             CurrentBody::Prefill(_) | CurrentBody::PrefillReply { .. } | CurrentBody::OwnerHasQuorum => return None,
             CurrentBody::RefillCheck { .. } | CurrentBody::RefillCheckReply { .. } => return None,
             CurrentBody::IncumbentIsMissing { .. } => return None,
+            CurrentBody::FetchSuspect(fetch) => Body::Fetch(fetch),
             CurrentBody::OwnerHasDetached | CurrentBody::OwnerHasStartedExport => return None,
             CurrentBody::Attach(attach) => Body::Attach { epoch: attach.epoch },
             // No owner's epoch is below 0, so a member only answers with its status.

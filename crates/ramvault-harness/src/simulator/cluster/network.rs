@@ -28,6 +28,7 @@ macro_rules! define_message_kinds {
                     Body::OwnerHasDetached | Body::OwnerHasStartedExport => Self::Inquire,
                     Body::RefillCheck { .. } | Body::RefillCheckReply { .. } => Self::Status,
                     Body::IncumbentIsMissing { .. } => Self::Blank,
+                    Body::FetchSuspect(_) => Self::Fetch,
                     $(Body::$name { .. } => Self::$name),*
                 }
             }

@@ -26,12 +26,12 @@ fn damage_that_the_level_of_a_leave_detects_stops_the_leave() {
     let catch_ups = script.drop_messages(match_kind(MessageKind::CatchUp));
     script.write(writer, SECTOR, V2);
     script.wait_until("the write is applied", |cluster| cluster.get_status(damaged).provisional_count == 0);
-    script.corrupt(damaged, SECTOR, Corruption::FlipBit(SHARD_BIT));
     block_repair(&mut script, damaged);
 
     let level_replies = script.hold_messages(match_kind(MessageKind::Leveled));
     script.request_leave(leaver, 0, SlotSet::default());
     script.wait_until_held("the promises have shown the margin", |_| true);
+    script.corrupt(damaged, SECTOR, Corruption::FlipBit(SHARD_BIT));
     script.remove_rule(catch_ups);
     script
         .wait_until("catch-up detects the bad tag", |cluster| cluster.get_status(damaged).damaged_count == 1);
@@ -74,9 +74,7 @@ fn a_write_with_bad_tags_survives_the_erasure_of_its_spares() {
     }
 }
 
-/// Open: a leave checks no tags (`journal/bugs/leave-ignored-damage-found-by-its-level.md`).
 #[test]
-#[should_panic(expected = "the leave has lost the sector")]
 fn a_leave_at_margin_0_keeps_a_sector_with_an_undetected_corrupt_cell() {
     let mut script = Script::start();
     let (writer, founders) = (script.writer, script.founders.clone());
@@ -87,9 +85,8 @@ fn a_leave_at_margin_0_keeps_a_sector_with_an_undetected_corrupt_cell() {
     assert_eq!(script.read(writer, SECTOR), Written(V1), "the leave has lost the sector");
 }
 
-/// Open: protocol version 1 cannot report damage (`journal/bugs/legacy-voters-ignored-the-join-margin.md`).
+/// Protocol version 1 cannot report damage, so the leaver reads that member's cells.
 #[test]
-#[should_panic(expected = "version 1: a member left without the margin")]
 fn a_damaged_member_of_version_1_counts_as_down() {
     for version in [3, 1] {
         let mut script = Script::start();
@@ -106,4 +103,69 @@ fn a_damaged_member_of_version_1_counts_as_down() {
         }
         assert!(script.is_alive(leaver), "version {version}: a member left without the margin");
     }
+}
+
+/// Each margin is used up by cells that nothing has read, in the last range of the check.
+#[test]
+fn a_leave_counts_unread_corrupt_cells_of_every_protocol_version() {
+    const LAST_SECTOR: u32 = 1_299;
+    for (version, margin) in [(3, 2), (3, 1), (2, 0), (1, 1)] {
+        let mut script = Script::start_with(|config| config.sector_counts = vec![LAST_SECTOR + 1]);
+        let founders = script.founders.clone();
+        let (leaver, damaged) = (founders[0], &founders[10 + usize::from(margin)..]);
+        let mut repair_blocks = Vec::new();
+        for &member in damaged {
+            script.corrupt(member, LAST_SECTOR, Corruption::FlipBit(SHARD_BIT));
+            repair_blocks.push(script.drop_messages(move |envelope| {
+                envelope.to == member && envelope.get_kind() == MessageKind::FetchReply
+            }));
+        }
+        script.drop_messages(move |envelope| version < 3 && envelope.get_kind() == MessageKind::FetchLabels);
+        script.hold_messages(move |envelope| envelope.to == leaver);
+        let try_leave = |script: &mut Script| {
+            for _ in 0..3_000 {
+                script.request_leave(leaver, margin, SlotSet::default());
+                script.run_for(Duration::from_millis(1));
+                deliver_held_in_version(script, version, |_| true);
+            }
+            !script.is_alive(leaver)
+        };
+        assert!(!try_leave(&mut script), "version {version}: the member left without margin {margin}");
+        repair_blocks.into_iter().for_each(|rule| _ = script.remove_rule(rule));
+        assert!(try_leave(&mut script), "version {version}: the member stays after the repair");
+    }
+}
+
+#[test]
+fn a_leave_that_has_waited_for_its_margin_checks_the_tags_again() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    let (leaver, first, second) = (founders[0], founders[1], founders[2]);
+    script.corrupt(first, SECTOR, Corruption::FlipBit(SHARD_BIT));
+    let repair_block = script.drop_messages(move |envelope| {
+        envelope.to == first && envelope.get_kind() == MessageKind::FetchReply
+    });
+    assert_eq!(request_leaves(&mut script, &[leaver], 2, SlotSet::default()), 0);
+    script.corrupt(second, SECTOR, Corruption::FlipBit(SHARD_BIT));
+    block_repair(&mut script, second);
+    script.remove_rule(repair_block);
+    assert_eq!(request_leaves(&mut script, &[leaver], 2, SlotSet::default()), 0);
+    assert_eq!(script.get_status(first).damaged_count, 0);
+}
+
+#[test]
+fn a_lost_sector_blocks_no_leave_and_hides_no_other_damage() {
+    let mut script = Script::start();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.declare_sector_lost(0, SECTOR);
+    founders[1..5].iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    assert_eq!(request_leaves(&mut script, &founders[12..], 2, SlotSet::default()), 1);
+    assert!(script.get_status(founders[1]).has_only_lost_sectors);
+
+    script.corrupt(founders[1], SECTOR + 1, Corruption::FlipBit(SHARD_BIT));
+    block_repair(&mut script, founders[1]);
+    assert_eq!(request_leaves(&mut script, &founders[..1], 1, SlotSet::default()), 0);
+    assert!(!script.get_status(founders[1]).has_only_lost_sectors);
+    script.write(writer, SECTOR, V2);
+    script.resume_service(Written(V2));
 }

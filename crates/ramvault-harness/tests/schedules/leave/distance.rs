@@ -11,7 +11,7 @@ use crate::script::*;
 
 const ROUND_TRIPS_MS: [u32; 4] = [30, 120, 250, 450];
 const TIMEOUT_MS: u32 = 60_000;
-/// Each preempted seal doubles the time for the next one, from 40 ms to 1 s.
+/// Each preempted seal quadruples the time for the next one, from 40 ms to 2 s.
 const MAX_SEAL_COUNT: u64 = 7;
 
 /// Delays the messages of `distant`, and calls `send_request` every second as a host does, until `is_done`.
@@ -104,9 +104,7 @@ fn the_margin_of_a_join_counts_distant_voters() {
     }
 }
 
-/// The yield time has a limit (journal/bugs/distant-member-could-not-leave.md).
 #[test]
-#[should_panic(expected = "round_trip_ms 1500: has_finished is false")]
 fn a_member_with_a_round_trip_of_1500_ms_leaves() {
     let mut script = Script::start();
     let leaver = script.founders[0];
