@@ -27,6 +27,22 @@ pub struct OpenRequest {
     budget_bytes: u32,
 }
 
+/// A request's share of a budget, by when it is returned.
+pub enum BudgetShare {
+    UntilSent(OwnedSemaphorePermit),
+    UntilExecuted(OwnedSemaphorePermit),
+}
+
+impl BudgetShare {
+    /// Returns what the reply of the executed request holds.
+    pub fn end_execution(self) -> Option<OwnedSemaphorePermit> {
+        match self {
+            Self::UntilSent(permit) => Some(permit),
+            Self::UntilExecuted(_permit) => None,
+        }
+    }
+}
+
 pub struct Admission {
     reader: BufReader<OwnedReadHalf>,
     size: u64,
@@ -36,6 +52,8 @@ pub struct Admission {
     registration: Option<PeerRegistration>,
     /// The requests of a closed socket that wait for the budget. The socket's buffer bounds their size.
     backlog: VecDeque<OpenRequest>,
+    /// Other connections wait for the backlog's writes, so these must not wait for unsent replies.
+    backlog_write_budget: Arc<Semaphore>,
     error: Option<io::Error>,
 }
 
@@ -47,32 +65,43 @@ impl Admission {
         budget: Arc<Semaphore>,
         write_order: WriteOrder,
     ) -> Self {
-        let registration = Some(registration);
-        Self { reader, size, budget, write_order, registration, backlog: VecDeque::new(), error: None }
+        Self {
+            reader,
+            size,
+            backlog_write_budget: Arc::new(Semaphore::new(budget.available_permits())),
+            budget,
+            write_order,
+            registration: Some(registration),
+            backlog: VecDeque::new(),
+            error: None,
+        }
     }
 
-    /// Returns the requests in their order, and then `None` or the error that ended the input.
-    pub async fn receive_request(&mut self) -> io::Result<Option<(OpenRequest, OwnedSemaphorePermit)>> {
+    /// Returns the requests, the writes in their order, and then `None` or the error that ended the input.
+    pub async fn receive_request(&mut self) -> io::Result<Option<(OpenRequest, BudgetShare)>> {
         while let Some(registration) = self.registration.take() {
             let received = self.read_request(&registration).await.unwrap_or_else(|error| {
                 registration.peer.record_interruption();
                 self.error = Some(error);
                 None
             });
-            let Some((request, budget)) = received else { break };
+            let Some((request, budget)) = received else {
+                self.backlog.make_contiguous().sort_by_key(|request| request.write_guard.is_none());
+                break;
+            };
             self.registration = Some(registration);
             match budget {
-                Some(budget) => return Ok(Some((request, budget))),
+                Some(budget) => return Ok(Some((request, BudgetShare::UntilSent(budget)))),
                 None => self.backlog.push_back(request),
             }
         }
         let Some(request) = self.backlog.pop_front() else { return self.error.take().map_or(Ok(None), Err) };
-        let budget = self.acquire_budget(request.budget_bytes).await;
-        Ok(Some((request, budget)))
-    }
-
-    async fn acquire_budget(&self, byte_count: u32) -> OwnedSemaphorePermit {
-        self.budget.clone().acquire_many_owned(byte_count).await.expect("the budget is never closed")
+        let share = if request.write_guard.is_some() {
+            BudgetShare::UntilExecuted(acquire_budget(&self.backlog_write_budget, request.budget_bytes).await)
+        } else {
+            BudgetShare::UntilSent(acquire_budget(&self.budget, request.budget_bytes).await)
+        };
+        Ok(Some((request, share)))
     }
 
     /// Does not wait for the budget once the input is closed, because the other connections' writes then wait
@@ -93,7 +122,7 @@ impl Admission {
         let budget_bytes = validation.map_or(0, |()| count_held_bytes(&request)).max(MIN_REQUEST_BYTES);
         let budget = tokio::select! {
             biased;
-            budget = self.acquire_budget(budget_bytes), if self.backlog.is_empty() => Some(budget),
+            budget = acquire_budget(&self.budget, budget_bytes), if self.backlog.is_empty() => Some(budget),
             closed = registration.peer.wait_for_input_close() => closed.map(|()| None)?,
         };
 
@@ -121,6 +150,10 @@ impl Admission {
         }
         Ok(Some((OpenRequest { request, payload, write_guard, budget_bytes }, budget)))
     }
+}
+
+async fn acquire_budget(budget: &Arc<Semaphore>, byte_count: u32) -> OwnedSemaphorePermit {
+    budget.clone().acquire_many_owned(byte_count).await.expect("the budget is never closed")
 }
 
 /// A trim has no payload, but each of its open sector operations takes memory.

@@ -10,7 +10,7 @@ use tokio::net::UnixStream;
 use tokio::net::unix::OwnedWriteHalf;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use super::admission::{Admission, OpenRequest};
+use super::admission::{Admission, BudgetShare, OpenRequest};
 use super::device::{Device, Origin, SectorStore};
 use super::peer::{Peer, PeerRegistration};
 use super::wire::{self, ErrorCode, MAX_PAYLOAD_BYTES, Request, command};
@@ -30,7 +30,7 @@ struct Reply {
     cookie: u64,
     /// Holds the data of a read, and is empty for other commands.
     result: Result<Vec<u8>, ErrorCode>,
-    _budget: OwnedSemaphorePermit,
+    _budget: Option<OwnedSemaphorePermit>,
 }
 
 /// Serves requests until the client disconnects or the server stops, then finishes the open ones.
@@ -45,7 +45,7 @@ pub async fn serve_requests<S: SectorStore>(
     let (device, peer) = (&device, &registration.peer.clone());
     let (reader, writer) = stream.into_split();
     let budget = &Arc::new(Semaphore::new(CONNECTION_BUDGET_BYTES as usize));
-    // The budget bounds this queue.
+    // The budget and the socket's buffer bound this queue.
     let (replies, reply_receiver) = mpsc::unbounded_channel();
     let size = device.size();
     let execute_requests = async move {
@@ -79,7 +79,7 @@ async fn wait_until_drained<S: SectorStore>(device: &Device<S>, budget: &Semapho
 async fn answer_request<S: SectorStore>(
     device: &Arc<Device<S>>,
     peer: &Arc<Peer>,
-    (OpenRequest { request, mut payload, mut write_guard, .. }, budget): (OpenRequest, OwnedSemaphorePermit),
+    (OpenRequest { request, mut payload, mut write_guard, .. }, budget): (OpenRequest, BudgetShare),
     replies: &mpsc::UnboundedSender<Reply>,
 ) {
     let arrival_time = Instant::now();
@@ -100,7 +100,7 @@ async fn answer_request<S: SectorStore>(
         Err(code) => Err(code),
     };
     // This fails only if the connection is broken.
-    let _ = replies.send(Reply { cookie: request.cookie, result, _budget: budget });
+    let _ = replies.send(Reply { cookie: request.cookie, result, _budget: budget.end_execution() });
 }
 
 /// Runs a valid request. Returns the data of a read.

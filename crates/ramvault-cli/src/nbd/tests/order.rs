@@ -127,3 +127,22 @@ async fn a_half_closed_client_that_stalls_its_handshake_does_not_block_other_wri
         .expect("the write waits for the handshake")
         .unwrap();
 }
+
+#[tokio::test]
+async fn a_half_closed_client_that_takes_no_replies_does_not_block_other_writes() {
+    let server = TestServer::start();
+    let (mut stalled, mut client) = (connect_without_budget(&server).await, server.connect().await);
+    stalled.send_request(command::READ, 0, 0, 1, &[]).await;
+    stalled.send_request(command::WRITE, 0, 0, 2, &[1; 2]).await;
+    // Their replies stay unsent, and together they exceed any budget.
+    for _ in 0..16 {
+        stalled.send_request(command::TRIM, 0, 2, 8 << 20, &[]).await;
+    }
+    stalled.send_request(command::DISCONNECT, 0, 0, 0, &[]).await;
+    stalled.stream.shutdown().await.unwrap();
+    timeout(HANDSHAKE_TIMEOUT, client.write(1, &[2; 2]))
+        .await
+        .expect("the write waits for the other client to take its replies")
+        .unwrap();
+    assert_eq!(client.read(0, 4).await.unwrap(), [1, 2, 2, 0]);
+}
