@@ -63,6 +63,8 @@ const HAS_SPARE: u8 = 8;
 const HAS_LABEL: u8 = 32;
 /// Together with `HAS_LABEL`: the version is a discard, so no bytes follow it.
 const HAS_EMPTY_LABEL: u8 = 64;
+/// The sender has proven the sector lost, and has applied no write of it since. Versions up to 3 ignore this bit.
+const IS_LOST: u8 = 128;
 
 impl Item {
     /// Little endian: 8 bytes of version, 4 of sector, 3 of offset, and the kind.
@@ -270,6 +272,15 @@ impl ShardBatch {
     /// Whether the sender's cell is empty or has its shard, also in a batch that omits the bytes.
     pub(crate) fn is_intact(&self, index: usize) -> bool {
         self.get_item(index).kind & (EMPTY | HAS_PRIMARY) != 0
+    }
+
+    pub(crate) fn mark_lost(&mut self, index: usize) {
+        let item = self.get_item(index);
+        self.set_item(index, Item { kind: item.kind | IS_LOST, ..item });
+    }
+
+    pub(crate) fn is_lost(&self, index: usize) -> bool {
+        self.get_item(index).kind & IS_LOST != 0
     }
 
     /// Gives the item at `index`, in a batch of labels, this version and `label`. `None` is a discard.

@@ -619,3 +619,29 @@ fn a_successor_that_asks_but_does_not_follow_the_log_loses_its_hold() {
     script.write(writer, SECTOR, V2);
     script.wait_until("the write is stable", |cluster| cluster.get_status(voter).stable >= version);
 }
+
+/// Each reply has one entry, and the writer commits five in the successor's round trip.
+#[test]
+fn a_successor_that_falls_ever_further_behind_delays_erasure_only_for_a_requested_handover() {
+    for is_requested in [false, true] {
+        let mut script = Script::start_with(|config| config.member.limits.message_bytes = 1);
+        let (writer, incumbent, voter) = (script.writer, script.founders[0], script.founders[1]);
+        let (successor, _) = script.pause_prefill(0, Successor);
+        script.hold_messages(move |envelope| envelope.from == successor);
+        let version = script.get_next_version().next().next();
+        for _ in 0..40 {
+            for sector in 0..5 {
+                script.begin_write(writer, sector, V1);
+                script.run_for(Duration::from_millis(20));
+            }
+            if is_requested {
+                script.request_handover(incumbent, 0);
+            }
+            if let Some(request) = script.take_held(|held| held.get_kind() == MessageKind::Prefill).pop() {
+                script.deliver(request);
+            }
+        }
+        assert_eq!(script.get_status(voter).stable < version, is_requested);
+        assert_eq!(script.is_alive(successor), is_requested);
+    }
+}

@@ -1,6 +1,6 @@
 //! A host that returns does not know that a standby has healed its slot.
 
-use ramvault_harness::simulator::ReadValue::Written;
+use ramvault_harness::simulator::ReadValue::{Corrupt, Written};
 use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, NodeId};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{CellLayout, PrefillKind, PrefillStage, Role};
@@ -122,4 +122,48 @@ fn a_candidate_whose_swap_is_not_decided_joins_once_its_incumbent_is_declared_de
     script.wait_until("the founder is replaced", |cluster| {
         cluster.get_record(0).find_slot(founder.get_key()).is_none()
     });
+}
+
+/// Slots 0 to 3 have given the sector up, so a candidate for one of them finds 9 shards and a silent slot.
+#[test]
+fn reboots_heal_one_at_a_time_beside_a_lost_sector() {
+    // With 8 bad cells, no quorum can name the version.
+    for damaged_count in [4, 8] {
+        let mut script = Script::start();
+        let (writer, founders) = (script.writer, script.founders.clone());
+        script.declare_sector_lost(0, SECTOR);
+        for &member in &founders[..damaged_count] {
+            script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT));
+        }
+        assert_eq!(script.read(writer, SECTOR), Corrupt);
+        script.run_for(SETTLING_TIME);
+        for slot in [0, 1, 2, 3, 10] {
+            script.kill(founders[slot]);
+            let node = script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor);
+            script.set_route(0, slot, node);
+            script.wait_until_role(node, Role::Voter);
+        }
+        script.write(writer, SECTOR, V2);
+        script.resume_service(Written(V2));
+    }
+}
+
+/// The loss of an old version says nothing about the write that has replaced it.
+#[test]
+fn a_candidate_adopts_no_proof_of_loss_for_an_overwritten_sector() {
+    let mut script = Script::start();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.declare_sector_lost(0, SECTOR);
+    founders[..4].iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    assert_eq!(script.read(writer, SECTOR), Corrupt);
+    script.run_for(SETTLING_TIME);
+    script.write(writer, SECTOR, V2);
+    script.wait_until_at_rest();
+    script.isolate(&founders[12..]);
+    founders[..3].iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    let node = script.start_candidate(0, 12, FIRST_RELEASE, PrefillKind::Successor);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_status(node).role, Role::Prefilling);
+    script.kill(node);
+    script.resume_service(Written(V2));
 }

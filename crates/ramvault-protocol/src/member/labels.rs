@@ -14,14 +14,19 @@ impl Member {
         let (mut shards, damaged) = self.storage.read_table(sectors, reply_geometry.shard_bytes());
         self.report_bad_tags(&damaged);
         for (index, &sector) in sectors.iter().enumerate() {
-            if !shards.is_intact(index)
-                && let Some((version, label)) = self.storage.labels.get(sector)
-            {
-                if reply_geometry.is_label() {
-                    shards.replace_with_label(index, version, label);
-                } else {
-                    shards.attach_label(index, version, label);
+            if shards.is_intact(index) {
+                continue;
+            }
+            match self.storage.labels.get(sector) {
+                Some((version, label)) if reply_geometry.is_label() => {
+                    shards.replace_with_label(index, version, label)
                 }
+                Some((version, label)) => shards.attach_label(index, version, label),
+                None => {}
+            }
+            // The proof does not cover the label.
+            if !reply_geometry.is_label() && self.repair.is_lost(sector) {
+                shards.mark_lost(index);
             }
         }
         shards

@@ -51,7 +51,9 @@ impl Member {
 
     fn add_leave_request(&mut self, margin: u8, companions: SlotSet, needs_successor: bool) {
         // A request that has expired unnoticed must not pass on its tag check.
-        self.tag_check.take_if(|_| self.reasons.leave.as_ref().is_none_or(|old| old.expiry_time <= self.now));
+        if !self.has_current_leave_request() {
+            self.tag_check = None;
+        }
         let previous = self.reasons.leave.take();
         self.reasons.leave = Some(LeaveRequest {
             required_count: self.geometry.read_quorum() + usize::from(margin),
@@ -63,6 +65,10 @@ impl Member {
         if self.has_leave_reason() && previous.is_none_or(|request| request.needs_successor) {
             self.add_request();
         }
+    }
+
+    pub(super) fn has_current_leave_request(&self) -> bool {
+        self.reasons.leave.as_ref().is_some_and(|request| self.now < request.expiry_time)
     }
 
     /// A handover needs no probe until a successor is ready.
