@@ -1,9 +1,11 @@
-# `move` can stop midway when its source's members recover (open)
+# `move` stopped midway when its steps reordered
 
-`a_move_waits_for_the_sessions_of_members_that_their_host_does_not_know` failed three times, once on a quiet machine, with "not the 3 in failure domain a". The refusal loses nothing.
+**Found by** `a_move_waits_for_the_sessions_of_members_that_their_host_does_not_know`, which failed three times.
 
-The cause, by reading only: on 7 hosts one target gets a third member, which the default margin permits only as an array's last step. `move` checks one order at its start, but `select_slots` follows the members' later states, and can take that step first.
+**How it showed.** The move was refused midway with "not the 3 in failure domain a". It lost nothing.
 
-No fix was attempted, and no deterministic test shows it yet. The steps need to keep the checked order.
+**Cause.** On 7 hosts one target gets a third member, which the default margin permits only as an array's last step. Each target belonged to a slot, and the members' later states chose the order of the slots.
 
-The test now uses 8 hosts, where no order fills a domain. Its faults, margin and assertions are unchanged, so it still checks the wait for sessions, but it no longer reaches this bug. Restore its 7 hosts with the fix.
+**Fix.** An array takes its targets in the order of their placement, whichever slot moves next. Keeping the order of the slots would deadlock: a voter cannot leave while a later slot is down.
+
+**Test.** `a_move_keeps_its_margin_if_a_later_slot_fails_first`. The test that found the bug had been changed to 8 hosts, which hid it, and has its 7 again.

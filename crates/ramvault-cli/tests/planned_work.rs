@@ -18,7 +18,7 @@ use voter_locations::{SLOW_REFILL_RATE, start_with_spare_host};
 const CREATED_GENERATION: u64 = 2;
 
 fn start_deployment(host_count: usize) -> (TestCluster, Vec<TestHost>) {
-    let domains = &["a", "b", "c", "d", "e", "f", "g", "h"][..host_count];
+    let domains = &["a", "b", "c", "d", "e", "f", "g"][..host_count];
     TestDeployment::start(domains, "").create_volume(&["--arrays", "1", "--sectors", "1000"])
 }
 
@@ -221,10 +221,7 @@ fn a_drain_outlasts_the_deletion_of_the_hosts_state() {
 
 #[test]
 fn a_move_waits_for_the_sessions_of_members_that_their_host_does_not_know() {
-    // No target gets a third member, so the order of the steps does not affect the margin.
-    let (cluster, mut hosts) = start_deployment(8);
-    let slots = cluster.cluster().get_layout().get_host_slots("h2");
-    assert!(slots.len() > 2, "h2 must have two members of one array");
+    let (cluster, mut hosts) = start_deployment(7);
     assert_success(cluster.run(&["assign-standbys", "--standbys", "0"]));
     // Like a rebooted machine: its daemon has no member, and the peers still have sessions with the old ones.
     let old_directory = hosts[2].restart_from_another_directory();

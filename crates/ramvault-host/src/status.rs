@@ -370,12 +370,17 @@ impl ClusterStatus {
         for displaced in answers.values().filter(|status| status.pid.is_some() && !status.report.is_blank) {
             observations.entry(displaced.array).or_default().displaced_slots.insert(Slot(displaced.slot));
         }
+        let failed_addresses = BTreeSet::from_iter(failed_probes.iter().map(|&(_, address)| address));
         let mut members = members.into_iter();
         let arrays = layout.arrays.iter().zip(standbys).enumerate().map(|(index, (array, standbys))| {
             let members = members.by_ref().take(array.members.len()).collect();
             let mut seen = observations.remove(&index).unwrap_or_default();
             seen.silent_hosts
                 .extend(hosts.iter().filter(|host| host.error.is_some()).map(|host| host.name.clone()));
+            let listening = standbys.iter().filter(|standby| {
+                seen.silent_hosts.contains(&standby.host) && !failed_addresses.contains(&standby.address)
+            });
+            seen.listening_standby_count = listening.count();
             let status = ArrayStatus {
                 standbys,
                 ..ArrayStatus::new(array.role, array.genesis.geometry.read_quorum(), members, &seen)

@@ -173,6 +173,92 @@ fn a_silent_host_is_not_empty_although_the_old_addresses_of_its_voters_accept_co
     assert_refusal(cluster.run(&arguments), "may still vote on host h6");
 }
 
+#[test]
+fn a_silent_standby_host_is_not_given_up_while_its_array_is_unavailable() {
+    let (cluster, mut hosts) = start_with_healed_host();
+    let status = cluster.wait_until_healthy();
+    for index in [2, 6] {
+        hosts[index].kill_daemon();
+        let members = status.iter_members().filter(|member| member.host == hosts[index].name);
+        members.for_each(|member| send_signal(member.pid.unwrap(), Signal::STOP));
+    }
+    let arguments = ["move", "--from", "h6", "--dead", "--timeout-seconds", "30"];
+    assert_refusal(cluster.run(&arguments), "too few to refill from");
+}
+
+#[test]
+fn a_cut_off_host_with_voters_on_its_standbys_is_not_empty() {
+    let (cluster, mut hosts) = start_with_healed_host();
+    let status = cluster.wait_until_healthy();
+    hosts[6].kill_daemon();
+    let occupants = Vec::from_iter(status.iter_members().filter(|member| member.host == "h6"));
+    occupants.iter().for_each(|member| send_signal(member.pid.unwrap(), Signal::STOP));
+    wait_until("their sessions have ended", || {
+        let status = cluster.get_status();
+        let mut connected = status.iter_members().flat_map(|peer| &peer.report.connected_members);
+        connected.all(|&slot| occupants.iter().all(|member| member.slot != slot))
+    });
+    let move_host = |name| cluster.run(&["move", "--from", name, "--dead"]);
+    assert_refusal(move_host("h6"), "move --from h4 --dead");
+    assert_success(move_host("h4"));
+    assert_success(move_host("h6"));
+}
+
+#[test]
+fn a_voter_on_a_standby_counts_while_its_daemon_is_stopped() {
+    let (cluster, mut hosts) = start_with_healed_host();
+    hosts[6].kill_daemon();
+    wait_until("the healed voters count", || cluster.get_status().arrays[0].loss_tolerance == 3);
+    assert!(cluster.get_status().arrays[0].get_tolerance_without(|host| host == "h6") <= 1);
+    hosts[6].kill();
+    assert!(cluster.get_status().arrays[0].loss_tolerance <= 1);
+}
+
+#[test]
+fn a_move_does_not_take_the_room_of_a_silent_hosts_standby() {
+    let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g", "g"], None);
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "6"]));
+    let has_standby = || cluster.get_status().arrays[0].standbys.iter().any(|standby| standby.host == "h7");
+    assert!(has_standby());
+    hosts[7].kill_daemon();
+    hosts[4].kill();
+    // h6 has 1 member, and gets 2. A slot of h4 may already vote on h7, in the same domain.
+    let output = cluster.run(&["move", "--from", "h4", "--dead", "--to", "h6", "--timeout-seconds", "1"]);
+    assert!(has_standby(), "the move dropped a standby that may be occupied");
+    assert_refusal(output, "already holds 3 members");
+}
+
+#[test]
+fn a_move_keeps_its_margin_if_a_later_slot_fails_first() {
+    let (cluster, mut hosts) = crate::start_deployment(7);
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "0"]));
+    let status = cluster.wait_until_healthy();
+    // One target gets a third member, which the default margin permits only as the array's last step.
+    let members = Vec::from_iter(status.arrays[0].members.iter().filter(|member| member.host == "h2"));
+    let [_, second] = members[..] else { panic!("h2 has {} members of array 0", members.len()) };
+    // Array 0 takes no step while this member is paused.
+    let blocker_pid = status.arrays[0].members[0].pid.unwrap();
+    send_signal(blocker_pid, Signal::STOP);
+    let (source_host, listener) = (Cell::new(Some(&mut hosts[2])), Cell::new(None));
+    let block_second_slot = |_: &str, _, _| {
+        let Some(host) = source_host.take() else { return };
+        host.kill_daemon();
+        send_signal(second.pid.unwrap(), Signal::KILL);
+        wait_until("the port is free", || {
+            TcpListener::bind(second.address).map(|bound| listener.set(Some(bound))).is_ok()
+        });
+        host.start();
+        wait_until("the second slot crash-loops", || {
+            cluster.get_status().arrays[0].members[usize::from(second.slot)].crash_loop_cause.is_some()
+        });
+        send_signal(blocker_pid, Signal::CONT);
+    };
+    let (source, targets) = ("h2".to_owned(), Vec::new());
+    let options = MoveOptions { source, targets, is_dead: false, margin: None, timeout: TIMEOUT };
+    cluster.cluster().move_slots(&options, &block_second_slot).unwrap();
+    assert!(cluster.wait_until_healthy().iter_members().all(|member| member.host != "h2"));
+}
+
 fn bind_slot_ports(cluster: &TestCluster, host_name: &str) -> Vec<TcpListener> {
     let layout = cluster.cluster().get_layout();
     let bind_port =

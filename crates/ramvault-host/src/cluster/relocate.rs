@@ -10,6 +10,7 @@ use ramvault_transport::MAX_SESSION_SILENCE;
 use super::capacity::{compute_member_bytes, describe_target};
 use super::margin::get_attainable_margin;
 use super::replace::{Replacement, has_no_member, has_session, is_down, supports_prefill};
+use super::standbys::may_have_unseen_occupant;
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
 use crate::control::{HostReport, Request};
 use crate::placement::{Location, Planner};
@@ -28,6 +29,31 @@ pub struct MoveOptions {
     pub timeout: Duration,
 }
 
+/// The unused targets of a move. Each array takes its own in the order of their placement, whichever slot moves
+/// next: the target that fills a domain raises the margin of every later step.
+struct TargetQueue<'a> {
+    /// Slots that stay on the standbys where they run.
+    in_place: BTreeMap<SlotId, &'a str>,
+    others: BTreeMap<SlotId, &'a str>,
+}
+
+impl<'a> TargetQueue<'a> {
+    fn new(targets: &'a BTreeMap<SlotId, String>, status: &ClusterStatus) -> Self {
+        let targets = targets.iter().map(|(&id, host)| (id, host.as_str()));
+        let (in_place, others) = targets
+            .partition(|(id, host)| status.arrays[id.array].members[usize::from(id.slot)].host == *host);
+        Self { in_place, others }
+    }
+
+    fn take_target(&mut self, id: SlotId) -> &'a str {
+        let take_next = || {
+            let next = *self.others.keys().find(|other| other.array == id.array)?;
+            self.others.remove(&next)
+        };
+        self.in_place.remove(&id).or_else(take_next).expect("each slot has a target, and moves once")
+    }
+}
+
 impl Cluster {
     /// Returns the number of moved slots. Running it again continues an interrupted move.
     pub fn move_slots(&self, options: &MoveOptions, progress: Progress) -> Result<usize> {
@@ -43,7 +69,7 @@ impl Cluster {
             may_vote_on_host(&status, id, &source)
                 && !status.arrays[id.array].lists_abandoned_member(id.slot, member)
         });
-        if !slots.is_empty() || (may_have_occupant && !options.is_dead) {
+        if !slots.is_empty() || (may_have_occupant && !is_reachable(&status, &source)) {
             check_source(&status, &source, options.is_dead)?;
         }
         let targets = self.place_slots(&layout, &status, &source, &slots, &options.targets)?;
@@ -68,8 +94,9 @@ impl Cluster {
         }
         self.publish_layout(layout.clone(), &status, Vec::new())?;
 
-        let move_slot = |layout: &mut Layout, slot: SlotId, status: &ClusterStatus| -> Result<()> {
-            let target = self.hosts.create_client(self.deployment().get_host(&targets[&slot])?);
+        let mut queue = TargetQueue::new(&targets, &status);
+        let mut move_slot = |layout: &mut Layout, slot: SlotId, status: &ClusterStatus| -> Result<()> {
+            let target = self.hosts.create_client(self.deployment().get_host(queue.take_target(slot))?);
             let member = layout.get_member_mut(slot);
             member.address = target.send_request(Request::ReserveSlot { slot })?;
             member.host = target.host.name;
@@ -172,6 +199,7 @@ impl Cluster {
         let mut members: Vec<_> =
             status.iter_members().filter(|member| targets.contains_key(&member.get_id())).collect();
         members.sort_by_key(|member| !is_down(status, member));
+        let mut queue = TargetQueue::new(targets, status);
         for member in members {
             let id = member.get_id();
             match is_down(status, member) {
@@ -182,7 +210,7 @@ impl Cluster {
                     .plan_margin(&layout, &planned, id.array, &[id.slot], margin)
                     .with_context(|| format!("cannot move {id}")),
             }?;
-            layout.get_member_mut(id).host = targets[&id].clone();
+            layout.get_member_mut(id).host = queue.take_target(id).to_owned();
             let slot_hosts = &mut planned.arrays[id.array].slot_hosts;
             *slot_hosts = std::mem::take(slot_hosts).filter_entries(|slot, _, _| slot != id.slot);
         }
@@ -219,21 +247,33 @@ impl Cluster {
     }
 
     /// An earlier run may have moved a slot whose member still votes on the silent host `name`, and a member that
-    /// its peers reach but no host reports may vote on a standby there.
+    /// no host reports may vote on a standby there.
     fn wait_for_abandoned_members(&self, name: &str, timeout: Duration) -> Result<()> {
         let start = Instant::now();
         loop {
             let (status, layout) = (self.get_status(), self.get_layout());
+            let is_connected = |id: SlotId| {
+                let mut peers = status.arrays[id.array].members.iter();
+                peers.any(|peer| peer.report.connected_members.contains(&id.slot))
+            };
             let abandoned = layout.iter_members().find(|(id, member)| {
                 let array = &status.arrays[id.array];
                 // Only a host's report locates a voter. A hung enclave passes the probes of its address too.
                 let slot_status = &array.members[usize::from(id.slot)];
+                // An array's first members, of segment 0, did not start on standbys.
                 let may_occupy_standby = !(slot_status.is_voter() && slot_status.has_answered())
-                    && array.members.iter().any(|peer| peer.report.connected_members.contains(&id.slot));
+                    && (is_connected(*id) || array.find_join_segment(id.slot) > Some(0));
                 (may_occupy_standby || array.lists_abandoned_member(id.slot, member))
                     && may_vote_on_host(&status, *id, name)
             });
             let Some((id, _)) = abandoned else { return Ok(()) };
+            let host = &status.arrays[id.array].members[usize::from(id.slot)].host;
+            // Waiting would delay the command that restores the slot.
+            ensure!(
+                is_reachable(&status, host) || is_connected(id),
+                "{id} may still vote on host {name}, so keep its machine running; bring host {host} back or run \
+                 `ramvault move --from {host} --dead`, and then run this command again"
+            );
             ensure!(
                 start.elapsed() < timeout,
                 "{id} may still vote on host {name} after {timeout:?}, so keep its machine running; start the daemons \
@@ -255,9 +295,10 @@ impl Cluster {
         {
             let (array, slot_hosts) = (&layout.arrays[id.array], &status.arrays[id.array].slot_hosts);
             let domain = status.locate_host(&member.host).domain;
+            let known = slot_hosts.clone().filter_entries(|_, _, presence| presence != Presence::Unknown);
             let is_charged =
-                slot_hosts.list_slots(|host| status.locate_host(host).domain == domain).contains(&id.slot);
-            let siblings = list_siblings(status, slot_hosts.with_layout(array));
+                known.list_slots(|host| status.locate_host(host).domain == domain).contains(&id.slot);
+            let siblings = list_siblings(status, id.array, slot_hosts.with_layout(array));
             let count = siblings.iter().filter(|location| location.domain == domain).count();
             ensure!(
                 is_charged || count <= self.hosts.get_domain_limit(array.genesis.geometry),
@@ -332,7 +373,7 @@ impl Cluster {
                     .clone()
                     .filter_entries(|slot, _, presence| slot != id.slot || presence == Presence::Standby);
                 let location = planner
-                    .place_member(&list_siblings(status, others), member_bytes[array])
+                    .place_member(&list_siblings(status, array, others), member_bytes[array])
                     .with_context(|| format!("cannot move {id}"))?;
                 slot_hosts.add_host(id.slot, &location.host, Presence::Member);
                 targets.insert(id, location.host);
@@ -346,8 +387,8 @@ fn may_vote_on_host(status: &ClusterStatus, id: SlotId, host_name: &str) -> bool
     status.arrays[id.array].slot_hosts.list_slots(|host| host == host_name).contains(&id.slot)
 }
 
-/// An occupied standby counts even in its slot's own domain, because another slot may occupy it later.
-fn list_siblings(status: &ClusterStatus, slot_hosts: SlotHosts) -> Vec<Location> {
+/// A standby that may be occupied counts even in its slot's own domain, because another slot may occupy it later.
+fn list_siblings(status: &ClusterStatus, array: usize, slot_hosts: SlotHosts) -> Vec<Location> {
     let charge_entries = |is_standby: bool| {
         status.charge_domains(
             &slot_hosts
@@ -355,7 +396,11 @@ fn list_siblings(status: &ClusterStatus, slot_hosts: SlotHosts) -> Vec<Location>
                 .filter_entries(|_, _, presence| (presence == Presence::Standby) == is_standby),
         )
     };
-    [charge_entries(false), charge_entries(true)].concat()
+    let array = &status.arrays[array];
+    let unseen =
+        array.standbys.iter().filter(|standby| may_have_unseen_occupant(status, array, &standby.host));
+    let unseen = unseen.map(|standby| status.locate_host(&standby.host)).collect();
+    [charge_entries(false), charge_entries(true), unseen].concat()
 }
 
 fn check_source(status: &ClusterStatus, source: &str, is_dead: bool) -> Result<()> {
@@ -373,7 +418,7 @@ fn check_source(status: &ClusterStatus, source: &str, is_dead: bool) -> Result<(
     // The source's members may be alive behind a partition, and be the array's only way back.
     for (index, array) in status.arrays.iter().enumerate() {
         ensure!(
-            array.loss_tolerance >= 0 || array.members.iter().all(|member| member.host != source),
+            array.loss_tolerance >= 0 || array.slot_hosts.list_slots(|host| host == source).is_empty(),
             "array {index} has only {} reachable voters, too few to refill from; bring unreachable hosts back first",
             array.count_voters()
         );

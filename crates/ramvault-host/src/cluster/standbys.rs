@@ -87,11 +87,10 @@ impl Cluster {
             array.standbys.retain(|standby| {
                 // A slot that is down may occupy it unseen, or before this layout takes effect.
                 let may_be_needed = has_missing_member || is_drained(status, &standby.host);
-                let may_be_occupied = has_missing_member && !is_reachable(status, &standby.host);
                 let is_used = array_status.find_occupant(standby).is_some()
                     || (may_be_needed && standby_policy.count > 0);
-                // The standby is the only record that a voter may run on a silent host, even a retired one.
-                may_be_occupied || (is_used && Some(standby.host.as_str()) != retired_host)
+                may_have_unseen_occupant(status, array_status, &standby.host)
+                    || (is_used && Some(standby.host.as_str()) != retired_host)
             });
         }
         self.remove_excess_standbys(base, &mut layout, status);
@@ -181,14 +180,18 @@ impl Cluster {
         Ok(())
     }
 
-    /// Removes the standbys whose domain, memory or port the members of `layout` need. Occupied ones go last.
+    /// Removes the standbys whose domain, memory or port the members of `layout` need. Placement leaves room for
+    /// occupied ones, so one goes only if `hosts.toml` has overfilled its domain, and its host reports the occupant.
     pub(super) fn remove_excess_standbys(&self, base: &Layout, layout: &mut Layout, status: &ClusterStatus) {
         let member_addresses: BTreeSet<_> = layout.iter_members().map(|(_, member)| member.address).collect();
+        let is_free = |array: &ArrayStatus, standby: &StandbyLayout| {
+            array.find_occupant(standby).is_none() && !may_have_unseen_occupant(status, array, &standby.host)
+        };
         for (array, array_status) in layout.arrays.iter_mut().zip(&status.arrays) {
             let has_old_build = array_status.members.iter().any(SlotStatus::has_old_build);
             array.standbys.retain(|standby| {
                 !member_addresses.contains(&standby.address)
-                    && (!has_old_build || array_status.find_occupant(standby).is_some())
+                    && (!has_old_build || !is_free(array_status, standby))
             });
         }
         let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
@@ -206,8 +209,12 @@ impl Cluster {
                 status.charge_domains(&members.filter_entries(|_, _, presence| presence == Presence::Member));
             let mut domains: Vec<_> = members.iter().map(|location| &location.domain).collect();
             let mut by_priority = array.standbys.clone();
-            by_priority.sort_by_key(|standby| array_status.find_occupant(standby).is_none());
+            by_priority.sort_by_key(|standby| is_free(array_status, standby));
             by_priority.retain(|standby| {
+                if may_have_unseen_occupant(status, array_status, &standby.host) {
+                    domains.extend(get_domain(&standby.host));
+                    return true;
+                }
                 let has_room =
                     |domain: &&String| domains.iter().filter(|other| *other == domain).count() < domain_limit;
                 let Some(domain) = get_domain(&standby.host).filter(has_room) else { return false };
@@ -226,8 +233,17 @@ impl Cluster {
     }
 }
 
+/// Returns whether some slot lacks an answer from the member that the newest record lists.
 fn has_missing_member(array: &ArrayStatus) -> bool {
-    array.members.iter().any(|member| !member.has_answered() || member.report.is_blank)
+    array.members.iter().any(|member| {
+        let own_segment = member.report.join_segments.get(usize::from(member.slot));
+        member.report.is_blank || own_segment != Some(&array.find_join_segment(member.slot))
+    })
+}
+
+/// Such a standby stays in the layout, because it is the only record that a voter may run on `host_name`.
+pub(super) fn may_have_unseen_occupant(status: &ClusterStatus, array: &ArrayStatus, host_name: &str) -> bool {
+    !is_reachable(status, host_name) && has_missing_member(array)
 }
 
 /// An older host would drop the standbys from its layout, and an older enclave would replace a silent member.

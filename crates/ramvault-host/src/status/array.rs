@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ramvault_enclave::control::PeerAnswer;
 use ramvault_protocol::{Slot, SlotSet};
 
-use super::{ArrayState, ArrayStatus, LifecycleState, MemberState, SlotStatus};
+use super::{ArrayState, ArrayStatus, LifecycleState, MemberReport, MemberState, SlotStatus};
 use crate::ArrayRole;
 
 /// What the hosts observed of one array, besides each member's own answer.
@@ -19,6 +19,8 @@ pub(super) struct Observations {
     pub displaced_slots: SlotSet,
     /// Each may run members that a standby or a newer layout has put there.
     pub silent_hosts: Vec<String>,
+    /// The standbys of silent hosts whose addresses accept every host's connections.
+    pub listening_standby_count: usize,
 }
 
 impl ArrayStatus {
@@ -38,10 +40,11 @@ impl ArrayStatus {
             slot_hosts: Default::default(),
         };
         array.lifecycle = array.find_newest_member().and_then(|member| member.report.lifecycle.clone());
-        array.adopt_peer_answers(&seen.peer_answers);
+        let standby_slots = array.find_unreported_occupants(seen);
+        array.adopt_peer_answers(&seen.peer_answers, standby_slots);
         array.exclude_replaced_voters();
         let lost_count = array.count_lost_slots(read_quorum, seen);
-        array.exclude_isolated_voters(&seen.failed_probes);
+        array.exclude_isolated_voters(&seen.failed_probes, standby_slots);
         let slot_count = array.members.len();
         array.loss_tolerance = array.count_healthy() as i32 - read_quorum as i32;
         array.state = match array.count_voters() {
@@ -75,15 +78,37 @@ impl ArrayStatus {
         answered.max_by_key(|member| (member.report.segment, !member.report.is_blank))
     }
 
-    fn adopt_peer_answers(&mut self, answers: &[PeerAnswer]) {
+    fn is_from_listed_member(&self, answer: &PeerAnswer) -> bool {
+        answer.slot.index() < self.members.len()
+            && self.find_join_segment(answer.slot.0) == Some(answer.join_segment)
+    }
+
+    /// Returns the slots whose voters answer their peers from the standbys of silent hosts. It returns none if too
+    /// few of those accept connections, because any of the voters may then be behind a firewall.
+    fn find_unreported_occupants(&self, seen: &Observations) -> SlotSet {
+        let is_elsewhere = |slot: &Slot| match &self.members[slot.index()] {
+            member if member.has_answered() => member.report.is_blank,
+            _ => seen.failed_probes.iter().any(|(_, failed)| *failed == slot.0),
+        };
+        // An array's first members, of segment 0, did not start on standbys.
+        let answers = seen.peer_answers.iter().filter(|answer| answer.is_voter && answer.join_segment > 0);
+        let slots = answers.filter(|answer| self.is_from_listed_member(answer)).map(|answer| answer.slot);
+        let slots: SlotSet = slots.filter(is_elsewhere).collect();
+        if slots.len() <= seen.listening_standby_count { slots } else { SlotSet::default() }
+    }
+
+    fn adopt_peer_answers(&mut self, answers: &[PeerAnswer], standby_slots: SlotSet) {
         for answer in answers {
-            if self.find_join_segment(answer.slot.0) == Some(answer.join_segment)
+            if self.is_from_listed_member(answer)
                 && let member = &mut self.members[answer.slot.index()]
-                && !member.has_answered()
+                && (!member.has_answered() || standby_slots.contains(answer.slot))
             {
-                member.report.state =
-                    if answer.is_voter { MemberState::Voter } else { MemberState::Refilling };
-                member.report.damaged_count = answer.is_damaged.into();
+                member.report = MemberReport {
+                    state: if answer.is_voter { MemberState::Voter } else { MemberState::Refilling },
+                    damaged_count: answer.is_damaged.into(),
+                    may_have_incumbent: member.report.may_have_incumbent,
+                    ..MemberReport::default()
+                };
             }
         }
     }
@@ -129,11 +154,13 @@ impl ArrayStatus {
         self.members.iter().filter(is_lost).count().saturating_sub(unseen_count)
     }
 
-    /// Keeps as voters the largest set in which all reach each other, in both directions.
-    fn exclude_isolated_voters(&mut self, failed_probes: &BTreeSet<(String, u8)>) {
+    /// Keeps as voters the largest set in which all reach each other, in both directions. The probes of
+    /// `standby_slots` went to addresses that their voters do not have.
+    fn exclude_isolated_voters(&mut self, failed_probes: &BTreeSet<(String, u8)>, standby_slots: SlotSet) {
         let has_failed = |from: &SlotStatus, to: &SlotStatus| {
             from.report.disconnected_slots.contains(&to.slot)
-                || failed_probes.contains(&(from.host.clone(), to.slot))
+                || (failed_probes.contains(&(from.host.clone(), to.slot))
+                    && !standby_slots.contains(Slot(to.slot)))
         };
         let voters = || self.members.iter().filter(|member| member.is_voter());
         let find_cut_peers = |member: &SlotStatus| -> SlotSet {

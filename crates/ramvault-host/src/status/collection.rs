@@ -72,7 +72,8 @@ impl StatusSources<'_> {
         let own_sender = voter_sender.clone();
         let request_report = move |client: &HostClient| {
             let report = client.send_request::<HostReport>(Request::GetStatus { known_generation })?;
-            sender.send(client.host.name.clone()).ok();
+            let voters = report.slots.iter().filter(|slot| slot.is_voter()).map(SlotStatus::get_id);
+            sender.send((client.host.name.clone(), voters.collect())).ok();
             voter_sender.send((client.host.name.clone(), list_unlisted_voters(&known_layout, &report))).ok();
             Ok(report)
         };
@@ -147,14 +148,23 @@ impl StatusSources<'_> {
         results.into_iter().flatten().flat_map(list_failures).collect()
     }
 
-    /// `answered_hosts` yields each host that has reported, and ends when no request is open.
-    fn survey_silent_hosts(&self, answered_hosts: Receiver<String>) -> Vec<(usize, PeerAnswer)> {
+    /// `answered_hosts` yields each host that has reported, with its voters, and ends when no request is open.
+    fn survey_silent_hosts(
+        &self,
+        answered_hosts: Receiver<(String, Vec<SlotId>)>,
+    ) -> Vec<(usize, PeerAnswer)> {
         let deadline = Instant::now() + SURVEY_DELAY;
-        let receive_name =
+        let receive_report =
             || answered_hosts.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok();
         let own_name = self.own_host.map(|host| host.get_config().name.clone());
-        let answered: BTreeSet<_> = std::iter::from_fn(receive_name).chain(own_name).collect();
-        let silent = self.layout.iter_members().filter(|(_, member)| !answered.contains(&member.host));
+        let (mut answered, voters): (BTreeSet<_>, Vec<_>) = std::iter::from_fn(receive_report).unzip();
+        answered.extend(own_name);
+        let voters = BTreeSet::from_iter(voters.into_iter().flatten());
+        let silent = self.layout.iter_members().filter(|(id, member)| {
+            let mut standbys = self.layout.arrays[id.array].standbys.iter();
+            !answered.contains(&member.host)
+                || (!voters.contains(id) && standbys.any(|standby| !answered.contains(&standby.host)))
+        });
         let slots: Vec<_> = silent.map(|(id, _)| id).collect();
         if slots.is_empty() {
             return Vec::new();

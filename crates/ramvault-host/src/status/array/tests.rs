@@ -169,3 +169,13 @@ fn an_array_without_a_quorum_is_not_reported_as_active() {
         assert_eq!(derive_status(&members, &Observations::default()).lifecycle.is_some(), index < 3);
     }
 }
+
+#[test]
+fn a_peer_answer_for_a_slot_beyond_the_array_is_ignored() {
+    let mut members = create_members();
+    members.iter_mut().for_each(|member| member.report.join_segments = vec![Some(0); 256]);
+    let create_answer =
+        |slot| PeerAnswer { slot: Slot(slot), join_segment: 0, is_voter: true, is_damaged: false };
+    let seen = Observations { peer_answers: [13, 255].map(create_answer).into(), ..Default::default() };
+    assert_eq!(derive_status(&members, &seen).state, ArrayState::Healthy);
+}
