@@ -363,7 +363,6 @@ fn down_does_not_erase_a_source_that_a_failed_migration_left_active() {
 
 /// Members hear of a migration only from their owner, and this one fails before it attaches.
 #[test]
-#[should_panic(expected = "down erased the source")]
 fn down_without_the_marker_file_does_not_erase_the_source_of_a_refused_migration() {
     let (source, target) = (TestCluster::start(1, CAPACITY), TestCluster::start(1, CAPACITY - 1));
     assert_refusal(create_migration(&source, &target).output().unwrap(), "599 sectors");

@@ -1,5 +1,6 @@
 //! Stops every enclave of a cluster, which erases its volume.
 
+mod migration_record;
 mod usage;
 
 use std::collections::BTreeSet;

@@ -46,6 +46,8 @@ pub(crate) enum ChangeRequest {
         #[serde(default)]
         max_epoch: Option<Epoch>,
     },
+    /// `()`, once the host has saved that its volume is to be migrated. It then reports its members as a source.
+    RecordMigration,
     /// `u64`: a random number that changes when the daemon restarts.
     GetInstanceId,
     /// `()`, after which the daemon executes its installed binary.

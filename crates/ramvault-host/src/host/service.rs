@@ -176,7 +176,7 @@ impl Service {
                 | Request::ProbePeer { .. }
                 | Request::GetRecentStatus
                 | Request::GetHeartbeat
-                | Request::Change(ChangeRequest::AnnounceReboot { .. })
+                | Request::Change(ChangeRequest::AnnounceReboot { .. } | ChangeRequest::RecordMigration)
                 | Request::Change(ChangeRequest::ClaimMemory { .. })
                 | Request::ProbeAddresses { .. }
         ) || request.is_rotation();
@@ -258,6 +258,10 @@ impl Service {
             ChangeRequest::EraseArrays { array_ids, max_epoch } => {
                 max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(epoch))?;
                 self.erase_volume(&array_ids)?;
+            }
+            ChangeRequest::RecordMigration => {
+                let Some(layout) = self.get_layout() else { bail!("the host has no volume") };
+                self.directory.record_host_migration(&self.config.name, layout.volume_id)?;
             }
             ChangeRequest::HoldDrain => self.hold_drain()?,
             ChangeRequest::CancelDrain => self.cancel_drain(),

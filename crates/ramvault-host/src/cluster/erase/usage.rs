@@ -1,45 +1,27 @@
 //! Decides whether a signer or a migration may need a volume. A missing answer never permits the erasure.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use ramvault::{Error, InvalidArgument, Volume, block_on};
-use ramvault_protocol::{ArrayId, Epoch, Lifecycle};
-use serde::{Deserialize, Serialize};
+use ramvault_protocol::{Epoch, Lifecycle};
 
+use super::migration_record::names_volume;
 use crate::cluster::{Cluster, POLL_INTERVAL};
-use crate::files::{find_json, save_json};
 use crate::status::MemberReport;
 use crate::supervisor::OrphanedEnclave;
 use crate::volume_identity::VolumeIdentity;
 use crate::{
-    ArrayState, ArrayStatus, ClusterDirectory, ClusterStatus, LifecycleState, LifecycleStatus, MemberState,
-    SlotStatus,
+    ArrayState, ArrayStatus, ClusterDirectory, ClusterStatus, LOCAL_HOST_NAME, LifecycleState,
+    LifecycleStatus, MemberState, SlotStatus,
 };
 
 /// How long members get to notice that a signer's connections have closed.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const FORCE_HINT: &str = "nothing was erased. Pass --force to erase the volume anyway";
 
-/// Names the source of a migration.
-#[derive(Serialize, Deserialize)]
-struct MigrationFile {
-    volume_id: ArrayId,
-}
-
 impl Cluster {
-    /// Notes that this volume is to be migrated. Its members learn that only in the last steps.
-    pub fn record_started_migration(&self) -> Result<()> {
-        let file = MigrationFile { volume_id: self.get_layout().volume_id };
-        save_json(&self.directory().get_started_migration_path(), &file, 0o600)
-    }
-
-    /// Notes that this volume's successor serves, after which the volume may be erased.
-    pub fn record_finished_migration(&self) -> Result<()> {
-        let file = MigrationFile { volume_id: self.get_layout().volume_id };
-        save_json(&self.directory().get_migration_path(), &file, 0o600)
-    }
-
     /// Asks the members directly, because a host of release 0.1.0 does not pass their lifecycle on.
     pub(super) fn probe_lifecycle(&self) -> Result<Lifecycle> {
         match block_on(Volume::probe(&self.load_credential()?, &self.get_addresses())) {
@@ -133,23 +115,23 @@ impl Usage {
             })?;
             lifecycles.push(lifecycle.into());
         }
-        let names_volume = |path: &std::path::Path| -> Result<bool> {
-            Ok(find_json::<MigrationFile>(path)?
-                .is_some_and(|file| volume.list_array_ids().contains(&file.volume_id)))
-        };
+        let names_volume = |path: &Path| names_volume(path, &volume.list_array_ids());
         let is_finished = names_volume(&directory.get_migration_path())?;
         let is_needed = |lifecycle: &LifecycleStatus| {
             // The lost home of a replaced target stays importing.
             !is_finished && (lifecycle.state == LifecycleState::Importing || lifecycle.has_successor)
         };
         let started_path = directory.get_started_migration_path();
+        // A local host that is down reports nothing.
+        let is_source = self.iter_reports().any(|report| report.is_migration_source)
+            || directory.has_host_migration(LOCAL_HOST_NAME, &volume.list_array_ids());
         let cause = match lifecycles.into_iter().find(is_needed) {
             Some(lifecycle) => format!("the volume is {}", lifecycle.description),
             None if !is_finished && names_volume(&started_path)? => {
                 format!("{} names the volume as a source", started_path.display())
             }
-            None if !is_finished && self.iter_reports().any(|report| report.is_migration_source) => {
-                "a signer has begun to migrate the volume".to_owned()
+            None if !is_finished && is_source => {
+                "a signer or a command has begun to migrate the volume".to_owned()
             }
             None => return Ok(()),
         };

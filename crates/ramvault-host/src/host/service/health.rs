@@ -75,13 +75,19 @@ impl OwnHost for Service {
     fn create_report(&self, known_generation: u64) -> HostReport {
         let layout = self.get_layout();
         // Each half can take most of the command's timeout.
-        let (slots, unreachable_addresses) = thread::scope(|scope| {
+        let (mut slots, unreachable_addresses) = thread::scope(|scope| {
             let run_probes =
                 || layout.as_ref().map(|layout| self.find_unreachable_addresses(layout)).unwrap_or_default();
             let prober = thread::Builder::new().spawn_scoped(scope, run_probes);
             let slots = self.supervisor.get_statuses();
             (slots, prober.ok().and_then(|prober| prober.join().ok()).unwrap_or_else(run_probes))
         });
+        if layout
+            .as_ref()
+            .is_some_and(|layout| self.directory.has_host_migration(&self.config.name, &[layout.volume_id]))
+        {
+            slots.iter_mut().for_each(|slot| slot.report.is_migration_source = true);
+        }
         let (capacity_bytes, reserved_bytes) = self.supervisor.measure_memory_capacity();
         HostReport {
             pid: std::process::id(),
