@@ -1,7 +1,7 @@
 # A target that lost a home around the retirement took its sectors along
 
 Found by a model tester of migration. If a home of the target exceeded its fault limit after its last answer to the migration, the intact source still retired, and those sectors were lost.
-Reading the code showed a wider case: after a crash between the retirement and the activation, such a loss made every later `migrate` fail in its probe, so the whole volume was lost.
+A second one showed a wider case: after a crash between the retirement and the activation, such a loss made every later `migrate` fail in its probe, so the whole volume was lost.
 
 ## Cause
 
@@ -15,7 +15,7 @@ The loss itself came from two other rules: the target activated without its home
 
 A retired record does not say whether its volume served. The new target does: it imports from the source, whereas the successor of a volume that served imports from that volume, and is never empty again.
 
-Rejected: letting the source serve again, since signers have been told that its retirement is final. Activating the failed target and retiring it at once needs no new transition, but a crash in between would lose the proof.
+Rejected: activating the remaining homes, which gives up sectors that the source still has. Letting the source serve again would break the promise that a retirement is final. Activating the failed target and retiring it at once needs no new transition, but a crash in between would lose the proof.
 
 Cost: one more read per home in the cutover. A target without a home used to serve its other sectors, and now serves none until it is replaced, which needs the source and a third volume's memory. The failed target needs enclaves of this release.
 

@@ -235,13 +235,19 @@ fn the_sectors_of_a_lost_home_are_listed_and_given_up_only_on_request() {
     source.kill_members(&[(1, 0), (1, 1), (1, 2), (1, 3)]);
     let run_migration =
         |arguments: &[&Path]| create_migration(&source, &target).arg("--force").args(arguments).output();
-    assert_refusal(run_migration(&[]).unwrap(), "and 280 more: lost");
+    // The lost home's sectors that have a cache line stay readable.
+    let signer = source.attach();
+    let unreadable_sectors =
+        Vec::from_iter((0..expected.len()).filter(|&sector| signer.read(sector as u64).wait().is_err()));
+    block_on(signer.close()).unwrap();
+    assert!((21..=300).contains(&unreadable_sectors.len()), "{unreadable_sectors:?}");
+    assert_refusal(run_migration(&[]).unwrap(), &format!("and {} more: lost", unreadable_sectors.len() - 20));
 
     let list_path = target.directory().join("uncopied-sectors.txt");
     assert_success(run_migration(&[Path::new("--discard-sectors"), &list_path]).unwrap());
     let list = std::fs::read_to_string(list_path).unwrap();
     let lost_sectors: Vec<usize> = list.lines().map(|line| line.parse().unwrap()).collect();
-    assert_eq!(lost_sectors.len(), 300);
+    assert_eq!(lost_sectors, unreadable_sectors);
     for (index, actual) in read_sectors(&target.attach()).unwrap().iter().enumerate() {
         match lost_sectors.contains(&index) {
             true => assert_eq!(actual.state(), SectorState::Discarded),

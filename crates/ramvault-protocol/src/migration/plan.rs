@@ -211,19 +211,13 @@ impl Migration {
         Ok(())
     }
 
-    /// A home may be missing only if all its sectors are discarded and a cache array can retire it.
+    /// A home may be missing only if a cache array can retire it. Its sectors that have a line are still readable,
+    /// so only the copy can tell which are not.
     fn check_source_homes<E>(&self, source: &mut Survey<E>) -> std::result::Result<(), MigrationError<E>> {
-        let Some(cause) = source.failure.take() else { return Ok(()) };
-        let layout = &self.source.layout;
-        if layout.cache_array().is_none() {
-            return Err(MigrationError::Interrupted { step: Step::Probe(Side::Source), cause });
+        match source.failure.take().filter(|_| self.source.layout.cache_array().is_none()) {
+            Some(cause) => Err(MigrationError::Interrupted { step: Step::Probe(Side::Source), cause }),
+            None => Ok(()),
         }
-        let is_unreadable = |sector: &u64| {
-            layout.locate_sector(*sector).is_some_and(|location| source.arrays[location.home].is_none())
-                && !self.discarded_sectors.contains(sector)
-        };
-        let sectors: Vec<_> = (0..layout.capacity()).filter(is_unreadable).collect();
-        if sectors.is_empty() { Ok(()) } else { Err(MigrationError::UnreadableSectors { sectors, cause }) }
     }
 }
 

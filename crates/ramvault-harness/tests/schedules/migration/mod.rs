@@ -1,6 +1,7 @@
 //! At no time do a volume and its copy both serve, and the copy has every acknowledged write.
 
 mod interruptions;
+mod lost_home;
 mod online;
 mod refusals;
 mod replacement;
