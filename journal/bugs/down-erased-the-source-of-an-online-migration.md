@@ -7,5 +7,6 @@ The record cannot hold the flag, because members of protocol version 2 must deco
 
 Cost: the source of a migration that was given up needs `--force`. The test is `down_does_not_erase_the_source_of_an_unfinished_online_migration`.
 
-`ramvault migrate` sends the notice too, once it has attached the source. Open: before that, only the directory that ran it has a guard, because an earlier attach would fence the signer of a migration that is then refused.
-`down_without_the_marker_file_does_not_erase_the_source_of_a_refused_migration` is expected to fail.
+`ramvault migrate` sends the notice too, once it has attached the source. Before that, only the directory that ran it had a guard, because an earlier attach would fence the signer of a migration that is then refused.
+The command now first asks every host to save the same record, and a host that has it reports its members as a source. A host that is down or older does not stop the migration, so a command that reached no host still leaves only its own file.
+Cost: deleting `migrating.json` no longer permits `down` after a refused migration; that needs `--force`. The test is `down_without_the_marker_file_does_not_erase_the_source_of_a_refused_migration`.

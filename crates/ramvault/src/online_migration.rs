@@ -2,12 +2,13 @@
 
 use std::cell::Cell;
 use std::num::NonZero;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use ramvault_protocol::migration::{Migration, OnlineMigration};
+use ramvault_protocol::migration::{Migration, OnlineMigration, Side};
 
 use crate::migration::{Attachment, RETRY_DELAY, Volumes};
-use crate::{Addresses, Credential, MigrationError, MigrationStep, Volume, block_on};
+use crate::{Addresses, Credential, Error, MigrationError, MigrationStep, Volume, block_on};
 
 /// Eight full read requests to one home (`journal/online-migration.md`).
 const MAX_BATCH_SIZE: usize = 1024;
@@ -94,7 +95,9 @@ impl Volume {
             batch_delay: Duration::from_secs(batch_size as u64) / rate,
         };
         let cutover_start = Cell::new(Instant::now());
+        let last_step = Cell::new(MigrationStep::Probe(Side::Target));
         let report_progress = |step, completed_count, total_count| {
+            last_step.set(step);
             if step == MigrationStep::Cutover {
                 cutover_start.set(Instant::now());
             }
@@ -107,7 +110,22 @@ impl Volume {
             options: options.clone(),
             report_progress: &report_progress,
         };
-        let (Attachment(target), copied_count) = block_on(migration.run(&volumes, &source))?;
+        let mut future = Box::pin(migration.run(&volumes, &source));
+        // A cutover holds `close` like a call. Dropping a stalled one releases it. Every timeout wakes this task.
+        let (Attachment(target), copied_count) = block_on(std::future::poll_fn(|context| {
+            let close_time = attachment.driver.close_time.get();
+            match future.as_mut().poll(context) {
+                Poll::Pending
+                    if close_time.is_some_and(|time| time.elapsed() >= options.operation_timeout) =>
+                {
+                    Poll::Ready(Err(MigrationError::Interrupted {
+                        step: last_step.get(),
+                        cause: Error::Closed,
+                    }))
+                }
+                result => result,
+            }
+        }))?;
         let cutover_duration = cutover_start.get().elapsed();
         block_on(attachment.hand_over(target));
         Ok(OnlineMigrationReport { copied_count, cutover_duration })

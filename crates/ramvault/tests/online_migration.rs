@@ -158,3 +158,32 @@ fn a_successor_during_the_cutover_fences_the_held_calls() {
     assert!(matches!(write.wait(), Err(Error::Fenced { .. })));
     assert_eq!(successor.read(1).wait().unwrap().state(), SectorState::Unwritten);
 }
+
+#[test]
+fn close_ends_a_cutover_whose_target_does_not_answer() {
+    for stalled_step in [MigrationStep::Retire, MigrationStep::Activate] {
+        let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+        let credential = ramvault::Credential::from_bytes(&target.credential.to_bytes()).unwrap();
+        let (addresses, target) = (target.addresses.clone(), std::cell::Cell::new(Some(target)));
+        let options = Options { operation_timeout: Duration::from_secs(5), ..Options::default() };
+        let volume =
+            block_on(Volume::attach_with_options(&source.credential, &source.addresses, options)).unwrap();
+        let close = std::cell::Cell::new(None);
+        let report_progress = |step, _, _| {
+            if step == stalled_step {
+                drop(target.take());
+                close.set(Some(volume.close()));
+            }
+        };
+        let spec = OnlineMigrationSpec {
+            report_progress: &report_progress,
+            ..OnlineMigrationSpec::new(&credential, &addresses)
+        };
+        let result = volume.migrate_to(&spec);
+        assert!(
+            matches!(result, Err(MigrationError::Interrupted { cause: Error::Closed, .. })),
+            "{result:?}"
+        );
+        block_on(close.take().unwrap()).unwrap();
+    }
+}

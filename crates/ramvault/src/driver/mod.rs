@@ -63,6 +63,8 @@ pub(crate) struct Driver {
     metrics: Mutex<Metrics>,
     /// After an online migration, it gets every input that `inputs` refuses.
     successor: OnceLock<Arc<Self>>,
+    /// When `start_close` was first called. A cutover holds that input.
+    pub close_time: OnceLock<Instant>,
 }
 
 impl Driver {
@@ -77,6 +79,7 @@ impl Driver {
             has_thread_failed: AtomicBool::new(false),
             metrics: Mutex::default(),
             successor: OnceLock::new(),
+            close_time: OnceLock::new(),
         }
     }
 
@@ -173,6 +176,7 @@ impl Driver {
     /// The receiver completes when the I/O threads have exited, and is canceled if one failed.
     pub fn start_close(&self) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
+        self.close_time.get_or_init(Instant::now);
         self.send_input(Input::Close(sender));
         receiver
     }
