@@ -67,6 +67,20 @@ fn a_restarted_enclave_joins_at_the_same_address() {
 }
 
 #[test]
+fn a_voter_reports_at_once_that_it_lacks_the_port_of_its_slot() {
+    let mut array = start_unassigned_array(1000);
+    let listener = std::net::TcpListener::bind((support::deployment::allocate_loopback_ip(), 0)).unwrap();
+    let incumbent_address = Some(listener.local_addr().unwrap().into());
+    let assignment = Assignment { incumbent_address, ..array.create_assignment(0) };
+    let enclave = &mut array.enclaves[0];
+    enclave.control.assign(assignment, CONTROL_TIMEOUT).unwrap();
+    let status = enclave.get_status();
+    assert_eq!((status.member.role, status.is_port_blocked), (Role::Voter, true));
+    drop(listener);
+    wait_with_timeout("it has the port", TIMEOUT, || !enclave.get_status().is_port_blocked);
+}
+
+#[test]
 fn a_refused_assignment_changes_nothing() {
     let mut array = start_unassigned_array(1000);
     let valid = array.create_assignment(0);

@@ -332,9 +332,7 @@ fn a_running_daemon_restores_the_deleted_files_of_its_drain() {
     assert_drained(&cluster);
 }
 
-/// Nothing on the machine then tells the new daemon of the drain (journal/bugs/deleted-files-ended-a-drain.md).
 #[test]
-#[should_panic(expected = "the drain has ended without a reboot")]
 fn a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs() {
     let (cluster, mut hosts) = start_deployment(5);
     assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
@@ -342,6 +340,11 @@ fn a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs() {
     delete_drain_files(&hosts[0]);
     hosts[0].start();
     assert_drained(&cluster);
+
+    assert_success(cluster.run(&["restart-host", "h0", "--undrain"]));
+    hosts[0].kill();
+    hosts[0].start();
+    cluster.wait_until_healthy();
 }
 
 fn delete_drain_files(host: &TestHost) {
@@ -428,6 +431,7 @@ fn a_successor_counts_as_down_until_it_has_the_port_of_its_slot() {
     send_signal(successor_pid.unwrap(), Signal::CONT);
     wait_until("the successor counts as down, although its peers reach it", || {
         let member = get_member();
+        assert!(!member.is_voter(), "the successor counts as a voter without its port");
         member.report.refill_progress == 1.0
             && member.report.state == MemberState::Unreachable
             && member.disconnected_hosts.is_empty()

@@ -32,11 +32,6 @@ impl ListenerTakeover {
         }
     }
 
-    /// Returns whether the port has been taken for longer than an incumbent needs to exit.
-    pub(crate) fn is_blocked(&self) -> bool {
-        self.retry_delay == MAX_RETRY_DELAY
-    }
-
     /// Returns true once `endpoint` listens at the slot's address.
     pub(crate) fn try_listen(&mut self, now: Timestamp, is_candidate: bool, endpoint: &mut Endpoint) -> bool {
         let retry_time = if is_candidate { Some(self.candidate_retry_time) } else { self.retry_time };

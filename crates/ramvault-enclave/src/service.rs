@@ -389,7 +389,7 @@ impl Service {
             peers: Some(self.survey.get_view(now, self.member.record(), &self.endpoint)),
             may_have_incumbent: self.may_have_incumbent(),
             supports_standbys: true,
-            is_port_blocked: self.listener_takeover.as_ref().is_some_and(ListenerTakeover::is_blocked),
+            is_port_blocked: self.listener_takeover.is_some(),
         }
     }
 }

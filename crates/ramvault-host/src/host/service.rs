@@ -1,6 +1,7 @@
 //! Answers control requests.
 
 mod creation;
+mod drain_marker;
 mod health;
 mod maintenance;
 mod relay;
