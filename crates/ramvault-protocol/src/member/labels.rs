@@ -6,7 +6,7 @@ use super::Member;
 use super::cell::CellValue;
 use crate::gather::{Gather, Resolution};
 use crate::message::{Body, Fetch, MAX_FETCH_SECTORS};
-use crate::{Destination, NodeKey, SectorIndex, ShardBatch};
+use crate::{Destination, NodeKey, SectorIndex, ShardBatch, Version};
 
 impl Member {
     /// Returns the committed shards of `sectors` in `reply_geometry`. A damaged cell gets its label from the copy.
@@ -33,11 +33,12 @@ impl Member {
     }
 
     /// Takes this slot's shard of the label from a repair's `gather`, whose sector at `index` has not decoded.
-    pub(super) fn restore_label(&mut self, gather: &Gather, index: usize) {
-        let Some(geometry) = self.geometry.get_label_geometry() else { return };
+    /// Returns the version of a discard, which is the whole sector.
+    pub(super) fn restore_label(&mut self, gather: &Gather, index: usize) -> Option<Version> {
+        let geometry = self.geometry.get_label_geometry()?;
         let (mut code, mut shard) = (ErasureCode::new(geometry), SecretBytes::zeroed(geometry.shard_bytes()));
         let (version, value) = match gather.extract_label(geometry, index).resolve(&mut code, 0) {
-            Resolution::Unknown | Resolution::Undecodable(_) => return,
+            Resolution::Unknown | Resolution::Undecodable(_) => return None,
             Resolution::Empty(version) => (version, CellValue::Empty),
             Resolution::Decoded(version, stripe) => {
                 code.encode_shard(&stripe, self.slot.index(), &mut shard);
@@ -46,6 +47,7 @@ impl Member {
         };
         // A write that the member applies ends the repair's gather.
         self.storage.labels.record_write(gather.request.sectors[index], version, value, true);
+        (value == CellValue::Empty).then_some(version)
     }
 
     /// Answers a signer that is not the owner. It gets no byte of a body, and its `position` has no effect.
