@@ -17,3 +17,10 @@ Cost: a few seals still fail first. If a preempted proposer dies in a seal withi
 At first the yield time doubled, up to 1 to 2 s, and a leave had two round trips between `Level` and `Accept`. At 900 ms it needed 9 seals, and at 1,500 ms it never ended.
 The leaver now repeats its `Prepare` with the second count of the margin, which renews the yield time in every release. With that and a higher limit alone, 1,500 ms still took over 60 s, so the time also grows faster.
 `a_member_with_a_round_trip_of_1500_ms_leaves` shows it. Writes wait for three and a half round trips in the seal that succeeds. Above 2 s, a proposer abandons its own phases.
+
+## With a full table
+
+That test has 16 sectors. With 47,000, the [tag check](leave-ignored-damage-found-by-its-level.md) took 46 round trips. And a distant member's first probes of each segment time out, which counted as a refusal and discarded the check.
+
+A peer's window now follows its round trip, from 8 to 128 requests. That alone did not finish within 60 s. Refusals also discard a check only once they have lasted as long as it took, or 10 s.
+So a check can be that much older when the member leaves. Test: `the_tag_check_of_a_home_of_47000_sectors_ends_at_a_round_trip_of_1500_ms`. No real link of that length was tested.

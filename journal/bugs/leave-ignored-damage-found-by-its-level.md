@@ -20,7 +20,7 @@ A handover needs no second count, because it takes no slot down.
 The counts still missed a corrupt cell that nothing had read. With two slots vacant, one such cell and a leave at margin 0 lost the sector. Each further cell defeated a margin that is one higher.
 
 Once a probe shows the margin, the leaver now makes every other voter read its whole table (`member/tag_check.rs`), at any margin. Only those that have finished count, and the next probe reports what they found.
-A refusal discards the check, so a request that waited for its margin gets a new one.
+A lasting refusal discards the check, so a request that waited for its margin gets a new one.
 
 The request is a `FetchLabels`, answered without bytes. A peer that does not answer it gets a `Fetch`, which every release serves, and counts only if each cell is intact.
 A new message would have left older peers unchecked.

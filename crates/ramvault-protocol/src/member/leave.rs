@@ -120,7 +120,7 @@ impl Member {
         let Some(request) = &mut self.reasons.leave else { return false };
         request.refusal = refusal;
         // The margin may return much later, and then takes a new check.
-        self.tag_check.take_if(|check| refusal.is_some() && check.get_result().is_some());
+        self.tag_check.take_if(|check| check.record_margin_count(self.now, refusal.is_some()));
         refusal.is_none()
     }
 }

@@ -3,6 +3,7 @@
 //! A margin counts undamaged voters, and a voter knows of a corrupt cell only after something has read it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::Member;
 use crate::message::{Body, Fetch, MAX_FETCH_SECTORS};
@@ -11,6 +12,13 @@ use crate::{Record, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
 /// The open requests to one peer. An answer has 2 KiB, or from an older peer the whole shards.
 const MAX_OPEN_LABEL_REQUESTS: usize = 8;
 const MAX_OPEN_SHARD_REQUESTS: usize = 2;
+
+/// A distant peer gets one open `FetchLabels` for each such part of its round trip, up to the limit.
+const LABEL_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_DISTANT_LABEL_REQUESTS: usize = 128;
+
+/// Exceeds the time for which the first probes of a distant member fail in each segment.
+const MAX_REFUSAL_TIME: Duration = Duration::from_secs(10);
 
 /// A peer fails the check after this many timeouts without an answer.
 const MAX_TIMEOUT_COUNT: u32 = 6;
@@ -32,11 +40,17 @@ struct PeerCheck {
     open_ranges: BTreeSet<u32>,
     deadline: Timestamp,
     timeout_count: u32,
+    /// The time to its first answer with `Method::Labels`, which no queue of this check has delayed.
+    round_trip: Duration,
 }
 
 pub(super) struct TagCheck {
     /// Each range has two ids from this one on: that of its `FetchLabels`, and that of its `Fetch`.
     first_request_id: u64,
+    start_time: Timestamp,
+    last_answer_time: Timestamp,
+    /// Since when the finished check has met only refusals.
+    refused_since: Option<Timestamp>,
     open_peers: BTreeMap<Slot, PeerCheck>,
     checked_slots: SlotSet,
 }
@@ -45,6 +59,14 @@ impl TagCheck {
     /// Returns the peers that have read all their cells, once no other is still reading.
     pub fn get_result(&self) -> Option<SlotSet> {
         self.open_peers.is_empty().then_some(self.checked_slots)
+    }
+
+    /// Takes a count of the margin. Returns true if refusals have lasted as long as the check did, or `MAX_REFUSAL_TIME`.
+    pub fn record_margin_count(&mut self, now: Timestamp, is_refused: bool) -> bool {
+        self.refused_since =
+            (is_refused && self.open_peers.is_empty()).then(|| self.refused_since.unwrap_or(now));
+        let timeout = self.last_answer_time.saturating_sub(self.start_time).min(MAX_REFUSAL_TIME);
+        self.refused_since.is_some_and(|since| since + timeout <= now)
     }
 
     /// An answer stays true in a later segment, but only for the member that gave it.
@@ -67,16 +89,25 @@ impl Member {
     pub(super) fn start_tag_check(&mut self, slots: SlotSet) {
         let first_request_id = self.create_request_id();
         self.request_count += 2 * u64::from(self.count_check_ranges());
-        let mut check =
-            TagCheck { first_request_id, open_peers: BTreeMap::new(), checked_slots: SlotSet::default() };
+        let mut check = TagCheck {
+            first_request_id,
+            start_time: self.now,
+            last_answer_time: self.now,
+            refused_since: None,
+            open_peers: BTreeMap::new(),
+            checked_slots: SlotSet::default(),
+        };
         slots.iter().for_each(|slot| self.advance_peer_check(&mut check, slot, PeerCheck::default()));
         self.tag_check = Some(check);
     }
 
     /// Fills the peer's window, or records that it has answered for every range.
     fn advance_peer_check(&mut self, check: &mut TagCheck, slot: Slot, mut peer: PeerCheck) {
-        let limit =
-            if peer.method == Method::Shards { MAX_OPEN_SHARD_REQUESTS } else { MAX_OPEN_LABEL_REQUESTS };
+        let limit = match peer.method {
+            Method::Shards => MAX_OPEN_SHARD_REQUESTS,
+            _ => (peer.round_trip.div_duration_f32(LABEL_REQUEST_INTERVAL) as usize)
+                .clamp(MAX_OPEN_LABEL_REQUESTS, MAX_DISTANT_LABEL_REQUESTS),
+        };
         while peer.open_ranges.len() < limit && peer.next_range < self.count_check_ranges() {
             self.request_check_range(check, slot, peer.method, peer.next_range);
             peer.open_ranges.insert(peer.next_range);
@@ -109,11 +140,11 @@ impl Member {
         };
         if let Some(mut peer) = check.open_peers.remove(&from) {
             let index = request_id - check.first_request_id;
-            if index.is_multiple_of(2) {
-                peer.method = Method::Labels;
+            if index.is_multiple_of(2) && peer.method != Method::Labels {
+                (peer.method, peer.round_trip) = (Method::Labels, self.now.saturating_sub(check.start_time));
             }
             peer.open_ranges.remove(&((index / 2) as u32));
-            peer.timeout_count = 0;
+            (peer.timeout_count, check.last_answer_time) = (0, self.now);
             let reports_damage = peer.method == Method::Labels && !shards.lacks_recurrence_count;
             if reports_damage || (0..shards.len()).all(|index| shards.is_intact(index)) {
                 self.advance_peer_check(&mut check, from, peer);
@@ -141,7 +172,7 @@ impl Member {
                     ..PeerCheck::default()
                 };
             }
-            for &range in &peer.open_ranges {
+            for &range in peer.open_ranges.iter().take(MAX_OPEN_LABEL_REQUESTS) {
                 self.request_check_range(&check, slot, peer.method, range);
             }
             self.advance_peer_check(&mut check, slot, peer);

@@ -1,10 +1,11 @@
 //! Planned work finishes although some members have a long round trip.
 
 use std::collections::VecDeque;
+use std::ops::DerefMut;
 use std::time::Duration;
 
 use ramvault_harness::simulator::ReadValue::Written;
-use ramvault_harness::simulator::{FIRST_RELEASE, NodeId};
+use ramvault_harness::simulator::{Cluster, ClusterConfig, FIRST_RELEASE, NodeId};
 use ramvault_protocol::{PrefillKind, Role, SlotSet};
 
 use crate::script::*;
@@ -16,12 +17,12 @@ const MAX_SEAL_COUNT: u64 = 7;
 
 /// Delays the messages of `distant`, and calls `send_request` every second as a host does, until `is_done`.
 #[track_caller]
-fn run_with_delay(
-    script: &mut Script,
+fn run_with_delay<S: DerefMut<Target = Cluster>>(
+    script: &mut S,
     distant: &[NodeId],
     round_trip_ms: u32,
-    send_request: impl Fn(&mut Script),
-    is_done: impl Fn(&Script) -> bool,
+    send_request: impl Fn(&mut S),
+    is_done: impl Fn(&S) -> bool,
 ) {
     let (distant, first_segment) = (distant.to_vec(), script.get_record(0).segment);
     script.hold_messages(move |envelope| envelope.involves_any(&distant));
@@ -110,4 +111,13 @@ fn a_member_with_a_round_trip_of_1500_ms_leaves() {
     let leaver = script.founders[0];
     let send_request = |script: &mut Script| script.request_leave(leaver, 2, SlotSet::default());
     run_with_delay(&mut script, &[leaver], 1500, send_request, |script| !script.is_alive(leaver));
+}
+
+#[test]
+fn the_tag_check_of_a_home_of_47000_sectors_ends_at_a_round_trip_of_1500_ms() {
+    let config = ClusterConfig { sector_counts: vec![47_000], ..ClusterConfig::new(10, 3) };
+    let mut cluster = Cluster::new(config);
+    let leaver = cluster.get_members(0)[0];
+    let send_request = |cluster: &mut &mut Cluster| cluster.request_leave(leaver, 2, SlotSet::default());
+    run_with_delay(&mut &mut cluster, &[leaver], 1500, send_request, |cluster| !cluster.is_alive(leaver));
 }
