@@ -35,3 +35,8 @@ Serving `s` from its home is a rollback in the first history, and nothing tells 
 A cache array that release 0.1.0 created has no labels, so any lost line is such a case. A migration gives the volume labels.
 
 `an_attach_checks_the_labels_beside_a_member_of_version_2` is expected to fail: one older member disables the check before fencing.
+
+## The testers' scripts
+
+That of the damaged line passes: the copies of the label name the line's sector, so the homes serve all others.
+That of the cache array's fourth loss still gets `Lost`. Its sectors never had a line, but only the dead signer knew that, so the argument above applies.

@@ -12,5 +12,6 @@ It cannot be about an older write: the member answers only once it has applied t
 Swapping a candidate in with a pending sector was rejected, because that can remove the shard that the sector needs.
 
 **Not covered.** Enclaves of earlier releases mark nothing, so the slot needs `declare-dead` if only they have given the sector up.
+So it does if the reboot comes before any member has proven the loss: the silent slot [may then have the tenth shard](join-removed-a-silent-member.md).
 
 **Tests.** `reboots_heal_one_at_a_time_beside_a_lost_sector` and `a_candidate_adopts_no_proof_of_loss_for_an_overwritten_sector`.

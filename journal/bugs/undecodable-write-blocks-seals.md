@@ -13,3 +13,5 @@ Ten promises cannot tell an acknowledged write whose other holders are silent fr
 | Keep both versions of the sector across records, until the silent members answer | Sound, but records, cells, reads and catch-up all assume one committed version. |
 
 `an_undecodable_write_and_three_silent_holders_do_not_block_an_attach` is expected to fail.
+
+The tester's script required an acknowledgment from 8 holders, but a caller now also waits for 10 confirmations. A copy that accepts `OutcomeUnknown` for that write, with the same verdict, still shows the bug, and passes without the flipped bit.
