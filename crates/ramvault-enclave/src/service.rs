@@ -211,6 +211,7 @@ impl Service {
         self.endpoint.handle_timeout(now);
         self.flush_output(now);
         if self.get_member_deadline().is_some_and(|deadline| deadline <= now) {
+            self.member.set_sending_peers(self.endpoint.iter_sending_keys(now));
             self.member.handle_timeout(now);
             self.flush_output(now);
         }

@@ -209,6 +209,10 @@ pub enum Body {
 
     /// The `Fetch` of a repair that a `RepairHint` has caused. An earlier version than 4 gets a `Fetch`.
     FetchSuspect(Fetch),
+    /// The decoder is still receiving its sources' replies for `range`. Since version 4.
+    RefillPending {
+        range: u32,
+    },
 }
 
 impl Body {

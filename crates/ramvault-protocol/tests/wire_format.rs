@@ -223,6 +223,7 @@ fn create_fetch() -> Fetch {
 fn create_version_4_messages() -> Vec<Message> {
     let mut messages = create_version_3_messages();
     messages.push(Message { segment: Segment(7), body: Body::FetchSuspect(create_fetch()) });
+    messages.push(Message { segment: Segment(7), body: Body::RefillPending { range: 5 } });
     messages
 }
 
@@ -231,6 +232,7 @@ fn an_earlier_version_gets_a_fetch_for_a_suspect_sector() {
     let create_message = |body| Message { segment: Segment(7), body };
     for version in 1..=3 {
         let mut bytes = SecretBytes::default();
+        assert_eq!(create_message(Body::RefillPending { range: 5 }).encode_head(version, &mut bytes), None);
         create_message(Body::FetchSuspect(create_fetch())).encode_head(version, &mut bytes).unwrap();
         assert_eq!(Message::decode_version(version, &bytes), Ok(create_message(Body::Fetch(create_fetch()))));
     }

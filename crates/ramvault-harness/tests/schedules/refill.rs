@@ -1,5 +1,6 @@
 //! A joiner counts in no quorum until it holds everything, and what it then holds is right.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ramvault_harness::simulator::ReadValue::{Unavailable, Written};
@@ -149,5 +150,36 @@ fn a_refill_input_that_timed_out_is_ignored_by_later_ranges() {
         founders[..3].iter().for_each(|&member| script.kill(member));
         (0..SECTOR_COUNT).for_each(|sector| assert_eq!(script.read(writer, sector), Written(V1)));
         script.resume_service(Written(V1));
+    }
+}
+
+/// All replies of the slow kinds share one link, on which each takes longer than a first timeout.
+#[test]
+fn a_refill_repeats_no_request_whose_reply_is_arriving_on_a_slow_link() {
+    use MessageKind::{FetchReply, RefillReply};
+    for (kinds, interval_ms, max_replies_per_range) in
+        [(&[FetchReply, RefillReply][..], 600, SLOT_COUNT as u32), (&[RefillReply], 3_000, 1)]
+    {
+        let mut script = Script::start();
+        let joiner = script.restart_member(0, 0);
+        let nodes = [&script.founders[1..], &[joiner]].concat();
+        script.hold_messages(move |envelope| kinds.contains(&envelope.get_kind()));
+        let mut queue = VecDeque::new();
+        // The scrub uses the link too.
+        let max_reply_count = script.get_status(joiner).range_count * max_replies_per_range * 3 / 2;
+        let mut reply_count = 0;
+        for time_ms in (20..=max_reply_count * interval_ms).step_by(20) {
+            script.run_for(Duration::from_millis(20));
+            queue.extend(script.take_held(|_| true).into_iter().inspect(|_| reply_count += 1));
+            assert!(reply_count <= max_reply_count, "{kinds:?}: {reply_count} replies");
+            if let Some(envelope) = queue.pop_front_if(|_| time_ms % interval_ms == 0) {
+                script.deliver(envelope);
+            }
+            for &node in &nodes {
+                let senders = queue.iter().filter(|queued| queued.to == node).map(|queued| queued.from);
+                script.set_sending_peers(node, &Vec::from_iter(senders));
+            }
+        }
+        assert_eq!(script.get_status(joiner).role, Role::Voter, "{kinds:?}");
     }
 }

@@ -21,6 +21,9 @@ const MAX_ATTEMPTS: u32 = 6;
 /// Limits the effect on later timeouts of replies that an outage has delayed.
 const MAX_FETCH_LATENCY: Duration = Duration::from_millis(500);
 
+/// The longest that replies which are still arriving postpone the retry of a request.
+pub(super) const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
     Refill { range: u32 },
@@ -204,6 +207,11 @@ impl Member {
     pub(super) fn handle_gather_timeouts(&mut self) {
         while let Some(index) = self.gathers.iter().position(|task| task.deadline <= self.now) {
             let mut task = self.gathers.swap_remove(index);
+            let awaited = task.gather.asked.difference(task.gather.get_responding_slots());
+            if self.guess_is_any_sending(awaited) && self.now < task.start_time + MAX_RETRY_DELAY {
+                self.postpone_gather_retry(task);
+                continue;
+            }
             task.attempt_count += 1;
             task.deadline =
                 self.now + self.get_fetch_timeout(task.attempt_count).max(Duration::from_nanos(1));
@@ -213,6 +221,17 @@ impl Member {
                 self.advance_gather(task);
             }
         }
+    }
+
+    /// Still asks the sources that have not been asked, so that one slow source does not set the rate.
+    fn postpone_gather_retry(&mut self, mut task: GatherTask) {
+        let age = self.now.saturating_sub(task.start_time);
+        task.deadline = self.now + age.min(self.get_fetch_timeout(MAX_ATTEMPTS)).max(Duration::from_nanos(1));
+        if let Purpose::Refill { range } = task.purpose {
+            self.send_refill_pending(range, task.gather.request.position);
+        }
+        self.ask_remaining_sources(&mut task);
+        self.gathers.push(task);
     }
 
     fn ask_remaining_sources(&mut self, task: &mut GatherTask) {

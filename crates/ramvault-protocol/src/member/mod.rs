@@ -477,7 +477,8 @@ impl Member {
                     },
                 );
             }
-            Body::RefillReply { range, shards, .. } => self.handle_refill_reply(range, &shards),
+            Body::RefillReply { range, shards, .. } => self.handle_refill_reply(from, range, &shards),
+            Body::RefillPending { range } => self.handle_refill_pending(range),
             body => return Some(body),
         }
         None

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::fetch::MAX_RETRY_DELAY;
 use super::hints::Targets;
 use super::refill_window::RefillWindow;
 use super::storage::Origin;
@@ -17,6 +18,9 @@ const MAX_VOTER_ATTEMPTS: u32 = 2;
 /// The host repeats its limit every second. Without a host, a joiner refills at its own pace.
 const HOST_LIMIT_LIFETIME: Duration = Duration::from_secs(3);
 
+/// A decoder repeats `RefillPending` at least every second, on a link that is congested.
+const PENDING_LIFETIME: Duration = Duration::from_secs(5);
+
 /// The share of the host's repair budget that this joiner has.
 #[derive(Clone, Copy)]
 pub(super) struct HostLimit {
@@ -30,11 +34,24 @@ struct OpenRange {
     request_time: Timestamp,
     attempt_count: u32,
     decoder: SlotSet,
+    /// Every decoder that was asked, and when the first one was.
+    asked: SlotSet,
+    open_time: Timestamp,
+    /// When the last `RefillPending` expires.
+    pending_until: Timestamp,
 }
 
 impl OpenRange {
     fn new(now: Timestamp) -> Self {
-        Self { deadline: now, request_time: now, attempt_count: 0, decoder: SlotSet::default() }
+        Self {
+            deadline: now,
+            request_time: now,
+            attempt_count: 0,
+            decoder: SlotSet::default(),
+            asked: SlotSet::default(),
+            open_time: now,
+            pending_until: now,
+        }
     }
 }
 
@@ -47,6 +64,8 @@ pub(super) struct Refill {
     next_range: u32,
     open_ranges: BTreeMap<u32, OpenRange>,
     window: RefillWindow,
+    /// The decaying maximum of the time that a range took.
+    latency: Option<Duration>,
     /// The highest version that was left to the log.
     skipped: Version,
     started: Timestamp,
@@ -108,6 +127,7 @@ impl Member {
             next_range: 0,
             open_ranges: BTreeMap::new(),
             window: RefillWindow::new(max_window, self.config.retry_timeout * 5 / 2, self.now),
+            latency: None,
             skipped: Version(0),
             started: self.now,
             range_interval: min_duration / range_count,
@@ -145,9 +165,13 @@ impl Member {
         let first_needed_range = refill.open_ranges.first_key_value().map_or(0, |(&range, _)| range);
         // After the window has shrunk, the ranges beyond it are not requested again yet.
         for (&range, open_range) in refill.open_ranges.iter_mut().take(refill.window.size()) {
-            if open_range.deadline <= self.now {
+            if open_range.deadline <= self.now && self.should_postpone_range_retry(open_range, refill.latency)
+            {
+                open_range.deadline = self.now + self.get_fetch_timeout(0);
+            } else if open_range.deadline <= self.now {
                 let decoder = self.choose_decoder(range, open_range.attempt_count);
                 open_range.decoder = self.ask_targets(decoder, &Body::Refill { range, first_needed_range });
+                open_range.asked = open_range.asked.union(open_range.decoder);
                 // Longer than the decoder's own first timeout, after which it replaces a dead source.
                 open_range.deadline =
                     self.now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(2));
@@ -156,6 +180,20 @@ impl Member {
             }
         }
         self.refill = Some(refill);
+    }
+
+    /// A reply that is on its way gets a multiple of the other ranges' `latency`, so a single slow decoder is replaced.
+    fn should_postpone_range_retry(&self, open_range: &OpenRange, latency: Option<Duration>) -> bool {
+        let delay = latency.map_or(MAX_RETRY_DELAY, |latency| (latency * 2).max(self.get_fetch_timeout(1)));
+        let delay = delay.saturating_mul(2_u32.saturating_pow(open_range.attempt_count)).min(MAX_RETRY_DELAY);
+        (self.now < open_range.pending_until || self.guess_is_any_sending(open_range.asked))
+            && self.now < open_range.request_time + delay
+    }
+
+    pub(super) fn handle_refill_pending(&mut self, range: u32) {
+        if let Some(open_range) = self.refill.as_mut().and_then(|refill| refill.open_ranges.get_mut(&range)) {
+            open_range.pending_until = self.now + PENDING_LIFETIME;
+        }
     }
 
     /// Requests again at once what `slot` was asked to decode, because it has reported that it does not vote.
@@ -184,7 +222,7 @@ impl Member {
         candidates.take_one(range as usize + attempt_count as usize)
     }
 
-    pub(super) fn handle_refill_reply(&mut self, range: u32, shards: &ShardBatch) {
+    pub(super) fn handle_refill_reply(&mut self, from: Slot, range: u32, shards: &ShardBatch) {
         let is_valid = shards.iter_sectors().all(|sector| self.ranges.contains(sector));
         let is_needed = |refill: &mut Refill| is_valid && refill.is_done.get(range as usize) == Some(&false);
         let Some(mut refill) = self.refill.take_if(is_needed) else { return };
@@ -208,6 +246,12 @@ impl Member {
         refill.window.record_lead(range.saturating_sub(refill.next_range));
         refill.is_done[range as usize] = true;
         refill.done_count += 1;
+        if let Some(open_range) = refill.open_ranges.get(&range).filter(|open| open.asked.contains(from)) {
+            let is_last_decoder = open_range.decoder.contains(from);
+            let request_time = if is_last_decoder { open_range.request_time } else { open_range.open_time };
+            let latency = self.now.saturating_sub(request_time).min(MAX_RETRY_DELAY);
+            refill.latency = refill.latency.map(|earlier| earlier * 3 / 4).max(Some(latency));
+        }
         let open_count = refill.open_ranges.len();
         if let Some(OpenRange { request_time, attempt_count: 1, .. }) = refill.open_ranges.remove(&range) {
             refill.window.record_reply(self.now, self.now.saturating_sub(request_time), open_count);

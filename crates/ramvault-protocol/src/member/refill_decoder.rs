@@ -66,6 +66,18 @@ impl Member {
         sources.require_count(source_count, self.record.get_occupied_slots())
     }
 
+    /// Keeps the receivers of `range` from asking a second decoder.
+    pub(super) fn send_refill_pending(&mut self, range: u32, position: Version) {
+        for (joiner, body) in self.peers.hints.create_refill_replies(range, || Body::RefillPending { range })
+        {
+            self.send_to_slot(joiner, body);
+        }
+        let candidates = self.candidates.iter_receivers(range, position);
+        for key in Vec::from_iter(candidates.map(|candidate| candidate.identity.key)) {
+            self.send(Destination::Node(key), Body::RefillPending { range });
+        }
+    }
+
     /// Returns `None`, and sends nothing, if `task` needs more answers.
     pub(super) fn send_refill_replies(
         &mut self,

@@ -203,7 +203,7 @@ impl Message {
             CurrentBody::WrongLifecycle | CurrentBody::ChangeLifecycle(_) | CurrentBody::FetchLabels(_) => return None,
             CurrentBody::Prefill(_) | CurrentBody::PrefillReply { .. } | CurrentBody::OwnerHasQuorum => return None,
             CurrentBody::RefillCheck { .. } | CurrentBody::RefillCheckReply { .. } => return None,
-            CurrentBody::IncumbentIsMissing { .. } => return None,
+            CurrentBody::IncumbentIsMissing { .. } | CurrentBody::RefillPending { .. } => return None,
             CurrentBody::FetchSuspect(fetch) => Body::Fetch(fetch),
             CurrentBody::OwnerHasDetached | CurrentBody::OwnerHasStartedExport => return None,
             CurrentBody::Attach(attach) => Body::Attach { epoch: attach.epoch },

@@ -37,7 +37,7 @@ pub(super) struct Link {
     pub(super) carrier: Arc<Carrier>,
     /// When a read last ended inside a frame.
     pub(super) partial_frame_time: Option<Timestamp>,
-    reader: FrameReader,
+    pub(super) reader: FrameReader,
     is_read_scheduled: bool,
     is_write_scheduled: bool,
     /// The socket's buffer is full, and `Interest::WRITABLE` is registered. It is not registered

@@ -149,6 +149,16 @@ impl Endpoint {
         self.links[route.link_index].as_ref()?.partial_frame_time
     }
 
+    /// Returns the peers whose incomplete frame has grown within the last 5 s. The host can forge this.
+    pub fn iter_sending_keys(&self, now: Timestamp) -> impl Iterator<Item = NodeKey> {
+        const STALL_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+        self.routes.iter().filter_map(move |route| {
+            let link = self.links[route.link_index].as_ref()?;
+            (link.reader.has_partial_frame() && now < link.partial_frame_time? + STALL_TIMEOUT)
+                .then_some(route.key)
+        })
+    }
+
     pub(super) fn add_route(&mut self, now: Timestamp, index: usize) {
         self.context.counters.handshake_count += 1;
         let link = self.get_link(index);

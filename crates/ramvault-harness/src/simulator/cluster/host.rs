@@ -120,6 +120,11 @@ impl Cluster {
         self.call_member(id, |member, _| member.set_disconnected_slots(slots));
     }
 
+    /// The simulated network delivers whole messages. This tells `id` that a part of one has arrived from `senders`.
+    pub fn set_sending_peers(&mut self, id: NodeId, senders: &[NodeId]) {
+        self.call_member(id, |member, _| member.set_sending_peers(senders.iter().map(|node| node.get_key())));
+    }
+
     fn call_member(&mut self, id: NodeId, call: impl FnOnce(&mut Member, Timestamp)) {
         let node = &mut self.nodes[id.0];
         if let (Process::Member { member, .. }, true) = (&mut node.process, node.is_alive) {

@@ -29,6 +29,7 @@ macro_rules! define_message_kinds {
                     Body::RefillCheck { .. } | Body::RefillCheckReply { .. } => Self::Status,
                     Body::IncumbentIsMissing { .. } => Self::Blank,
                     Body::FetchSuspect(_) => Self::Fetch,
+                    Body::RefillPending { .. } => Self::Status,
                     $(Body::$name { .. } => Self::$name),*
                 }
             }
