@@ -8,10 +8,10 @@ Argued by a model's reading of the documents. Each is reproduced by a test that 
 | A host that missed a rotation accepts the old key until any host or command reaches it | It has received nothing since the rotation, so it cannot know. Requiring a majority's confirmation before each change was rejected, because it would lock the operator out in an outage. `rotate-key` names such hosts. | `an_isolated_host_that_missed_a_rotation_refuses_the_old_key` |
 | Under a control key of 0.1.0, no layout's signature is verified | Every host holds that secret and could sign, and hosts of 0.1.0 drop signatures. One `rotate-key` ends it. | `a_shared_key_of_control_protocol_1_verifies_values` |
 
-## Why none has a fix
+## Why they stay open
 
 Each needs a secret key. A host that only drops, delays, replays and reorders messages and restarts processes has none of these attacks, and none reaches a sector's secrecy or freshness.
 
 - **Another's name.** A host is installed from the same files as every other, so whoever has one disk can compute everything that another host can. Only a secret per host, whose public half reaches the operator outside the network, changes that. No existing deployment has one, and a key that is pinned at first use comes over the attacker's network.
-- **A missed rotation.** The isolated host has the same input as in a run without a rotation in which the other machines have failed. There it must obey the same key, or the operator could neither erase nor drain it. An expiry of keys would need a trusted clock, and still leaves its lifetime.
+- **A missed rotation.** The isolated host has the same input as in a run without a rotation in which the other machines have failed. There it must obey the same key, or the operator could neither erase nor drain it. So this is a trade-off and no impossibility: a host could refuse every change until enough peers to overlap each majority have confirmed its keys. That is left to try. An expiry of keys would need a trusted clock, and still leaves its lifetime.
 - **The shared key.** The operator's only secret is one that every host has, so any host can produce whatever the operator can. No check can tell their values apart. A new secret is the only remedy, and that is `rotate-key`.

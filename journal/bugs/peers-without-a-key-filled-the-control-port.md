@@ -14,6 +14,7 @@ The replies before authentication do not amplify: a connection gets one handshak
 
 A flood from the operator's own address, or from 64 addresses, still wins if it opens 64 connections within one handshake.
 No eviction rule prevents that. Until the caller has answered the host's fresh challenge, a replay of its bytes from its address looks the same, so with bounded connections enough replays displace it. Whoever can send from that address on the path can also drop the connection.
+A new handshake could: the caller would sign a stateless, single-use challenge from an earlier connection, and send that as its first bytes. That is left to try.
 
 ## Test
 

@@ -19,10 +19,13 @@ Rejected: activating the remaining homes, which gives up sectors that the source
 
 Cost: one more read per home in the cutover. A target without a home used to serve its other sectors, and now serves none until it is replaced, which needs the source and a third volume's memory. The failed target needs enclaves of this release.
 
-## Still open, and why no fix exists
+## Still open
 
-If the target's leading array is lost, nothing can prove that it never served: the host could show blank enclaves while the real ones serve, and a second copy would then bring old counters back.
+If the target loses its leading array and a home, nothing can prove that it never served: the host could show blank enclaves while the real ones serve, and a second copy would then bring old counters back.
 The same holds for a home that is lost between its last read and the activation, which looks like one that served a write and was lost then.
+
+If it loses only its cache array, retiring every home from `Importing` would be a proof. But the cache array alone is one too, and the two share no array, so two replacements with different targets could both activate.
+Only the source could decide between them, with a new transition that changes a retired record's successor once. That fix, which also needs an attach without the leading array, is left to try.
 
 ## Tests
 

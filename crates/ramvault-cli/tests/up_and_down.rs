@@ -377,3 +377,26 @@ fn up_and_down_remove_no_file_of_the_user() {
     outputs.into_iter().for_each(|output| drop(assert_success(output)));
     assert_eq!(fs::read_dir(directory.path().join("builds")).unwrap().count(), 2);
 }
+
+#[test]
+fn a_stale_layout_file_does_not_restart_an_erased_volume() {
+    let (cluster, _hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    let path = cluster.directory().join("layout.json");
+    let layout = fs::read(&path).unwrap();
+    assert_success(cluster.run(&["down", "--yes", "--force"]));
+    fs::write(&path, layout).unwrap();
+    for arguments in [&["assign-standbys"][..], &["move", "--from", "h0"]] {
+        assert_refusal(cluster.run(arguments), "it may be erased");
+    }
+    assert!(cluster.get_status().iter_members().all(|member| member.pid.is_none()));
+}
+
+#[test]
+fn status_restores_a_deleted_addresses_file() {
+    let cluster = TestCluster::start(1, 64);
+    let path = cluster.directory().join("addresses.json");
+    let expected = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    cluster.run(&["status"]);
+    assert_eq!(fs::read(&path).unwrap(), expected);
+}

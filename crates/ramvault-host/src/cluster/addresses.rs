@@ -21,11 +21,14 @@ impl HostSet {
         save_json(&self.directory.get_addresses_path(), &self.get_addresses(layout), 0o644)
     }
 
-    /// Saves the addresses if a host reports another relay than before.
+    /// Saves the addresses if a host reports another relay than before, or if their file is missing.
     pub fn record_relays(&self, layout: &Layout, statuses: &[HostStatus]) -> Result<()> {
         let relays = self.list_relays(layout, statuses);
         let has_changed = std::mem::replace(&mut *self.relays.lock(), relays.clone()) != relays;
-        if has_changed { self.save_addresses(layout) } else { Ok(()) }
+        // `down` deletes both files.
+        let is_missing =
+            self.directory.get_layout_path().exists() && !self.directory.get_addresses_path().exists();
+        if has_changed || is_missing { self.save_addresses(layout) } else { Ok(()) }
     }
 
     /// A host without a status keeps the relay that is known.

@@ -27,6 +27,7 @@ impl Cluster {
     /// Completes the generation that an interrupted command may have left accepted, so that a plan starts from it.
     pub(super) fn settle_layout(&self) -> Result<ClusterStatus> {
         let status = self.get_status();
+        check_volume_exists(&status)?;
         self.check_unsigned_layout()?;
         match self.decide_layout(&self.get_layout(), None, &status)? {
             Some(_) => Ok(self.get_status()),
@@ -214,6 +215,18 @@ impl Cluster {
             preempted => preempted,
         })
     }
+}
+
+/// A host without a layout takes the command's, which would start an erased volume again.
+fn check_volume_exists(status: &ClusterStatus) -> Result<()> {
+    let mut hosts = status.hosts.iter().filter(|host| host.error.is_none()).peekable();
+    ensure!(
+        hosts.peek().is_none()
+            || hosts.any(|host| host.layout_generation.is_some())
+            || status.iter_members().any(|member| member.pid.is_some()),
+        "no host that answers has a layout or an enclave of this volume, so it may be erased; see `ramvault status`"
+    );
+    Ok(())
 }
 
 /// The command's link carries up to two layouts for each host at once.

@@ -210,6 +210,36 @@ fn an_operators_envelope_may_outlast_the_handshake_timeout() {
 }
 
 #[test]
+fn a_request_that_completes_after_the_rotation_of_its_key_is_refused() {
+    for is_preshared in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.host = load_host(&copy_keys(&fixture.root, "shared", &["platform.key", "control.key"]));
+        let (key, listener) = (fixture.get_control_key(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let address = listener.local_addr().unwrap();
+        // It runs between the authentication and the end of the envelope.
+        let rotate_key = || {
+            fixture.host.append_key_sets(&[fixture.create_key_set(&key).0]);
+            true
+        };
+        let send_request = || -> anyhow::Result<()> {
+            if !is_preshared {
+                return create_client(address, &fixture.operator).send_request(Request::EraseVolume);
+            }
+            let mut channel =
+                ControlChannel::run_preshared_handshake(TcpStream::connect(address)?, &key, true)?;
+            channel.send_bytes(br#"{"host_name":"local","volume_id":null,"request":"EraseVolume"}"#)?;
+            Ok(channel.receive_bytes().map(drop)?)
+        };
+        let result = thread::scope(|scope| {
+            scope.spawn(send_request);
+            accept_request(listener.accept().unwrap().0.into(), LOCAL_HOST_NAME, &fixture.host, &rotate_key)
+                .map(drop)
+        });
+        assert!(matches!(result, Err(ChannelError::Unauthorized { .. })), "{result:?}");
+    }
+}
+
+#[test]
 fn a_host_cannot_forward_a_signed_request() {
     let fixture = Fixture::new();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
