@@ -88,6 +88,10 @@ impl Migration {
         if let Some(array) = target.iter_arrays().find(is_foreign).filter(|_| !failed_targets.is_empty()) {
             return Err(MigrationError::WrongLifecycle { side: Side::Target, lifecycle: array.lifecycle });
         }
+        // A replaced target is retired too, and its replacement may still need the source.
+        if let lifecycle @ Lifecycle::Retired { successor: Some(_) } = target.leading_lifecycle {
+            return Err(MigrationError::WrongLifecycle { side: Side::Target, lifecycle });
+        }
         if is_target_named && target.leading_lifecycle != importing {
             let has_importing_home = target.iter_arrays().any(|array| array.lifecycle == importing);
             if !has_importing_home || target.leading_lifecycle != Lifecycle::Active {

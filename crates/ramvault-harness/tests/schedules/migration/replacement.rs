@@ -64,6 +64,21 @@ fn a_replacement_that_loses_a_home_is_replaced_in_turn() {
 }
 
 #[test]
+fn a_migration_to_a_replaced_target_is_not_complete() {
+    let mut testbed = start_testbed(true, 2, 0);
+    crash_before_activation(&mut testbed);
+    testbed.failed_targets = vec![TARGET];
+    let replacement = testbed.run_migration_until(OTHER_TARGET, Step::Activate);
+    testbed.kill(replacement.process);
+    testbed.failed_targets.clear();
+    let result = testbed.migrate(TARGET);
+    assert!(matches!(result, Err(MigrationError::WrongLifecycle { .. })), "{result:?}");
+    testbed.failed_targets = vec![TARGET];
+    testbed.migrate(OTHER_TARGET).unwrap();
+    assert_only_serving_volume(&mut testbed, OTHER_TARGET);
+}
+
+#[test]
 fn a_target_that_has_served_is_not_replaced() {
     let mut testbed = start_testbed(true, 2, 0);
     crash_before_activation(&mut testbed);

@@ -1,0 +1,7 @@
+# A migration to a replaced target counted as complete
+
+Found by a model tester of the tools' fixes. After an interrupted `--failed-target`, repeating the first `migrate` succeeded, so `down` erased the source, and the replacement could never activate.
+
+The plan took any end of the target's import for its activation, but a replaced target retires without one. Its record does not tell which, so a target that has a successor is now refused.
+
+Cost: once the target has been migrated on, a source without `migrated.json` needs `down --force`. The test is `a_migration_to_a_replaced_target_is_not_complete`.
