@@ -8,9 +8,9 @@
 
 **Fix.** It writes a missing file again within 5 s, and before `restart-host`.
 
-If both files went while no daemon ran, the next one still had no record. A drain now also creates an empty System V message queue, whose key covers the host, its directory and the boot id. No deletion of files removes it, and a reboot does.
+**Still open.** If both files go while no daemon runs, the next one has no record of the drain. A third copy only moves the problem, since a machine with every copy deleted looks reinstalled and must start its members.
 A record on the other hosts cannot be read when they are silent, and could outlast an `--undrain`.
 
-**Cost and limit.** A drain fails where System V IPC is forbidden. A daemon that finds neither the files nor the queue, as in a new container without its directory, looks reinstalled and starts its members.
+**Failed attempt.** An empty System V message queue as a third record passed the test, and was removed. A model tester showed that an earlier release's `--undrain` leaves it, so the next new daemon drained a serving host and restarted no enclave. It also drained a host that was reinstalled in the same directory.
 
-**Tests.** `a_running_daemon_restores_the_deleted_files_of_its_drain`, `a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs`.
+**Test.** `a_running_daemon_restores_the_deleted_files_of_its_drain`. `a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs` is expected to fail.

@@ -1,7 +1,6 @@
 //! Answers control requests.
 
 mod creation;
-mod drain_marker;
 mod health;
 mod maintenance;
 mod relay;

@@ -13,7 +13,6 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use super::Service;
-use super::drain_marker::DrainMarker;
 use crate::control::{Keyring, LEASE_DURATION};
 use crate::files::{load_json, remove_path, save_json_with_checksum};
 use crate::host::listen_address::choose_listen_address;
@@ -70,13 +69,7 @@ impl Service {
         Ok(Some(path).filter(|path| path.exists()).into_iter().chain(Some(copy).filter(is_own)).collect())
     }
 
-    fn get_drain_marker(&self) -> Result<DrainMarker> {
-        let names = SocketNames::new(&self.directory, &self.config.name)?;
-        Ok(DrainMarker::new(&names.get_file_name(&read_boot_id()?)))
-    }
-
     fn remove_drain_files(&self) -> Result<()> {
-        self.get_drain_marker()?.remove()?;
         self.list_drain_files()?.iter().try_for_each(|path| remove_path(path))
     }
 
@@ -85,15 +78,10 @@ impl Service {
     }
 
     pub(super) fn resume_drain(&self) -> Result<()> {
-        let path = self.list_drain_files()?.into_iter().next();
-        if path.is_none() && !self.get_drain_marker().is_ok_and(|marker| marker.exists()) {
-            return Ok(());
-        }
+        let Some(path) = self.list_drain_files()?.into_iter().next() else { return Ok(()) };
         // A damaged file may be from this boot.
         let boot_id = read_boot_id()?;
-        let file = path
-            .and_then(|path| load_json(&path).ok())
-            .unwrap_or(DrainFile { boot_id: boot_id.clone(), margins: Vec::new() });
+        let file = load_json(&path).unwrap_or(DrainFile { boot_id: boot_id.clone(), margins: Vec::new() });
         if file.boot_id == boot_id {
             tracing::warn!("the host stays drained until its machine reboots, or `restart-host --undrain`");
             self.supervisor.drain(file.margins.into_iter().collect());
@@ -126,7 +114,6 @@ impl Service {
         let file = DrainFile { boot_id: read_boot_id()?, margins };
         let result =
             self.get_drain_paths()?.iter().try_for_each(|path| save_json_with_checksum(path, &file, 0o600));
-        let result = result.and_then(|()| self.get_drain_marker()?.create());
         // One copy alone would drain the next daemon, although the command has failed.
         result.inspect_err(|_| drop(self.remove_drain_files()))?;
         *self.drain.lock() = Drain::Held;
@@ -166,7 +153,7 @@ impl Service {
         }
     }
 
-    /// Writes the marker and the files of a held drain again if they were deleted.
+    /// Writes the files of a held drain again if they were deleted.
     pub(super) fn restore_drain_files(&self) -> Result<()> {
         if !matches!(*self.drain.lock(), Drain::Held) {
             return Ok(());
@@ -174,8 +161,7 @@ impl Service {
         // No enclave runs, so none needs a margin.
         let file = DrainFile { boot_id: read_boot_id()?, margins: Vec::new() };
         let mut missing_paths = self.get_drain_paths()?.into_iter().rev().filter(|path| !path.exists());
-        let result = missing_paths.try_for_each(|path| save_json_with_checksum(&path, &file, 0o600));
-        result.and(self.get_drain_marker()?.create())
+        missing_paths.try_for_each(|path| save_json_with_checksum(&path, &file, 0o600))
     }
 
     pub(super) fn undrain_host(&self) -> Result<()> {
