@@ -204,9 +204,7 @@ fn a_drain_outlasts_the_daemon_and_ends_with_a_reboot() {
     load.verify_with(|| cluster.attach());
 }
 
-/// Nothing on the machine then tells the new daemon of the drain (journal/bugs/deleted-files-ended-a-drain.md).
 #[test]
-#[should_panic(expected = "the drain has ended without a reboot")]
 fn a_drain_outlasts_the_deletion_of_the_hosts_state() {
     let (cluster, mut hosts) = start_deployment(6);
     assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
