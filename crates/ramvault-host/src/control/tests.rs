@@ -235,7 +235,10 @@ fn a_request_that_completes_after_the_rotation_of_its_key_is_refused() {
             accept_request(listener.accept().unwrap().0.into(), LOCAL_HOST_NAME, &fixture.host, &rotate_key)
                 .map(drop)
         });
-        assert!(matches!(result, Err(ChannelError::Unauthorized { .. })), "{result:?}");
+        match (is_preshared, result) {
+            (false, Err(ChannelError::Unauthorized { .. })) | (true, Err(ChannelError::Handshake)) => {}
+            other => panic!("expected a refusal: {other:?}"),
+        }
     }
 }
 
