@@ -14,7 +14,7 @@ Just after `attach`, one thread called `write_batch([X, Y])` and then `discard(X
 `open_operation` joins the lock queues, before any other wait. The two locking steps are gone. `update_many` starts its loads at admission, so that they still overlap.
 
 Tests, in `ramvault-protocol/tests/volume`: `a_discard_does_not_overtake_a_batch_that_waits_for_a_home_to_attach` and `a_discard_does_not_overtake_an_update_that_loads_another_sector`.
-`a_load_holds_no_lock` asserted the overtaking. `queued_updates_load_their_sectors_in_one_round_trip` replaces it, and checks what the old order was for: a queue of cold transfers costs one round of loads.
+`a_load_holds_no_lock` asserted the overtaking. `queued_updates_load_their_sectors_in_one_round_trip` replaces it, and checks what the old order was for: a queue of cold transfers costs one round of loads. `a_load_delays_only_the_later_writes_of_its_own_sectors` has its other assertions.
 
 ## Cost
 

@@ -23,6 +23,7 @@ A standby's port has a lock, which is an abstract socket too, and so has the sco
 **Rejected.** Resident reservations would triple the memory of every idle volume, and free standbys would still need a process to hold theirs. `Committed_AS` counts every program's untouched mappings. A file in `/run` or `/dev/shm` is hidden by the same containers, and outlives its volume.
 
 **What cannot be seen.** Take two histories: in one, an idle volume runs in another container; in the other, an unrelated program with the same resident memory does, and will never grow. A daemon reads the same `/proc`, `/sys` and sockets in both, so it admits the same plan, and is wrong in the first. Only resident memory could tell them apart.
+Even that cannot close the gap: it is free from a process's exit to its restart, and a volume created then takes it for good. Refusing whenever other containers may exist would refuse every container, since none can see that it is alone.
 The same holds for a volume with no process at all, as after a reboot, and for the free standbys and ports of a stopped daemon. `memory_mib` and separate `ports` cover these.
 
 **Tests.** All of `deployment/shared_machine.rs`, and `a_charge_counts_only_under_the_limits_that_contain_its_process`. `a_second_volume_in_another_container_leaves_the_first_one_room` is expected to fail.

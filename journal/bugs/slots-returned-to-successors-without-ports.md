@@ -12,6 +12,10 @@
 An assigned enclave now listens at a second name, which has its array's id. A host reads that when it adopts the enclave, and checks the listener's pid, because anyone can take a name. The rule for the kill is unchanged.
 `the_slot_of_an_unidentified_enclave_heals_without_a_standby` passes. It accepted any healthy status once the process had ended; it now requires a new pid as the slot's voter, an open port, and a read that needs the successor's shard. The two tests that need an unknown array use a build without the second name, with the same assertions.
 
-**Open.** A running enclave of 0.2.0 cannot be made to publish anything while it hangs: `the_slot_of_a_hung_enclave_of_the_previous_release_heals_without_a_standby` is expected to fail. An upgrade ends that.
+**Third fix.** An enclave of 0.2.0 publishes nothing, so the daemon saves each enclave's array in `enclaves.json`, under its random socket name, within 5 s of its first status.
+`the_slot_of_a_hung_enclave_of_the_previous_release_heals_without_a_standby` waits for that file, and passes. The tests that need an unknown array delete it.
+
+**Open.** An enclave of 0.2.0 that hangs before any such daemon has recorded it stays unknown. Its array is only in its memory, which is not dumpable, and a voter of another volume at the same slot and address has the same sockets and arguments. Any rule that kills the one kills the other.
+`the_slot_of_an_enclave_that_hung_under_the_previous_daemon_heals_without_a_standby` is expected to fail.
 
 **Tests.** `a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port`, `a_paused_candidate_is_killed_once_its_successor_votes`.

@@ -19,6 +19,10 @@ An array may have no free standby, so a host also starts a successor beside an e
 That cannot help a member that is cut off, or a host without memory for a second table: only removing a live member would end that pause.
 `a_pause_at_the_spare_limit_ends_without_memory_for_a_standby_or_a_successor` is expected to fail.
 
+No fix keeps what the pause protects. With 3 members silent, a write reaches 10. If the 3 return and one of the 10 crashes before they have caught up, 9 members must hold the whole sector, so each needs 1/9 of it instead of 1/10.
+That excess grows with every sector written, and the spare limit is the memory for it. At the limit the array can only pause, take memory that the host lacks, or acknowledge writes that this one crash loses, which was [an earlier bug](spare-pressure-vacated-live-members.md).
+An operator can accept that risk: `killing_the_paused_members_ends_a_pause_at_the_spare_limit_without_more_memory`.
+
 A first design went by `applied`. A voter that holds for one standby reports a low `applied` too, so every slot would have got a standby.
 
 ## Tests

@@ -27,7 +27,7 @@ fn assert_domain_limit(status: &ClusterStatus, hosts: &[TestHost]) {
 
 fn get_host_pids(cluster: &TestCluster, name: &str) -> Vec<u32> {
     cluster
-        .get_status()
+        .wait_for_status(|status| status.hosts.iter().any(|host| host.name == name && host.error.is_none()))
         .iter_members()
         .filter(|member| member.host == name)
         .filter_map(|member| member.pid)
@@ -59,14 +59,14 @@ fn the_spare_limit_is_lowered_until_the_volume_fits() {
         "does not fit",
     );
     let (cluster, _hosts) = deployment.create_volume(&arguments);
-    assert!(cluster.get_status().iter_members().all(|member| member.report.spare_limit == 6250));
+    assert!(cluster.wait_for_reports().iter_members().all(|member| member.report.spare_limit == 6250));
 }
 
 #[test]
 fn a_domain_fails_and_its_restarted_hosts_resume_their_slots() {
     let (cluster, mut hosts) =
         TestDeployment::start(&["a", "a", "b", "c", "d", "e"], "").create_volume(&SMALL_VOLUME);
-    assert_domain_limit(&cluster.get_status(), &hosts);
+    assert_domain_limit(&cluster.wait_for_reports(), &hosts);
     let load = UpdateLoad::start(cluster.attach());
     assert_success(cluster.run(&["check-restart", "h0", "h1", "--margin", "0"]));
     assert_refusal(cluster.run(&["check-restart", "h0", "h1"]), "--margin is 1");
@@ -154,9 +154,11 @@ fn a_retiring_host_gives_up_one_slot_per_array_at_a_time() {
     let (cluster, hosts) = TestDeployment::start(&SIX_DOMAINS, "").create_volume(&SMALL_VOLUME);
     let stale_copy = Cluster::open(cluster.directory()).unwrap();
     let load = UpdateLoad::start(cluster.attach());
-    let before = cluster.get_status();
+    let before = cluster.wait_for_reports();
     assert_success(cluster.run(&["move", "--from", "h2", "--margin", "2"]));
-    for (before, after) in before.arrays.iter().zip(&cluster.wait_until_healthy().arrays) {
+    for (before, after) in
+        before.arrays.iter().zip(&cluster.wait_for_status(ClusterStatus::is_healthy).arrays)
+    {
         support::assert_separate_joins(
             after,
             before.members.iter().filter(|member| member.host == "h2").count(),
@@ -169,7 +171,7 @@ fn a_retiring_host_gives_up_one_slot_per_array_at_a_time() {
     // A signer with the first addresses finds the moved members by itself.
     let credential = stale_copy.load_credential().unwrap();
     load.verify_with(|| block_on(Volume::attach(&credential, &stale_copy.get_addresses())).unwrap());
-    assert!(stale_copy.get_status().is_healthy());
+    wait_until("the stale copy reports a healthy volume", || stale_copy.get_status().is_healthy());
 }
 
 #[test]

@@ -28,7 +28,7 @@ fn assert_value(cluster: &TestCluster) {
 #[test]
 fn data_survives_the_replacement_of_all_enclaves_three_at_a_time_under_load() {
     let cluster = TestCluster::start(2, 2000);
-    let before = cluster.get_status();
+    let before = cluster.wait_for_reports();
     let load = UpdateLoad::start(cluster.attach());
     for slots in Vec::from_iter(0..13).chunks(3) {
         cluster.kill_slots(slots);
@@ -36,7 +36,7 @@ fn data_survives_the_replacement_of_all_enclaves_three_at_a_time_under_load() {
         cluster.wait_until_healthy();
     }
     load.verify_with(|| cluster.attach());
-    for (old, new) in before.iter_members().zip(cluster.get_status().iter_members()) {
+    for (old, new) in before.iter_members().zip(cluster.wait_for_reports().iter_members()) {
         assert_ne!(old.pid, new.pid);
         assert_eq!((new.address, new.restart_count), (old.address, 1));
     }
@@ -48,7 +48,7 @@ fn reads_refuse_with_the_cause_after_four_simultaneous_losses() {
     cluster.kill_slots(&[0, 4, 8, 12]);
     assert_refusal(cluster.read_sector(3), "9 of");
     assert_refusal(cluster.write_sector(3, b"other"), "unavailable");
-    let status = cluster.get_status();
+    let status = cluster.wait_for_reports();
     assert_eq!((status.get_state(), status.arrays[0].loss_tolerance), (ArrayState::Lost, -1));
 }
 
@@ -84,11 +84,16 @@ fn a_second_signer_fences_the_first() {
 #[test]
 fn paused_enclaves_are_left_alone_and_status_still_answers() {
     let cluster = start_with_value();
-    let pids: Vec<_> = cluster.get_status().arrays[0].members[..3].iter().map(|member| member.pid).collect();
+    let pids: Vec<_> =
+        cluster.wait_for_reports().arrays[0].members[..3].iter().map(|member| member.pid).collect();
     pids.iter().for_each(|pid| send_signal(pid.unwrap(), Signal::STOP));
-    let output = cluster.run(&["status", "--json"]);
-    assert!(!output.status.success());
-    let json: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let mut json = serde_json::Value::Null;
+    wait_until("the other members answer in time", || {
+        let output = cluster.run(&["status", "--json"]);
+        assert!(!output.status.success());
+        json = serde_json::from_slice(&output.stdout).unwrap();
+        (3..13).all(|slot| json["arrays"][0]["members"][slot]["state"] == "voter")
+    });
     assert_eq!(json["arrays"][0]["state"], "degraded");
     assert_eq!(json["arrays"][0]["members"][2]["state"], "unreachable");
     assert_eq!(json["arrays"][0]["members"][2]["pid"], pids[2].unwrap());
@@ -97,7 +102,7 @@ fn paused_enclaves_are_left_alone_and_status_still_answers() {
     pids.iter().for_each(|pid| send_signal(pid.unwrap(), Signal::CONT));
     assert!(cluster.wait_until_healthy().iter_members().all(|member| member.restart_count == 0));
 
-    let host_pid = cluster.get_status().hosts[0].pid.unwrap();
+    let host_pid = cluster.wait_for_reports().hosts[0].pid.unwrap();
     send_signal(host_pid, Signal::STOP);
     let status = cluster.get_status();
     let outputs = [cluster.read_sector(3), cluster.run(&["read", "3", "--force"])];
@@ -112,14 +117,14 @@ fn paused_enclaves_are_left_alone_and_status_still_answers() {
 #[test]
 fn a_wrong_credential_is_refused_and_changes_nothing() {
     let (cluster, other) = (start_with_value(), TestCluster::start(1, 64));
-    let epoch = cluster.get_status().arrays[0].members[0].report.epoch;
+    let epoch = cluster.wait_for_reports().arrays[0].members[0].report.epoch;
     let (credential, addresses) =
         (other.cluster().load_credential().unwrap(), cluster.cluster().get_addresses());
     let result =
         block_on(Volume::attach(&credential, &addresses)).and_then(|volume| volume.write(3, b"x").wait());
     let message = result.unwrap_err().to_string();
     assert!(message.contains("the credential is wrong"), "{message}");
-    assert!(cluster.get_status().arrays[0].members.iter().all(|member| member.report.epoch <= epoch));
+    assert!(cluster.wait_for_reports().arrays[0].members.iter().all(|member| member.report.epoch <= epoch));
     assert_value(&cluster);
 }
 
@@ -155,15 +160,19 @@ fn an_unsigned_enclave_binary_is_refused_and_changes_nothing() {
     let clone = local.supervisor().start_clone_with_build(SlotId { array: 0, slot: 0 }, &build).unwrap();
     wait_until("the clone exits", || clone.has_exited());
     assert!(clone.get_refusal().unwrap().contains("unsigned enclave binary"));
-    let status = local.cluster().get_status();
-    assert!(status.is_healthy() && status.iter_members().all(|member| member.report.segment == 0));
+    wait_until("every member votes", || {
+        let status = local.cluster().get_status();
+        assert!(status.iter_members().all(|member| member.report.segment == 0));
+        status.is_healthy()
+    });
 }
 
 /// A thread's own malloc arena reserves 64 MiB of the lock limit, and makes every later heap trim fail.
 #[test]
 fn the_threads_that_back_a_large_table_leave_no_arena() {
-    // Each table has 269 MB, and only the joiner's is touched.
-    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "600000", "--no-cache"]);
+    // Each table has 269 MB, and only the joiner's is touched. Default spares would reserve 7 GB more.
+    let cluster =
+        TestCluster::start_with(&["--arrays=1", "--sectors=600000", "--no-cache", "--spare-limit=5000"]);
     assert_success(cluster.write_sector(0, b"value"));
     cluster.kill_member(0, 0);
     cluster.wait_until_healthy();

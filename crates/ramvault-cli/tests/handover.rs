@@ -51,7 +51,10 @@ fn wait_for_partial_copy(cluster: &TestCluster, slot: usize) -> (SlotStatus, u32
         let member = cluster.get_status().arrays[0].members[slot].clone();
         let successor =
             member.get_successor().filter(|successor| (0.01..0.7).contains(&successor.refill_progress));
-        result = successor.and_then(|successor| successor.pid).map(|pid| (member.clone(), pid));
+        result = successor
+            .filter(|_| member.has_answered())
+            .and_then(|successor| successor.pid)
+            .map(|pid| (member.clone(), pid));
         result.is_some()
     });
     result.unwrap()
@@ -88,7 +91,7 @@ fn an_upgrade_under_load_decodes_no_range_and_keeps_every_address() {
     let output = cluster.run(&["upgrade", &sign_second_release(&cluster)]);
     assert!(!String::from_utf8_lossy(&output.stderr).contains("stopped before"));
     assert_success(output);
-    let status = cluster.wait_until_healthy();
+    let status = cluster.wait_for_status(ClusterStatus::is_healthy);
     // A vacancy and a join would be two records for each slot.
     for array in &status.arrays {
         assert!(array.members[0].report.segment < 2 * 13, "segment {}", array.members[0].report.segment);
@@ -103,12 +106,14 @@ fn an_upgrade_under_load_decodes_no_range_and_keeps_every_address() {
 fn an_array_is_healthy_while_a_moved_slot_fills() {
     let (cluster, _hosts) = start_deployment(5);
     let load = UpdateLoad::start(cluster.attach());
-    let source = cluster.get_status().arrays[0].members[0].host.clone();
+    let source = cluster.wait_for_reports().arrays[0].members[0].host.clone();
     let command = cluster.command("move").args(["--from", &source]).stdout(Stdio::piped()).spawn().unwrap();
     let (incumbent, successor_pid) = wait_for_partial_copy(&cluster, 0);
     assert!(incumbent.is_healthy() && incumbent.host == source);
     assert_success(command.wait_with_output().unwrap());
-    assert!(cluster.wait_until_healthy().iter_members().all(|member| member.host != source));
+    assert!(
+        cluster.wait_for_status(ClusterStatus::is_healthy).iter_members().all(|member| member.host != source)
+    );
     assert_eq!(cluster.get_pid(0, 0), successor_pid);
     load.verify_with(|| cluster.attach());
 }
@@ -159,7 +164,7 @@ fn a_host_without_memory_for_a_second_table_stops_its_members_first_and_says_so(
     let message = String::from_utf8_lossy(&output.stderr).into_owned();
     assert_success(output);
     assert!(message.contains("on host h0: a second table needs"), "{message}");
-    for member in cluster.wait_until_healthy().iter_members() {
+    for member in cluster.wait_for_status(ClusterStatus::is_healthy).iter_members() {
         assert_eq!((member.release, member.stop_first_cause.is_some()), (2, member.host == "h0"));
     }
     load.verify_with(|| cluster.attach());

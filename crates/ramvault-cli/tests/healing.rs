@@ -77,7 +77,7 @@ fn three_dead_hosts_and_then_a_fourth_heal_without_a_key() {
     let load = UpdateLoad::start(volume.clone());
     let generation = cluster.cluster().get_layout().generation;
     // Two of them have standbys that the others' slots would have used first.
-    let standbys = &cluster.get_status().arrays[0].standbys;
+    let standbys = &cluster.wait_for_reports().arrays[0].standbys;
     let mut dead_hosts = vec![standbys[0].host.as_str(), &standbys[1].host, &standbys[5].host];
     hosts.iter_mut().filter(|host| dead_hosts.contains(&host.name.as_str())).for_each(TestHost::kill);
     let written = volume.read(999).wait().unwrap();
@@ -141,14 +141,14 @@ fn a_healed_member_outlasts_its_daemon_its_crash_and_its_machines_reboot() {
 fn a_host_that_resumes_with_replaced_members_takes_its_slots_back() {
     let (cluster, hosts) = start_deployment(7);
     let load = UpdateLoad::start(cluster.attach());
-    let status = cluster.get_status();
+    let status = cluster.wait_for_reports();
     let members = status.iter_members().filter(|member| member.host == "h0");
     let pids: Vec<_> = members.flat_map(|member| member.pid).chain([hosts[0].pid()]).collect();
     pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
     wait_until_healed(&cluster, &["h0"]);
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
     wait_until_returned(&cluster);
-    assert!(list_pids(&cluster.get_status()).iter().flatten().all(|pid| !pids.contains(pid)));
+    assert!(list_pids(&cluster.wait_for_reports()).iter().flatten().all(|pid| !pids.contains(pid)));
     load.verify_with(|| cluster.attach());
 }
 
@@ -156,12 +156,12 @@ fn a_host_that_resumes_with_replaced_members_takes_its_slots_back() {
 fn neither_a_dead_daemon_nor_a_drained_host_loses_its_slots() {
     let (cluster, mut hosts) = start_deployment(7);
     assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "2"]));
-    let pids = list_pids(&cluster.get_status());
+    let pids = list_pids(&cluster.wait_for_reports());
     hosts[0].kill_daemon();
     std::thread::sleep(OBSERVATION_TIME);
     hosts[0].start();
     wait_until_returned(&cluster);
-    assert_eq!(list_pids(&cluster.get_status()), pids);
+    assert_eq!(list_pids(&cluster.wait_for_reports()), pids);
 
     assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "1"]));
     hosts[0].kill();
@@ -176,7 +176,7 @@ fn commands_work_while_slots_run_on_standbys() {
     hosts[0].kill();
     let status = wait_until_healed(&cluster, &["h0"]);
     assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster), "--margin", "2"]));
-    assert!(cluster.get_status().iter_members().all(|member| member.release == 2));
+    assert!(cluster.wait_for_reports().iter_members().all(|member| member.release == 2));
 
     let host = find_standby_host(&status, &mut hosts);
     assert_success(cluster.run(&["restart-host", &host.name, "--drain", "--margin", "0"]));
@@ -191,7 +191,7 @@ fn commands_work_while_slots_run_on_standbys() {
     assert!(cluster.cluster().get_layout().iter_standbys().all(|(_, standby)| standby.host != retired_host));
     assert_success(cluster.run(&["move", "--from", "h0", "--dead"]));
     wait_until_returned(&cluster);
-    assert_eq!(list_pids(&cluster.get_status()), pids);
+    assert_eq!(list_pids(&cluster.wait_for_reports()), pids);
     assert_eq!(cluster.cluster().get_layout().get_host_slots("h0"), []);
     load.verify_with(|| cluster.attach());
 }
@@ -204,7 +204,7 @@ fn a_dead_hosts_slots_move_from_their_standbys_to_a_named_target() {
     hosts[0].kill();
     wait_until_healed(&cluster, &["h0", "h7"]);
     assert_success(cluster.run(&["move", "--from", "h0", "--dead", "--to", "h7"]));
-    assert_eq!(cluster.get_status().arrays[0].members[0].host, "h7");
+    assert_eq!(cluster.wait_for_reports().arrays[0].members[0].host, "h7");
     wait_until_returned(&cluster);
     load.verify_with(|| cluster.attach());
 }
@@ -259,9 +259,9 @@ fn invalid_settings_are_refused_and_standbys_can_be_turned_off() {
     }
     let generation = cluster.cluster().get_layout().generation;
     assert_success(cluster.run(&["assign-standbys"]));
-    assert_eq!(cluster.get_status().hosts[0].layout_generation, Some(generation));
+    assert_eq!(cluster.wait_for_reports().hosts[0].layout_generation, Some(generation));
     assert_success(cluster.run(&["assign-standbys", "--standbys", "0"]));
-    assert_eq!(cluster.get_status().list_slots_without_standby().len(), 26);
+    assert_eq!(cluster.wait_for_reports().list_slots_without_standby().len(), 26);
     assert_refusal(TestCluster::start(1, 64).run(&["assign-standbys"]), "no standbys");
 }
 
@@ -289,16 +289,24 @@ fn standbys_leave_the_relay_its_port_and_give_theirs_to_a_move() {
         fleet.start_daemons().unwrap();
         run_program(fleet.create_command("create").args(VOLUME).arg("--no-cache")).unwrap();
         let cluster = Cluster::open(&fleet.operator_directory).unwrap();
-        let list_standby_hosts = || {
-            Vec::from_iter(cluster.get_status().arrays[0].standbys.iter().map(|standby| standby.host.clone()))
+        let wait_for_hosts = || {
+            let mut status = None;
+            wait_until("every host and member answers", || {
+                let status = status.insert(cluster.get_status());
+                status.hosts.iter().all(|host| host.error.is_none())
+                    && status.iter_members().all(|member| member.has_answered())
+            });
+            status.unwrap()
         };
+        let list_standby_hosts =
+            || Vec::from_iter(wait_for_hosts().arrays[0].standbys.iter().map(|standby| standby.host.clone()));
         // The other hosts have two members, and no port to spare.
         assert_eq!(list_standby_hosts(), ["h5", "h6", "h7"]);
-        assert!(cluster.get_status().hosts.iter().all(|host| host.relay_port == Some(27403)));
+        assert!(wait_for_hosts().hosts.iter().all(|host| host.relay_port == Some(27403)));
 
         run_program(fleet.create_command("move").args(["--from", "h0", "--to", "h5,h6"])).unwrap();
         assert_eq!(list_standby_hosts(), ["h7"]);
-        assert!(cluster.get_status().is_healthy());
+        wait_until("the array is healthy", || cluster.get_status().is_healthy());
     });
 }
 
@@ -331,4 +339,7 @@ fn a_member_whose_standby_was_removed_votes_until_a_successor_has_filled() {
         let status = cluster.get_status();
         status.is_healthy() && status.arrays[0].members[0].host == "h0"
     });
+    let (host, pid) =
+        (hosts.iter().find(|host| host.name == *name).unwrap(), status.arrays[0].members[0].pid.unwrap());
+    wait_until("the member has left", || !host.directory().find_enclaves(name).unwrap().contains(&pid));
 }

@@ -118,12 +118,20 @@ fn a_host_accepts_its_layout_with_other_settings_but_not_with_other_members() {
     let path = cluster.directory().join("layout.json");
     let mut layout: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     layout["arrays"][0]["member_config"].as_object_mut().unwrap().remove("scrub_period").unwrap();
-    layout.as_object_mut().unwrap().retain(|key, _| key != "signature" && key != "checksum");
+    layout.as_object_mut().unwrap().remove("checksum");
+    std::fs::write(&path, layout.to_string()).unwrap();
+    assert_refusal(cluster.run(&["upgrade", &binary]), "differs from the value that was signed");
+    let mut signature = layout.as_object_mut().unwrap().remove("signature").unwrap();
 
     let mut conflicting_layout = layout.clone();
     conflicting_layout["arrays"][0]["members"].as_array_mut().unwrap().swap(0, 1);
     std::fs::write(&path, conflicting_layout.to_string()).unwrap();
     assert_refusal(cluster.run(&["upgrade", &binary]), "another command changed it");
+    // With a matching signed copy the command trusts its file, so only the host can refuse.
+    signature["json"] = conflicting_layout.to_string().into();
+    conflicting_layout["signature"] = signature;
+    std::fs::write(&path, conflicting_layout.to_string()).unwrap();
+    assert_refusal(cluster.run(&["upgrade", &binary]), "does not follow the host's generation");
     std::fs::write(&path, layout.to_string()).unwrap();
     assert_success(cluster.run(&["upgrade", &binary]));
 }

@@ -153,7 +153,10 @@ fn a_flipped_bit_ends_no_drain_and_changes_no_vote_or_key() {
     start_and_wait(&mut hosts[0]);
     assert_current_layout(&cluster, 0);
     assert_eq!(
-        (cluster.get_status().hosts[0].is_drained, read_json(&votes_path)["base_generation"].take()),
+        (
+            cluster.wait_for_status(|status| status.hosts[0].error.is_none()).hosts[0].is_drained,
+            read_json(&votes_path)["base_generation"].take()
+        ),
         (true, base_generation)
     );
 

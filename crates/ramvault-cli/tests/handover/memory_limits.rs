@@ -84,7 +84,7 @@ fn the_shared_code_of_members_is_no_room_for_standbys() {
             "--spare-limit",
             "7000",
         ]);
-        let status = cluster.get_status();
+        let status = cluster.wait_for_reports();
         for host in &hosts {
             let members = status.iter_members().map(|member| &member.host);
             let standbys =
@@ -109,7 +109,7 @@ fn successors_get_neither_the_spares_nor_the_unwritten_tables_of_members() {
         let arguments = [&VOLUME[..], &["--standbys", "0"]].concat();
         let (cluster, _hosts) = TestDeployment::start(&SEVEN_DOMAINS[..5], "").create_volume(&arguments);
         assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster), "--margin", "2"]));
-        let status = cluster.wait_until_healthy();
+        let status = cluster.wait_for_status(|status| status.is_healthy());
         for host in &status.hosts {
             let members = Vec::from_iter(status.iter_members().filter(|member| member.host == host.name));
             let has_stopped_first = members.iter().any(|member| member.stop_first_cause.is_some());

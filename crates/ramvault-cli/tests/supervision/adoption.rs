@@ -62,7 +62,7 @@ fn a_paused_enclave_is_adopted_and_not_duplicated() {
     cluster.get_host_pid();
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
     assert_eq!(cluster.list_member_pids(), pids);
-    assert!(cluster.get_status().iter_members().all(|member| member.restart_count == 0));
+    assert!(cluster.wait_for_reports().iter_members().all(|member| member.restart_count == 0));
 }
 
 #[test]

@@ -82,7 +82,7 @@ fn a_host_adopts_its_enclaves_behind_a_new_symbolic_link_or_refuses_to_restart()
 fn a_crash_loop_shows_its_cause_after_a_standby_has_taken_the_slot() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
     let slot = list_slots(&cluster, "h6")[0];
-    let address = cluster.get_status().arrays[0].members[slot].address;
+    let address = cluster.cluster().get_layout().arrays[0].members[slot].address;
     hosts[6].kill();
     let _listener = std::net::TcpListener::bind(address).unwrap();
     hosts[6].start();

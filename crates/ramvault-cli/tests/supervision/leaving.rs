@@ -12,7 +12,9 @@ use crate::support::{ENCLAVE, Signal, TestCluster, assert_refusal, assert_succes
 const LEAVE_EXPIRY: Duration = Duration::from_secs(4);
 
 fn get_pending_leave(cluster: &TestCluster) -> Option<PendingLeave> {
-    cluster.get_status().arrays[0].members[0].pending_leave.clone()
+    // A host that answers late reports no leave.
+    let status = cluster.wait_for_status(|status| status.hosts[0].error.is_none());
+    status.arrays[0].members[0].pending_leave.clone()
 }
 
 #[track_caller]
@@ -76,5 +78,5 @@ fn a_member_is_not_asked_to_leave_without_the_build_of_its_successor() {
 
     // An upload of the build is all that the leave needs.
     assert_success(cluster.run(&["upgrade", &build]));
-    assert!(cluster.get_status().iter_members().all(|member| member.release == 2));
+    assert!(cluster.wait_for_reports().iter_members().all(|member| member.release == 2));
 }

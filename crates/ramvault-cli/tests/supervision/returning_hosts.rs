@@ -1,14 +1,17 @@
 //! A host comes back after standbys have taken its slots.
 
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
+use std::{fs, io, thread};
 
-use ramvault_harness::fleet::{Fleet, run_program};
+use ramvault::{Options, Volume, block_on};
+use ramvault_harness::fleet::{Fleet, OPERATOR_ADDRESS, run_program};
 use ramvault_host::{Cluster, ClusterStatus};
 
 use crate::fixture::create_distinct_build;
 use crate::silent_members::start_deployment;
 use crate::support::privileges::{create_fleet, run_in_namespaces};
-use crate::support::{Signal, send_signal, wait_until};
+use crate::support::{Signal, TIMEOUT, send_signal, wait_until};
 
 fn create_volume() -> (Fleet, Cluster) {
     let fleet = create_fleet(&["a", "b", "c", "d", "e", "f", "g"]);
@@ -25,11 +28,13 @@ fn has_returned(status: &ClusterStatus) -> bool {
 }
 
 #[track_caller]
-fn wait_for_healthy_array(cluster: &Cluster, is_returned: bool) {
+fn wait_for_healthy_array(cluster: &Cluster, is_returned: bool) -> ClusterStatus {
+    let mut result = None;
     wait_until(if is_returned { "the slot has returned" } else { "a standby has the slot" }, || {
-        let status = cluster.get_status();
-        status.is_healthy() && has_returned(&status) == is_returned
+        let status = result.insert(cluster.get_status());
+        status.is_healthy() && has_returned(status) == is_returned
     });
+    result.unwrap()
 }
 
 /// Closes the sessions of h6 first, so that no message waits in a socket until the partition ends.
@@ -68,8 +73,12 @@ fn a_replaced_member_of_a_retired_release_is_killed() {
 fn the_successor_of_a_replaced_member_copies_from_the_standby() {
     run_in_namespaces(|| {
         let (fleet, cluster) = create_volume();
-        let pid =
-            cluster.get_status().iter_members().find(|member| member.host == "h6").unwrap().pid.unwrap();
+        let pid = wait_for_healthy_array(&cluster, true)
+            .iter_members()
+            .find(|member| member.host == "h6")
+            .unwrap()
+            .pid
+            .unwrap();
         replace_member_behind_partition(&fleet, &cluster);
         run_upgrade(&fleet, &["--keep-min-release"]);
         send_signal(pid, Signal::STOP);
@@ -98,6 +107,47 @@ fn a_slot_does_not_return_to_a_host_whose_enclave_ports_are_closed() {
 }
 
 #[test]
+fn returning_slots_leave_the_signer_a_quorum() {
+    run_in_namespaces(|| {
+        let (fleet, cluster) = create_volume();
+        let options = Options { attach_timeout: TIMEOUT, operation_timeout: TIMEOUT, ..Options::default() };
+        let (credential, addresses) = (cluster.load_credential().unwrap(), cluster.get_addresses());
+        let volume = block_on(Volume::attach_with_options(&credential, &addresses, options)).unwrap();
+        let wait_for_standbys = |count| {
+            wait_until("that many slots are on standbys, and the signer reaches those", || {
+                let status = cluster.get_status();
+                let mut members =
+                    status.iter_members().filter(|member| !["h1", "h2"].contains(&&*member.host));
+                status.is_healthy()
+                    && status.arrays[0].count_occupied_standbys() == count
+                    && members.all(|member| member.report.is_signer_connected)
+            });
+        };
+        for (machine, count) in fleet.machines[1..].iter().zip([2, 4]) {
+            machine.power_off().unwrap();
+            wait_for_standbys(count);
+        }
+        for machine in &fleet.machines[1..3] {
+            machine
+                .add_input_rule(&format!("ip saddr {OPERATOR_ADDRESS} tcp dport 27401-27500 drop"))
+                .unwrap();
+            machine.start_daemon().unwrap();
+        }
+        wait_until("slots return", || {
+            cluster
+                .get_status()
+                .iter_members()
+                .any(|member| member.is_voter() && ["h1", "h2"].contains(&&*member.host))
+        });
+        // Three times the delay of a return.
+        std::thread::sleep(Duration::from_secs(6));
+        volume.write(1, b"value").wait().unwrap();
+        fleet.machines[1..3].iter().for_each(|machine| machine.remove_input_rules().unwrap());
+        wait_for_standbys(0);
+    });
+}
+
+#[test]
 fn a_reinstalled_host_counts_voters_on_standbys_toward_the_majority() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
     for index in [0, 1] {
@@ -115,4 +165,42 @@ fn a_reinstalled_host_counts_voters_on_standbys_toward_the_majority() {
         status.is_healthy() && status.iter_members().any(|member| member.host == "h0")
     });
     cluster.assert_marker();
+}
+
+/// Returns an address that forwards to `target`, and holds each connection for 1.5 s first.
+fn start_slow_link(target: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind((crate::support::deployment::allocate_loopback_ip(), 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    let forward_connection = move |mut client: TcpStream| {
+        thread::sleep(Duration::from_millis(1500));
+        let mut server = TcpStream::connect(target)?;
+        let (mut client_copy, mut server_copy) = (client.try_clone()?, server.try_clone()?);
+        thread::spawn(move || io::copy(&mut client_copy, &mut server_copy));
+        io::copy(&mut server, &mut client)
+    };
+    thread::spawn(move || {
+        listener
+            .incoming()
+            .flatten()
+            .for_each(|client| drop(thread::spawn(move || forward_connection(client))))
+    });
+    address
+}
+
+#[test]
+fn a_reinstalled_host_downloads_the_layout_over_a_slow_link() {
+    let (cluster, mut hosts) = start_deployment(5, &["--standbys=0"]);
+    hosts[0].kill();
+    hosts[0].remove_state();
+    let path = hosts[0].directory().get_deployment_path();
+    let mut text = fs::read_to_string(&path).unwrap();
+    for address in hosts[1..].iter().map(|host| host.address.address()) {
+        text = text.replace(&format!("\"{address}\""), &format!("\"{}\"", start_slow_link(address)));
+    }
+    fs::write(&path, text).unwrap();
+    hosts[0].start();
+    wait_until("the host has the layout", || {
+        hosts[0].directory().get_host_path("h0").join("state.json").exists()
+    });
+    cluster.wait_until_healthy();
 }

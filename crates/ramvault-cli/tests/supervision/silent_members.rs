@@ -19,9 +19,13 @@ const SLOW_REFILL: &str = "--refill-seconds=10";
 const OBSERVATION_TIME: Duration = Duration::from_secs(3);
 
 pub fn start_deployment(host_count: usize, options: &[&str]) -> (TestCluster, Vec<TestHost>) {
-    // No refill is slower than 16,000 sectors per second.
-    let sector_count = if options.contains(&SLOW_REFILL) { "160000" } else { "1000" };
-    let arguments = [&["--arrays", "1", "--no-cache", "--sectors", sector_count], options].concat();
+    // No refill is slower than 16,000 sectors per second. Default spares would reserve 2 GB that concurrent tests need.
+    let size: &[_] = if options.contains(&SLOW_REFILL) {
+        &["--sectors=160000", "--spare-limit=5000"]
+    } else {
+        &["--sectors=1000"]
+    };
+    let arguments = [&["--arrays", "1", "--no-cache"], size, options].concat();
     let (cluster, hosts) = TestDeployment::start(&DOMAINS[..host_count], "").create_volume(&arguments);
     cluster.write_marker();
     (cluster, hosts)
@@ -148,6 +152,21 @@ fn lose_array_of_previous_release() -> (TestCluster, Vec<TestHost>) {
     (cluster, hosts)
 }
 
+/// After the power loss, each candidate knows only the first record, whose occupancy the `move` has named.
+#[test]
+fn a_power_loss_after_a_move_of_every_slot_is_reported() {
+    let (cluster, mut hosts) = start_deployment(6, &["--standbys=0"]);
+    for name in ["h0", "h1", "h2", "h3", "h4", "h5"] {
+        assert_success(cluster.run(&["move", "--from", name, "--margin=2"]));
+    }
+    hosts.iter_mut().for_each(TestHost::kill);
+    hosts.iter_mut().for_each(TestHost::start);
+    wait_until("the array is lost", || cluster.get_status().get_state() == ArrayState::Lost);
+    wait_until("a signer learns of the loss", || {
+        matches!(cluster.attach_with_options(Default::default()), Err(ramvault::Error::Lost { .. }))
+    });
+}
+
 #[test]
 fn status_reports_a_loss_among_enclaves_of_the_previous_release() {
     let (cluster, _hosts) = lose_array_of_previous_release();
@@ -212,7 +231,9 @@ fn declare_dead_refuses_paused_members_on_the_source_host_of_a_move() {
 fn declare_dead_refuses_a_paused_member_on_a_dropped_standby() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
     hosts[0].kill();
-    let member = cluster.wait_until_healthy().arrays[0].members[0].clone();
+    let status =
+        cluster.wait_for_status(|status| status.is_healthy() && status.arrays[0].members[0].host != "h0");
+    let member = status.arrays[0].members[0].clone();
     // Members fill the domain of h0, so a command that finds a host there drops its standbys.
     let path = cluster.directory().join("hosts.toml");
     let get_fields = |domain: &str| format!("name = {:?}\ndomain = {domain:?}", member.host);
@@ -220,7 +241,7 @@ fn declare_dead_refuses_a_paused_member_on_a_dropped_standby() {
     let text = std::fs::read_to_string(&path).unwrap();
     std::fs::write(&path, text.replace(&get_fields(domain), &get_fields(&hosts[0].domain))).unwrap();
     assert_success(cluster.run(&["assign-standbys"]));
-    assert!(cluster.get_status().arrays[0].standbys.iter().all(|standby| standby.host != member.host));
+    assert!(cluster.wait_for_reports().arrays[0].standbys.iter().all(|standby| standby.host != member.host));
 
     send_signal(member.pid.unwrap(), Signal::STOP);
     let output = cluster.run(&["declare-dead", "--array=0", "--slots=0"]);
@@ -250,6 +271,27 @@ fn a_successor_ends_a_pause_at_the_spare_limit_in_an_array_without_standbys() {
     }
     wait_until("the replaced members have freed their ports", || !pids.iter().any(|&pid| is_running(pid)));
     cluster.wait_until_healthy();
+    cluster.assert_marker();
+}
+
+#[test]
+fn killing_the_paused_members_ends_a_pause_at_the_spare_limit_without_more_memory() {
+    let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--spare-limit=16"]);
+    limit_memory(&hosts[0]);
+    hosts[0].kill_daemon();
+    hosts[0].start();
+    cluster.wait_for_status(|status| status.is_healthy());
+    let (volume, pids) = (cluster.attach(), list_pids(&cluster, "h0"));
+    send_signals(&pids, Signal::STOP);
+    std::thread::scope(|scope| {
+        scope.spawn(|| (100..164).for_each(|sector| _ = volume.write(sector, b"value").wait().unwrap()));
+        wait_until("writes pause", || {
+            String::from_utf8_lossy(&cluster.run(&["status"]).stdout).contains("spare limit")
+        });
+        send_signals(&pids, Signal::KILL);
+    });
+    cluster.wait_until_healthy();
+    assert!(volume.read(163).wait().unwrap().data().unwrap().starts_with(b"value"));
     cluster.assert_marker();
 }
 

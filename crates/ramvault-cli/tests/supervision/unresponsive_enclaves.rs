@@ -20,6 +20,18 @@ fn start_unidentified_deployment(host_count: usize, options: &[&str]) -> (TestCl
     (cluster, hosts)
 }
 
+fn get_records_path(host: &TestHost) -> std::path::PathBuf {
+    host.directory().get_host_path(&host.name).join("enclaves.json")
+}
+
+/// Leaves the files of a daemon of release 0.2.0.
+fn remove_records(host: &TestHost) {
+    let path = get_records_path(host);
+    if path.exists() {
+        std::fs::remove_file(path).unwrap();
+    }
+}
+
 /// Reboots `host`, pauses the candidate of its only slot, and returns that process's id.
 fn pause_candidate(cluster: &TestCluster, host: &mut TestHost) -> u32 {
     let (slot, mut pid) = (list_slots(cluster, &host.name)[0], None);
@@ -35,12 +47,19 @@ fn pause_candidate(cluster: &TestCluster, host: &mut TestHost) -> u32 {
 }
 
 /// Returns the id of a paused member of which the new daemon of `host` has no status.
-fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost) -> u32 {
+fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost, has_records: bool) -> u32 {
+    wait_until("the host has recorded its enclaves", || {
+        let text = std::fs::read_to_string(get_records_path(host)).unwrap_or_default();
+        !has_records || text.matches("ramvault/").count() == list_slots(cluster, &host.name).len()
+    });
     let pid = list_pids(cluster, &host.name)[0];
     // Otherwise `write_marker` is refused.
     wait_until("no member reports a signer", || !cluster.get_status().is_signer_connected());
     send_signal(pid, Signal::STOP);
     host.kill_daemon();
+    if !has_records {
+        remove_records(host);
+    }
     host.start();
     cluster.write_marker();
     pid
@@ -49,7 +68,7 @@ fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost) -> u32 {
 #[test]
 fn a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port() {
     let (cluster, mut hosts) = start_unidentified_deployment(7, &["--grace-seconds=1"]);
-    let (slot, pid) = (list_slots(&cluster, "h6")[0], adopt_paused_member(&cluster, &mut hosts[6]));
+    let (slot, pid) = (list_slots(&cluster, "h6")[0], adopt_paused_member(&cluster, &mut hosts[6], false));
     std::thread::sleep(RETURN_TIME);
     assert_ne!(cluster.wait_until_healthy().arrays[0].members[slot].host, "h6");
     assert!(is_running(pid), "the host has killed an enclave whose array is unknown");
@@ -71,6 +90,7 @@ fn a_standby_takes_the_slot_of_an_unidentified_enclave_in_an_idle_array() {
     });
     send_signal(pid, Signal::STOP);
     hosts[6].kill_daemon();
+    remove_records(&hosts[6]);
     hosts[6].start();
     wait_until("a standby has the slot", || {
         let status = cluster.get_status();
@@ -103,7 +123,7 @@ fn a_paused_member_that_was_replaced_does_not_block_the_next_standby() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
     let slot = list_slots(&cluster, "h6")[0];
     limit_memory(&hosts[6]);
-    adopt_paused_member(&cluster, &mut hosts[6]);
+    adopt_paused_member(&cluster, &mut hosts[6], false);
     let standby_host = cluster.wait_until_healthy().arrays[0].members[slot].host.clone();
     hosts.iter_mut().find(|host| host.name == standby_host).unwrap().kill();
     cluster.wait_until_healthy();
@@ -111,8 +131,14 @@ fn a_paused_member_that_was_replaced_does_not_block_the_next_standby() {
 }
 
 /// Asserts that the hung process has ended, and that the slot's next voter has its port and its shards.
-fn assert_healing_without_a_standby(cluster: &TestCluster, hosts: &mut [TestHost], timeout: Duration) {
-    let (slot, pid) = (list_slots(cluster, "h0")[0], adopt_paused_member(cluster, &mut hosts[0]));
+fn assert_healing_without_a_standby(
+    cluster: &TestCluster,
+    hosts: &mut [TestHost],
+    has_records: bool,
+    timeout: Duration,
+) {
+    let (slot, pid) =
+        (list_slots(cluster, "h0")[0], adopt_paused_member(cluster, &mut hosts[0], has_records));
     wait_with_timeout("the hung enclave has freed its port", timeout, || !is_running(pid));
     wait_until("its successor votes", || {
         let status = cluster.get_status();
@@ -129,12 +155,18 @@ fn assert_healing_without_a_standby(cluster: &TestCluster, hosts: &mut [TestHost
 #[test]
 fn the_slot_of_an_unidentified_enclave_heals_without_a_standby() {
     let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, TIMEOUT);
+    assert_healing_without_a_standby(&cluster, &mut hosts, false, TIMEOUT);
+}
+
+#[test]
+fn the_slot_of_a_hung_enclave_of_the_previous_release_heals_without_a_standby() {
+    let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
+    assert_healing_without_a_standby(&cluster, &mut hosts, true, TIMEOUT);
 }
 
 #[test]
 #[should_panic(expected = "timed out waiting until the hung enclave has freed its port")]
-fn the_slot_of_a_hung_enclave_of_the_previous_release_heals_without_a_standby() {
+fn the_slot_of_an_enclave_that_hung_under_the_previous_daemon_heals_without_a_standby() {
     let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, RETURN_TIME);
+    assert_healing_without_a_standby(&cluster, &mut hosts, false, RETURN_TIME);
 }

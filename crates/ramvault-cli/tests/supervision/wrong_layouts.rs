@@ -74,11 +74,9 @@ fn a_voter_that_is_adopted_on_a_standby_while_paused_ends_only_by_a_swap() {
     let slot = usize::from(cluster.cluster().get_layout().get_host_slots("h6")[0].slot);
     let get_member = || cluster.get_status().arrays[0].members[slot].clone();
     hosts[6].kill();
-    wait_until(
-        "a standby votes",
-        || matches!(get_member(), member if member.is_voter() && member.host != "h6"),
-    );
-    let (member, record_count) = (get_member(), count_records(&cluster));
+    let status =
+        cluster.wait_for_status(|status| status.is_healthy() && status.arrays[0].members[slot].host != "h6");
+    let (member, record_count) = (&status.arrays[0].members[slot], count_records(&cluster));
 
     send_signal(member.pid.unwrap(), Signal::STOP);
     let host = hosts.iter_mut().find(|host| host.name == member.host).unwrap();

@@ -132,6 +132,20 @@ impl TestCluster {
         self.cluster.get_status()
     }
 
+    /// Returns the first status that meets `condition`.
+    #[track_caller]
+    pub fn wait_for_status(&self, condition: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+        let mut status = None;
+        wait_until("the status is as expected", || condition(status.insert(self.get_status())));
+        status.unwrap()
+    }
+
+    /// Returns the first status with every member's own answer. On a loaded machine, some come too late.
+    #[track_caller]
+    pub fn wait_for_reports(&self) -> ClusterStatus {
+        self.wait_for_status(|status| status.iter_members().all(|member| member.has_answered()))
+    }
+
     /// Counts the cache array too, which is last.
     pub fn get_array_count(&self) -> usize {
         self.cluster.get_layout().arrays.len()
@@ -157,7 +171,12 @@ impl TestCluster {
             let status = self.get_status();
             members.iter().map(|&(array, slot)| status.arrays[array].members[slot].pid).collect()
         };
-        let old_pids = get_pids().expect("each slot has a process");
+        let mut old_pids = None;
+        wait_until("each slot has a process", || {
+            old_pids = get_pids();
+            old_pids.is_some()
+        });
+        let old_pids = old_pids.unwrap();
         // Stopping all first keeps one from being replaced before the next is killed.
         for signal in [Signal::STOP, Signal::KILL] {
             old_pids.iter().for_each(|&pid| send_signal(pid, signal));

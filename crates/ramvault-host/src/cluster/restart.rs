@@ -73,9 +73,9 @@ impl Cluster {
                 is_requested = true;
                 let running_count: usize = send_change(client, ChangeRequest::RenewDrain { margins })?;
                 if running_count == 0 {
-                    send_change::<()>(client, ChangeRequest::HoldDrain)?;
                     self.announce_reboot(name, &status);
-                    return Ok(());
+                    // Last, because the drain outlasts an interruption from here on.
+                    return send_change(client, ChangeRequest::HoldDrain);
                 }
                 let slot_count = self.get_layout().get_host_slots(name).len();
                 progress("draining", slot_count.saturating_sub(running_count) as u64, slot_count as u64);

@@ -102,6 +102,7 @@ impl Host {
         host.spawn_task("relay", Service::serve_relay)?;
         host.spawn_periodic_task("health", LOSS_CHECK_INTERVAL, Service::check_for_lost_arrays)?;
         host.spawn_periodic_task("synchronization", SYNCHRONIZATION_INTERVAL, Service::synchronize_layout)?;
+        host.spawn_periodic_task("local-state", SYNCHRONIZATION_INTERVAL, Service::refresh_local_state)?;
         host.spawn_task("standbys", |service, is_stopping| {
             while !is_stopping.load(Ordering::Relaxed) {
                 thread::park_timeout(service.watch_slots().saturating_duration_since(Instant::now()));

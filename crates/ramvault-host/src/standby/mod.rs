@@ -3,6 +3,7 @@
 //! The layout reserves each standby like one more member of its array, and any one slot of that array may use it.
 //! So every combination of them is within the limits of domains, memory and ports, and healing needs no new layout.
 
+mod stalled_fills;
 mod stalled_members;
 mod watch;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use ramvault_protocol::MemoryPlan;
 use serde::{Deserialize, Serialize};
+pub(crate) use stalled_fills::{FillProgress, StalledFills};
 pub(crate) use stalled_members::{StallReport, StalledMembers};
 pub(crate) use watch::{Activation, ActivationState, Activations, Round, Watch};
 
@@ -92,6 +94,12 @@ pub(crate) struct SlotActivity {
     pub join_segment: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stall_report: Option<StallReport>,
+    /// Set while the slot's enclave lacks ranges.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fill_progress: Option<FillProgress>,
+    /// Whether the owner has a session with the slot's member.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_signer: Option<bool>,
     /// That of the enclave's record.
     #[serde(default)]
     pub min_release: ramvault_protocol::Release,

@@ -112,6 +112,23 @@ impl Round<'_> {
         releases.into_iter().rev().nth(layout.members.len() / 2)
     }
 
+    /// No host can tell whether the signer reaches a successor before that votes. So while a signer is connected,
+    /// slots return in their order, and only as long as the array could spare all that it may not reach.
+    fn may_return(&self, id: SlotId) -> bool {
+        let has_voter = |other: SlotId, has_signer: bool| {
+            let mut activities = self.iter_holders(other).map(|(.., activity)| activity);
+            activities
+                .any(|activity| activity.stage == Stage::Voter && activity.has_signer == Some(has_signer))
+        };
+        let is_at_risk = |&other: &SlotId| {
+            let is_ready = self.find_stage(&self.layout.get_member(other).host, other) == Some(Stage::Ready);
+            other != id && ((is_ready && other < id) || (has_voter(other, false) && !has_voter(other, true)))
+        };
+        let tolerance = self.layout.arrays[id.array].genesis.geometry.loss_tolerance();
+        // One member of the tolerance is left for a crash.
+        !has_voter(id, true) || self.iter_slots(id.array).filter(is_at_risk).count() < tolerance.max(2) - 1
+    }
+
     fn is_free(&self, standby: &StandbyLayout) -> bool {
         self.heartbeats.get(&standby.host).is_some_and(|heartbeat| {
             !heartbeat.is_drained && heartbeat.slots.iter().all(|slot| slot.port != standby.address.port())
@@ -191,7 +208,9 @@ impl Watch {
             let is_member = round.find_stage(round.host_name, id).is_some_and(Stage::is_member);
             let ready_since = self.timers.get(&id).and_then(|timer| timer.ready_since);
             activation.state = match is_member {
-                true if ready_since.is_some_and(|time| now >= time + RETURN_DELAY) => {
+                true if ready_since.is_some_and(|time| now >= time + RETURN_DELAY)
+                    && round.may_return(id) =>
+                {
                     ActivationState::Returning
                 }
                 false if live_slots.contains(&id) || round.has_rival(id) => ActivationState::Cancelled,

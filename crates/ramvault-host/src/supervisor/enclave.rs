@@ -27,6 +27,7 @@ use super::line_reader::LineReader;
 use super::process::Process;
 use super::repair_budget::RefillProgress;
 use crate::ArrayLayout;
+use crate::standby::FillProgress;
 
 /// Covers the time from a request to leave to the exit.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
@@ -71,7 +72,9 @@ struct State {
     /// The key of the last `SetMissingMember`. `None` if an earlier host process may have sent one.
     missing_member: Option<Option<NodeKey>>,
     is_adopted: bool,
-    /// What an adopted enclave has published, which needs no answer from it.
+    /// The last `LimitRefill`.
+    refill_limit: Option<u32>,
+    /// What an adopted enclave or an earlier host process has published, which needs no answer from it.
     published_array_id: Option<ArrayId>,
     /// When the unanswered `GetStatus` was sent.
     status_requested_at: Option<Instant>,
@@ -134,8 +137,11 @@ impl Enclave {
     }
 
     /// Takes over an enclave of an earlier host process. It has an array, because one without exits with its host.
-    pub(super) fn adopt(found: FoundEnclave, ip: IpAddr) -> io::Result<Self> {
-        let published_array_id = found.find_array_id();
+    pub(super) fn adopt(
+        found: FoundEnclave,
+        published_array_id: Option<ArrayId>,
+        ip: IpAddr,
+    ) -> io::Result<Self> {
         let FoundEnclave { socket_name, label, process, socket, .. } = found;
         let (log, enclave_log) = io::pipe()?;
         let address = SocketAddr::new(ip, label.port);
@@ -237,7 +243,7 @@ impl Enclave {
         self.state.lock().is_legacy
     }
 
-    /// Returns the array that its last status named, or that it had published before its adoption.
+    /// Returns the array that its last status named, or that was published before its adoption.
     pub(super) fn get_array_id(&self) -> Option<ArrayId> {
         self.read_last_status(|status| status.array_id).or_else(|| self.state.lock().published_array_id)
     }
@@ -329,10 +335,19 @@ impl Enclave {
         progress.filter(|_| !state.is_legacy && !state.is_founder)
     }
 
+    /// Returns `None` without a status, and once the enclave has every range.
+    pub(super) fn get_fill_progress(&self) -> Option<FillProgress> {
+        let state = self.state.lock();
+        let member = &state.status.as_ref()?.1.member;
+        let (range_count, is_waiting) = (member.refilled_range_count, state.refill_limit == Some(0));
+        (range_count < member.range_count).then_some(FillProgress { range_count, is_waiting })
+    }
+
     /// Also requests the status. A paused enclave collects at most `MAX_PENDING_LIMITS` of these.
     pub(super) fn limit_refill(&self, range_count: u32) {
         let mut state = self.state.lock();
         let pending_count = state.pending_requests.iter().filter(|&&kind| kind == RequestKind::Limit).count();
+        state.refill_limit = Some(range_count);
         if state.is_assignment_sent && pending_count < MAX_PENDING_LIMITS {
             self.send_request(&mut state, RequestKind::Limit, &Request::LimitRefill { range_count }, &[]);
         }

@@ -3,6 +3,7 @@
 //! The supervisor kills an enclave that may hold shards only to erase the volume, once a record has replaced it,
 //! or on a command's request for one that cannot leave. Otherwise it asks the member to leave, and the array decides.
 
+mod array_records;
 mod build_store;
 mod clones;
 mod dead_members;
@@ -99,6 +100,7 @@ impl Supervisor {
             ip,
             launcher: Launcher::new(directory, &config.name, lifetime, requires_memory_lock)?,
             monitor: Monitor::new()?,
+            array_records: array_records::ArrayRecords::new(directory, &config.name),
             table: Mutex::new(SlotTable {
                 memory_limit_bytes: config.get_memory_limit_bytes(),
                 ..SlotTable::default()

@@ -33,6 +33,18 @@ fn compute_backoff(crash_count: u32) -> Duration {
     }
 }
 
+fn describe_exit_loop(last_status: Option<ExitStatus>) -> &'static str {
+    match last_status {
+        Some(status) if status.signal() == Some(libc::SIGKILL) => {
+            "its enclaves keep being killed; see the kernel's log for the OOM killer"
+        }
+        Some(status) if status.success() => {
+            "its enclaves keep giving up before they vote; check the host's network"
+        }
+        _ => "its enclaves keep exiting before they vote; see the host's log",
+    }
+}
+
 fn is_settled_voter(enclave: &Enclave) -> bool {
     enclave.get_uptime() >= MIN_HEALTHY_UPTIME
         && enclave.read_last_status(|status| status.member.role) == Some(Role::Voter)
@@ -91,6 +103,8 @@ pub(super) struct SlotState {
     crash_cause: String,
     /// Unlike `crash_count`, it includes kills, and exits late in a refill.
     early_exit_count: u32,
+    /// That of the last of them. Only the parent of a process learns it.
+    last_exit_status: Option<ExitStatus>,
 }
 
 impl SlotState {
@@ -110,6 +124,7 @@ impl SlotState {
             crash_count: 0,
             crash_cause: String::new(),
             early_exit_count: 0,
+            last_exit_status: None,
         }
     }
 
@@ -165,11 +180,12 @@ impl SlotState {
     pub fn get_exit_loop_cause(&self) -> Option<&'static str> {
         let is_recovered = || self.enclaves.iter().any(|enclave| is_settled_voter(enclave));
         (self.early_exit_count > MAX_EARLY_EXIT_COUNT && !is_recovered())
-            .then_some("its enclaves keep being killed; see the kernel's log for the OOM killer")
+            .then_some(describe_exit_loop(self.last_exit_status))
     }
 
     /// Schedules the start that follows an exit that the host did not ask for.
     pub fn handle_failure(&mut self, enclave: &Enclave, status: Option<ExitStatus>) {
+        self.last_exit_status = status;
         self.early_exit_count =
             if is_settled_voter(enclave) { 0 } else { self.early_exit_count.saturating_add(1) };
         if self.early_exit_count > MAX_EARLY_EXIT_COUNT && self.get_target().is_some_and(Target::has_standbys)
@@ -217,6 +233,13 @@ mod tests {
         let keys = Vec::from_iter((0..2 * MAX_DEAD_MEMBER_COUNT as u8).map(|index| NodeKey([index; 32])));
         keys.iter().flat_map(|key| [key, key]).for_each(|&key| slot.record_dead_member(key));
         assert_eq!(slot.dead_members, keys[MAX_DEAD_MEMBER_COUNT..]);
+    }
+
+    #[test]
+    fn only_a_kill_is_blamed_on_the_oom_killer() {
+        let statuses = [Some(libc::SIGKILL), Some(0), Some(libc::SIGABRT), None];
+        let causes = statuses.map(|status| describe_exit_loop(status.map(ExitStatus::from_raw)));
+        assert_eq!(causes.map(|cause| cause.contains("OOM")), [true, false, false, false]);
     }
 
     #[test]

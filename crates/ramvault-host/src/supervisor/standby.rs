@@ -12,7 +12,7 @@ use ramvault_protocol::{ArrayId, PrefillStage, Role};
 use super::replaced_members::may_kill_after_swap;
 use super::slot::SlotState;
 use super::{Enclave, RepairShare, Supervisor};
-use crate::standby::{SlotActivity, Stage, StallReport};
+use crate::standby::{FillProgress, SlotActivity, Stage, StallReport};
 use crate::system::{PortLock, check_descriptor_limit};
 use crate::{Layout, PortReservation, SlotId};
 
@@ -147,6 +147,12 @@ impl Supervisor {
                 responsive_stage: find_responsive_stage(slot, read_quorum),
                 min_release: member.and_then(read_min_release).unwrap_or(0),
                 join_segment: member.and_then(|enclave| enclave.get_join_segment()),
+                fill_progress: match slot.get_target_enclave() {
+                    Some(enclave) => enclave.get_fill_progress(),
+                    None => Some(FillProgress { range_count: 0, is_waiting: true }),
+                },
+                has_signer: member
+                    .and_then(|enclave| enclave.read_last_status(|status| status.is_owner_connected)),
                 stall_report: member
                     .and_then(|enclave| enclave.read_last_status(StallReport::from_status)?),
             })

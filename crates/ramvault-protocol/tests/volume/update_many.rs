@@ -26,17 +26,39 @@ fn transfers_into_one_sector_commit_in_one_round_trip() {
 }
 
 #[test]
+fn a_load_delays_only_the_later_writes_of_its_own_sectors() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    let earlier_write = world.write(signer, 0);
+    let cold_transfer = world.begin_update_many(signer, &[1, 0]);
+    let [later_write, other_write] = [0, 2].map(|sector| world.write(signer, sector));
+    world.run_round_trip(signer, CACHE);
+    let version = world.get_written_version(earlier_write);
+    world.get_written_version(other_write);
+    assert_eq!(world.get_update_input(cold_transfer), None);
+
+    world.run_all_arrays(signer);
+    assert_eq!(world.updates[0].many_inputs[1].version, version);
+    assert!(world.get_result(later_write).is_none());
+}
+
+#[test]
 fn queued_updates_load_their_sectors_in_one_round_trip() {
     let mut world = create_world(WriteRouting::Automatic);
     let signer = world.attach_signer();
     let transfers: Vec<_> = (1..9).map(|payer| world.begin_update_many(signer, &[payer, 0])).collect();
+    assert!(transfers.iter().all(|&transfer| world.get_update_input(transfer).is_none()));
     (0..CACHE).for_each(|home| _ = world.run_round_trip(signer, home));
+    let mut input_versions = Vec::new();
     for &transfer in &transfers {
+        input_versions.push(world.updates[0].many_inputs[1].version);
         let decisions = [(); 2].map(|()| UpdateDecision::Write(world.create_body()));
         world.finish_update_many(transfer, decisions.into());
     }
     world.run_round_trip(signer, CACHE);
-    assert!(transfers.iter().map(|&transfer| world.get_written_version(transfer)).is_sorted());
+    let versions = Vec::from_iter(transfers.iter().map(|&transfer| world.get_written_version(transfer)));
+    assert!(versions.is_sorted_by(|earlier, later| earlier < later));
+    assert_eq!(input_versions[1..], versions[..7]);
 }
 
 #[test]

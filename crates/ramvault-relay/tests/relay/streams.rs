@@ -190,12 +190,19 @@ fn an_unauthenticated_connection_opens_at_most_1024_streams() {
 
 /// Returns how many bytes the member gets of the 4 MiB that the client sends on stream 0.
 fn count_forwarded_bytes(mut connection: TcpStream, member: TcpStream) -> usize {
-    // The stream stays open, because a close discards what the member's socket has not yet taken.
     let input = encode_chunk(0, 0, &[0; 32 << 10]).repeat(128);
+    let mut member_copy = member.try_clone().unwrap();
     let reader = thread::spawn(move || read_to_end(member.take(4 << 20)).len());
     // The relay closes an unauthenticated connection with input unread.
     let _ = connection.write_all(&input);
-    reader.join().unwrap()
+    let byte_count = reader.join().unwrap();
+    // Only now, because a close discards what the member's socket has not yet taken.
+    let _ = connection.write_all(&encode_chunk(0, 0, b""));
+    member_copy.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut surplus = Vec::new();
+    let result = member_copy.read_to_end(&mut surplus).map_err(|error| error.kind());
+    assert_ne!(result, Err(std::io::ErrorKind::WouldBlock), "the relay has not closed the stream");
+    byte_count + surplus.len()
 }
 
 #[test]

@@ -18,7 +18,7 @@ use crate::control::{Request, query_hosts};
 use crate::files::{load_json, remove_path, save_json};
 use crate::probe::probe_members;
 use crate::standby::{
-    Activation, ActivationState, Activations, Heartbeat, Round, Stage, StalledMembers, Watch,
+    Activation, ActivationState, Activations, Heartbeat, Round, Stage, StalledFills, StalledMembers, Watch,
 };
 use crate::supervisor::AwaitedMember;
 use crate::{Layout, SlotId};
@@ -30,6 +30,7 @@ const ROUND_INTERVALS: (Duration, Duration) = (Duration::from_millis(250), Durat
 #[derive(Default)]
 pub(super) struct Standbys {
     watch: Mutex<Watch>,
+    stalled_fills: Mutex<StalledFills>,
     /// Changed only under `change_lock`.
     activations: Mutex<Activations>,
     /// The slots of `AnnounceReboot`, until the next round begins.
@@ -129,6 +130,7 @@ impl Service {
         let (start_time, (min_interval, max_interval)) = (Instant::now(), ROUND_INTERVALS);
         let Some(layout) = self.get_layout() else {
             *self.standbys.watch.lock() = Watch::default();
+            *self.standbys.stalled_fills.lock() = StalledFills::default();
             return start_time + max_interval;
         };
         self.supervisor.poll_enclaves(layout.standby_policy.get_grace_period());
@@ -157,6 +159,7 @@ impl Service {
         heartbeats.values_mut().for_each(Heartbeat::exclude_unresponsive_enclaves);
         let stalled_members = StalledMembers::new(layout, &heartbeats);
         stalled_members.mark_activities(&mut heartbeats);
+        self.standbys.stalled_fills.lock().mark_activities(layout, &mut heartbeats, start_time);
         self.mark_unreachable_successors(layout, &mut heartbeats);
         let round = Round { layout, host_name, heartbeats: &heartbeats };
         watch.record_round(&round, start_time);
@@ -190,7 +193,8 @@ impl Service {
         let mut successors = Vec::new();
         for (host, heartbeat) in heartbeats {
             successors.extend(heartbeat.slots.iter_mut().filter(|slot| {
-                let is_returning = slot.stage == Stage::Ready && activations.contains_key(&slot.id);
+                let is_returning =
+                    slot.stage == Stage::Ready && activations.keys().any(|id| id.array == slot.id.array);
                 is_returning && layout.has_slot(slot.id) && layout.get_member(slot.id).host == *host
             }));
         }

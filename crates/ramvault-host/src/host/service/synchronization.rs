@@ -11,7 +11,7 @@ use anyhow::{Result, bail, ensure};
 use super::Service;
 use super::creation::Creation;
 use crate::agreement::Acceptor;
-use crate::control::{HostClient, Request, query_hosts};
+use crate::control::{HostClient, REQUEST_TIMEOUT, Request, query_hosts};
 use crate::files::save_json_with_checksum;
 use crate::layout::ReportedLayouts;
 use crate::standby::Heartbeat;
@@ -50,7 +50,7 @@ impl Service {
         let saved = saved.or_else(|| {
             self.deployment.local.then(|| self.load_saved_layout(&self.directory.get_layout_path()))?
         });
-        let newest = self.fetch_newer_layout(saved.as_deref(), usize::MAX).or(saved);
+        let newest = self.fetch_newer_layout(saved.as_deref(), usize::MAX, PEER_TIMEOUT).or(saved);
         let guard = self.change_lock.lock();
         self.resume_drain()?;
         self.load_activations();
@@ -60,12 +60,16 @@ impl Service {
         Ok(())
     }
 
-    /// Catches up with changes that this host missed behind a partition, and retries what a fault interrupted.
+    /// Catches up with changes that this host missed behind a partition. A slow link can make it take minutes.
     pub fn synchronize_layout(&self) {
         self.catch_up();
         self.recover_votes();
+    }
+
+    /// Ends what has expired, and retries what a fault interrupted. It waits for no other host.
+    pub fn refresh_local_state(&self) {
         self.refresh_reservations();
-        let _guard = self.change_lock.lock();
+        let guard = self.change_lock.lock();
         self.expire_drain();
         if let Err(error) = self.restore_drain_files() {
             tracing::error!(error = format!("{error:#}"), "cannot save the drain");
@@ -73,6 +77,8 @@ impl Service {
         if self.is_layout_unsaved.load(Relaxed) {
             self.save_layout();
         }
+        drop(guard);
+        self.supervisor.save_array_ids();
     }
 
     /// Returns a client for each other host. It reads `hosts.toml` again, so that a new host needs no restart here.
@@ -153,7 +159,9 @@ impl Service {
             None if self.is_awaiting_volume() => usize::MAX,
             None => return,
         };
-        let Some(newer) = self.fetch_newer_layout(current.as_deref(), peer_count) else { return };
+        let Some(newer) = self.fetch_newer_layout(current.as_deref(), peer_count, REQUEST_TIMEOUT) else {
+            return;
+        };
         let _guard = self.change_lock.lock();
         match (current, self.get_layout()) {
             (Some(current), Some(layout)) if Arc::ptr_eq(&current, &layout) => self.apply_layout(newer),
@@ -166,7 +174,12 @@ impl Service {
     }
 
     /// Asks the next `peer_count` hosts.
-    fn fetch_newer_layout(&self, current: Option<&Layout>, peer_count: usize) -> Option<Arc<Layout>> {
+    fn fetch_newer_layout(
+        &self,
+        current: Option<&Layout>,
+        peer_count: usize,
+        timeout: Duration,
+    ) -> Option<Arc<Layout>> {
         let mut clients = self.create_peer_clients();
         let first_index =
             self.next_peer_index.fetch_add(PEERS_PER_ROUND, Relaxed).checked_rem(clients.len())?;
@@ -175,7 +188,7 @@ impl Service {
         let (volume_id, known_generation) =
             (current.map(|layout| layout.volume_id), current.map_or(0, |layout| layout.generation));
         clients.iter_mut().for_each(|client| client.volume_id = volume_id);
-        let results = query_hosts(clients, PEER_TIMEOUT, move |client| {
+        let results = query_hosts(clients, timeout, move |client| {
             let layout: Option<Arc<Layout>> = client.send_request(Request::GetLayout { known_generation })?;
             let check_layout =
                 |layout: &Arc<Layout>| layout.validate().and_then(|()| client.keyring.verify_layout(layout));

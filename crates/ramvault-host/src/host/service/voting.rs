@@ -6,10 +6,9 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 
 use super::Service;
-use super::synchronization::PEER_TIMEOUT;
 use crate::Layout;
 use crate::agreement::{Acceptor, Phase, Vote, is_acceptor};
-use crate::control::{Request, query_hosts};
+use crate::control::{REQUEST_TIMEOUT, Request, query_hosts};
 use crate::files::{load_json, save_json_with_checksum};
 
 impl Service {
@@ -52,7 +51,8 @@ impl Service {
         let Some(base) = self.get_layout().filter(|_| self.acceptor.lock().is_recovering) else { return };
         let mut clients = self.create_peer_clients();
         clients.retain(|client| is_acceptor(&base, &client.host.name));
-        let results = query_hosts(clients, PEER_TIMEOUT, |client| {
+        // A vote may contain a layout.
+        let results = query_hosts(clients, REQUEST_TIMEOUT, |client| {
             Ok((client.host.name.clone(), client.send_request::<Acceptor>(Request::GetVotes)?))
         });
         let peers: Vec<_> = results.into_iter().flatten().collect();

@@ -3,6 +3,7 @@ use std::path::Path;
 use super::ActivationState::{Active, Cancelled, Returning};
 use super::*;
 use crate::files::load_json;
+use crate::standby::{FillProgress, StalledFills};
 
 const GRACE_SECONDS: u64 = 30;
 
@@ -12,6 +13,7 @@ struct Simulation {
     heartbeats: BTreeMap<String, Heartbeat>,
     hosts: BTreeMap<String, (Watch, Activations)>,
     live_slots: BTreeSet<SlotId>,
+    stalled_fills: StalledFills,
     now: Instant,
 }
 
@@ -27,6 +29,8 @@ fn create_activity(id: SlotId, port: u16, stage: Stage) -> SlotActivity {
         responsive_stage: None,
         join_segment: None,
         stall_report: None,
+        fill_progress: None,
+        has_signer: None,
         min_release: 0,
     }
 }
@@ -47,18 +51,30 @@ impl Simulation {
             |host: u8| StandbyLayout { host: host.to_string(), address: ([10, 0, 0, host], 2).into() };
         array.standbys = (3..=6).map(create_standby).collect();
         let hosts = array.standbys.iter().map(|standby| (standby.host.clone(), Default::default())).collect();
-        Self { layout, heartbeats, hosts, live_slots: BTreeSet::new(), now: Instant::now() }
+        Self {
+            layout,
+            heartbeats,
+            hosts,
+            live_slots: BTreeSet::new(),
+            stalled_fills: StalledFills::default(),
+            now: Instant::now(),
+        }
     }
 
     /// Runs a round per second on each live standby host. An enclave starts at once, and exits at once if it is cancelled.
     fn run_seconds(&mut self, seconds: u64) {
         for _ in 0..seconds {
             self.now += Duration::from_secs(1);
-            let heartbeats = self.heartbeats.clone();
+            let mut heartbeats = self.heartbeats.clone();
+            self.stalled_fills.mark_activities(&self.layout, &mut heartbeats, self.now);
             for (host_name, (watch, activations)) in &mut self.hosts {
                 let Some(own) = self.heartbeats.get_mut(host_name) else { continue };
                 let round = Round { layout: &self.layout, host_name, heartbeats: &heartbeats };
                 watch.record_round(&round, self.now);
+                // Like the service, it decides by a new heartbeat of its own, which has no marks.
+                let mut heartbeats = heartbeats.clone();
+                heartbeats.insert(host_name.clone(), own.clone());
+                let round = Round { heartbeats: &heartbeats, ..round };
                 let surveyed = BTreeSet::from_iter(watch.list_uncertain_slots(&round, self.now));
                 watch.update_activations(&round, &(&surveyed & &self.live_slots), activations, self.now);
                 activations.retain(|&id, activation| {
@@ -81,6 +97,14 @@ impl Simulation {
         let slots = &mut self.heartbeats.entry(host.to_string()).or_default().slots;
         slots.retain(|activity| activity.id.slot != slot);
         slots.push(create_activity(get_id(slot), if host == slot { 1 } else { 2 }, stage));
+    }
+
+    /// Has slot 0 fill on its own host for a second.
+    fn run_fill(&mut self, range_count: u32, is_waiting: bool) {
+        self.set_stage(0, 0, Stage::Filling);
+        self.heartbeats.get_mut("0").unwrap().slots[0].fill_progress =
+            Some(FillProgress { range_count, is_waiting });
+        self.run_seconds(1);
     }
 
     /// Returns the host, slot and state of each activation on a live host.
@@ -194,6 +218,67 @@ fn a_slot_returns_only_while_its_host_has_a_filled_enclave() {
         simulation.run_seconds(RETURN_DELAY.as_secs() + 1);
         assert_eq!(simulation.list_activations(), [(3, 0, state)]);
     }
+}
+
+#[test]
+fn a_fill_gets_a_standby_only_if_it_neither_advances_nor_waits_for_its_budget() {
+    let mut simulation = Simulation::new();
+    (0..300).for_each(|_| simulation.run_fill(0, true));
+    (0..300).for_each(|second| simulation.run_fill(second / 20, false));
+    assert_eq!(simulation.list_activations(), []);
+    (0..2 * GRACE_SECONDS).for_each(|_| simulation.run_fill(14, false));
+    assert_eq!(simulation.list_activations(), [(3, 0, Active)]);
+}
+
+#[test]
+fn a_stalled_fill_on_a_standby_gets_exactly_one_more_standby() {
+    let mut simulation = Simulation::new();
+    simulation.kill_host(0);
+    for _ in 0..10 * GRACE_SECONDS {
+        for activity in simulation.heartbeats.values_mut().flat_map(|heartbeat| &mut heartbeat.slots) {
+            activity.fill_progress = Some(FillProgress { range_count: 1, is_waiting: false });
+        }
+        simulation.run_seconds(1);
+    }
+    assert_eq!(simulation.list_activations(), [(3, 0, Active), (4, 0, Active)]);
+}
+
+#[test]
+fn a_host_that_reboots_within_each_grace_period_gets_a_standby() {
+    let mut simulation = Simulation::new();
+    for boot_index in 0..6 {
+        simulation.kill_host(0);
+        simulation.run_seconds(10);
+        simulation.run_fill(0, true);
+        (1..10).for_each(|second| simulation.run_fill(second * 100 + boot_index, false));
+    }
+    assert_eq!(simulation.list_activations(), [(3, 0, Active)]);
+}
+
+#[test]
+fn at_most_two_slots_return_to_hosts_that_the_signer_may_not_reach() {
+    let mut simulation = Simulation::new();
+    (0..3).for_each(|host| simulation.kill_host(host));
+    simulation.run_seconds(GRACE_SECONDS + 1);
+    for slot in 0..3 {
+        simulation.set_stage(3 + slot, slot, Stage::Voter);
+        simulation.set_stage(slot, slot, Stage::Ready);
+    }
+    let list_states = |simulation: &mut Simulation, unreached_hosts: &[&str]| {
+        for (host, heartbeat) in &mut simulation.heartbeats {
+            let has_signer = Some(!unreached_hosts.contains(&host.as_str()));
+            heartbeat.slots.iter_mut().for_each(|activity| activity.has_signer = has_signer);
+        }
+        simulation.run_seconds(RETURN_DELAY.as_secs() + 1);
+        Vec::from_iter(simulation.list_activations().into_iter().map(|(.., state)| state))
+    };
+    assert_eq!(list_states(&mut simulation, &[]), [Returning, Returning, Active]);
+    for slot in 0..2 {
+        simulation.set_stage(slot, slot, Stage::Voter);
+        simulation.set_stage(3 + slot, slot, Stage::Stalled);
+    }
+    assert_eq!(list_states(&mut simulation, &["0", "1"]), [Active]);
+    assert_eq!(list_states(&mut simulation, &["0"]), [Returning]);
 }
 
 #[test]
