@@ -36,4 +36,5 @@ The two `NoProgress` checks take 90 s to fail, so CI has no test of them.
 - In the operations run, any exit in a slot that was upgraded in that round, or that ran on a host that lost power or was named by a `move` or a drain.
 - An exit on a partitioned host or on a standby, if a swap and no refill replaces the voter.
 
-The operations run now also restarts daemons with old and damaged state files, and has `--large-domains` for 3 members per domain. It still damages no other file, and has no signer faults, `create`, `down` or `migrate`.
+The operations run now also restarts daemons with old and damaged state files, and has `--large-domains` for 3 members per domain. Each round also damages a host's builds and other files, crashes or forks the signer, and tries `down` under it. These steps have a generator of their own, so each seed keeps its other steps.
+The run ends with an interrupted `migrate` under faults and `down`. It still lacks an interrupted `create`, `migrate_to`, and the damage that needs an operator: to keys, a drain or `layout.json`.

@@ -60,9 +60,14 @@ fn operations_under_faults_lose_nothing_and_converge() {
         assert_eq!(report["verified_sector_count"], 1024);
         assert!(report["succeeded_count"].as_u64().unwrap() > 0 && output.status.success());
         let steps = report["faults"].as_array().unwrap();
-        // The first round, which runs however slow the machine is, has the fault.
-        assert!(steps.iter().any(|step| step["kind"].as_str().unwrap().starts_with("domain-")));
-        for kind in ["upgrade", "move", "restart-host", "drain", "rotate-key"] {
+        // The first round, which runs however slow the machine is, has these steps.
+        for prefix in ["domain-", "signer-", "file-damage", "down"] {
+            assert!(
+                steps.iter().any(|step| step["kind"].as_str().unwrap().starts_with(prefix)),
+                "no {prefix}"
+            );
+        }
+        for kind in ["upgrade", "move", "restart-host", "drain", "rotate-key", "migrate"] {
             let has_succeeded = |step: &Value| {
                 step["kind"] == kind && step["description"].as_str().unwrap().ends_with("succeeded")
             };

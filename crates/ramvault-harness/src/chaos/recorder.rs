@@ -32,7 +32,7 @@ const SAMPLE_INTERVALS: RangeInclusive<Duration> = Duration::from_millis(100)..=
 pub struct Recorder {
     ledger: Arc<Mutex<Ledger>>,
     executable: PathBuf,
-    directory: PathBuf,
+    directory: Mutex<PathBuf>,
     sector_count: u64,
     run_id: u64,
 }
@@ -88,7 +88,7 @@ impl Recorder {
         Self {
             ledger: Arc::new(Mutex::new(Ledger::new(sector_count, history_file))),
             executable: executable.to_owned(),
-            directory: directory.to_owned(),
+            directory: Mutex::new(directory.to_owned()),
             sector_count,
             run_id: rand::random(),
         }
@@ -98,6 +98,11 @@ impl Recorder {
         self.sector_count
     }
 
+    /// Running signers keep their volume.
+    pub(super) fn set_directory(&self, directory: &Path) {
+        *self.directory.lock() = directory.to_owned();
+    }
+
     pub(super) fn lock_ledger(&self) -> MutexGuard<'_, Ledger> {
         self.ledger.lock()
     }
@@ -105,7 +110,7 @@ impl Recorder {
     /// Starts a signer, which gets a share of the load from its attach until it is dropped.
     pub fn start_signer(&self) -> Result<SignerProcess> {
         let mut command = Command::new(&self.executable);
-        command.arg(SIGNER_SUBCOMMAND).arg("--dir").arg(&self.directory);
+        command.arg(SIGNER_SUBCOMMAND).arg("--dir").arg(&*self.directory.lock());
         // A process group of its own keeps a terminal's SIGINT from looking like a crash.
         std::os::unix::process::CommandExt::process_group(&mut command, 0);
         let spawn_result = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();

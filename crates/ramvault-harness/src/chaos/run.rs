@@ -1,6 +1,6 @@
 //! One run: fill, load under faults, then a read of every touched sector by a fresh signer.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use ramvault_host::{ArrayStatus, Cluster};
 
+use super::PausedProcess;
 use super::faults::FaultScript;
 use super::recorder::{LoadPlan, Recorder, SignerProcess};
 use super::report::{ChaosReport, FaultRecord, RedundancySample};
@@ -16,7 +17,7 @@ use super::schedule::{Fault, FaultKind, Schedule};
 use super::testbed::Testbed;
 use super::workload::BLOCK_SECTORS;
 use crate::history::{ACCOUNT_GROUP_SIZE, HistoryFile, ViolationKind};
-use crate::operations::OperationsTestbed;
+use crate::operations::{OperationsTestbed, SignerControl};
 
 /// Fault-free time before each round, so that the report shows the baseline.
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
@@ -54,6 +55,7 @@ struct Run<'a> {
     is_ending: AtomicBool,
     /// The last round has ended, and so does the load.
     is_finished: AtomicBool,
+    has_migrated: AtomicBool,
     cluster: &'a Cluster,
 }
 
@@ -87,10 +89,17 @@ pub fn run_chaos(target: Target, options: &ChaosOptions, progress: ProgressCallb
         start_time: Instant::now(),
         is_ending: AtomicBool::new(false),
         is_finished: AtomicBool::new(false),
+        has_migrated: AtomicBool::new(false),
         cluster,
     };
     let (faults, redundancy) = run.run_load_phase(target, options.load, progress);
     let seconds = run.start_time.elapsed().as_secs_f64();
+    if let Target::Operations(testbed) = target
+        && run.has_migrated.load(Ordering::Relaxed)
+        && let Err(error) = testbed.erase_migrated_volume()
+    {
+        run.report_no_progress(format!("{error:#}"));
+    }
     let verified_sector_count = run.verify_sectors(progress).unwrap_or_else(|error| {
         run.report_no_progress(format!("final read: {error:#}"));
         0
@@ -178,11 +187,9 @@ impl Run<'_> {
 
     fn run_operations(&self, testbed: &OperationsTestbed, plan: LoadPlan) -> Vec<FaultRecord> {
         let mut records = Vec::new();
-        let finish_round = |unexpected_exits| self.finish_round(unexpected_exits);
-        if let Err(error) =
-            testbed.run_rounds(plan.seed, self.start_time, &self.is_ending, &mut records, finish_round)
-        {
-            self.report_no_progress(format!("{error:#}"));
+        match testbed.run_rounds(plan.seed, self.start_time, &self.is_ending, &mut records, self) {
+            Ok(has_migrated) => self.has_migrated.store(has_migrated, Ordering::Relaxed),
+            Err(error) => self.report_no_progress(format!("{error:#}")),
         }
         records
     }
@@ -257,5 +264,33 @@ impl Run<'_> {
 
     fn report_no_progress(&self, description: String) {
         self.recorder.lock_ledger().checker.add_violation(ViolationKind::NoProgress, None, description);
+    }
+}
+
+impl SignerControl for Run<'_> {
+    fn crash_signer(&self, delay: Duration) -> Result<()> {
+        let mut signer = self.signer.lock();
+        *signer = None;
+        thread::sleep(delay);
+        signer.insert(self.recorder.start_signer()?).wait_until_attached()
+    }
+
+    fn fork_signer(&self, is_paused: bool, overlap: Duration) -> Result<()> {
+        let mut signer = self.signer.lock();
+        let old_signer = signer.take();
+        let paused_signer = old_signer.as_ref().filter(|_| is_paused);
+        let paused_process = paused_signer.map(|signer| PausedProcess::pause(signer.pid())).transpose()?;
+        signer.insert(self.recorder.start_signer()?).wait_until_attached()?;
+        drop(paused_process);
+        thread::sleep(overlap);
+        Ok(())
+    }
+
+    fn set_volume_directory(&self, directory: &Path) {
+        self.recorder.set_directory(directory);
+    }
+
+    fn check_round(&self, unexpected_exits: Vec<String>, is_fenced: bool) {
+        if is_fenced { self.report_exits(unexpected_exits) } else { self.finish_round(unexpected_exits) }
     }
 }

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use ramvault_host::Layout;
+use ramvault_host::{ClusterDirectory, Layout};
 
 use super::schedule::{Step, StepKind};
 use super::{OperationsTestbed, Topology};
@@ -67,6 +67,8 @@ impl OperationsTestbed {
             StepKind::RestartHost => format!("restart-host {host}"),
             StepKind::Drain => format!("restart-host {} --drain", expect_exits(host)),
             StepKind::RotateKey => "rotate-key".to_owned(),
+            StepKind::Down => return self.run_refused_down(step),
+            StepKind::Migrate => return self.run_migration(step.duration),
             kind => bail!("{kind:?} is not a command"),
         };
         if !matches!(step.kind, StepKind::RestartHost | StepKind::RotateKey | StepKind::AssignStandbys) {
@@ -86,6 +88,18 @@ impl OperationsTestbed {
             self.reboot_machine(step.host_index)?;
         }
         Ok((command_line, outcome))
+    }
+
+    fn run_refused_down(&self, step: &Step) -> Result<(String, CommandOutcome)> {
+        let (_guard, command_line) = (self.signer_lock.lock(), "down --yes");
+        let outcome = self.run_operator_command(step.operator_index, command_line, step.duration)?;
+        ensure!(outcome != CommandOutcome::Succeeded, "`{command_line}` succeeded under a signer");
+        let directory = ClusterDirectory::new(&self.operator_directories[step.operator_index]);
+        ensure!(
+            directory.get_credential_path().exists(),
+            "`{command_line}` deleted the credential, and {outcome}"
+        );
+        Ok((command_line.to_owned(), outcome))
     }
 
     /// Runs `command_line`, whose arguments are separated by spaces. It gets SIGKILL after `kill_delay`.

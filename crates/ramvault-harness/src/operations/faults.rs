@@ -1,6 +1,6 @@
 //! Faults of daemons and of failure domains. Each one but a destruction is reverted before it returns.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -29,6 +29,40 @@ pub(super) fn get_state_path(machine: &Machine) -> PathBuf {
     machine.directory.join("hosts").join(&machine.name).join("state.json")
 }
 
+fn flip_bit(path: &Path, step: &Step) -> io::Result<()> {
+    // `delay` is random, and the seed fixes it.
+    let (mut bytes, bit_index) = (fs::read(path)?, step.delay.subsec_nanos() as usize);
+    if let Some(index) = (bit_index / 8).checked_rem(bytes.len()) {
+        bytes[index] ^= 1 << (bit_index % 8);
+    }
+    match fs::write(path, &bytes) {
+        // Running enclaves keep the old file.
+        Err(error) if error.kind() == io::ErrorKind::ExecutableFileBusy => {
+            let permissions = fs::metadata(path)?.permissions();
+            fs::remove_file(path)?;
+            fs::write(path, bytes)?;
+            fs::set_permissions(path, permissions)
+        }
+        result => result,
+    }
+}
+
+/// Returns the number of damaged files. Damaged keys or a damaged drain would need an operator.
+fn damage_files(machine: &Machine, step: &Step) -> Result<usize> {
+    let builds = fs::read_dir(machine.directory.join("builds")).into_iter().flatten().flatten();
+    let host_paths = ["state.json", "votes.json", "standbys.json", "enclaves.json"]
+        .map(|name| get_state_path(machine).with_file_name(name));
+    let mut file_count = 0;
+    for path in builds.map(|build| build.path().join("ramvault-enclave")).chain(host_paths) {
+        match flip_bit(&path, step) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {}
+            Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error.into()),
+            _ => file_count += 1,
+        }
+    }
+    Ok(file_count)
+}
+
 impl OperationsTestbed {
     /// Returns the fault's description.
     pub(super) fn inject_fault(&self, step: &Step) -> Result<String> {
@@ -45,9 +79,12 @@ impl OperationsTestbed {
                 wait();
                 machine.signal_daemon(Signal::CONT)?;
             }
-            StepKind::DaemonKill => {
+            StepKind::DaemonKill | StepKind::FileDamage => {
                 machine.kill_daemon()?;
-                target += self.change_state_file(step)?;
+                match step.kind {
+                    StepKind::DaemonKill => target += self.change_state_file(step)?,
+                    _ => target += &format!(" with {} damaged files", damage_files(machine, step)?),
+                }
                 wait();
                 let power_state = self.power_states[step.host_index].lock();
                 if !power_state.is_off {
@@ -93,18 +130,10 @@ impl OperationsTestbed {
     /// Returns a suffix for the fault's description.
     fn change_state_file(&self, step: &Step) -> Result<&'static str> {
         let path = get_state_path(&self.fleet.machines[step.host_index]);
-        let flip_bit = |mut bytes: Vec<u8>| {
-            // `delay` is random, and the seed fixes it.
-            let bit_index = step.delay.subsec_nanos() as usize;
-            if let Some(index) = (bit_index / 8).checked_rem(bytes.len()) {
-                bytes[index] ^= 1 << (bit_index % 8);
-            }
-            fs::write(&path, bytes)
-        };
         let (suffix, result) = match step.operator_index {
             0 => return Ok(""),
             1 => (" with its first state file", fs::write(&path, &self.first_states[step.host_index])),
-            _ => (" with a flipped bit in its state file", fs::read(&path).and_then(flip_bit)),
+            _ => (" with a flipped bit in its state file", flip_bit(&path, step)),
         };
         match result {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(" without a state file"),

@@ -7,8 +7,10 @@ mod exits;
 mod faults;
 mod keys;
 mod margin;
+mod migration;
 mod schedule;
 mod testbed;
 
 pub use schedule::StepKind;
+pub(crate) use testbed::SignerControl;
 pub use testbed::{OperationsTestbed, Topology};

@@ -19,6 +19,7 @@ const MAX_COMMAND_DELAY: Duration = Duration::from_secs(2);
 /// The longest outlasts a leave request, the timeout of a control request and that of an unconfirmed drain.
 const MAX_DURATIONS: [Duration; 4] =
     [Duration::from_millis(200), Duration::from_secs(2), Duration::from_secs(4), Duration::from_secs(15)];
+const FIRST_MIGRATION_KILL_DELAYS: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum StepKind {
@@ -52,6 +53,16 @@ pub enum StepKind {
     DomainLongPartition,
     /// Destroy the machines of one failure domain; they are reinstalled only when the next domain is destroyed
     DomainDestruction,
+    /// Restart a daemon with a flipped bit in its builds and its state files
+    FileDamage,
+    /// SIGKILL the signer, and start another later
+    SignerCrash,
+    /// Attach a second signer while the first runs or is paused
+    SignerFork,
+    /// `down` without `--force` under the signer, which must be refused
+    Down,
+    /// At the end, `migrate` with interruptions and faults, then `down` for the source
+    Migrate,
 }
 
 impl StepKind {
@@ -70,6 +81,13 @@ impl StepKind {
         [Self::DaemonPause, Self::DaemonKill, Self::DaemonPartition, Self::DiskFull];
     pub(super) const DOMAIN_FAULTS: [Self; 4] =
         [Self::DomainPowerLoss, Self::DomainPartition, Self::DomainLongPartition, Self::DomainDestruction];
+    /// Each round has one step of each group.
+    const EXTRA_GROUPS: [&[Self]; 3] =
+        [&[Self::FileDamage], &[Self::SignerCrash, Self::SignerFork], &[Self::Down]];
+
+    pub(super) fn is_command(self) -> bool {
+        Self::COMMANDS.contains(&self) || matches!(self, Self::Down | Self::Migrate)
+    }
 
     pub fn get_name(self) -> String {
         clap::ValueEnum::to_possible_value(&self).expect("no variant is skipped").get_name().to_owned()
@@ -90,6 +108,8 @@ pub(super) struct Step {
 
 pub(super) struct Schedule {
     random: ChaCha8Rng,
+    /// For `StepKind::EXTRA_GROUPS`, so that a seed's other steps are the same without them.
+    extra_random: ChaCha8Rng,
     kinds: Vec<StepKind>,
     topology: Topology,
     /// Commands are drawn without replacement, so that a short run has every kind.
@@ -100,6 +120,7 @@ impl Schedule {
     pub fn new(seed: u64, kinds: &[StepKind], topology: Topology) -> Self {
         Self {
             random: ChaCha8Rng::seed_from_u64(!seed),
+            extra_random: ChaCha8Rng::seed_from_u64(seed.rotate_left(32)),
             kinds: kinds.to_vec(),
             topology,
             unused_commands: Vec::new(),
@@ -144,7 +165,23 @@ impl Schedule {
             }
             commands.push(step);
         }
-        [commands, faults].concat()
+        std::mem::swap(&mut self.random, &mut self.extra_random);
+        let extra_steps = StepKind::EXTRA_GROUPS.iter().filter_map(|group| self.draw_fault(group)).collect();
+        std::mem::swap(&mut self.random, &mut self.extra_random);
+        [commands, faults, extra_steps].concat()
+    }
+
+    /// Returns a round with a migration, which starts with a fault. A retired volume admits no new signer.
+    pub fn draw_migration_round(&mut self) -> Vec<Step> {
+        let mut steps = self.draw_round();
+        steps.retain(|step| {
+            !matches!(step.kind, StepKind::SignerCrash | StepKind::SignerFork | StepKind::Down)
+        });
+        let delay =
+            steps.iter().find(|step| !step.kind.is_command()).map_or(Duration::ZERO, |step| step.delay);
+        let duration = Some(self.random.random_range(FIRST_MIGRATION_KILL_DELAYS));
+        steps.push(Step { delay, duration, ..Step::FINAL_MIGRATION });
+        steps
     }
 
     fn draw_command_kind(&mut self) -> Option<StepKind> {
@@ -179,6 +216,14 @@ impl Schedule {
 }
 
 impl Step {
+    pub const FINAL_MIGRATION: Self = Self {
+        kind: StepKind::Migrate,
+        host_index: 0,
+        operator_index: 0,
+        delay: Duration::ZERO,
+        duration: None,
+    };
+
     /// Returns the hosts of the failure domain of `host_index`.
     pub fn get_domain_hosts(&self, Topology { domain_host_count, .. }: Topology) -> Range<usize> {
         let first_index = self.host_index - self.host_index % domain_host_count;
@@ -215,7 +260,7 @@ mod tests {
     fn exactly_the_selected_kinds_are_drawn() {
         for kinds in [StepKind::value_variants(), &[StepKind::Drain], &[StepKind::DiskFull]] {
             let steps = draw_rounds(1, kinds).concat();
-            for kind in StepKind::value_variants() {
+            for kind in StepKind::value_variants().iter().filter(|&&kind| kind != StepKind::Migrate) {
                 assert_eq!(steps.iter().any(|step| step.kind == *kind), kinds.contains(kind), "{kind:?}");
             }
         }

@@ -22,6 +22,8 @@ use crate::fleet::{Fleet, run_program};
 pub(super) const OPERATOR_COUNT: usize = 3;
 /// Shorter than many faults, so that standbys start during all kinds of them.
 pub(super) const GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// How long a fenced signer gets operations beside its successor.
+const SIGNER_OVERLAP: Duration = Duration::from_millis(400);
 
 /// Each host starts with at most one member of an array. The others are the targets of moves.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -37,6 +39,18 @@ impl Topology {
     pub const LARGE_DOMAINS: Self = Self { host_count: 18, domain_host_count: 3 };
 }
 
+/// The load's side of a run.
+pub(crate) trait SignerControl: Sync {
+    /// Kills the signer, and returns once a successor that starts after `delay` has attached.
+    fn crash_signer(&self, delay: Duration) -> Result<()>;
+    /// Attaches a successor. The old signer still gets operations for `overlap`.
+    fn fork_signer(&self, is_paused: bool, overlap: Duration) -> Result<()>;
+    /// Makes later signers use the volume of `directory`.
+    fn set_volume_directory(&self, directory: &Path);
+    /// Unless `is_fenced`, the signer must now succeed in what it refused during the round.
+    fn check_round(&self, unexpected_exits: Vec<String>, is_fenced: bool);
+}
+
 pub struct OperationsTestbed {
     pub(super) topology: Topology,
     /// By machine, its state file after `create`.
@@ -46,6 +60,8 @@ pub struct OperationsTestbed {
     pub(super) operator_directories: Vec<PathBuf>,
     pub(super) power_states: Vec<Mutex<PowerState>>,
     pub(super) exit_causes: Mutex<ExitCauses>,
+    /// Held while the signer is replaced, and while a step needs it to stay.
+    pub(super) signer_lock: Mutex<()>,
     pub(super) enclave_path: PathBuf,
     pub(super) last_release: AtomicU32,
     pub(super) directory: PathBuf,
@@ -88,6 +104,7 @@ impl OperationsTestbed {
             operator_directories,
             power_states: (0..topology.host_count).map(|_| Mutex::default()).collect(),
             exit_causes: Mutex::default(),
+            signer_lock: Mutex::default(),
             enclave_path: enclave_path.to_owned(),
             last_release: AtomicU32::new(1),
             directory: directory.to_owned(),
@@ -101,20 +118,20 @@ impl OperationsTestbed {
     }
 
     /// Runs rounds until `is_ending`, then each command once without faults. Every step is added to `records`,
-    /// with times since `start_time`. `finish_round` gets each round's unexpected exits. An error describes another
-    /// broken promise.
+    /// with times since `start_time`. Returns whether the volume has migrated. An error describes a broken promise.
     pub(crate) fn run_rounds(
         &self,
         seed: u64,
         start_time: Instant,
         is_ending: &AtomicBool,
         records: &mut Vec<FaultRecord>,
-        finish_round: impl Fn(Vec<String>),
-    ) -> Result<()> {
+        signers: &dyn SignerControl,
+    ) -> Result<bool> {
         let mut exit_checker = ExitChecker::new(self, self.wait_until_converged()?)?;
         let mut run_round = |steps: &[Step], is_final| -> Result<()> {
-            let status = self.run_round(steps, start_time, is_final, records)?;
-            finish_round(exit_checker.check_round(status)?);
+            let status = self.run_round(steps, start_time, is_final, records, signers)?;
+            let is_fenced = steps.iter().any(|step| step.kind == StepKind::Migrate);
+            signers.check_round(exit_checker.check_round(status)?, is_fenced);
             Ok(())
         };
         let mut schedule = Schedule::new(seed, &self.kinds, self.topology);
@@ -137,7 +154,16 @@ impl OperationsTestbed {
             };
             run_round(&[step], true)?;
         }
-        Ok(())
+        if !self.kinds.contains(&StepKind::Migrate) {
+            return Ok(false);
+        }
+        let target_directory = self.create_migration_target()?;
+        run_round(&schedule.draw_migration_round(), false)?;
+        self.reinstall_machines()?;
+        self.wait_until_converged()?;
+        run_round(&[Step::FINAL_MIGRATION], true)?;
+        signers.set_volume_directory(&target_directory);
+        signers.fork_signer(false, SIGNER_OVERLAP).map(|()| true)
     }
 
     /// Runs `steps` concurrently, then waits until the cluster has converged. With `is_final`, a command must succeed.
@@ -147,6 +173,7 @@ impl OperationsTestbed {
         start_time: Instant,
         is_final: bool,
         records: &mut Vec<FaultRecord>,
+        signers: &dyn SignerControl,
     ) -> Result<ClusterStatus> {
         let round_start_s = start_time.elapsed().as_secs_f64();
         self.write_log(&format!("round at {round_start_s:.1} s"));
@@ -156,7 +183,7 @@ impl OperationsTestbed {
             thread::sleep(step.delay);
             is_monitor_stopped.fetch_or(StepKind::DOMAIN_FAULTS.contains(&step.kind), Ordering::SeqCst);
             let start_s = start_time.elapsed().as_secs_f64();
-            let (kind, description) = (step.kind.get_name(), self.run_step(step, is_final)?);
+            let (kind, description) = (step.kind.get_name(), self.run_step(step, is_final, signers)?);
             let end_s = start_time.elapsed().as_secs_f64();
             self.write_log(&format!("{start_s:.1} s to {end_s:.1} s: {kind}: {description}"));
             Ok(FaultRecord { kind, array: None, start_s, end_s, description })
@@ -178,8 +205,23 @@ impl OperationsTestbed {
             .with_context(|| format!("in the round at {round_start_s:.1} s"))
     }
 
-    fn run_step(&self, step: &Step, is_final: bool) -> Result<String> {
-        if !StepKind::COMMANDS.contains(&step.kind) {
+    fn replace_signer(&self, step: &Step, signers: &dyn SignerControl) -> Result<String> {
+        let _guard = self.signer_lock.lock();
+        let (delay, is_paused) =
+            (step.duration.unwrap_or_default().min(GRACE_PERIOD), step.operator_index == 0);
+        if step.kind == StepKind::SignerCrash {
+            signers.crash_signer(delay)?;
+            return Ok(format!("the successor starts after {delay:.1?}"));
+        }
+        signers.fork_signer(is_paused, SIGNER_OVERLAP)?;
+        Ok(format!("the old signer is {} during the attach", if is_paused { "paused" } else { "running" }))
+    }
+
+    fn run_step(&self, step: &Step, is_final: bool, signers: &dyn SignerControl) -> Result<String> {
+        if matches!(step.kind, StepKind::SignerCrash | StepKind::SignerFork) {
+            return self.replace_signer(step, signers);
+        }
+        if !step.kind.is_command() {
             return self.inject_fault(step);
         }
         let (command_line, outcome) = self.run_command(step, is_final)?;
