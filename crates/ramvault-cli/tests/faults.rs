@@ -170,9 +170,8 @@ fn an_unsigned_enclave_binary_is_refused_and_changes_nothing() {
 /// A thread's own malloc arena reserves 64 MiB of the lock limit, and makes every later heap trim fail.
 #[test]
 fn the_threads_that_back_a_large_table_leave_no_arena() {
-    // Each table has 269 MB, and only the joiner's is touched. Default spares would reserve 7 GB more.
-    let cluster =
-        TestCluster::start_with(&["--arrays=1", "--sectors=600000", "--no-cache", "--spare-limit=5000"]);
+    // Each table has 269 MB, and only the joiner's is touched.
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "600000", "--no-cache"]);
     assert_success(cluster.write_sector(0, b"value"));
     cluster.kill_member(0, 0);
     cluster.wait_until_healthy();

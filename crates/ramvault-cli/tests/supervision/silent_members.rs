@@ -19,13 +19,9 @@ const SLOW_REFILL: &str = "--refill-seconds=10";
 const OBSERVATION_TIME: Duration = Duration::from_secs(3);
 
 pub fn start_deployment(host_count: usize, options: &[&str]) -> (TestCluster, Vec<TestHost>) {
-    // No refill is slower than 16,000 sectors per second. Default spares would reserve 2 GB that concurrent tests need.
-    let size: &[_] = if options.contains(&SLOW_REFILL) {
-        &["--sectors=160000", "--spare-limit=5000"]
-    } else {
-        &["--sectors=1000"]
-    };
-    let arguments = [&["--arrays", "1", "--no-cache"], size, options].concat();
+    // No refill is slower than 16,000 sectors per second.
+    let sector_count = if options.contains(&SLOW_REFILL) { "160000" } else { "1000" };
+    let arguments = [&["--arrays", "1", "--no-cache", "--sectors", sector_count], options].concat();
     let (cluster, hosts) = TestDeployment::start(&DOMAINS[..host_count], "").create_volume(&arguments);
     cluster.write_marker();
     (cluster, hosts)

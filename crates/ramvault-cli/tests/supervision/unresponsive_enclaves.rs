@@ -7,7 +7,7 @@ use crate::silent_members::{
     limit_memory, list_pids, list_slots, start_deployment, start_deployment_without,
 };
 use crate::support::deployment::TestHost;
-use crate::support::{Signal, TIMEOUT, TestCluster, send_signal, wait_until, wait_with_timeout};
+use crate::support::{Signal, TestCluster, send_signal, wait_until, wait_with_timeout};
 
 /// With a grace period of 1 s, a successor starts after 12 s, and its slot would return 2 s after it has filled.
 const RETURN_TIME: Duration = Duration::from_secs(20);
@@ -131,15 +131,10 @@ fn a_paused_member_that_was_replaced_does_not_block_the_next_standby() {
 }
 
 /// Asserts that the hung process has ended, and that the slot's next voter has its port and its shards.
-fn assert_healing_without_a_standby(
-    cluster: &TestCluster,
-    hosts: &mut [TestHost],
-    has_records: bool,
-    timeout: Duration,
-) {
+fn assert_healing_without_a_standby(cluster: &TestCluster, hosts: &mut [TestHost], has_records: bool) {
     let (slot, pid) =
         (list_slots(cluster, "h0")[0], adopt_paused_member(cluster, &mut hosts[0], has_records));
-    wait_with_timeout("the hung enclave has freed its port", timeout, || !is_running(pid));
+    wait_with_timeout("the hung enclave has freed its port", RETURN_TIME, || !is_running(pid));
     wait_until("its successor votes", || {
         let status = cluster.get_status();
         let member = &status.arrays[0].members[slot];
@@ -155,18 +150,18 @@ fn assert_healing_without_a_standby(
 #[test]
 fn the_slot_of_an_unidentified_enclave_heals_without_a_standby() {
     let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, false, TIMEOUT);
+    assert_healing_without_a_standby(&cluster, &mut hosts, false);
 }
 
 #[test]
 fn the_slot_of_a_hung_enclave_of_the_previous_release_heals_without_a_standby() {
     let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, true, TIMEOUT);
+    assert_healing_without_a_standby(&cluster, &mut hosts, true);
 }
 
 #[test]
 #[should_panic(expected = "timed out waiting until the hung enclave has freed its port")]
 fn the_slot_of_an_enclave_that_hung_under_the_previous_daemon_heals_without_a_standby() {
     let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, false, RETURN_TIME);
+    assert_healing_without_a_standby(&cluster, &mut hosts, false);
 }

@@ -71,11 +71,11 @@ impl Simulation {
                 let Some(own) = self.heartbeats.get_mut(host_name) else { continue };
                 let round = Round { layout: &self.layout, host_name, heartbeats: &heartbeats };
                 watch.record_round(&round, self.now);
+                let surveyed = BTreeSet::from_iter(watch.list_uncertain_slots(&round, self.now));
                 // Like the service, it decides by a new heartbeat of its own, which has no marks.
                 let mut heartbeats = heartbeats.clone();
                 heartbeats.insert(host_name.clone(), own.clone());
                 let round = Round { heartbeats: &heartbeats, ..round };
-                let surveyed = BTreeSet::from_iter(watch.list_uncertain_slots(&round, self.now));
                 watch.update_activations(&round, &(&surveyed & &self.live_slots), activations, self.now);
                 activations.retain(|&id, activation| {
                     if own.find_slot(id).is_none() {
