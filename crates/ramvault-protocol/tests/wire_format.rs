@@ -23,6 +23,8 @@ const FIXTURE_2: &str = include_str!("fixtures/messages-2.txt");
 const FIXTURE_3: &str = include_str!("fixtures/messages-3.txt");
 /// The same messages in version 4, and then its own.
 const FIXTURE_4: &str = include_str!("fixtures/messages-4.txt");
+/// The same messages in version 5, and then its own.
+const FIXTURE_5: &str = include_str!("fixtures/messages-5.txt");
 
 fn create_shard_batch() -> ShardBatch {
     let contents = [
@@ -254,6 +256,7 @@ fn every_message_keeps_its_encoding() {
         (2, create_version_2_messages(), FIXTURE_2),
         (3, create_version_3_messages(), FIXTURE_3),
         (4, create_version_4_messages(), FIXTURE_4),
+        (5, create_version_4_messages(), FIXTURE_5),
     ] {
         let actual: String = messages.iter().map(|message| format_line(version, message)).collect();
         assert!(
@@ -265,7 +268,8 @@ fn every_message_keeps_its_encoding() {
 
 #[test]
 fn the_fixture_lists_every_variant() {
-    for (version, fixture) in [(1, FIXTURE_1), (2, FIXTURE_2), (3, FIXTURE_3), (4, FIXTURE_4)] {
+    for (version, fixture) in [(1, FIXTURE_1), (2, FIXTURE_2), (3, FIXTURE_3), (4, FIXTURE_4), (5, FIXTURE_5)]
+    {
         // Segment 7, the first variant index beyond the fixture, and zeros for any fields.
         let names = BTreeSet::from_iter(fixture.lines().filter_map(|line| line.split(' ').next()));
         for field_bytes in 0..256 {

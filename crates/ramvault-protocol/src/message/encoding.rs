@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{Body, MAX_MESSAGE_BYTES, Message, version1};
 
 /// The version of [`Message`].
-pub const PROTOCOL_VERSION: u16 = 4;
+pub const PROTOCOL_VERSION: u16 = 5;
 /// The oldest version that a session may have.
 pub const MIN_PROTOCOL_VERSION: u16 = 1;
 
