@@ -244,7 +244,7 @@ fn requests_without_the_control_key_or_for_another_volume_change_nothing() {
     let run_down = || create_command("down", other.path()).arg("--yes").output().unwrap();
     assert_success(create_command("keygen", other.path()).output().unwrap());
     copy_file("hosts.toml");
-    assert_refusal(run_down(), "different control keys");
+    assert_refusal(run_down(), "different platform keys");
     copy_file("keys/control.key");
     assert_refusal(run_down(), "serves another volume");
     assert_refusal(create_command("create", other.path()).output().unwrap(), "serves another volume");

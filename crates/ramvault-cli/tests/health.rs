@@ -382,9 +382,7 @@ fn a_move_is_refused_if_its_target_cannot_reach_its_source() {
     });
 }
 
-/// Each of the two rounds waits 1 s for the paused member (journal/bugs/status-of-a-lost-array-is-late.md).
 #[test]
-#[should_panic(expected = "the status took more than 2 s")]
 fn the_status_of_a_lost_array_with_a_paused_member_takes_at_most_2_s() {
     let cluster = TestCluster::start(1, 64);
     cluster.kill_members(&[(0, 0), (0, 1), (0, 2), (0, 3)]);

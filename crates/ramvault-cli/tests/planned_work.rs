@@ -475,7 +475,6 @@ fn a_build_that_runs_only_on_other_hosts_replaces_one_down_member_per_array() {
 }
 
 #[test]
-#[should_panic(expected = "the voter left without a successor")]
 fn a_voter_that_resumes_during_an_upgrade_waits_for_its_successor() {
     let (cluster, _hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f"], SLOW_REFILL_RATE);
     let (binary, pid) = (sign_second_release(&cluster, Path::new(ENCLAVE)), cluster.get_pid(0, 12));

@@ -330,7 +330,7 @@ impl ClusterStatus {
     /// that occupies a standby, or whose member waits for its successor.
     fn new(
         layout: &Layout,
-        reports: Vec<(&HostConfig, Result<HostReport>)>,
+        reports: &[(&HostConfig, Result<HostReport>)],
         peer_answers: &[(usize, PeerAnswer)],
     ) -> Self {
         let mut hosts: Vec<_> = reports.iter().map(|(host, report)| HostStatus::new(host, report)).collect();
@@ -340,11 +340,12 @@ impl ClusterStatus {
         hosts.extend(slot_holders.into_iter().filter(|name| !is_listed(name)).map(HostStatus::new_unlisted));
 
         let (mut answers, mut failed_probes) = (BTreeMap::new(), Vec::new());
-        for (host, report) in reports.into_iter().filter_map(|(host, report)| Some((host, report.ok()?))) {
+        for (host, report) in reports.iter().filter_map(|(host, report)| Some((host, report.as_ref().ok()?)))
+        {
             answers.extend(
-                report.slots.into_iter().map(|status| ((status.get_id(), status.host.clone()), status)),
+                report.slots.iter().cloned().map(|status| ((status.get_id(), status.host.clone()), status)),
             );
-            failed_probes.extend(report.unreachable_addresses.into_iter().map(|address| (host, address)));
+            failed_probes.extend(report.unreachable_addresses.iter().map(|&address| (host, address)));
         }
         let describe_standbys = |(index, array)| standby::describe_standbys(index, array, &hosts, &answers);
         let standbys: Vec<_> = layout.arrays.iter().enumerate().map(describe_standbys).collect();

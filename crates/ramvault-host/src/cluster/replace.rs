@@ -75,6 +75,10 @@ pub(super) fn supports_prefill(status: &ClusterStatus, array: usize) -> bool {
 fn choose_prefill(status: &ClusterStatus, member: &SlotStatus, is_moved: bool) -> Option<PrefillKind> {
     let kind = match member.is_voter() {
         true => Some(PrefillKind::Successor),
+        // It may be a paused voter. Its host starts the successor once it answers.
+        false if !is_moved && member.pid.is_some() && !member.has_answered() && !is_empty(status, member) => {
+            Some(PrefillKind::Successor)
+        }
         // No copy may reach it, so it leaves without waiting for one. On the same host it would keep its port.
         false => (is_moved && !is_empty(status, member)).then_some(PrefillKind::Standby),
     };

@@ -30,7 +30,9 @@ const MAX_MESSAGE_BYTES: usize = 512 << 20;
 pub(crate) enum ChannelError {
     #[error("no response within the timeout")]
     Timeout,
-    #[error("the control handshake failed; the two sides may have different control keys")]
+    #[error(
+        "the control handshake failed; the two sides may have different platform keys (see keys/platform.key on the host), or different control keys if one runs release 0.1.0"
+    )]
     Handshake,
     #[error("a control frame failed authentication")]
     Authentication(#[from] snow::Error),

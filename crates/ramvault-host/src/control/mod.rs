@@ -49,6 +49,8 @@ pub(crate) enum Request {
     GetLayout { known_generation: u64 },
     /// [`HostReport`], up to 4 s old and without a layout.
     GetRecentStatus,
+    /// `Vec<SlotStatus>`, without waiting for the enclaves of `silent_slots`.
+    GetSlotStatuses { silent_slots: Vec<SlotId> },
     /// `Heartbeat`.
     GetHeartbeat,
     /// `Vec<(usize, PeerAnswer)>`, by array: what the members in `slots` tell this host's members.
@@ -117,6 +119,7 @@ impl Request {
             | Self::GetLayout { .. }
             | Self::SurveyMembers { .. }
             | Self::ProbePeer { .. }
+            | Self::GetSlotStatuses { .. }
             | Self::GetRecentStatus => Access::Read,
             Self::HasBuild { .. } | Self::GetBuild { .. } | Self::GetVotes | Self::GetHeartbeat => {
                 Access::Peer

@@ -175,6 +175,7 @@ impl Service {
                 | Request::SurveyMembers { .. }
                 | Request::ProbePeer { .. }
                 | Request::GetRecentStatus
+                | Request::GetSlotStatuses { .. }
                 | Request::GetHeartbeat
                 | Request::Change(ChangeRequest::AnnounceReboot { .. } | ChangeRequest::RecordMigration)
                 | Request::Change(ChangeRequest::ClaimMemory { .. })
@@ -194,6 +195,7 @@ impl Service {
         Ok(match request {
             Request::GetStatus { known_generation } => to_value(self.create_report(known_generation)),
             Request::GetRecentStatus => to_value(self.get_recent_report()),
+            Request::GetSlotStatuses { silent_slots } => to_value(self.get_slot_statuses(&silent_slots)),
             Request::GetHeartbeat => to_value(self.create_heartbeat()),
             Request::SurveyMembers { slots } => to_value(self.survey_members(&slots)),
             Request::ProbePeer { peer_name, ports } => to_value(self.probe_peer(&peer_name, &ports)?),

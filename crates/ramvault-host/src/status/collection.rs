@@ -1,6 +1,6 @@
 //! Asks the hosts for their reports, and the peers of silent hosts' members for what they see.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, channel};
@@ -8,6 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use parking_lot::Mutex;
 use ramvault_enclave::control::PeerAnswer;
 
 use super::{ArrayState, ArrayStatus, ClusterStatus, MemberState, SlotStatus};
@@ -27,6 +28,8 @@ const LOSS_CONFIRMATION_DELAY: Duration = Duration::from_millis(300);
 pub(crate) trait OwnHost: Sync {
     fn get_config(&self) -> &HostConfig;
     fn create_report(&self, known_generation: u64) -> HostReport;
+    /// Does not wait for the enclaves of `silent_slots`.
+    fn get_slot_statuses(&self, silent_slots: &[SlotId]) -> Vec<SlotStatus>;
     /// Has this host's members ask those in `slots` for their role. Returns each answer with its array.
     fn survey_members(&self, slots: &[SlotId]) -> Vec<(usize, PeerAnswer)>;
 }
@@ -38,16 +41,27 @@ pub(crate) struct StatusSources<'a> {
     pub layout: Arc<Layout>,
 }
 
+/// The answers of one round of requests.
+struct Round<'a> {
+    reports: Vec<(&'a HostConfig, Result<HostReport>)>,
+    peer_answers: Vec<(usize, PeerAnswer)>,
+    last_report_time: Instant,
+}
+
 impl StatusSources<'_> {
     /// `select_layout` gets the hosts' reports, and returns the layout to describe.
     pub fn collect_status(&self, select_layout: impl Fn(&[&HostReport]) -> Arc<Layout>) -> ClusterStatus {
-        let first = self.collect_once(&select_layout);
+        let Round { mut reports, peer_answers, last_report_time } = self.collect_once();
+        let layout =
+            select_layout(&Vec::from_iter(reports.iter().filter_map(|(_, report)| report.as_ref().ok())));
+        let first = ClusterStatus::new(&layout, &reports, &peer_answers);
         if first.get_state() != ArrayState::Lost {
             return first;
         }
         // Hosts answer at different times. Only slots that are unchanged in a second round were down at once.
-        thread::sleep(LOSS_CONFIRMATION_DELAY);
-        let mut second = self.collect_once(&select_layout);
+        thread::sleep(LOSS_CONFIRMATION_DELAY.saturating_sub(last_report_time.elapsed()));
+        self.refresh_slots(&mut reports);
+        let mut second = ClusterStatus::new(&layout, &reports, &peer_answers);
         for (array, earlier) in second.arrays.iter_mut().zip(&first.arrays) {
             if array.state == ArrayState::Lost && !is_loss_unchanged(earlier, array) {
                 array.state = ArrayState::Unavailable;
@@ -63,15 +77,46 @@ impl StatusSources<'_> {
         });
         let own_report = self.own_host.map(|host| (host.get_config(), Ok(host.create_report(u64::MAX))));
         let reports = self.clients.iter().map(|client| &client.host).zip(results).chain(own_report);
-        ClusterStatus::new(&self.layout, reports.collect(), &[])
+        ClusterStatus::new(&self.layout, &Vec::from_iter(reports), &[])
     }
 
-    fn collect_once(&self, select_layout: impl Fn(&[&HostReport]) -> Arc<Layout>) -> ClusterStatus {
+    /// Waits only for the hosts and enclaves that answered in `reports`. Silence is no evidence of a loss.
+    fn refresh_slots(&self, reports: &mut [(&HostConfig, Result<HostReport>)]) {
+        let answered = reports.iter().filter_map(|(host, report)| Some((host, report.as_ref().ok()?)));
+        let requests: BTreeMap<_, _> =
+            answered.map(|(host, report)| (host.name.clone(), list_silent_slots(report))).collect();
+        let clients = self.clients.iter().filter(|client| requests.contains_key(&client.host.name));
+        let clients = clients.cloned().collect();
+        let own_slots = self
+            .own_host
+            .and_then(|host| Some(host.get_slot_statuses(requests.get(&host.get_config().name)?)));
+        let results = query_hosts(clients, STATUS_TIMEOUT, move |client| {
+            let silent_slots = requests[&client.host.name].clone();
+            // Earlier releases lack the first request.
+            client.send_request(Request::GetSlotStatuses { silent_slots }).or_else(|_| {
+                Ok(client
+                    .send_request::<HostReport>(Request::GetStatus { known_generation: u64::MAX })?
+                    .slots)
+            })
+        });
+        let answered = reports.iter_mut().map(|(_, report)| report).filter(|report| report.is_ok());
+        for (report, result) in answered.zip(results.into_iter().chain(own_slots.map(Ok))) {
+            match result {
+                Ok(slots) => report.as_mut().expect("the host has answered").slots = slots,
+                Err(error) => *report = Err(error),
+            }
+        }
+    }
+
+    fn collect_once(&self) -> Round<'_> {
+        let last_report_time = Arc::new(Mutex::new(Instant::now()));
+        let (report_time, own_report_time) = (last_report_time.clone(), last_report_time.clone());
         let (known_generation, (sender, receiver)) = (self.layout.generation, channel());
         let (known_layout, (voter_sender, voter_receiver)) = (self.layout.clone(), channel());
         let own_sender = voter_sender.clone();
         let request_report = move |client: &HostClient| {
             let report = client.send_request::<HostReport>(Request::GetStatus { known_generation })?;
+            *report_time.lock() = Instant::now();
             let voters = report.slots.iter().filter(|slot| slot.is_voter()).map(SlotStatus::get_id);
             sender.send((client.host.name.clone(), voters.collect())).ok();
             voter_sender.send((client.host.name.clone(), list_unlisted_voters(&known_layout, &report))).ok();
@@ -84,6 +129,7 @@ impl StatusSources<'_> {
             let own_report = self.own_host.map(|host| {
                 let create_report = move || {
                     let report = host.create_report(known_generation);
+                    *own_report_time.lock() = Instant::now();
                     own_sender
                         .send((host.get_config().name.clone(), list_unlisted_voters(&self.layout, &report)))
                         .ok();
@@ -103,9 +149,7 @@ impl StatusSources<'_> {
             }
             (reports, join_thread(survey).unwrap_or_default())
         });
-        let layout =
-            select_layout(&Vec::from_iter(reports.iter().filter_map(|(_, report)| report.as_ref().ok())));
-        ClusterStatus::new(&layout, reports, &peer_answers)
+        Round { reports, peer_answers, last_report_time: *last_report_time.lock() }
     }
 
     /// Hosts probe only the layout's addresses by themselves. `voters` yields each host that has reported, with its
@@ -189,6 +233,11 @@ impl SlotStatus {
                 || array.standbys.iter().any(|standby| is_own(&standby.host, standby.address))
         })
     }
+}
+
+fn list_silent_slots(report: &HostReport) -> Vec<SlotId> {
+    let silent = report.slots.iter().filter(|slot| slot.pid.is_some() && !slot.has_answered());
+    silent.map(SlotStatus::get_id).collect()
 }
 
 fn list_unlisted_voters(known_layout: &Layout, report: &HostReport) -> Vec<SocketAddr> {

@@ -201,6 +201,10 @@ impl Enclave {
         state.is_unresponsive = state.status_requested_at.is_some_and(|time| time.elapsed() >= timeout);
     }
 
+    pub(super) fn has_overdue_status(&self, timeout: Duration) -> bool {
+        self.state.lock().status_requested_at.is_some_and(|time| time.elapsed() >= timeout)
+    }
+
     pub(super) fn is_unresponsive(&self) -> bool {
         self.state.lock().is_unresponsive
     }

@@ -9,7 +9,7 @@ use crate::system::get_resident_bytes;
 use crate::{SlotId, SlotStatus};
 
 /// How long all enclaves together have to answer a status request.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Between the requests to two enclaves. Waking 845 at once delays cold reads by tens of milliseconds.
 const STATUS_INTERVAL: Duration = Duration::from_micros(200);
 const MAX_STATUS_SPREAD: Duration = Duration::from_millis(200);
@@ -20,14 +20,21 @@ impl Supervisor {
         table.slots.values().map(|slot| (slot.id, slot.start_count.saturating_sub(1))).collect()
     }
 
-    /// Asks all enclaves before it waits, so that any number of paused ones costs one timeout.
     pub(crate) fn get_statuses(&self) -> Vec<SlotStatus> {
+        self.collect_statuses(&[])
+    }
+
+    /// Asks all enclaves before it waits, so that any number of paused ones costs one timeout. It does not wait
+    /// for those of `silent_slots`.
+    pub(crate) fn collect_statuses(&self, silent_slots: &[SlotId]) -> Vec<SlotStatus> {
         let start = Instant::now();
         let enclaves: Vec<_> =
             self.shared.table.lock().slots.values().flat_map(|slot| slot.enclaves.iter().cloned()).collect();
         request_statuses(&enclaves, start);
         let wait_for_answer = |enclave: &Arc<Enclave>| {
-            let mut status = enclave.wait_for_status(start, start + STATUS_TIMEOUT)?;
+            let timeout =
+                if silent_slots.contains(&enclave.label.id) { Duration::ZERO } else { STATUS_TIMEOUT };
+            let mut status = enclave.wait_for_status(start, start + timeout)?;
             // A build of protocol version 2 refuses `SetMissingMember`.
             status.may_have_incumbent &= !enclave.is_incumbent_missing(&status);
             Some((Arc::as_ptr(enclave), status))

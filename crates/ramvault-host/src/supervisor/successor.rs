@@ -7,6 +7,7 @@ use ramvault_protocol::{MemoryPlan, Role};
 use super::enclave::Enclave;
 use super::leave::SuccessorStatus;
 use super::slot::{Intent, SlotState};
+use super::status::STATUS_TIMEOUT;
 use super::table::SlotTable;
 use crate::SlotId;
 
@@ -60,7 +61,9 @@ impl SlotState {
 
     fn lacks_successor(&self) -> bool {
         let [enclave] = &self.enclaves[..] else { return false };
-        self.awaits_local_successor(enclave)
+        // A successor would take the slot of a paused member without a margin.
+        let may_resume = enclave.has_overdue_status(STATUS_TIMEOUT / 2) && !enclave.is_unresponsive();
+        (self.awaits_local_successor(enclave) && !may_resume)
             || (self.is_unresponsive_member(enclave) && !self.needs_standby(enclave))
     }
 

@@ -17,7 +17,9 @@ use crate::control::HostReport;
 use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure, ProbePorts, probe_members};
 use crate::status::{OwnHost, StatusSources};
 use crate::system::get_available_memory;
-use crate::{ArrayLayout, ArrayState, ClusterStatus, Enclave, HostConfig, Layout, PortReservation, SlotId};
+use crate::{
+    ArrayLayout, ArrayState, ClusterStatus, Enclave, HostConfig, Layout, PortReservation, SlotId, SlotStatus,
+};
 
 /// Bounds the probes' cost while commands poll the status.
 const PROBE_LIFETIME: Duration = Duration::from_secs(1);
@@ -108,6 +110,10 @@ impl OwnHost for Service {
             slots,
             unreachable_addresses,
         }
+    }
+
+    fn get_slot_statuses(&self, silent_slots: &[SlotId]) -> Vec<SlotStatus> {
+        self.supervisor.collect_statuses(silent_slots)
     }
 
     fn survey_members(&self, slots: &[SlotId]) -> Vec<(usize, PeerAnswer)> {
