@@ -183,6 +183,9 @@ pub(crate) struct HostReport {
     pub supports_standbys: bool,
     #[serde(default)]
     pub supports_memory_claims: bool,
+    /// Without it, the host counts `GetSlotStatuses` as a refused connection, which raises an alert.
+    #[serde(default)]
+    pub supports_slot_statuses: bool,
     pub relay_port: Option<u16>,
     pub newer_layout: Option<Arc<Layout>>,
     pub version: Option<String>,

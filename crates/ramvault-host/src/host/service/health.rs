@@ -106,6 +106,7 @@ impl OwnHost for Service {
             is_drained: self.is_drained(),
             supports_standbys: true,
             supports_memory_claims: true,
+            supports_slot_statuses: true,
             relay_port: self.relay.get_port(),
             slots,
             unreachable_addresses,
