@@ -131,6 +131,23 @@ fn members_of_a_silent_host_count_only_while_they_answer_their_peers() {
 }
 
 #[test]
+fn members_of_a_stopped_daemon_count_beside_a_machine_that_drops_packets() {
+    run_in_namespaces(|| {
+        let fleet = create_fleet(&DOMAINS);
+        let cluster = create_volume(&fleet);
+        fleet.machines[0].add_input_rule("drop").unwrap();
+        fleet.machines[0].power_off().unwrap();
+        fleet.machines[1].kill_daemon().unwrap();
+        // A status within 1 s of the last one gets cached probes, so no host waits for h0.
+        wait_until("a status without cached probes counts the members of h1", || {
+            std::thread::sleep(Duration::from_millis(1100));
+            let status = cluster.get_status();
+            has_only_down(&status, &["h0"])
+        });
+    });
+}
+
+#[test]
 fn unreachable_advertised_address() {
     run_in_namespaces(|| {
         let fleet = create_fleet(&DOMAINS);

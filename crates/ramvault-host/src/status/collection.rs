@@ -213,8 +213,8 @@ impl StatusSources<'_> {
             return Vec::new();
         }
         let mut answers = self.own_host.map(|host| host.survey_members(&slots)).unwrap_or_default();
-        let clients = self.clients.iter().filter(|client| answered.contains(&client.host.name)).cloned();
-        let results = query_hosts(clients.collect(), STATUS_TIMEOUT - SURVEY_DELAY, move |client| {
+        // A host whose report is late may only be waiting for its probe of a dead machine, so all are asked.
+        let results = query_hosts(self.clients.clone(), STATUS_TIMEOUT - SURVEY_DELAY, move |client| {
             client.send_request::<Vec<(usize, PeerAnswer)>>(Request::SurveyMembers { slots: slots.clone() })
         });
         answers.extend(results.into_iter().flatten().flatten());
