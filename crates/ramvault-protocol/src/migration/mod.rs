@@ -231,6 +231,7 @@ impl Migration {
                 Err(MigrationError::Interrupted { cause, .. })
                     if !E::is_permanent(&cause) && !E::is_lost(&cause) =>
                 {
+                    environment.report_progress(Step::Activate, 0, 1);
                     environment.sleep(self.retry_delay).await;
                 }
                 result => return result,

@@ -167,3 +167,16 @@ fn a_signer_is_told_of_a_retirement_only_once_no_home_can_serve() {
     hide_array(&testbed, 0);
     assert!(testbed.run_signer(SOURCE, count_served_sectors).is_err());
 }
+
+#[test]
+fn a_migration_that_waits_for_its_target_after_the_retirement_reports_the_activation() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Retire);
+    let members = list_members(&testbed, TARGET, 0);
+    let rule =
+        testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to));
+    testbed.wait_until("the activation is reported", |_| *migration.step.borrow() == Some(Step::Activate));
+    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    testbed.wait_for_result(&migration.result).unwrap();
+    testbed.assert_migrated(TARGET);
+}
