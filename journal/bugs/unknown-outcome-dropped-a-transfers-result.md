@@ -8,17 +8,16 @@ Found by a model tester of the example signer. The repeat of a settled transfer 
 
 ## Fix
 
-The fetch writes nothing. `release_receipt` clears the key in a second update, after the answer is written.
+Only the caller's `acknowledge` request clears the key. It fails while the transfer has no result, and a replay changes nothing, because an idempotency key is used once.
 
-Cost: one more update per transfer. If it fails, or the signer dies before it, the caller must repeat a transfer whose result it has. The `retry` of the blocked request names it.
+Cost: one more request per transfer. A caller of 0.2.0 gets `retry` for `delete` and for the 32nd payment after a transfer, until it acknowledges. That answer names the request.
 
-## Still open
+## The failed first fix
 
-The host can drop a written answer, and a `delete` or 32nd payment that the caller has already sent then drops the receipt. No signer can prevent that.
-In one run the caller gets the result and sends `delete`. In another the host drops the result, and delivers a `delete` that the caller sent early. The signer has the same input in both, and must delete in the first. Waiting for more repeats does not help, because the host can replay them, and a sector cannot keep every result.
+The signer cleared the key itself, after it had written the answer. But the host can drop a written answer, and deliver a `delete` that the caller sent early. The signer has the same input as in a run in which the answer arrived, so only something that the caller sends after the result can tell them apart.
 
-So the caller must hold something back until it has the result. An acknowledgment request would be that, and would stop every caller of 0.2.0 after 31 payments. Holding back the `delete` and the 32nd payment is the same protection without a new request, and is the documented rule for every payment.
+Other payments need no such request. Their first answer is their result, and the documented rule holds a `delete` or the 32nd later payment back until then. A transfer settles on another signer's message, after its caller has had an answer.
 
 ## Tests
 
-`a_settled_transfer_keeps_its_result_if_the_fetch_has_an_unknown_outcome`. Expected to fail: `a_settled_transfer_keeps_its_result_if_the_host_drops_the_written_answer`.
+`a_settled_transfer_keeps_its_result_if_the_fetch_has_an_unknown_outcome`, `a_settled_transfer_keeps_its_result_if_the_host_drops_the_written_answer` and `an_acknowledgment_before_the_result_releases_nothing`. `a_settled_transfer_keeps_its_result_until_it_is_fetched` uses real processes.

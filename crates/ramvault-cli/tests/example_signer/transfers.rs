@@ -33,6 +33,12 @@ impl Partition {
         self.call(&json!({ "show": { "wallet": wallet } }))["ok"].clone()
     }
 
+    fn acknowledge_result(&self, payment: &Value) {
+        let (wallet, key) = (&payment["pay"]["wallet"], &payment["pay"]["idempotency_key"]);
+        let answer = self.call(&json!({ "acknowledge": { "wallet": wallet, "idempotency_key": key } }));
+        assert_eq!(answer, json!({ "ok": "acknowledged" }));
+    }
+
     fn create_wallet(&self, wallet: u64) {
         let answer = self.call(&json!({ "create": { "wallet": wallet, "balance": OPENING_BALANCE } }));
         assert_eq!(answer["ok"]["balance"], OPENING_BALANCE);
@@ -343,6 +349,9 @@ fn a_settled_transfer_keeps_its_result_until_it_is_fetched() {
     }
     assert_retry(&create_payment(32));
     assert!(partitions[0].call(&transfer).get("refunded").is_some());
+    // The host may have dropped that answer.
+    assert_retry(&create_payment(32));
+    partitions[0].acknowledge_result(&transfer);
     assert_eq!(partitions[0].call(&create_payment(32))["ok"]["counter"], 32);
 
     let transfer = create_transfer(WALLETS[1], 0, OPENING_BALANCE, 1, WALLETS[0]);
@@ -350,6 +359,8 @@ fn a_settled_transfer_keeps_its_result_until_it_is_fetched() {
     route_request(&partitions, 0, &transfer);
     assert_retry(&deletion);
     assert_eq!(partitions[0].call(&transfer)["ok"]["counter"], 1);
+    assert_retry(&deletion);
+    partitions[0].acknowledge_result(&transfer);
     assert_eq!(partitions[0].call(&deletion), json!({ "ok": "erased" }));
 }
 
@@ -368,6 +379,7 @@ fn a_deleted_key_leaves_no_copy_in_the_signers_memory() {
             json!({ "pay": { "wallet": wallet, "idempotency_key": 0, "amount": OPENING_BALANCE, "to": to } });
         route_request(&partitions, 0, &payment);
         assert_eq!(partition.call(&payment)["ok"]["counter"], 1);
+        partition.acknowledge_result(&payment);
         assert!(partition.signer.lock().count_copies(&seed) > 0, "the search misses the cached sector");
         assert_eq!(partition.call(&json!({ "delete": { "wallet": wallet } })), json!({ "ok": "erased" }));
         assert_eq!(partition.signer.lock().count_copies(&seed), 0, "copies of the key of wallet {wallet}");
@@ -406,6 +418,9 @@ fn measure_transfer_rate_and_latency() {
                 }
                 assert!(partitions[partition].call(&request).get("ok").is_some());
                 latencies.push(request_start.elapsed());
+                if is_remote {
+                    partitions[partition].acknowledge_result(&request);
+                }
             }
             latencies
         };

@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 
 use message::Envelope;
 use signer::{PaymentResult, Signer};
-use wallet::{AttemptFailed, LimitReached, Payee, Payment};
+use wallet::{AttemptFailed, LimitReached, Payment};
 
 const MAX_REQUEST_BYTES: usize = 4096;
 /// Several times the stack that a request uses.
@@ -33,15 +33,10 @@ enum Request {
     Create { wallet: u64, balance: u64 },
     Show { wallet: u64 },
     Pay(Payment),
+    Acknowledge { wallet: u64, idempotency_key: u64 },
     Delete { wallet: u64 },
     Deliver(String),
     Resend { partition: u64 },
-}
-
-struct Response {
-    answer: Value,
-    /// The transfer whose signature or refund notice is in `answer`.
-    fetched_transfer: Option<Payment>,
 }
 
 fn main() -> anyhow::Result<()> {
@@ -78,14 +73,10 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
         // Deriving a key pair and signing leave copies of the key on the stack.
         zeroize::zeroize_stack::<WIPED_STACK_BYTES>();
         let answer = match &result {
-            Ok(response) => response.answer.clone(),
+            Ok(answer) => answer.clone(),
             Err(error) => json!({ classify_error(error): error.to_string() }),
         };
         writeln!(std::io::stdout(), "{answer}")?;
-        if let (Ok(Response { fetched_transfer: Some(payment), .. }), Some(signer)) = (&result, &signer) {
-            release_receipt(signer, payment);
-            zeroize::zeroize_stack::<WIPED_STACK_BYTES>();
-        }
         match result.as_ref().err().and_then(|error| error.downcast_ref::<Error>()) {
             // Attaching again would fence the successor in turn.
             Some(error) if error.is_fenced() => bail!("another signer took over"),
@@ -110,16 +101,8 @@ fn run_request(
     signer: &mut Option<Signer>,
     credential: &Credential,
     addresses: &Addresses,
-) -> anyhow::Result<Response> {
+) -> anyhow::Result<Value> {
     ramvault::block_on(handle_request(line, signer, credential, addresses))
-}
-
-/// After an error, the receipt stays until the next repeat of `payment`. Not inlined, like `run_request`.
-#[inline(never)]
-fn release_receipt(signer: &Signer, payment: &Payment) {
-    if let Err(error) = ramvault::block_on(signer.release_receipt(payment)) {
-        eprintln!("cannot release receipt {} of wallet {}: {error}", payment.idempotency_key, payment.wallet);
-    }
 }
 
 /// `refused` is final, so it rests only on the request or on committed sectors. An error about the volume's
@@ -153,37 +136,33 @@ async fn handle_request(
     signer: &mut Option<Signer>,
     credential: &Credential,
     addresses: &Addresses,
-) -> anyhow::Result<Response> {
+) -> anyhow::Result<Value> {
     ensure!(line.len() <= MAX_REQUEST_BYTES, "the request exceeds {MAX_REQUEST_BYTES} bytes");
     let request = parse_json(line)?;
     let signer = match signer {
         Some(signer) => signer,
         None => signer.insert(Signer { volume: Volume::attach(credential, addresses).await? }),
     };
-    let mut fetched_transfer = None;
-    let answer = match request {
+    Ok(match request {
         Request::Create { wallet, balance } => json!({ "ok": signer.create_wallet(wallet, balance).await? }),
         Request::Show { wallet } => json!({ "ok": signer.show_wallet(wallet).await? }),
-        Request::Pay(payment) => {
-            let result = signer.sign_payment(&payment).await?;
-            let is_settled = matches!(result, PaymentResult::Signed(_) | PaymentResult::Refunded);
-            fetched_transfer = (is_settled && matches!(payment.to, Payee::Remote { .. })).then_some(payment);
-            match result {
-                PaymentResult::Signed(signed) => json!({ "ok": signed }),
-                PaymentResult::Pending(request) => format_messages([request])?,
-                PaymentResult::Refused(reason) => json!({ "refused": reason }),
-                PaymentResult::Refunded => {
-                    json!({ "refunded": "the payee does not exist, or its balance would overflow" })
-                }
+        Request::Pay(payment) => match signer.sign_payment(&payment).await? {
+            PaymentResult::Signed(signed) => json!({ "ok": signed }),
+            PaymentResult::Pending(request) => format_messages([request])?,
+            PaymentResult::Refused(reason) => json!({ "refused": reason }),
+            PaymentResult::Refunded => {
+                json!({ "refunded": "the payee does not exist, or its balance would overflow" })
             }
+        },
+        Request::Acknowledge { wallet, idempotency_key } => {
+            signer.release_receipt(wallet, idempotency_key).await.map(|()| json!({ "ok": "acknowledged" }))?
         }
         Request::Delete { wallet } => {
             signer.delete_wallet(wallet).await.map(|()| json!({ "ok": "erased" }))?
         }
         Request::Deliver(text) => format_messages(signer.deliver_message(Envelope::decode(&text)?).await?)?,
         Request::Resend { partition } => format_messages(signer.repeat_requests(partition).await?)?,
-    };
-    Ok(Response { answer, fetched_transfer })
+    })
 }
 
 /// The host passes each `request` to the signer of its `partition`. It is trusted for progress only.

@@ -62,12 +62,18 @@ impl Signer {
         })
     }
 
-    /// Lets `delete` and later payments drop a settled transfer's receipt. Call it only after sending the result.
-    pub async fn release_receipt(&self, payment: &Payment) -> anyhow::Result<()> {
-        let Payment { wallet: index, idempotency_key, .. } = *payment;
+    /// Lets `delete` and later payments drop a settled transfer's receipt. Only its caller knows when that is safe,
+    /// because the host can drop any answer.
+    pub async fn release_receipt(&self, index: u64, idempotency_key: u64) -> anyhow::Result<()> {
+        self.check_wallet_index(index)?;
         let remove_key = move |sectors: &mut [SectorUpdate]| {
-            let mut payer = decode_wallet(index, sectors[0].current())?;
-            if payer.unfetched_keys.remove(&idempotency_key) {
+            // A deletion needs every acknowledgment, so this is a repeat.
+            if sectors[0].current().state() == SectorState::Discarded {
+                return Ok(());
+            }
+            let mut payer = decode_wallet(index, sectors[0].current())
+                .map_err(|error| AttemptFailed(error.to_string()))?;
+            if payer.acknowledge_result(idempotency_key)? {
                 sectors[0].write(&encode_sector(&payer)?);
             }
             anyhow::Ok(())

@@ -107,7 +107,7 @@ pub struct Wallet {
     /// The receipts of pending transfers. This field and the next ones decode as empty from the zero padding
     /// of an earlier release's sector.
     pending_keys: BTreeSet<u64>,
-    /// The receipts of settled transfers whose result no repeat has fetched.
+    /// The receipts of settled transfers whose result the caller has not acknowledged.
     pub unfetched_keys: BTreeSet<u64>,
     /// The ids of the refused payments that the receipts do not yet rule out.
     refusals: BTreeSet<(u64, [u8; 8])>,
@@ -163,11 +163,24 @@ impl Wallet {
         Ok(())
     }
 
-    /// Fails if a transfer with a key up to `max_key` is settled, and its caller has not fetched the result.
+    /// Fails if a transfer with a key up to `max_key` is settled, and its caller has not acknowledged the result.
     pub fn check_results_fetched(&self, max_key: u64) -> anyhow::Result<()> {
         let Some(key) = self.unfetched_keys.range(..=max_key).next() else { return Ok(()) };
         let payment = serde_json::to_string(&self.receipts[key].0)?;
-        bail!(LimitReached(format!("repeat this settled transfer first, to fetch its result: {payment}")))
+        bail!(LimitReached(format!(
+            "first repeat this settled transfer, and send `acknowledge` once you have its result: {payment}"
+        )))
+    }
+
+    /// Returns whether the wallet has changed.
+    pub fn acknowledge_result(&mut self, key: u64) -> anyhow::Result<bool> {
+        let is_known = self.receipts.contains_key(&key) || self.is_key_expired(key);
+        // Not a refusal: a delayed attempt applies once the transfer has settled.
+        ensure!(
+            is_known && !self.pending_keys.contains(&key),
+            AttemptFailed(format!("the payment with idempotency key {key} has no result to acknowledge"))
+        );
+        Ok(self.unfetched_keys.remove(&key))
     }
 
     /// Records `payment` as pending, until `assign_counter` or `refund`.

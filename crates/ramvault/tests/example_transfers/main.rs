@@ -77,6 +77,7 @@ fn pending_transfers_beyond_a_limit_are_refused_until_they_settle() {
         schedule.settle_all_transfers();
         // The oldest receipt stays until its caller has the result.
         schedule.run_action(0, &actions[0], None).unwrap();
+        schedule.run_action(0, &schedule::Action::Acknowledge(0), None).unwrap();
         schedule.run_action(0, &excess_action, None).unwrap();
     }
 }

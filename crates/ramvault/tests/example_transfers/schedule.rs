@@ -25,6 +25,8 @@ const OPENING_BALANCES: [(u64, u64); 3] = [(3, 10_000), (4, u64::MAX - 100), (5,
 pub enum Action {
     /// Sends the payment at this index of the ledger.
     Pay(usize),
+    /// Acknowledges the result of the payment at this index of the ledger.
+    Acknowledge(usize),
     Deliver(Envelope),
     /// The host altered or misrouted the message.
     DeliverForged(Envelope),
@@ -120,6 +122,10 @@ impl Schedule {
                     released_state = Some((*index, state));
                 })
             }
+            Action::Acknowledge(index) => {
+                let Payment { wallet, idempotency_key, .. } = self.ledger.entries[*index].payment;
+                block_on(signer.release_receipt(wallet, idempotency_key))
+            }
             Action::Deliver(envelope) | Action::DeliverForged(envelope) => {
                 block_on(signer.deliver_message(envelope.clone())).map(|reply| self.messages.extend(reply))
             }
@@ -129,10 +135,6 @@ impl Schedule {
             Action::Create { wallet } => block_on(signer.create_wallet(*wallet, 0)).map(drop),
             Action::Delete { wallet } => block_on(signer.delete_wallet(*wallet)),
         };
-        // The example's `main.rs` does this after it has written the answer.
-        if let Some((index, PaymentState::Paid { .. } | PaymentState::Refunded)) = released_state {
-            block_on(signer.release_receipt(&self.ledger.entries[index].payment)).unwrap();
-        }
         let has_changed = signer.volume.get_sectors() != sectors;
         self.ledger.check_partition(partition, &signer.volume);
         if let Some((index, state)) = released_state {
@@ -185,7 +187,11 @@ impl Schedule {
                 false => vec![FAULTS.get(self.random.random_range(0..10)).copied()],
             };
             for fault in faults {
-                self.run_action(partition, &action, fault).ok();
+                if let (Ok(()), &Action::Pay(index)) = (self.run_action(partition, &action, fault), &action)
+                    && self.ledger.entries[index].state.is_some_and(|state| state != PaymentState::Pending)
+                {
+                    self.run_action(partition, &Action::Acknowledge(index), None).unwrap();
+                }
             }
         }
     }

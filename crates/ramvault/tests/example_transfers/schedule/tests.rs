@@ -23,7 +23,9 @@ fn assert_receipt_survives_fetch(fault: Option<Fault>) {
         assert!(result.is_err_and(|error| error.is::<LimitReached>()), "the transfer's receipt was dropped");
     }
     schedule.run_action(0, &transfer, None).unwrap();
-    schedule.run_action(0, &Action::Delete { wallet: 5 }, None).unwrap();
+    for action in [Action::Acknowledge(0), Action::Delete { wallet: 5 }, Action::Acknowledge(0)] {
+        schedule.run_action(0, &action, None).unwrap();
+    }
 }
 
 #[test]
@@ -32,9 +34,22 @@ fn a_settled_transfer_keeps_its_result_if_the_fetch_has_an_unknown_outcome() {
 }
 
 #[test]
-#[should_panic(expected = "the transfer's receipt was dropped")]
 fn a_settled_transfer_keeps_its_result_if_the_host_drops_the_written_answer() {
     assert_receipt_survives_fetch(None);
+}
+
+#[test]
+fn an_acknowledgment_before_the_result_releases_nothing() {
+    let mut schedule = Schedule::new(0);
+    let transfer = schedule.add_payment(0, 5, 20, REMOTE_PAYEE);
+    // Before the transfer has started, and while it is pending.
+    for _ in 0..2 {
+        let error = schedule.run_action(0, &Action::Acknowledge(0), None).unwrap_err();
+        assert!(error.is::<wallet::AttemptFailed>(), "{error}");
+        schedule.run_action(0, &transfer, None).unwrap();
+    }
+    schedule.settle_all_transfers();
+    assert!(schedule.run_action(0, &Action::Delete { wallet: 5 }, None).unwrap_err().is::<LimitReached>());
 }
 
 #[test]
