@@ -2,12 +2,18 @@
 
 **Found by** a model tester of healing, on real processes.
 
-**How it showed.** Machines came back with a firewall that dropped only the signer's connections. Their slots left the standbys, and the signer could lose its quorum.
+**How it showed.** Machines came back with a firewall that dropped only the signer's connections. Their slots left the standbys, and the signer could lose its quorum. A `move` had the same gap.
 
-**Cause.** A standby's host probed the successor's port only from its own address. A signer dials no enclave before it is a member, so no host can test that path in advance.
+**Cause.** A standby's host probed the successor's port only from its own address. A signer dialed no enclave before it was a member, so nothing tested that path in advance.
 
-**Fix.** Heartbeats say whether the signer has a session with each member. While it has one with the standby, a slot returns only if at most one other slot is returning or lacks the signer. That leaves one loss for a crash.
+**First fix.** Slots returned two at a time under a signer. Two could still end up beyond its reach.
 
-**Cost.** Slots return two at a time under a signer, and two can still end up where it cannot reach them.
+**Second fix.** The member that would hand over asks its owner to dial the successor, and lists the successor only after the owner has authenticated its key there. That covers returns and moves in one place.
+It needs protocol version 5 on both. Below that, the host lets a slot return only while no signer is connected, or if the signer has dialed the successor by itself, as a new one does.
 
-**Tests.** `at_most_two_slots_return_to_hosts_that_the_signer_may_not_reach` and `returning_slots_leave_the_signer_a_quorum`.
+**Rejected.** A lasting session with the successor: a client keeps one dialed link per slot beside the expected member's, so in an idle array the two enclaves' hints would replace each other's links for ever.
+
+**Cost.** A handover waits for one more handshake, and about 5 s for a signer that has vanished. Under an older signer or with older enclaves, slots stay on their standbys, and a `move` is not tested from the signer.
+A signer that is not connected at the handover is not covered.
+
+**Tests.** `no_slot_returns_to_a_host_that_the_signer_cannot_reach`, `a_slot_returns_under_an_older_signer_only_if_that_has_dialed_the_successor`, and `reachability.rs` of the transport.

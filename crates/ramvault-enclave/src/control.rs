@@ -169,6 +169,12 @@ pub struct EnclaveStatus {
     /// It has replaced its incumbent, but another process keeps the slot's port, so no signer reaches it.
     #[serde(default)]
     pub is_port_blocked: bool,
+    /// The owner has a session in a protocol version with dial tests, so a handover waits for one.
+    #[serde(default)]
+    pub can_test_successor: bool,
+    /// A successor is ready, and the connected owner has not shown that it can reach that one.
+    #[serde(default)]
+    pub has_unreachable_successor: bool,
 }
 
 /// What is protected from being swapped to disk.

@@ -8,9 +8,9 @@ use ramvault_channel::{BootKey, EvidenceVerifier, LocalNode, MinReleaseOrder, ge
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
     ArrayId, Destination, Identity, Member, MemberSetup, MemoryPlan, Message, NodeKey, Peer, PrefillKind,
-    Role, Segment, Slot, SlotSet, Timestamp, Transmit,
+    PrefillStage, Role, Segment, Slot, SlotSet, Timestamp, Transmit,
 };
-use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
+use ramvault_transport::{Address, DIAL_TEST_VERSION, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
 use crate::control::{Assignment, EnclaveStatus, MAX_POLLING_TIME, MemoryLock, RequestError};
 use crate::listener_takeover::ListenerTakeover;
@@ -272,7 +272,15 @@ impl Service {
                     let (destination, body) = (Destination::Node(from.key()), Body::Blank);
                     self.endpoint.send(now, &Transmit { destination, message: Message { segment, body } });
                 }
+                let is_ready_successor = matches!(&message.body, Body::Prefill(request)
+                    if request.slot == self.slot && request.stage >= PrefillStage::Ready);
                 self.member.handle_message(now, from, message);
+                if is_ready_successor {
+                    let is_unreachable = (self.member.record().owner).is_some_and(|owner| {
+                        self.endpoint.is_unreachable_for_client(now, owner.key, from.key())
+                    });
+                    self.member.set_successor_unreachable(from.key(), is_unreachable);
+                }
             }
             EndpointEvent::Connected(_) if now < self.timers_held_until => {
                 let slots = (0..self.member.record().slots.len()).map(|index| Slot(index as u8));
@@ -391,6 +399,9 @@ impl Service {
             may_have_incumbent: self.may_have_incumbent(),
             supports_standbys: true,
             is_port_blocked: self.listener_takeover.is_some(),
+            can_test_successor: (self.member.record().owner)
+                .is_some_and(|owner| self.endpoint.get_session_version(owner.key) >= Some(DIAL_TEST_VERSION)),
+            has_unreachable_successor: self.member.has_unreachable_successor(),
         }
     }
 }

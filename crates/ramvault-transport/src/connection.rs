@@ -48,6 +48,9 @@ const BUFFER_RELEASE_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const CONTENT_MESSAGE: u8 = 0;
 const CONTENT_PROBE: u8 = 1;
 const CONTENT_HINTS: u8 = 2;
+// Since protocol version 5: from a member to a client, and the answer.
+const CONTENT_DIAL_REQUEST: u8 = 3;
+const CONTENT_DIAL_SUCCESS: u8 = 4;
 
 /// The state that all connections of an endpoint share.
 pub(crate) struct Context {
@@ -65,6 +68,10 @@ pub(crate) struct Effects {
     pub(crate) is_newly_established: bool,
     pub(crate) is_probed: bool,
     pub(crate) hints: Vec<AddressHint>,
+    /// The member that asks, and the enclave to dial.
+    pub(crate) dial_request: Option<(NodeKey, AddressHint)>,
+    /// The client, and each enclave that it has reached.
+    pub(crate) dial_successes: Vec<(NodeKey, NodeKey)>,
     pub(crate) refusal: Option<Refusal>,
     pub(crate) must_close: bool,
 }
@@ -192,6 +199,18 @@ impl Connection {
 
     pub(crate) fn queue_hints(&mut self, hints: &[AddressHint]) {
         let payload = postcard::to_vec(&(CONTENT_HINTS, hints)).expect("hints are serializable");
+        self.sender.queue_sealed(|_| Some(&payload));
+    }
+
+    /// It counts as a message, so that the session of a client that has vanished ends soon.
+    pub(crate) fn queue_dial_request(&mut self, now: Timestamp, target: &AddressHint) {
+        self.record_send(now);
+        let payload = postcard::to_vec(&(CONTENT_DIAL_REQUEST, target)).expect("a hint is serializable");
+        self.sender.queue_sealed(|_| Some(&payload));
+    }
+
+    pub(crate) fn queue_dial_success(&mut self, key: NodeKey) {
+        let payload = [&[CONTENT_DIAL_SUCCESS], &key.0[..]].concat();
         self.sender.queue_sealed(|_| Some(&payload));
     }
 
@@ -381,6 +400,18 @@ impl Connection {
                 Ok(_) => {}
                 Err(_) => counters.malformed_count += 1,
             },
+            [CONTENT_DIAL_REQUEST, bytes @ ..]
+                if context.node.get_slot().is_none()
+                    && let Ok(target) = postcard::from_bytes(bytes) =>
+            {
+                effects.dial_request = Some((remote.get_key(), target));
+            }
+            [CONTENT_DIAL_SUCCESS, bytes @ ..]
+                if remote.slot.is_none()
+                    && let Ok(key) = bytes.try_into() =>
+            {
+                effects.dial_successes.push((remote.get_key(), NodeKey(key)));
+            }
             _ => counters.malformed_count += 1,
         }
     }

@@ -56,6 +56,8 @@ pub(crate) struct SlotDialer {
     pub(crate) needs_hints: bool,
     pub(crate) next_hint_request: Timestamp,
     pub(crate) hint_request_count: usize,
+    /// Whether the last dial test used a socket even if the address has a relay.
+    pub(crate) is_dial_test_direct: bool,
     /// The address of each stream that closed without a session, newest first.
     failed_stream_addresses: Vec<Address>,
     /// Newest first.

@@ -6,7 +6,7 @@ use std::{fs, io, thread};
 
 use ramvault::{Options, Volume, block_on};
 use ramvault_harness::fleet::{Fleet, OPERATOR_ADDRESS, run_program};
-use ramvault_host::{Cluster, ClusterStatus};
+use ramvault_host::{Cluster, ClusterStatus, SlotStatus};
 
 use crate::fixture::create_distinct_build;
 use crate::silent_members::start_deployment;
@@ -107,7 +107,7 @@ fn a_slot_does_not_return_to_a_host_whose_enclave_ports_are_closed() {
 }
 
 #[test]
-fn returning_slots_leave_the_signer_a_quorum() {
+fn no_slot_returns_to_a_host_that_the_signer_cannot_reach() {
     run_in_namespaces(|| {
         let (fleet, cluster) = create_volume();
         let options = Options { attach_timeout: TIMEOUT, operation_timeout: TIMEOUT, ..Options::default() };
@@ -133,14 +133,18 @@ fn returning_slots_leave_the_signer_a_quorum() {
                 .unwrap();
             machine.start_daemon().unwrap();
         }
-        wait_until("slots return", || {
-            cluster
-                .get_status()
-                .iter_members()
-                .any(|member| member.is_voter() && ["h1", "h2"].contains(&&*member.host))
-        });
+        let list_waiting_members = || {
+            let members = cluster.get_status().arrays[0].members.clone();
+            let has_returned =
+                |member: &SlotStatus| member.is_voter() && ["h1", "h2"].contains(&&*member.host);
+            assert!(!members.iter().any(has_returned), "a slot has returned beyond the signer's reach");
+            let obstacles = members.into_iter().filter_map(|member| member.pending_leave?.obstacle);
+            Vec::from_iter(obstacles.filter(|obstacle| obstacle.contains("signer cannot reach")))
+        };
+        wait_until("the four members name the cause", || list_waiting_members().len() == 4);
         // Three times the delay of a return.
         std::thread::sleep(Duration::from_secs(6));
+        list_waiting_members();
         volume.write(1, b"value").wait().unwrap();
         fleet.machines[1..3].iter().for_each(|machine| machine.remove_input_rules().unwrap());
         wait_for_standbys(0);

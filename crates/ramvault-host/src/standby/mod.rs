@@ -100,6 +100,9 @@ pub(crate) struct SlotActivity {
     /// Whether the owner has a session with the slot's member.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub has_signer: Option<bool>,
+    /// Whether the member hands over only to a successor that the owner can reach.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub can_test_successor: bool,
     /// That of the enclave's record.
     #[serde(default)]
     pub min_release: ramvault_protocol::Release,

@@ -112,21 +112,14 @@ impl Round<'_> {
         releases.into_iter().rev().nth(layout.members.len() / 2)
     }
 
-    /// No host can tell whether the signer reaches a successor before that votes. So while a signer is connected,
-    /// slots return in their order, and only as long as the array could spare all that it may not reach.
+    /// A member and a signer below protocol version 5 cannot test the path to a successor. The slot then stays
+    /// while that signer is connected, unless it has dialed the successor by itself.
     fn may_return(&self, id: SlotId) -> bool {
-        let has_voter = |other: SlotId, has_signer: bool| {
-            let mut activities = self.iter_holders(other).map(|(.., activity)| activity);
-            activities
-                .any(|activity| activity.stage == Stage::Voter && activity.has_signer == Some(has_signer))
-        };
-        let is_at_risk = |&other: &SlotId| {
-            let is_ready = self.find_stage(&self.layout.get_member(other).host, other) == Some(Stage::Ready);
-            other != id && ((is_ready && other < id) || (has_voter(other, false) && !has_voter(other, true)))
-        };
-        let tolerance = self.layout.arrays[id.array].genesis.geometry.loss_tolerance();
-        // One member of the tolerance is left for a crash.
-        !has_voter(id, true) || self.iter_slots(id.array).filter(is_at_risk).count() < tolerance.max(2) - 1
+        let find_activity = |host: &str| self.heartbeats.get(host)?.find_slot(id);
+        let has_signer = |host: &str| find_activity(host).is_some_and(|slot| slot.has_signer == Some(true));
+        !has_signer(self.host_name)
+            || find_activity(self.host_name).is_some_and(|slot| slot.can_test_successor)
+            || has_signer(&self.layout.get_member(id).host)
     }
 
     fn is_free(&self, standby: &StandbyLayout) -> bool {

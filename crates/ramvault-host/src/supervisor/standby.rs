@@ -153,6 +153,9 @@ impl Supervisor {
                 },
                 has_signer: member
                     .and_then(|enclave| enclave.read_last_status(|status| status.is_owner_connected)),
+                can_test_successor: member.is_some_and(|enclave| {
+                    enclave.read_last_status(|status| status.can_test_successor) == Some(true)
+                }),
                 stall_report: member
                     .and_then(|enclave| enclave.read_last_status(StallReport::from_status)?),
             })

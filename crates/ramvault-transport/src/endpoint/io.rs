@@ -13,6 +13,7 @@ use ramvault_protocol::{Message, Slot, Timestamp};
 use socket2::Socket;
 
 use super::Endpoint;
+use super::reachability::DialTest;
 use crate::connection::{Connection, Effects};
 use crate::sender::{MAX_WRITE_BYTES, SendHalf};
 use crate::socket::Carrier;
@@ -29,8 +30,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A connection with its socket and readiness.
 pub(super) struct Link {
     pub(super) connection: Connection,
-    /// The slot and address that were dialed, or `None` if the link was accepted.
+    /// The slot and address that were dialed, or `None` if the link was accepted or is a dial test.
     pub(super) dial_target: Option<(Slot, Address)>,
+    pub(super) dial_test: Option<DialTest>,
     /// Whether a `SendJob` holds the connection's sending half.
     pub(super) is_lent: bool,
     pub(super) deferred_messages: Vec<Message>,
@@ -101,6 +103,7 @@ impl Endpoint {
                 None => Connection::accept(sender, now),
             },
             dial_target,
+            dial_test: None,
             is_lent: false,
             deferred_messages: Vec::new(),
             carrier,
@@ -270,7 +273,16 @@ impl Endpoint {
             return self.close_link(now, index);
         }
         if effects.is_newly_established {
-            self.add_route(now, index);
+            match self.get_link(index).dial_test.take() {
+                Some(test) => return self.finish_dial_test(now, index, test),
+                None => self.add_route(now, index),
+            }
+        }
+        if let Some((requester, target)) = effects.dial_request {
+            self.start_dial_test(now, requester, target);
+        }
+        for (client, key) in effects.dial_successes {
+            self.record_dial_success(now, client, key);
         }
         effects.hints.into_iter().for_each(|hint| self.handle_hint(hint));
         // `add_route` closes a link that turns out to be redundant.

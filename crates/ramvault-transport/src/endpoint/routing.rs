@@ -6,6 +6,7 @@ use ramvault_channel::Refusal;
 use ramvault_protocol::{Destination, NodeKey, Slot, Timestamp};
 
 use super::io::Link;
+use super::reachability::DialTestState;
 use super::{Endpoint, EndpointEvent};
 use crate::Address;
 use crate::connection::Remote;
@@ -23,7 +24,8 @@ pub(super) struct Route {
     pub(super) remote: Remote,
     /// The dialed address, or else the advertised one.
     pub(super) address: Option<Address>,
-    link_index: usize,
+    pub(super) link_index: usize,
+    pub(super) dial_test: DialTestState,
     is_dialed: bool,
 }
 
@@ -185,7 +187,14 @@ impl Endpoint {
             return self.close_link(now, index);
         }
         self.timed_out_clients.retain(|client| *client != key);
-        self.routes.push(Route { key, remote, address: address.clone(), link_index: index, is_dialed });
+        self.routes.push(Route {
+            key,
+            remote,
+            address: address.clone(),
+            link_index: index,
+            dial_test: DialTestState::default(),
+            is_dialed,
+        });
 
         let has_higher_key = self.has_higher_key_than(key);
         let expected_key = slot.and_then(|slot| self.dialers[slot.index()].expected_key);

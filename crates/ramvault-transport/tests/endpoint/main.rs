@@ -3,6 +3,7 @@
 mod limits;
 mod network;
 mod next_release;
+mod reachability;
 mod relay;
 mod version_1;
 

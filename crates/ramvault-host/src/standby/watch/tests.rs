@@ -31,6 +31,7 @@ fn create_activity(id: SlotId, port: u16, stage: Stage) -> SlotActivity {
         stall_report: None,
         fill_progress: None,
         has_signer: None,
+        can_test_successor: false,
         min_release: 0,
     }
 }
@@ -256,29 +257,27 @@ fn a_host_that_reboots_within_each_grace_period_gets_a_standby() {
 }
 
 #[test]
-fn at_most_two_slots_return_to_hosts_that_the_signer_may_not_reach() {
+fn a_slot_returns_under_an_older_signer_only_if_that_has_dialed_the_successor() {
     let mut simulation = Simulation::new();
-    (0..3).for_each(|host| simulation.kill_host(host));
+    simulation.kill_host(0);
     simulation.run_seconds(GRACE_SECONDS + 1);
-    for slot in 0..3 {
-        simulation.set_stage(3 + slot, slot, Stage::Voter);
-        simulation.set_stage(slot, slot, Stage::Ready);
-    }
-    let list_states = |simulation: &mut Simulation, unreached_hosts: &[&str]| {
+    simulation.set_stage(3, 0, Stage::Voter);
+    simulation.set_stage(0, 0, Stage::Ready);
+    for (reached_hosts, can_test_successor, expected) in [
+        (&["3"][..], false, Active),
+        (&["3"], true, Returning),
+        (&["0", "3"], false, Returning),
+        (&[], false, Returning),
+    ] {
         for (host, heartbeat) in &mut simulation.heartbeats {
-            let has_signer = Some(!unreached_hosts.contains(&host.as_str()));
-            heartbeat.slots.iter_mut().for_each(|activity| activity.has_signer = has_signer);
+            for activity in &mut heartbeat.slots {
+                activity.has_signer = Some(reached_hosts.contains(&host.as_str()));
+                activity.can_test_successor = can_test_successor;
+            }
         }
         simulation.run_seconds(RETURN_DELAY.as_secs() + 1);
-        Vec::from_iter(simulation.list_activations().into_iter().map(|(.., state)| state))
-    };
-    assert_eq!(list_states(&mut simulation, &[]), [Returning, Returning, Active]);
-    for slot in 0..2 {
-        simulation.set_stage(slot, slot, Stage::Voter);
-        simulation.set_stage(3 + slot, slot, Stage::Stalled);
+        assert_eq!(simulation.list_activations(), [(3, 0, expected)], "{reached_hosts:?}");
     }
-    assert_eq!(list_states(&mut simulation, &["0", "1"]), [Active]);
-    assert_eq!(list_states(&mut simulation, &["0"]), [Returning]);
 }
 
 #[test]

@@ -1,0 +1,114 @@
+//! A member learns whether a client can open a session with another enclave, before that one replaces it.
+//!
+//! A client dials no enclave that its record does not list, and no host can test a path from the client.
+
+use std::time::Duration;
+
+use ramvault_protocol::{NodeKey, Timestamp};
+
+use super::Endpoint;
+use crate::dialer::AddressHint;
+use crate::socket::{Carrier, connect_socket};
+
+/// The first protocol version with dial tests.
+pub const DIAL_TEST_VERSION: u16 = 5;
+const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// Exceeds `REQUEST_INTERVAL` and the longest handshake together.
+const RESULT_LIFETIME: Duration = Duration::from_secs(5);
+
+/// What a member knows about one enclave that it has a session with.
+#[derive(Default)]
+pub(super) struct DialTestState {
+    next_request_time: Timestamp,
+    /// The last client that reached the enclave, and when it reported that.
+    last_success: Option<(NodeKey, Timestamp)>,
+}
+
+/// Marks a client's link that closes as soon as its handshake has authenticated the listener.
+pub(super) struct DialTest {
+    requester: NodeKey,
+    target: AddressHint,
+}
+
+impl Endpoint {
+    /// Returns whether `client` has a session with this member, and has not recently shown that it can open one with
+    /// the enclave `key`. Calls repeat the test. A client below [`DIAL_TEST_VERSION`] is not tested, nor is an
+    /// enclave that will take over this member's address.
+    pub fn is_unreachable_for_client(&mut self, now: Timestamp, client: NodeKey, key: NodeKey) -> bool {
+        let Some(client_index) = (self.routes.iter())
+            .rfind(|route| route.key == client && route.remote.version >= DIAL_TEST_VERSION)
+            .map(|route| route.link_index)
+        else {
+            return false;
+        };
+        let Some(route) = self.routes.iter_mut().find(|route| route.key == key) else { return true };
+        let Some((slot, address)) = route.remote.slot.zip(route.remote.advertised_address.clone()) else {
+            return true;
+        };
+        if String::from(address.clone()) == self.context.advertised_address {
+            return false;
+        }
+        let state = &mut route.dial_test;
+        let is_reached =
+            state.last_success.is_some_and(|(other, time)| other == client && now < time + RESULT_LIFETIME);
+        if now >= state.next_request_time {
+            state.next_request_time = now + REQUEST_INTERVAL;
+            self.get_link(client_index)
+                .connection
+                .queue_dial_request(now, &AddressHint { slot, key, address });
+            self.schedule_write(client_index);
+        }
+        !is_reached
+    }
+
+    /// A client runs one test at a time for each slot. The member repeats a request that is dropped here.
+    pub(super) fn start_dial_test(&mut self, now: Timestamp, requester: NodeKey, target: AddressHint) {
+        if self.has_session(target.key) {
+            return self.report_dial_success(requester, target.key);
+        }
+        let mut tests = self.links.iter().flatten().filter_map(|link| link.dial_test.as_ref());
+        let is_running = tests.any(|test| test.target.slot == target.slot);
+        let Some(dialer) = self.dialers.get_mut(target.slot.index()).filter(|_| !is_running) else { return };
+        // Either path is enough, because a dial bypasses a relay that fails.
+        dialer.is_dial_test_direct ^= true;
+        let carrier = match dialer.is_dial_test_direct {
+            true => connect_socket(&target.address).map(Carrier::Socket),
+            false => self.connect_carrier(target.slot, &target.address),
+        };
+        self.context.counters.dial_count += 1;
+        match carrier
+            .and_then(|carrier| self.add_link(now, carrier, Some((target.slot, target.address.clone()))))
+        {
+            Ok(index) => {
+                let link = self.get_link(index);
+                // The link must not affect the slot's backoff, refusal or session.
+                (link.dial_target, link.dial_test) = (None, Some(DialTest { requester, target }));
+            }
+            Err(error) => tracing::debug!(slot = target.slot.0, %error, "dial test failed"),
+        }
+    }
+
+    /// Closes the link before it is confirmed, so that it replaces no session at the listener.
+    pub(super) fn finish_dial_test(&mut self, now: Timestamp, index: usize, test: DialTest) {
+        let key = self.get_link(index).connection.get_remote().map(|remote| remote.get_key());
+        self.close_link(now, index);
+        if key == Some(test.target.key) {
+            self.report_dial_success(test.requester, test.target.key);
+        }
+    }
+
+    fn report_dial_success(&mut self, requester: NodeKey, key: NodeKey) {
+        if let Some(index) =
+            self.routes.iter().rfind(|route| route.key == requester).map(|route| route.link_index)
+        {
+            self.get_link(index).connection.queue_dial_success(key);
+            self.schedule_write(index);
+        }
+    }
+
+    pub(super) fn record_dial_success(&mut self, now: Timestamp, client: NodeKey, key: NodeKey) {
+        for route in self.routes.iter_mut().filter(|route| route.key == key) {
+            route.dial_test.last_success = Some((client, now));
+        }
+    }
+}

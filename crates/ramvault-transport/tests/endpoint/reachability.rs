@@ -1,0 +1,76 @@
+//! A member asks a client whether it can reach the member's successor.
+
+use std::time::Duration;
+
+use ramvault_channel::{LocalNode, VersionRange};
+use ramvault_protocol::Slot;
+use ramvault_transport::DIAL_TEST_VERSION;
+
+use crate::network::{Network, SLOT_COUNT, bind_loopback};
+
+/// Adds an enclave for slot 0 that advertises `address_index`'s address, or else its own. Returns once node 0 has a
+/// session with it.
+fn add_successor(network: &mut Network, address_index: Option<usize>) -> usize {
+    let listener = bind_loopback();
+    let address = address_index.and_then(|index| network.addresses[index].clone());
+    let address = address.unwrap_or(listener.get_address().clone());
+    let successor =
+        network.add_node(network.keys.create_member(Slot(0), 1), Some((listener, address)), vec![]);
+    let (key, incumbent_address) = (network.get_node(0).key, network.addresses[0].clone());
+    network.get_node(successor).endpoint.set_incumbent_address(incumbent_address);
+    network.deliver_message(successor, ramvault_protocol::Destination::Member(Slot(0), key), 0, 1);
+    successor
+}
+
+fn is_unreachable(network: &mut Network, client: usize, successor: usize) -> bool {
+    let (now, client, key) =
+        (network.get_time(), network.get_node(client).key, network.get_node(successor).key);
+    network.get_node(0).endpoint.is_unreachable_for_client(now, client, key)
+}
+
+fn assert_stays_unreachable(network: &mut Network, client: usize, successor: usize) {
+    for _ in 0..20 {
+        assert!(is_unreachable(network, client, successor));
+        network.advance_time(Duration::from_millis(400));
+    }
+}
+
+#[test]
+fn a_successor_is_reachable_only_while_it_answers_the_client() {
+    let mut network = Network::start();
+    let (client, successor) = (network.connect_client(), add_successor(&mut network, None));
+    network.get_node(successor).is_paused = true;
+    assert_stays_unreachable(&mut network, client, successor);
+    network.get_node(successor).is_paused = false;
+    network.wait_until(|network| !is_unreachable(network, client, successor));
+    // The test leaves no session, and replaces none.
+    assert_eq!(network.get_node(successor).endpoint.get_status().client_count, 0);
+    assert_eq!(network.get_node(client).endpoint.get_counters().handshake_count, SLOT_COUNT as u64);
+
+    network.get_node(successor).is_paused = true;
+    network.advance_time(Duration::from_secs(6));
+    assert!(is_unreachable(&mut network, client, successor));
+}
+
+#[test]
+fn another_enclave_at_the_successors_address_does_not_pass_its_dial_test() {
+    let mut network = Network::start();
+    let (client, successor) = (network.connect_client(), add_successor(&mut network, Some(1)));
+    assert_stays_unreachable(&mut network, client, successor);
+}
+
+#[test]
+fn a_dial_test_needs_a_connected_client_of_version_5_and_another_address() {
+    let mut network = Network::start();
+    let (client, successor) = (network.connect_client(), add_successor(&mut network, Some(0)));
+    assert!(!is_unreachable(&mut network, client, successor));
+
+    let successor = add_successor(&mut network, Some(1));
+    let versions = VersionRange { min: 1, max: DIAL_TEST_VERSION - 1 };
+    let node = LocalNode::client(&network.keys.credential_key).with_versions(versions);
+    let older_client = network.add_node(node, None, network.addresses.clone());
+    network.wait_until(|network| network.get_node(0).endpoint.get_status().client_count == 2);
+    assert!(!is_unreachable(&mut network, older_client, successor));
+    let absent_client = network.add_node(LocalNode::client(&network.keys.credential_key), None, vec![]);
+    assert!(!is_unreachable(&mut network, absent_client, successor));
+}
