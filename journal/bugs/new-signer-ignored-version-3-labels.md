@@ -6,8 +6,11 @@
 
 **Fix.** `gather/label.rs` decodes them again, beside at least 3 verified shards.
 
-**Test.** `unverified_labels_of_version_3_complete_at_least_3_verified_shards`.
+**The upgrade.** It stops with a margin error, as that of be016f3 itself does, and the volume serves meanwhile. A member of version 3 hands over only on the promises of 10 undamaged voters, and its peers of that version report a lost line as damage.
+Forcing the swap would be worse: they send the unverified bytes only to signers, so no successor can get them, and the last label would go with them. After a write of the lost sector, the same command finishes.
+
+**The same mistake elsewhere.** A new member that has refilled beside them has no label, yet counted toward margins because it had proven the line lost. After four restarts, an upgrade could so replace the last holders of the label. Such a member now counts as down in a margin.
+
+**Tests.** `unverified_labels_of_version_3_complete_at_least_3_verified_shards` and `a_voter_without_the_label_of_a_lost_line_adds_no_margin`. The tester's script passes. A copy that then writes the sector and requires the upgrade to finish passes too.
 
 **Cost.** Up to 252 decodes of one such label.
-
-**Not checked.** The tester's script was not run again. Version 3 sends these bytes only with labels, so a new member's repair does not get them, and an upgrade beside a lost line may still stall.

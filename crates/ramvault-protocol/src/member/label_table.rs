@@ -18,12 +18,20 @@ enum State {
     Unknown,
 }
 
+impl State {
+    fn lacks_label(self) -> bool {
+        matches!(self, Self::Missing | Self::Unknown)
+    }
+}
+
 /// The newest committed write of each sector that the member has applied, even if its cell could not take it.
 pub(super) struct LabelTable {
     /// 0 in a geometry without labels, whose table is empty.
     label_bytes: usize,
     headers: Vec<(Version, State)>,
     bytes: SecretBytes,
+    /// The headers whose state lacks a label.
+    lacking_count: usize,
 }
 
 impl LabelTable {
@@ -31,7 +39,7 @@ impl LabelTable {
         let label_bytes = geometry.get_label_geometry().map_or(0, |geometry| geometry.shard_bytes());
         let count = if label_bytes == 0 { 0 } else { sector_count as usize };
         let headers = vec![(Version(0), State::Empty); count];
-        Self { label_bytes, headers, bytes: SecretBytes::zeroed(count * label_bytes) }
+        Self { label_bytes, headers, bytes: SecretBytes::zeroed(count * label_bytes), lacking_count: 0 }
     }
 
     pub fn get_bytes_per_sector(geometry: Geometry) -> usize {
@@ -56,8 +64,13 @@ impl LabelTable {
         }
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.lacking_count == 0
+    }
+
     pub fn mark_unknown(&mut self, sector: SectorIndex) {
         if let Some((_, state)) = self.headers.get_mut(sector.0 as usize) {
+            self.lacking_count += usize::from(!state.lacks_label());
             *state = State::Unknown;
         }
     }
@@ -89,6 +102,8 @@ impl LabelTable {
             CellValue::Shard(_) => State::Present,
             CellValue::Missing => State::Missing,
         };
+        self.lacking_count += usize::from(state.lacks_label());
+        self.lacking_count -= usize::from(header.1.lacks_label());
         *header = (version, state);
     }
 

@@ -8,7 +8,7 @@ use ramvault_protocol::message::Body;
 use ramvault_protocol::volume::{
     Operation, SectorWrite, UnavailableCause, VolumeConfig, VolumeError, VolumeStatus,
 };
-use ramvault_protocol::{ArrayCommand, CellLayout, Content, Role, SectorIndex};
+use ramvault_protocol::{ArrayCommand, CellLayout, Content, Role, SectorIndex, ShardBatch, SlotSet};
 
 use crate::old_sessions::deliver_held_in_version;
 use crate::script::*;
@@ -195,4 +195,40 @@ fn the_label_of_a_lost_line_survives_refills() {
     let read = signer.submit(Operation::Read { sector: (SECTOR + 1).into() });
     let result = signer.wait_for_result(&mut cluster, read, SETTLING_TIME);
     assert!(matches!(result, Some(Ok(_))), "an intact sector is unreadable: {result:?}");
+}
+
+/// Members of protocol version 3 send the label of a damaged cell only to signers, so a joiner stays without it.
+#[test]
+fn a_voter_without_the_label_of_a_lost_line_adds_no_margin() {
+    let (mut cluster, _) = start_with_damaged_line(Geometry::CACHE, [BODY_BIT; DAMAGED_COUNT]);
+    let joiner = cluster.restart_member(CACHE_ARRAY, 0);
+    let replies = cluster.hold_messages(move |envelope| {
+        envelope.to == joiner && matches!(envelope.message.body, Body::FetchReply { .. })
+    });
+    for _ in 0..2_000 {
+        cluster.run_for(Duration::from_millis(1));
+        for mut envelope in cluster.take_held(|_| true) {
+            if let Body::FetchReply { shards, .. } = &mut envelope.message.body {
+                let mut without_labels = ShardBatch::default();
+                shards.iter(Geometry::CACHE).for_each(|write| without_labels.push(write));
+                *shards = without_labels;
+            }
+            cluster.deliver(envelope);
+        }
+    }
+    cluster.remove_rule(replies);
+    let repair_block = cluster.drop_messages(move |envelope| {
+        envelope.to == joiner && matches!(envelope.message.body, Body::FetchReply { .. })
+    });
+    assert_eq!(cluster.get_status(joiner).role, Role::Voter);
+    let leaver = cluster.get_members(CACHE_ARRAY)[1];
+    let try_leave = |cluster: &mut Cluster| {
+        (0..30).any(|_| {
+            cluster.request_leave(leaver, 2, SlotSet::default());
+            cluster.run_until(Duration::from_secs(1), |cluster| !cluster.is_alive(leaver))
+        })
+    };
+    assert!(!try_leave(&mut cluster), "a member has left although its peers lack the label");
+    cluster.remove_rule(repair_block);
+    assert!(try_leave(&mut cluster), "the member stays although the joiner can restore the label");
 }
