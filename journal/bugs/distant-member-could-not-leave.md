@@ -22,5 +22,5 @@ The leaver now repeats its `Prepare` with the second count of the margin, which 
 
 That test has 16 sectors. With 47,000, the [tag check](leave-ignored-damage-found-by-its-level.md) took 46 round trips. And a distant member's first probes of each segment time out, which counted as a refusal and discarded the check.
 
-A peer's window now follows its round trip, from 8 to 128 requests. That alone did not finish within 60 s. Refusals also discard a check only once they have lasted as long as it took, or 10 s.
-So a check can be that much older when the member leaves. Test: `the_tag_check_of_a_home_of_47000_sectors_ends_at_a_round_trip_of_1500_ms`. No real link of that length was tested.
+A peer's window now follows its round trip, from 8 to 128 requests. That alone did not finish within 60 s. The leaver also keeps its raised timeouts after a preempted seal. Keeping the check across refusals [was unsafe](leave-used-a-stale-tag-check.md).
+Test: `the_tag_check_of_a_home_of_47000_sectors_ends_at_a_round_trip_of_1500_ms`. No real link of that length was tested.

@@ -3,6 +3,7 @@
 mod cancellation;
 mod damage;
 mod distance;
+mod stale_check;
 
 use std::time::Duration;
 

@@ -94,6 +94,17 @@ impl Member {
         self.get_checked_slots().is_some()
     }
 
+    /// A finished check permits only the proposal that follows it, because cells can change during any delay.
+    pub(super) fn discard_finished_tag_check(&mut self) {
+        self.tag_check.take_if(|check| check.get_result().is_some());
+    }
+
+    /// Returns true if the request and its tag check are still current, and `undamaged_voters` have the margin.
+    pub(super) fn confirm_vacancy(&mut self, undamaged_voters: SlotSet) -> bool {
+        self.expire_leave_request();
+        self.check_leave(undamaged_voters) && self.get_checked_slots().is_some()
+    }
+
     pub(super) fn get_leave_refusal(&self) -> Option<LeaveRefusal> {
         self.reasons.leave.as_ref()?.refusal
     }
@@ -119,8 +130,9 @@ impl Member {
         let refusal = self.find_leave_refusal(undamaged_voters);
         let Some(request) = &mut self.reasons.leave else { return false };
         request.refusal = refusal;
-        // The margin may return much later, and then takes a new check.
-        self.tag_check.take_if(|check| check.record_margin_count(self.now, refusal.is_some()));
+        if refusal.is_some() {
+            self.discard_finished_tag_check();
+        }
         refusal.is_none()
     }
 }

@@ -17,9 +17,6 @@ const MAX_OPEN_SHARD_REQUESTS: usize = 2;
 const LABEL_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_DISTANT_LABEL_REQUESTS: usize = 128;
 
-/// Exceeds the time for which the first probes of a distant member fail in each segment.
-const MAX_REFUSAL_TIME: Duration = Duration::from_secs(10);
-
 /// A peer fails the check after this many timeouts without an answer.
 const MAX_TIMEOUT_COUNT: u32 = 6;
 
@@ -48,9 +45,6 @@ pub(super) struct TagCheck {
     /// Each range has two ids from this one on: that of its `FetchLabels`, and that of its `Fetch`.
     first_request_id: u64,
     start_time: Timestamp,
-    last_answer_time: Timestamp,
-    /// Since when the finished check has met only refusals.
-    refused_since: Option<Timestamp>,
     open_peers: BTreeMap<Slot, PeerCheck>,
     checked_slots: SlotSet,
 }
@@ -59,14 +53,6 @@ impl TagCheck {
     /// Returns the peers that have read all their cells, once no other is still reading.
     pub fn get_result(&self) -> Option<SlotSet> {
         self.open_peers.is_empty().then_some(self.checked_slots)
-    }
-
-    /// Takes a count of the margin. Returns true if refusals have lasted as long as the check did, or `MAX_REFUSAL_TIME`.
-    pub fn record_margin_count(&mut self, now: Timestamp, is_refused: bool) -> bool {
-        self.refused_since =
-            (is_refused && self.open_peers.is_empty()).then(|| self.refused_since.unwrap_or(now));
-        let timeout = self.last_answer_time.saturating_sub(self.start_time).min(MAX_REFUSAL_TIME);
-        self.refused_since.is_some_and(|since| since + timeout <= now)
     }
 
     /// An answer stays true in a later segment, but only for the member that gave it.
@@ -92,8 +78,6 @@ impl Member {
         let mut check = TagCheck {
             first_request_id,
             start_time: self.now,
-            last_answer_time: self.now,
-            refused_since: None,
             open_peers: BTreeMap::new(),
             checked_slots: SlotSet::default(),
         };
@@ -144,7 +128,7 @@ impl Member {
                 (peer.method, peer.round_trip) = (Method::Labels, self.now.saturating_sub(check.start_time));
             }
             peer.open_ranges.remove(&((index / 2) as u32));
-            (peer.timeout_count, check.last_answer_time) = (0, self.now);
+            peer.timeout_count = 0;
             let reports_damage = peer.method == Method::Labels && !shards.lacks_recurrence_count;
             if reports_damage || (0..shards.len()).all(|index| shards.is_intact(index)) {
                 self.advance_peer_check(&mut check, from, peer);

@@ -43,13 +43,15 @@ impl Preemptions {
         count.filter(|count| now < count.expiry_time).map_or(0, |count| count.segment_count)
     }
 
-    pub fn enter_segment(&mut self, now: Timestamp) {
+    /// Returns the proposer that was preempted in the last segment.
+    pub fn enter_segment(&mut self, now: Timestamp) -> Option<Slot> {
         self.last_request = None;
         self.counts.retain(|_, count| now < count.expiry_time);
-        if let Some(slot) = self.preempted_slot.take() {
+        if let Some(slot) = self.preempted_slot {
             let count = self.counts.entry(slot).or_default();
             count.segment_count = count.segment_count.saturating_add(1);
             count.expiry_time = now + COUNT_LIFETIME;
         }
+        self.preempted_slot.take()
     }
 }
