@@ -1,13 +1,13 @@
-# A call can fail just after the faults have stopped (partly open)
+# A call failed just after the faults had stopped
 
-The simulator showed this, and its workload repeats such reads.
+The simulator showed this, and its workload hid it by repeating such reads. It no longer does.
 
 | cause | state |
 |---|---|
 | An array read's own timeout ended before a member's next retry | Fixed: the volume [repeats the read](reads-ignored-longer-timeouts.md) until the call's timeout |
-| The call's own timeout is shorter than a retry interval, which grows to 1 s | Open |
-| The volume refuses calls at once while an array is reported unavailable, and only the next retry ends that report | Open |
+| The volume refused calls at once while an array was reported unavailable, and only the next retry ended that report | Fixed: a new call makes the writer retry, and waits 100 ms for the answers |
 
-Nothing tells the signer that a fault has ended, except an answer. Holding calls instead of refusing them would let one unavailable home take every operation slot, and shorter intervals only narrow the window. Neither was built.
+Cost: a refusal takes 100 ms. At most a sixteenth of `max_open_operations` wait for one array, so that it cannot take every operation slot. Further calls are refused at once.
+Only an answer tells the signer that a fault has ended, so a call whose timeout ends before the next retry's answer still fails.
 
-`a_read_succeeds_as_soon_as_a_partition_has_healed` is expected to fail.
+Tests: `a_read_succeeds_as_soon_as_a_partition_has_healed`, `a_sixteenth_of_the_calls_wait_for_an_unavailable_home_and_keep_their_order`.

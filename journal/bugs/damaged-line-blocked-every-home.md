@@ -19,7 +19,7 @@ Tests: `a_lost_line_fails_only_its_sector_if_enough_cells_have_its_label`, `the_
 
 ## Cost
 
-A takeover from a connected signer reads the labels twice. The check is skipped while a member of an earlier protocol version answers. Any holder of the credential can now read the labels, which are sector indexes and versions, without attaching.
+A takeover from a connected signer reads the labels twice. Members of an earlier protocol version do not answer the check, so with fewer than 7 newer members, any damage on those delays the attach until it is repaired (`an_attach_checks_the_labels_beside_a_member_of_version_2`). Any holder of the credential can now read the labels, which are sector indexes and versions, without attaching.
 
 ## What stays open, and why
 
@@ -34,7 +34,7 @@ Serving `s` from its home is a rollback in the first history, and nothing tells 
 `the_homes_serve_after_the_loss_of_the_cache_array` and `a_lost_line_without_a_label_fails_only_its_sector` are expected to fail.
 A cache array that release 0.1.0 created has no labels, so any lost line is such a case. A migration gives the volume labels.
 
-`an_attach_checks_the_labels_beside_a_member_of_version_2` is expected to fail: one older member disables the check before fencing.
+`an_attach_finds_damage_that_only_members_of_version_2_have` is expected to fail: released members tell only the owner about their cells.
 
 ## The testers' scripts
 

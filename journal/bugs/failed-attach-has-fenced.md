@@ -1,7 +1,9 @@
-# An attach can fence the signer and then fail as `Unavailable` (open)
+# An attach fenced the signer and then failed as `Unavailable`
 
 Found by a model's comparison of the documents. Every error but `OutcomeUnknown` should mean no effect. An attach whose members fall silent after its seal fails as `Unavailable`, and the previous signer is fenced. No sector changes.
 
-The seal cannot be undone, so only the error can change. `OutcomeUnknown` is not retryable, so a program that repeats `attach` while `is_retryable()` would give up just when no signer serves. That change was not made. `Volume::attach_with_options` documents the case.
+The seal cannot be undone, so only the error can change. An attach that has asked to replace an owner now fails as `OutcomeUnknown` with the cause `FailedAttach`.
+After a timeout `is_retryable()` stays true, because a program that repeats `attach` would otherwise give up just when no signer serves.
+Cost: a program that matches on `Unavailable` or `Corrupt` from an attach needs one more arm.
 
-`an_attach_that_times_out_after_fencing_is_not_unavailable` is expected to fail.
+Test: `an_attach_that_times_out_after_fencing_is_not_unavailable`.

@@ -6,7 +6,9 @@ The pause is [intended](spare-pressure-vacated-live-members.md), but the writer 
 
 Tests: `the_writer_names_the_spare_limit_only_while_writes_pause`, `status_names_the_spare_limit_only_while_writes_pause`.
 
-## Open
+## Reads behind a paused write
 
-A signer cannot read a sector whose own write is paused. The volume has replaced the value in memory, and later updates may depend on the new one, so a read waits for the commit. Serving the old value needs a second value per sector, and proof that the write has not left the writer. No fix was built. A new signer reads those sectors.
-`a_sector_is_readable_while_its_write_pauses_at_the_spare_limit` is expected to fail.
+A signer could not read a sector whose own write was paused, because the volume had replaced the value in memory, and a read waits for that commit.
+The volume now holds a write unsent during the pause. Those that it sent before the report reached it still commit, as far as they fit the writer's window.
+
+Tests: `a_sector_is_readable_while_its_write_pauses_at_the_spare_limit`, `a_write_that_pauses_at_the_spare_limit_has_no_effect_and_delays_no_read`, `only_the_writes_that_the_volume_has_exempted_commit_during_a_pause`.

@@ -16,9 +16,9 @@ Cost: a lost request of a larger batch takes one more round trip.
 
 `reads_that_fit_their_timeout_on_a_slow_link_get_one_answer_per_member`: 2,717 replies before, and at most 312 now.
 
-## Still open
+## Hedging
 
-One run each of the tester's script, 30 s at 50 Mbit/s:
+With that fix alone, one run each of the tester's script, 30 s at 50 Mbit/s:
 
 | open reads | relays | failed | succeeded | link bytes per byte read |
 |---|---|---|---|---|
@@ -28,5 +28,9 @@ One run each of the tester's script, 30 s at 50 Mbit/s:
 | 4,096 | yes | 413; the tester saw 3,000 to 8,700 | 33,165 | 1.41 |
 
 The rate no longer falls with the backlog, but at that rate 4,096 reads wait 3.8 s on average, and the slowest exceed 5 s. The bytes suggest that nearly every batch
-goes to all 13 members. Hedging less would need another estimate of the round trip, on which the latency during faults depends, so it was not tried.
-`reads_that_fit_their_timeout_only_without_hedging_succeed` is expected to fail.
+goes to all 13 members.
+
+A full batch now hedges only once the remaining members could complete its quorum, and the missing answers have had as long again as the others took.
+While any batch has been open for 100 ms, one of more than 4 sectors also asks only a read quorum. Cost: such a batch waits longer for a member that has just failed.
+
+Test: `reads_that_fit_their_timeout_only_without_hedging_succeed`.

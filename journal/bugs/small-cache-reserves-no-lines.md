@@ -1,4 +1,4 @@
-# With 64 cache lines or fewer, a lost home can keep them all (open)
+# With 64 cache lines or fewer, a lost home can keep them all (partly open)
 
 A model tester of the library created a volume with `--cache-lines 64`, wrote one batch of 64 sectors of home 0, and destroyed that home. Every batch on home 1 then failed with "no cache line became free". Single writes still worked.
 
@@ -12,6 +12,11 @@ A lost home's lines are its sectors' only copies, so they stay. Lines are reserv
 |---|---|
 | Reserve lines anyway | A batch that works today would wait for ever, without any fault |
 | Refuse so small a cache array | It helps no existing volume, and refuses a documented value |
-| Send a batch directly to its home | It helps only batches within one home |
 
-The default is at least 1,024 lines. `a_lost_home_cannot_pin_every_line_of_64` is expected to fail.
+## Fix
+
+A batch within one home goes directly to that home if it would exceed the home's quota or wait for a line.
+Tests: `a_lost_home_cannot_pin_every_line_of_64`, `a_batch_within_one_home_needs_no_line`.
+
+A batch across homes is atomic only in the cache array, so it can still give one home 63 lines. The default is at least 1,024 lines.
+`a_batch_across_homes_commits_although_a_lost_home_has_63_of_64_lines` is expected to fail.

@@ -9,7 +9,9 @@ Cost: they no longer wait for a home that takes longer than `unreachable_timeout
 
 Tests: `an_unavailable_home_locks_no_sector_of_another_home`, `a_home_that_misses_attach_timeout_locks_no_sector_of_another_home`.
 
-## Open
+## Before the report
 
-Until the home is reported, about 4 s after it goes silent, the later write waits, and fails if its deadline is shorter. Letting it pass would reorder the calls. Failing the earlier call sooner would refuse transfers during every seal or reconnection.
-`a_silent_home_locks_no_sector_of_another_home_before_it_is_reported` is expected to fail.
+A home is reported about 4 s after it goes silent, and the later write waited that long. Letting it pass would reorder the calls, and failing every earlier call sooner would refuse transfers during each seal.
+So a call fails early only if it delays one that does not need the home, and the home has been silent for a fifth of `operation_timeout`.
+
+Tests: `a_silent_home_locks_no_sector_of_another_home_before_it_is_reported`, `an_update_outlasts_a_silent_home_unless_it_delays_a_call_that_does_not_need_that_home`.

@@ -218,31 +218,18 @@ fn a_second_signal_leaves_no_enclave_paused() {
     assert!(!is_paused(pid));
 }
 
+/// A signer and a run can take one epoch if the host fakes the loss of a different home to each.
 #[test]
 fn other_data_is_refused_also_if_its_signer_shared_an_epoch_with_a_run() {
     let cluster = TestCluster::start_with(&["--arrays", "2", "--sectors", "64", "--no-cache"]);
-    let layout = cluster.cluster().load_credential().unwrap().create_layout();
-    let [first_home, second_home] = [0, 1].map(|sector| layout.locate_sector(sector).unwrap().home);
-    let run_without_home = |home, task: &dyn Fn()| {
-        let pids = Vec::from_iter((0..13).map(|slot| cluster.get_pid(home, slot)));
-        pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
-        task();
-        pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
-        cluster.wait_until_healthy();
-    };
     run_bench(&cluster, &["--seconds=0"]);
-    run_without_home(first_home, &|| _ = cluster.attach().write(1, b"wallet").wait().unwrap());
-    run_without_home(second_home, &|| {
-        let mut bench =
-            cluster.command("bench").args(["--seconds=0", "--force"]).stdout(Stdio::null()).spawn().unwrap();
-        // A check of every sector would retry the paused home for 20 s.
-        let start = std::time::Instant::now();
-        wait_until("the run ends", || {
-            bench.try_wait().unwrap().is_some() || start.elapsed() > Duration::from_secs(8)
-        });
-        bench.kill().unwrap();
-        bench.wait().unwrap();
-    });
+    let volume = cluster.attach();
+    volume.write(1, b"wallet").wait().unwrap();
+    // Such a run leaves this marker.
+    let marker_path = cluster.directory().join("bench-filled");
+    let marker = std::fs::read_to_string(&marker_path).unwrap();
+    let volume_id = marker.strip_suffix(&format!(" {}\n", volume.epoch() - 1)).unwrap();
+    std::fs::write(&marker_path, format!("{volume_id} {}\n", volume.epoch())).unwrap();
     assert_refusal(
         cluster.run(&["bench", "--seconds=0", "--force"]),
         "sector 1 holds data that no benchmark wrote",

@@ -74,6 +74,8 @@ impl Driver {
         while let Some((array, command)) = self.state.poll_command() {
             let event = match command {
                 ArrayCommand::SpareVersion1Owner
+                | ArrayCommand::RetryNow
+                | ArrayCommand::FinishQueuedWrites
                 | ArrayCommand::AnnounceExport
                 | ArrayCommand::CheckLabels
                 | ArrayCommand::Stop => continue,

@@ -50,6 +50,10 @@ pub enum ArrayCommand {
     Confirm { token: u64 },
     /// Waits until every member has applied all earlier writes, and so erased what they replace.
     WaitStable { token: u64 },
+    /// Repeats the requests to silent members now, instead of after their backoff.
+    RetryNow,
+    /// Exempts the writes that are queued now from a pause at the spare limit, as far as they fit the window.
+    FinishQueuedWrites,
     /// Ends the writer: it sends and reports nothing more, and wipes its open writes.
     Stop,
 }
@@ -112,7 +116,7 @@ pub struct ArrayProbe {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LabelCheckReport {
-    /// The sectors that have yet to pass. It is also 0 if a member's release does not support the check.
+    /// The sectors that have yet to pass. It is also 0 if no voter's release supports the check.
     pub remaining_count: u32,
     pub unreadable_sector: Option<SectorIndex>,
 }

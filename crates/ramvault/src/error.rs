@@ -48,6 +48,7 @@ pub enum Error {
         cause: Overload,
     },
     /// The write was sent, and may have committed or may still commit. A later read settles it.
+    /// From an attach, it means that the previous signer may be fenced.
     #[error("outcome unknown: {cause}")]
     OutcomeUnknown {
         /// A timeout, or a successor.
@@ -83,7 +84,8 @@ impl Error {
         matches!(self, Self::Fenced { .. } | Self::OutcomeUnknown { cause: UnknownCause::Fenced { .. } })
     }
 
-    /// Returns whether the operation had no effect and the same call can succeed later.
+    /// Returns whether the same call is safe to repeat and can succeed later: it had no effect, or it was an attach
+    /// that timed out.
     ///
     /// ```
     /// use ramvault::{Error, Overload};
@@ -92,7 +94,13 @@ impl Error {
     /// assert!(!Error::Fenced { epoch: 2 }.is_retryable());
     /// ```
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Unavailable { .. } | Self::Overloaded { .. }) && !self.needs_new_attach()
+        match self {
+            Self::Unavailable { .. } => !self.needs_new_attach(),
+            Self::OutcomeUnknown { cause: UnknownCause::FailedAttach(error) } => {
+                matches!(**error, VolumeError::Unavailable(_))
+            }
+            _ => matches!(self, Self::Overloaded { .. }),
+        }
     }
 
     /// Returns whether the sector's home belongs to another signer, which need not be a successor.

@@ -73,12 +73,13 @@ impl Volume {
     /// It never creates a volume: it fails unless the arrays named in `credential` prove their state.
     /// While the previous writer is connected, it fences that one only after the check of
     /// [`probe`](Self::probe). Otherwise an unavailable home fails only the operations on its own sectors.
+    /// Without a cache array, it needs every home that is not lost.
     pub async fn attach(credential: &Credential, addresses: &Addresses) -> Result<Self, Error> {
         Self::attach_with_options(credential, addresses, Options::default()).await
     }
 
-    /// Like [`attach`](Self::attach). An attach that fails or is dropped may still have fenced
-    /// the previous writer.
+    /// Like [`attach`](Self::attach). An attach that is dropped, or fails with [`Error::OutcomeUnknown`], may have
+    /// fenced the previous writer.
     pub async fn attach_with_options(
         credential: &Credential,
         addresses: &Addresses,

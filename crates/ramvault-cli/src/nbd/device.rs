@@ -103,6 +103,8 @@ pub struct Device<S> {
     stopping: SetOnce<Instant>,
     /// The volume has refused an operation since the stop, so queued ones would each wait for their timeout.
     is_abandoning: AtomicBool,
+    /// When a request last failed because it had been held for `outage_timeout`.
+    expiry_time: Mutex<Option<Instant>>,
     /// When a held request, and a failed one, was last logged.
     log_times: Mutex<[Option<Instant>; 2]>,
 }
@@ -117,6 +119,7 @@ impl<S: SectorStore> Device<S> {
             fenced: SetOnce::new(),
             stopping: SetOnce::new(),
             is_abandoning: AtomicBool::new(false),
+            expiry_time: Mutex::default(),
             log_times: Mutex::default(),
         }
     }
@@ -205,6 +208,13 @@ impl<S: SectorStore> Device<S> {
         F: Future<Output = Result<T, Error>>,
     {
         let _permit = self.open_sectors.acquire().await.expect("the semaphore is never closed");
+        // Its timeout has passed behind a request that has failed since. Each attempt would delay all that follow.
+        let expiry_time = *self.expiry_time.lock().expect("no holder panics");
+        if expiry_time
+            .is_some_and(|time| time.saturating_duration_since(origin.arrival_time) > self.outage_timeout)
+        {
+            return Err(ErrorCode::Io);
+        }
         let mut retry_delay = MIN_RETRY_DELAY;
         while self.may_start_operation() && !origin.peer.has_hung_up() {
             let error = match start_operation().await {
@@ -222,6 +232,9 @@ impl<S: SectorStore> Device<S> {
             let is_final = origin.arrival_time.elapsed() >= timeout;
             self.report_error(&error, is_final);
             if is_final {
+                if !timeout.is_zero() {
+                    *self.expiry_time.lock().expect("no holder panics") = Some(Instant::now());
+                }
                 return Err(ErrorCode::Io);
             }
             tokio::time::sleep(retry_delay).await;

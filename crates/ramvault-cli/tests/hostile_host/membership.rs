@@ -130,7 +130,6 @@ fn writes_pause_at_the_spare_limit_and_three_paused_members_keep_their_slots() {
 }
 
 #[test]
-#[should_panic(expected = "the read waits for a paused write")]
 fn a_sector_is_readable_while_its_write_pauses_at_the_spare_limit() {
     const SPARE_LIMIT: u64 = 64;
     let config = MemberConfig { spare_limit: Some(SPARE_LIMIT), ..MemberConfig::default() };

@@ -65,7 +65,6 @@ fn reads_that_fit_their_timeout_on_a_slow_link_get_one_answer_per_member() {
 
 /// With 10 replies per batch, the last batch would leave the queue after 4.6 of its 5 s.
 #[test]
-#[should_panic(expected = "a read timed out")]
 fn reads_that_fit_their_timeout_only_without_hedging_succeed() {
     assert_reads_succeed(40, Duration::from_millis(19));
 }

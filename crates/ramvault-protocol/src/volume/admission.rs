@@ -140,7 +140,7 @@ impl<C> VolumeState<C> {
         let location = self.check_sector(sector)?;
         let key = self.layout.cache_array().and_then(|_| self.sectors.find_key(sector as u32));
         if key.is_some_and(|key| self.is_line_read(&step, key)) {
-            self.check_volume_admission(location.home)?;
+            self.check_volume_admission(&[location])?;
         } else {
             self.check_admission(&[location])?;
         }
@@ -185,7 +185,12 @@ impl<C> VolumeState<C> {
             let entry = self.scheduler[id].targets[index].entry;
             self.sectors.record_access(entry);
             let home = self.sectors[entry].location.home;
-            if !self.is_home_ready(home) && !self.is_line_read(&self.scheduler[id].step, entry) {
+            self.wait_for_recovery(self.layout.get_deciding_array(home), id);
+            if self.is_line_read(&self.scheduler[id].step, entry) {
+                continue;
+            }
+            self.wait_for_recovery(home, id);
+            if !self.is_home_ready(home) {
                 self.scheduler.block(id);
                 self.arrays[home].attach_waiters.push(id);
                 if self.scheduler[id].targets.len() > 1 {
@@ -234,30 +239,39 @@ impl<C> VolumeState<C> {
     /// A line is its sector's value whatever the home holds, so reading it needs no home. A write is acknowledged
     /// without the home too, which may be lost already.
     fn is_line_read(&self, step: &Step, key: EntryKey) -> bool {
-        matches!((step, &self.status), (Step::Read, VolumeStatus::Serving { .. }))
-            && self.sectors[key].line.is_some()
+        matches!(step, Step::Read) && self.is_ready() && self.sectors[key].line.is_some()
     }
 
     pub(super) fn check_admission(&self, locations: &[HomeLocation]) -> Result<(), VolumeError> {
-        self.check_volume_admission(locations[0].home)?;
+        self.check_volume_admission(locations)?;
+        let mut homes =
+            locations.iter().map(|location| location.home).filter(|&home| !self.can_await_recovery(home));
         if locations.iter().all(|location| location.home == locations[0].home) {
-            return self.check_availability(locations[0].home);
+            return homes.try_for_each(|home| self.check_availability(home));
         }
-        locations.iter().try_for_each(|location| self.check_cross_home_availability(location.home))
+        homes.try_for_each(|home| self.check_cross_home_availability(home))
     }
 
-    /// Checks the volume, its limit and the deciding array of `home`.
-    fn check_volume_admission(&self, home: usize) -> Result<(), VolumeError> {
+    /// Checks the volume, its limit and the deciding array of `locations`.
+    fn check_volume_admission(&self, locations: &[HomeLocation]) -> Result<(), VolumeError> {
         if let VolumeStatus::Failed(error) = &self.status {
             return Err(error.clone());
         }
         self.check_not_retiring()?;
-        self.check_availability(self.layout.get_deciding_array(home))?;
+        let deciding = self.layout.get_deciding_array(locations[0].home);
+        if !self.can_await_recovery(deciding) {
+            self.check_availability(deciding)?;
+        }
         // A load outlives a cancelled operation, so those that no open operation can account for count too.
         let open_count = self.scheduler.get_open_count();
         let orphaned_count = self.open_load_count.saturating_sub(open_count + self.awaited_write_count);
         let limit = self.config.max_open_operations;
-        if Cap::OpenOperations.mark_if(open_count + orphaned_count >= limit) {
+        // Those of a silent home must not refuse the calls of the others.
+        let has_excess_loads = |array: usize| self.arrays[array].open_load_count >= limit / self.arrays.len();
+        let mut arrays = locations.iter().map(|location| location.home).chain([deciding]);
+        let is_full =
+            open_count + orphaned_count >= limit && (open_count >= limit || arrays.any(has_excess_loads));
+        if Cap::OpenOperations.mark_if(is_full) {
             return Err(VolumeError::Overloaded(Overload::OpenOperations { limit }));
         }
         Ok(())

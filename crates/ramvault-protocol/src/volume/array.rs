@@ -3,11 +3,12 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::barrier::Barrier;
+use super::recovery::Recovery;
 use super::sectors::{EntryKey, WritePosition};
 use super::write_back::WriteBackOrder;
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
 pub(super) use crate::array_interface::ArrayWrites;
-use crate::{ArrayCommand, ArrayProbe, Cap, Epoch, MemberStates, Unavailability};
+use crate::{ArrayCommand, ArrayProbe, Cap, Epoch, MemberStates, Timestamp, Unavailability};
 
 pub(super) enum WriteKind {
     /// A caller's write to a line.
@@ -42,6 +43,11 @@ pub(super) struct ArrayState {
     pub members: MemberStates,
     /// Operations that wait until this home and the volume are attached.
     pub attach_waiters: Vec<OperationId>,
+    /// Writes that wait, unsent, for the end of a pause at the spare limit.
+    pub paused_writes: Vec<OperationId>,
+    pub recovery: Recovery,
+    /// Since when loads, writes or the attach have been open without any answer.
+    pub silent_since: Option<Timestamp>,
     pub commits: Barrier,
     pub stable_waits: Barrier,
     pub confirmations: Barrier,
@@ -58,6 +64,11 @@ pub(super) struct ArrayState {
 impl ArrayState {
     pub fn get_open_write_count(&self) -> usize {
         self.open_writes.len()
+    }
+
+    /// Call after an answer has been handled.
+    pub fn restart_silence(&mut self, now: Timestamp) {
+        self.silent_since = (self.open_load_count > 0 || !self.open_writes.is_empty()).then_some(now);
     }
 }
 
@@ -95,6 +106,7 @@ impl<C> VolumeState<C> {
     pub(super) fn send_writes(&mut self, array: usize, writes: ArrayWrites) {
         if !writes.is_empty() {
             let token = self.arrays[array].commits.issue_token();
+            self.arrays[array].silent_since.get_or_insert(self.now);
             self.commands.push_back((array, ArrayCommand::Write { token, writes }));
         }
     }

@@ -32,6 +32,8 @@ pub(super) struct AttachProgress {
     pub requested_epoch: Option<Epoch>,
     next_line: u32,
     unread_line_count: u32,
+    /// When the last label arrived.
+    label_time: Option<Timestamp>,
 }
 
 impl AttachProgress {
@@ -43,6 +45,7 @@ impl AttachProgress {
             first_array: None,
             requested_epoch: None,
             next_line: 0,
+            label_time: None,
             unread_line_count: layout.line_count().unwrap_or(0),
         }
     }
@@ -52,7 +55,12 @@ impl<C> VolumeState<C> {
     /// Whether operations on the sectors of `home` may run. Until `home` is attached, a predecessor
     /// can still change it.
     pub(super) fn is_home_ready(&self, home: usize) -> bool {
-        matches!(self.status, VolumeStatus::Serving { .. }) && self.arrays[home].is_attached
+        self.is_ready() && self.arrays[home].is_attached
+    }
+
+    /// Whether the attach has ended and every label is read. An unread one could hide any sector's newest value.
+    pub(super) fn is_ready(&self) -> bool {
+        matches!(self.status, VolumeStatus::Serving { .. }) && self.attach.unread_line_count == 0
     }
 
     pub(super) fn handle_attached(&mut self, array: usize, epoch: Epoch) {
@@ -64,6 +72,7 @@ impl<C> VolumeState<C> {
             // With the decided epoch, never the home's own next one: a stale signer could
             // otherwise attach a home after its successor and write back an old value.
             for home in (0..self.layout.home_count()).filter(|&home| home != array) {
+                self.arrays[home].silent_since = Some(self.now);
                 let command = self.attach.condition.as_ref().map(|condition| condition.create_command(home));
                 self.commands
                     .push_back((home, command.unwrap_or(ArrayCommand::Attach { epoch: Some(epoch) })));
@@ -81,7 +90,7 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// Without a cache array, the epoch comes from the homes that answered the probe. The owner of any other home
+    /// Without a cache array, the epoch comes from the homes that answered the probe. The owner of one that seemed lost
     /// may be a predecessor, which must not fence this signer, or a successor, which this one must not fence.
     pub(super) fn handle_fenced(&mut self, array: usize, epoch: Epoch) {
         let is_successor = self.layout.cache_array().is_some()
@@ -121,7 +130,7 @@ impl<C> VolumeState<C> {
         token: u64,
         result: Result<StoredValue, ReadError>,
     ) {
-        // The array's read timeout is fixed, and only `attach_timeout` ends the attach.
+        // The array's read timeout is fixed, and the attach and each operation have their own.
         if matches!(result, Err(ReadError::Unavailable(cause)) if !cause.is_lost()) {
             let sector = SectorIndex(token as u32);
             return self.commands.push_back((cache, ArrayCommand::ReadLabel { token, sector }));
@@ -131,10 +140,30 @@ impl<C> VolumeState<C> {
             return self.fail_volume(error);
         }
         self.attach.unread_line_count -= 1;
-        // The predecessor is fenced by now, and a new attach would start again with the first line.
-        self.attach.deadline = self.attach.deadline.max(self.now.saturating_add(self.config.attach_timeout));
+        self.attach.label_time = Some(self.now);
+        self.extend_migration_deadline();
         self.read_next_label(cache);
-        self.finish_attach_if_complete();
+        match self.status {
+            VolumeStatus::Serving { .. } => self.open_homes(),
+            _ => self.finish_attach_if_complete(),
+        }
+    }
+
+    /// A migration has no caller that could repeat its reads, so its timeout only bounds the time without progress.
+    pub(super) fn extend_migration_deadline(&mut self) {
+        if self.attach.condition.is_some() || self.attach.purpose == Purpose::Survey {
+            self.attach.deadline =
+                self.attach.deadline.max(self.now.saturating_add(self.config.attach_timeout));
+        }
+    }
+
+    /// Whether the attach may end before its labels are read. The predecessor is fenced by then, and a new attach
+    /// would start again with the first line.
+    fn can_defer_labels(&self, cache: usize) -> bool {
+        self.now >= self.attach.deadline
+            && self.attach.condition.is_none()
+            && self.attach.label_time.is_some_and(|time| self.now < time + self.config.attach_timeout / 2)
+            && self.arrays[cache].unavailability.is_none()
     }
 
     fn add_line(
@@ -180,17 +209,13 @@ impl<C> VolumeState<C> {
         match self.attach.first_array {
             None => self.find_unreachable_array(),
             Some(_) if self.find_unretired_array().is_some() => self.find_unretired_array(),
-            Some(first) if !self.arrays[first].is_attached || self.attach.unread_line_count > 0 => {
-                Some(first)
-            }
+            Some(first) if !self.arrays[first].is_attached => Some(first),
+            Some(first) if self.attach.unread_line_count > 0 && !self.can_defer_labels(first) => Some(first),
             Some(_) if self.attach.condition.is_some() => self.find_unconfirmed_array(),
-            Some(_) if self.layout.cache_array().is_some() || self.now >= self.attach.deadline => None,
-            // Each home fences the predecessor for its own sectors, so wait for all that may answer.
-            Some(_) => (0..self.arrays.len()).find(|&home| {
-                !self.arrays[home].is_attached
-                    && self.get_reported_cause(home).is_none()
-                    && !self.is_out_of_service(home)
-            }),
+            Some(_) if self.layout.cache_array().is_some() => None,
+            // Each home fences the predecessor only for its own sectors.
+            Some(_) => (0..self.arrays.len())
+                .find(|&home| !self.arrays[home].is_attached && !self.is_permanently_unavailable(home)),
         }
     }
 
@@ -200,6 +225,12 @@ impl<C> VolumeState<C> {
             && self.find_blocking_array().is_none()
         {
             self.status = VolumeStatus::Serving { epoch: self.next_version.epoch };
+            self.open_homes();
+        }
+    }
+
+    fn open_homes(&mut self) {
+        if self.is_ready() {
             self.preload.sort_lines();
             for home in 0..self.layout.home_count() {
                 self.open_home(home);
@@ -243,6 +274,19 @@ impl<C> VolumeState<C> {
         }
     }
 
+    /// A request for ownership cannot be withdrawn. After any other error, the predecessor could not serve anyway.
+    fn convert_attach_error(&self, error: VolumeError) -> VolumeError {
+        let has_predecessor = self.attach.requested_epoch.is_some_and(|epoch| epoch > 1);
+        let claims_no_effect = match &error {
+            VolumeError::Unavailable(cause) => !cause.is_lost(),
+            error => matches!(error, VolumeError::Corrupt(_)),
+        };
+        if self.status == VolumeStatus::Attaching && has_predecessor && claims_no_effect {
+            return VolumeError::OutcomeUnknown(UnknownCause::FailedAttach(Box::new(error)));
+        }
+        error
+    }
+
     /// Fails every open and future operation, and wipes every sector in memory.
     pub(super) fn fail_volume(&mut self, error: VolumeError) {
         let error_after_send = match error {
@@ -257,7 +301,7 @@ impl<C> VolumeState<C> {
             self.fail_operation(id, if is_sent { &error_after_send } else { &error }.clone());
         }
         self.complete_lifecycle_call(Err(error_after_send));
-        self.status = VolumeStatus::Failed(error);
+        self.status = VolumeStatus::Failed(self.convert_attach_error(error));
         self.arrays.fill_with(ArrayState::default);
         self.sectors = SectorTable::new(0, &self.config);
         self.lines = LinePool::new(&self.layout);

@@ -24,7 +24,7 @@ pub enum WriteRouting {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct VolumeConfig {
-    /// How long attach may take before it fails. Each line that it reads restarts this timeout.
+    /// How long attach may take. In a migration's attach, each line that it reads restarts this timeout.
     pub attach_timeout: Duration,
     /// If false, the attach waits while a signer is connected, and so times out.
     pub may_fence_signer: bool,

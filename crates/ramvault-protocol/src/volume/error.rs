@@ -38,7 +38,9 @@ pub enum UnavailableCause {
     #[error("{array}: the operation did not finish within {timeout:?} ({members})")]
     Timeout { array: ArrayName, timeout: Duration, members: MemberStates },
     /// Only without a cache array. It lasts for this attachment.
-    #[error("{array} was silent during the attach, and belongs to a signer with epoch {epoch}; attach again")]
+    #[error(
+        "{array} seemed lost during the attach, and belongs to a signer with epoch {epoch}; attach again"
+    )]
     OtherOwner { array: ArrayName, epoch: Epoch },
     /// Only from an attach, which has fenced nobody.
     #[error(
@@ -72,6 +74,9 @@ pub enum UnknownCause {
     Timeout(UnavailableCause),
     #[error("the volume turned out to be {lifecycle} while the write was open")]
     InactiveVolume { lifecycle: Lifecycle },
+    /// Only from an attach that has asked the members for ownership. It has changed no sector.
+    #[error("the attach failed, and may have fenced the previous signer: {0}")]
+    FailedAttach(Box<VolumeError>),
     /// Reported by the code that drives the volume, if it fails with operations open.
     #[error("the signer's I/O thread failed while the operation was open")]
     WriterFailed,

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use super::sectors::EntryKey;
-use super::{HomeLocation, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus, VolumeVersion};
+use super::{HomeLocation, VolumeConfig, VolumeLayout, VolumeState, VolumeVersion};
 use crate::{Cap, SectorIndex};
 
 #[derive(Default)]
@@ -53,7 +53,7 @@ impl<C> VolumeState<C> {
     pub(super) fn continue_preload(&mut self) {
         while self.preload.open_count == 0
             && !(self.preload.lines.is_empty() && self.preload.cursors.is_empty())
-            && matches!(self.status, VolumeStatus::Serving { .. })
+            && self.is_ready()
             && !self.has_write_backlog()
             && (self.preload_lines() || self.preload_home())
         {}

@@ -62,8 +62,7 @@ impl<C> VolumeState<C> {
             .zip(current)
             .is_some_and(|(previous, current)| current.remaining_count < previous.remaining_count)
         {
-            self.attach.deadline =
-                self.attach.deadline.max(self.now.saturating_add(self.config.attach_timeout));
+            self.extend_migration_deadline();
         }
     }
 
@@ -86,16 +85,9 @@ impl<C> VolumeState<C> {
             || state.probe.is_some_and(|probe| probe.is_partitioned && !probe.is_reachable)
     }
 
-    /// Returns true while `array` has neither answered nor been silent for long.
-    fn is_connecting(&self, array: usize) -> bool {
-        !self.is_reachable(array)
-            && !self.is_out_of_service(array)
-            && self.arrays[array].unavailability.is_none()
-    }
-
-    /// Returns the array that decides the epoch: the cache array, or else the first home that may answer.
+    /// Returns the array that decides the epoch: the cache array, or else the first home that is not lost.
     fn find_first_array(&self) -> usize {
-        let may_answer = |&home: &usize| self.is_reachable(home) || self.is_connecting(home);
+        let may_answer = |&home: &usize| !self.is_permanently_unavailable(home);
         self.layout.cache_array().or_else(|| (0..self.arrays.len()).find(may_answer)).unwrap_or(0)
     }
 
@@ -122,13 +114,12 @@ impl<C> VolumeState<C> {
             return Some(first_array);
         }
         let mut arrays = 0..self.arrays.len();
-        if self.attach.purpose == Purpose::Probe || self.is_signer_connected() {
-            return arrays.find(|&array| !self.is_reachable(array) && !self.is_out_of_service(array));
+        if self.layout.cache_array().is_none() {
+            // A predecessor could go on serving any home that is left out, and that home may have the highest epoch.
+            return arrays.find(|&home| !self.is_reachable(home) && !self.is_permanently_unavailable(home));
         }
-        // No signer would be fenced. Without a cache array, any home may have the highest epoch.
-        let needs_all_epochs =
-            self.layout.cache_array().is_none() && self.iter_probes().any(|probe| probe.epoch > 0);
-        arrays.find(|&array| needs_all_epochs && self.is_connecting(array))
+        let needs_all_arrays = self.attach.purpose == Purpose::Probe || self.is_signer_connected();
+        arrays.find(|&array| needs_all_arrays && !self.is_reachable(array) && !self.is_out_of_service(array))
     }
 
     pub(super) fn finish_probe_if_complete(&mut self) {

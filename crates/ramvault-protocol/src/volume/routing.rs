@@ -1,12 +1,36 @@
 //! Chooses between the cache array and the home for each write.
 
+use std::mem;
+
 use super::sectors::{EntryKey, WritePosition};
 use super::{OperationId, VolumeError, VolumeState, WriteRouting};
-use crate::{Cap, SectorIndex};
+use crate::{ArrayCommand, Cap, MemberStates, SectorIndex};
 
 impl<C> VolumeState<C> {
     /// Returns the array that takes the write now, or blocks the operation and returns `None`.
     pub(super) fn choose_array(&mut self, id: OperationId) -> Result<Option<usize>, VolumeError> {
+        let array = self.route_write(id)?;
+        // Once it is sent, reads of its sectors wait for its commit, which the pause may delay indefinitely.
+        if let Some(array) = array.filter(|&array| self.arrays[array].members.is_spare_memory_full) {
+            self.scheduler.block(id);
+            self.arrays[array].paused_writes.push(id);
+            return Ok(None);
+        }
+        Ok(array)
+    }
+
+    /// Starts or ends a pause at the spare limit.
+    pub(super) fn handle_members(&mut self, array: usize, members: MemberStates) {
+        let state = &mut self.arrays[array];
+        let was_paused = mem::replace(&mut state.members, members).is_spare_memory_full;
+        if !members.is_spare_memory_full {
+            state.paused_writes.drain(..).for_each(|id| self.scheduler.wake(id));
+        } else if !was_paused {
+            self.commands.push_back((array, ArrayCommand::FinishQueuedWrites));
+        }
+    }
+
+    fn route_write(&mut self, id: OperationId) -> Result<Option<usize>, VolumeError> {
         self.scheduler[id].is_waiting_for_lines = false;
         // The operation may have waited since its admission. A refusal now is still certain.
         self.check_availability(self.get_deciding_array(id))?;
@@ -65,18 +89,19 @@ impl<C> VolumeState<C> {
     }
 
     fn should_write_directly(&self, id: OperationId, cache: usize) -> bool {
-        let [target] = &self.scheduler[id].targets[..] else {
-            return false;
-        };
         // A successor can change a kept sector before it fences this home. Only the cache array orders the two.
         if !self.scheduler[id].kept_entries.is_empty() {
             return false;
         }
         // Until its release commits, a successor would load the line, which would hide the write.
-        let entry = &self.sectors[target.entry];
-        if entry.line.is_some() || !self.arrays[cache].commits.has_reached(entry.release_token) {
+        let targets = &self.scheduler[id].targets;
+        let mut entries = targets.iter().map(|target| &self.sectors[target.entry]);
+        if entries
+            .any(|entry| entry.line.is_some() || !self.arrays[cache].commits.has_reached(entry.release_token))
+        {
             return false;
         }
+        let [target] = &targets[..] else { return self.should_write_batch_directly(id) };
         // In each of these cases, the write would wait for a home's commit through the cache array too.
         self.should_bypass_cache(id)
             || self.config.write_routing == WriteRouting::Automatic
@@ -84,5 +109,15 @@ impl<C> VolumeState<C> {
                     || self.get_open_direct_write(target.entry, cache).is_some()
                     || !self.lines.waiters.is_empty()
                     || !self.has_lines_for(id))
+    }
+
+    /// A lost home keeps its lines. So a batch within one home, which is atomic there too, neither exceeds that
+    /// home's quota nor waits for a line.
+    fn should_write_batch_directly(&self, id: OperationId) -> bool {
+        let targets = &self.scheduler[id].targets;
+        let home = self.sectors[targets[0].entry].location.home;
+        self.config.write_routing != WriteRouting::AlwaysCache
+            && targets.iter().all(|target| self.sectors[target.entry].location.home == home)
+            && (self.arrays[home].dirty_count + targets.len() > self.lines.quota || !self.has_lines_for(id))
     }
 }

@@ -51,6 +51,7 @@ pub(super) struct OpenOperation<C> {
     /// Whether it owns, or is queued for, the lock of each target.
     pub has_locks: bool,
     pub is_waiting_for_lines: bool,
+    pub is_awaiting_recovery: bool,
     /// Once set, every failure is an unknown outcome.
     pub is_sent: bool,
     /// The sectors that it may write.
@@ -92,6 +93,7 @@ impl<C> Scheduler<C> {
             confirmation_token: 0,
             has_locks: false,
             is_waiting_for_lines: false,
+            is_awaiting_recovery: false,
             is_sent: false,
             write_count: 0,
             generation: self.generation,

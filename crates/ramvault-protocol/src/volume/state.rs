@@ -21,7 +21,7 @@ use super::{
     VolumeError, VolumeLayout, VolumeVersion,
 };
 use crate::sector_set::SectorSet;
-use crate::{ArrayCommand, ArrayEvent, Epoch, Timestamp};
+use crate::{ArrayCommand, ArrayEvent, Epoch, ReadError, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum VolumeStatus {
@@ -31,7 +31,7 @@ pub enum VolumeStatus {
     Probed(ProbeReport),
     /// The end of [`VolumeState::new_survey`], with one result per array.
     Surveyed(Vec<Result<ArraySurvey, UnavailableCause>>),
-    /// Some homes may still be attaching. Operations on their sectors wait.
+    /// Some homes may still be attaching, or labels unread. Operations that need them wait.
     Serving { epoch: Epoch },
     /// Permanent: the writer is fenced, or its attach failed. Every operation fails with this error.
     Failed(VolumeError),
@@ -92,6 +92,10 @@ pub struct VolumeState<C> {
     pub(super) expiry_deadline: Option<Timestamp>,
     /// When to fail the operations that lock sectors of one home while another has not attached.
     pub(super) attach_lock_deadline: Option<Timestamp>,
+    /// When to look next for operations that a silent home keeps ahead of others in a lock queue.
+    pub(super) lock_scan_time: Option<Timestamp>,
+    /// When to refuse the next operation that waits for an unavailable array.
+    pub(super) recovery_deadline: Option<Timestamp>,
     pub(super) zero_body: Body,
     pub(super) commands: VecDeque<(usize, ArrayCommand)>,
     pub(super) completions: VecDeque<Completion<C>>,
@@ -127,6 +131,8 @@ impl<C> VolumeState<C> {
             awaited_write_count: 0,
             expiry_deadline: None,
             attach_lock_deadline: None,
+            lock_scan_time: None,
+            recovery_deadline: None,
             zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes())),
             commands: (0..layout.array_count()).rev().map(|array| (array, ArrayCommand::Probe)).collect(),
             completions: VecDeque::new(),
@@ -191,6 +197,10 @@ impl<C> VolumeState<C> {
             return;
         }
         self.advance_clock(now);
+        let is_answer = match &event {
+            ArrayEvent::Read { result, .. } => !matches!(result, Err(ReadError::Unavailable(_))),
+            event => matches!(event, ArrayEvent::Attached { .. } | ArrayEvent::Acknowledged { .. }),
+        };
         match event {
             ArrayEvent::Probed(probe) => self.handle_probe(array, probe),
             ArrayEvent::LifecycleChanged => self.handle_lifecycle_changed(array),
@@ -206,21 +216,26 @@ impl<C> VolumeState<C> {
                 self.arrays[array].stable_waits.advance_to(token, &mut self.scheduler)
             }
             // Nothing else is read until every label is.
-            ArrayEvent::Read { token, result } if self.status == VolumeStatus::Attaching => {
+            ArrayEvent::Read { token, result } if !self.is_ready() => {
                 self.handle_label_read(array, token, result);
             }
             ArrayEvent::Read { token, result } => self.handle_load_result(array, token, result),
-            ArrayEvent::Members(members) => self.arrays[array].members = members,
+            ArrayEvent::Members(members) => self.handle_members(array, members),
             ArrayEvent::Availability(availability) => {
                 let state = &mut self.arrays[array];
                 state.is_refusing = state.is_attached && availability.is_err();
                 state.unavailability = availability.err();
+                state.restart_silence(self.now);
+                self.wake_recovery_waiters(array);
                 self.resume_write_back(array);
                 self.fail_waiters_if_lost(array);
                 self.fail_lock_holders_if_unavailable(array);
                 self.finish_probe_if_complete();
                 self.finish_attach_if_complete();
             }
+        }
+        if is_answer {
+            self.arrays[array].restart_silence(self.now);
         }
         self.finish_survey_if_complete();
         self.run_woken_operations();
@@ -249,6 +264,7 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn run_woken_operations(&mut self) {
+        self.scan_locks_if_due();
         while let Some(id) = self.scheduler.pop_runnable() {
             if let Some(target) = self.scheduler.peek_runnable_targets(PREFETCH_DISTANCE).first() {
                 self.sectors.prefetch_entry(target.entry);

@@ -25,6 +25,8 @@ impl<C> VolumeState<C> {
             self.get_pause_deadline(),
             self.expiry_deadline,
             self.attach_lock_deadline,
+            self.lock_scan_time,
+            self.recovery_deadline,
             call_deadline,
         ])
     }
@@ -35,6 +37,7 @@ impl<C> VolumeState<C> {
         self.finish_survey_if_complete();
         self.expire_attach();
         self.expire_attach_locks();
+        self.expire_recovery_waiters();
         self.expire_lifecycle_change();
         self.expire_pause();
         self.expire_deadlines();
@@ -80,6 +83,7 @@ impl<C> VolumeState<C> {
             array.commits.remove_closed_waiters(scheduler);
             array.confirmations.remove_closed_waiters(scheduler);
             array.stable_waits.remove_closed_waiters(scheduler);
+            array.paused_writes.retain(|&id| scheduler.is_open(id));
             array.attach_waiters.retain(|&id| scheduler.is_open(id));
         }
     }

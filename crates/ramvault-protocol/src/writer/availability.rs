@@ -73,13 +73,13 @@ impl ArrayWriter {
         })
     }
 
-    fn count_reachable_voters(&self) -> usize {
-        self.find_reachable_slots().intersection(self.select_slots(|link| link.is_voter)).len()
+    pub(super) fn find_reachable_voters(&self) -> SlotSet {
+        self.find_reachable_slots().intersection(self.select_slots(|link| link.is_voter))
     }
 
     /// A write that starts with fewer voters could commit and then be unreadable.
     pub(super) fn has_read_quorum(&self) -> bool {
-        self.count_reachable_voters() >= self.geometry.read_quorum()
+        self.find_reachable_voters().len() >= self.geometry.read_quorum()
     }
 
     fn describe_members(&self) -> MemberStates {

@@ -4,7 +4,7 @@ use super::ArrayWriter;
 use crate::backoff::{compute_backoff, find_earliest};
 use crate::gather::Gather;
 use crate::message::Body;
-use crate::{LabelCheckReport, SectorIndex, ShardBatch, Slot, Timestamp, Version};
+use crate::{LabelCheckReport, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 /// The owner is still serving, so few requests are open at a time.
 const MAX_OPEN_CHECKS: usize = 8;
@@ -25,10 +25,23 @@ pub(super) struct LabelCheck {
 
 impl ArrayWriter {
     /// A member of an earlier protocol version answers only the owner.
-    fn can_check_labels(&self) -> bool {
-        self.iter_links().all(|(_, link)| {
-            !link.is_version_1 && link.presence.is_none_or(|presence| presence.answers_label_checks)
+    fn find_older_slots(&self) -> SlotSet {
+        self.select_slots(|link| {
+            link.is_version_1 || link.presence.is_some_and(|presence| !presence.answers_label_checks)
         })
+    }
+
+    /// A read quorum, or else every voter that can answer beside older members.
+    fn count_required_answers(&self) -> usize {
+        let (older_slots, quorum) = (self.find_older_slots(), self.geometry.read_quorum());
+        if older_slots.is_empty() || !self.has_read_quorum() {
+            return quorum;
+        }
+        quorum.min(self.find_reachable_voters().difference(older_slots).len())
+    }
+
+    fn can_check_labels(&self) -> bool {
+        self.count_required_answers() > 0
     }
 
     pub(super) fn describe_label_check(&self) -> Option<LabelCheckReport> {
@@ -61,16 +74,16 @@ impl ArrayWriter {
                 unreadable_sector: None,
             });
         }
+        let required_count = self.count_required_answers();
+        let slots = self.record.get_occupied_slots().difference(self.find_older_slots());
         for open in &mut check.open_checks {
             if open.retry_time <= self.now {
                 // Members may have repaired their cells since, or the owner may have written the sector.
-                if open.gather.has_quorum() {
+                if open.gather.get_answered_slots().len() >= required_count {
                     let sectors = open.gather.request.sectors.clone();
                     open.gather = Gather::new(geometry, self.create_stamp(), Version(0), sectors);
                 }
-                for slot in
-                    self.record.get_occupied_slots().difference(open.gather.get_answered_slots()).iter()
-                {
+                for slot in slots.difference(open.gather.get_answered_slots()).iter() {
                     self.send_to_slot(slot, Body::FetchLabels(open.gather.request.clone()));
                 }
                 open.retry_time = self.now + compute_backoff(self.get_stall_timeout(), open.retry_count);
@@ -82,18 +95,21 @@ impl ArrayWriter {
     }
 
     pub(super) fn handle_label_check_reply(&mut self, slot: Slot, request_id: u64, shards: ShardBatch) {
+        let required_count = self.count_required_answers();
         let Some(check) = &mut self.label_check else { return };
         let position = check.open_checks.iter().position(|open| open.gather.request.request_id == request_id);
         let Some(position) = position else { return };
         let OpenCheck { gather, unreadable_sector, .. } = &mut check.open_checks[position];
-        if !gather.add_reply(slot, shards) || !gather.has_quorum() {
+        if !gather.add_reply(slot, shards) || gather.get_answered_slots().len() < required_count {
             return;
         }
         let code = self.label_code.as_mut().unwrap_or(&mut self.code);
         // Intact cells count whatever their versions, because the owner may be writing the sector.
+        // With fewer answers than a label needs, any damage holds the attach back until it is repaired.
+        let required_intact_count = self.geometry.data_count().min(gather.get_answered_slots().len());
         let is_unreadable = |&index: &usize| {
             gather.iter_replies().filter(|(_, shards)| shards.is_intact(index)).count()
-                < self.geometry.data_count()
+                < required_intact_count
                 && !gather.resolve(code, index).is_complete()
         };
         *unreadable_sector =

@@ -55,6 +55,8 @@ impl LogEntry {
 #[derive(Default)]
 pub(super) struct Log {
     pub queue: VecDeque<QueuedWrite>,
+    /// How many of the first writes of `queue` a pause at the spare limit does not hold.
+    exempt_count: usize,
     /// The entries after `assigned`. Each enters `tail` once it and all earlier ones are encoded.
     encoding: VecDeque<LogEntry>,
     /// The newest entries, ending at `assigned`. It includes every uncommitted one.
@@ -140,10 +142,11 @@ impl Log {
 
 impl ArrayWriter {
     pub(super) fn create_entries(&mut self, mut encode: impl FnMut(EncodeJob) -> Option<EncodedEntry>) {
-        if self.log.queue.is_empty() || !self.has_read_quorum() || self.is_spare_memory_full() {
+        if self.log.queue.is_empty() || !self.has_read_quorum() {
             return;
         }
-        while let Some(first) = self.log.queue.front() {
+        let is_paused = self.is_spare_memory_full();
+        while let Some(first) = self.log.queue.front().filter(|_| !is_paused || self.log.exempt_count > 0) {
             // A write larger than the window goes alone, so that a small window refuses nothing.
             let free_weight = self.config.window.saturating_sub(self.log.uncommitted_weight);
             let fits_window = free_weight >= first.get_weight() || self.log.uncommitted_weight == 0;
@@ -166,6 +169,16 @@ impl ArrayWriter {
         }
     }
 
+    /// The members then get no more than if these writes had left just before the pause.
+    pub(super) fn exempt_queued_writes(&mut self) {
+        let mut weight = self.log.uncommitted_weight;
+        let fits_window = |write: &&QueuedWrite| {
+            weight += write.get_weight();
+            weight <= self.config.window
+        };
+        self.log.exempt_count = self.log.queue.iter().take_while(fits_window).count();
+    }
+
     pub(super) fn is_spare_memory_full(&self) -> bool {
         let is_blocking = |link: &Link| {
             link.tally.is_spare_memory_full && !link.is_silent(self.now, self.config.unreachable_timeout)
@@ -179,6 +192,7 @@ impl ArrayWriter {
         while let Some(queued) =
             self.log.queue.pop_front_if(|queued| writes.len() + queued.writes.len() <= write_limit)
         {
+            self.log.exempt_count = self.log.exempt_count.saturating_sub(1);
             match queued.token {
                 Token::Write(token) => last_write_token = Some(token),
                 Token::Stable(token) => self.waiters.stable.push_back((version, token)),

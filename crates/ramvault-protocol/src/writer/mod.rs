@@ -145,6 +145,8 @@ impl ArrayWriter {
         match command {
             _ if self.state == attach::State::Fenced => {}
             ArrayCommand::Stop => self.clear_state(),
+            ArrayCommand::RetryNow => self.links.iter_mut().for_each(|link| link.retry_now(now)),
+            ArrayCommand::FinishQueuedWrites => self.exempt_queued_writes(),
             ArrayCommand::Probe => self.start_probe(),
             ArrayCommand::CheckLabels => _ = self.label_check.get_or_insert_default(),
             ArrayCommand::Attach { epoch } => {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ramvault_codec::StripeId;
 
@@ -25,6 +26,9 @@ const SUSPECT_RETRY_COUNT: u32 = 4;
 /// The answers to a batch of at most this many sectors are too small to fill a link, so it is repeated on a timer.
 const SMALL_BATCH_SECTORS: usize = 4;
 
+/// While a batch has been open for this long, the link may be saturated, and no larger batch asks every member.
+const SATURATION_DELAY: Duration = Duration::from_millis(100);
+
 struct Read {
     token: u64,
     sector: SectorIndex,
@@ -43,6 +47,9 @@ struct ReadBatch {
     gather: Gather,
     /// The unanswered reads, ascending by sector.
     reads: Vec<Read>,
+    send_time: Timestamp,
+    /// When to ask the remaining members. It is set once their answers could complete a quorum.
+    hedge_time: Option<Timestamp>,
     retry_time: Timestamp,
     retry_count: u32,
     /// Set once a decode has failed, after which the answers are checked for the slot at fault.
@@ -50,6 +57,12 @@ struct ReadBatch {
     /// The slots to ask again, each once it has acknowledged a stamp above this one. A link keeps its order, so
     /// until then the answer may only be queued, and a copy would add to the queue.
     overdue_slots: Vec<(Slot, u64)>,
+}
+
+impl ReadBatch {
+    fn get_due_time(&self) -> Timestamp {
+        self.hedge_time.map_or(self.retry_time, |time| time.min(self.retry_time))
+    }
 }
 
 #[derive(Default)]
@@ -61,7 +74,7 @@ pub(super) struct Reads {
 
 impl Reads {
     pub fn find_deadline(&self) -> Option<Timestamp> {
-        let retry_time = self.batches.iter().map(|batch| batch.retry_time).min();
+        let retry_time = self.batches.iter().map(ReadBatch::get_due_time).min();
         find_earliest([retry_time, self.queue.front().map(|read| read.deadline)])
     }
 
@@ -129,7 +142,7 @@ impl ArrayWriter {
     }
 
     pub(super) fn send_reads(&mut self) {
-        while let Some(index) = self.reads.batches.iter().position(|batch| batch.retry_time <= self.now) {
+        while let Some(index) = self.reads.batches.iter().position(|batch| batch.get_due_time() <= self.now) {
             let batch = self.reads.batches.swap_remove(index);
             self.retry_batch(batch);
         }
@@ -150,15 +163,19 @@ impl ArrayWriter {
             let gather = Gather::new(geometry, self.create_stamp(), self.log.commit, sectors.into());
             // The first read quorum to answer decides, so no slow member delays a read. A full batch is
             // limited by the link instead, and asks the others only after a timeout.
-            let (slots, timeout) = if read_count == self.config.limits.fetch_sectors {
-                (self.choose_voters(self.geometry.read_quorum()), self.get_hedge_timeout())
+            let is_saturated = read_count > SMALL_BATCH_SECTORS
+                && self.reads.batches.iter().any(|batch| batch.send_time + SATURATION_DELAY <= self.now);
+            let slots = if read_count == self.config.limits.fetch_sectors || is_saturated {
+                self.choose_read_quorum()
             } else {
-                (self.record.get_occupied_slots(), self.get_retry_timeout())
+                self.record.get_occupied_slots()
             };
-            let retry_time = self.now + timeout;
+            let retry_time = self.now + self.get_retry_timeout();
             let mut batch = ReadBatch {
                 gather,
                 reads,
+                send_time: self.now,
+                hedge_time: None,
                 retry_time,
                 retry_count: 0,
                 is_suspect: false,
@@ -166,6 +183,34 @@ impl ArrayWriter {
             };
             self.ask_slots(&mut batch.gather, slots);
             self.reads.batches.push(batch);
+        }
+    }
+
+    /// Like `choose_voters`. But behind a saturated link every member seems late, so it takes the least late.
+    fn choose_read_quorum(&self) -> SlotSet {
+        let count = self.geometry.read_quorum();
+        let (prompt_slots, voters) = (self.choose_voters(count), self.find_reachable_voters());
+        if prompt_slots.len() == count || voters.len() < count {
+            return prompt_slots;
+        }
+        let mut slots: Vec<_> = voters.iter().collect();
+        slots.sort_by_key(|slot| {
+            let link = &self.links[slot.index()];
+            (link.tally.gap.is_some(), link.awaiting_since.map(|since| self.now.saturating_sub(since)))
+        });
+        slots.into_iter().take(count).collect()
+    }
+
+    /// The missing answers get as long again as the others took, because they may only be queued behind those.
+    fn schedule_hedge(&mut self, index: usize) {
+        let timeout = self.get_hedge_timeout();
+        let batch = &mut self.reads.batches[index];
+        let unasked = self.record.get_occupied_slots().difference(batch.gather.asked);
+        if !unasked.is_empty()
+            && batch.gather.get_answered_slots().len() + unasked.len() >= self.geometry.read_quorum()
+        {
+            let delay = self.now.saturating_sub(batch.send_time).min(self.config.read_timeout / 4);
+            batch.hedge_time.get_or_insert((batch.send_time + timeout).max(self.now + delay));
         }
     }
 
@@ -231,19 +276,18 @@ impl ArrayWriter {
         }
         let Some(deadline) = batch.reads.iter().map(|read| read.deadline).min() else { return };
 
-        // The first retry only hedges: the members that were asked are more likely slow than unaware.
-        let occupied = self.record.get_occupied_slots();
-        let unasked = occupied.difference(batch.gather.asked);
-        let is_hedge = batch.retry_count == 0 && !unasked.is_empty();
-        let slots = if is_hedge { unasked } else { occupied.difference(batch.gather.get_answered_slots()) };
-        if is_hedge || batch.gather.request.sectors.len() <= SMALL_BATCH_SECTORS {
-            self.ask_slots(&mut batch.gather, slots);
+        let unanswered = self.record.get_occupied_slots().difference(batch.gather.get_answered_slots());
+        let asked = batch.gather.asked;
+        if batch.hedge_time.take_if(|time| *time <= self.now).is_some() {
+            self.ask_slots(&mut batch.gather, unanswered.difference(asked));
+        } else if batch.gather.request.sectors.len() <= SMALL_BATCH_SECTORS {
+            self.ask_slots(&mut batch.gather, unanswered);
         } else {
-            self.mark_overdue(&mut batch, slots);
+            self.mark_overdue(&mut batch, unanswered.intersection(asked));
         }
         batch.retry_count += 1;
-        let backoff = compute_backoff(self.get_retry_timeout(), batch.retry_count - 1)
-            .max(std::time::Duration::from_nanos(1));
+        let backoff =
+            compute_backoff(self.get_retry_timeout(), batch.retry_count - 1).max(Duration::from_nanos(1));
         batch.retry_time = deadline.min(self.now + backoff);
         self.reads.batches.push(batch);
     }
@@ -264,6 +308,8 @@ impl ArrayWriter {
         if batch.gather.has_quorum() {
             let batch = self.reads.batches.swap_remove(index);
             self.complete_reads(batch);
+        } else {
+            self.schedule_hedge(index);
         }
     }
 

@@ -93,6 +93,7 @@ fn a_probe_reports_the_owner_and_sends_nothing_else() {
 fn a_lost_home_does_not_block_an_attach_without_a_cache_array() {
     let mut world = World::new(64, 2, None, VolumeConfig::default());
     let signer = world.start_signer();
+    world.deliver_event(signer, 1, create_loss_event());
     world.run_arrays(signer, &[0]);
     world.advance_time(signer, 9 * SECOND);
     let write = world.write(signer, world.find_sectors(0)[0]);
@@ -187,7 +188,8 @@ fn a_predecessor_whose_home_was_silent_does_not_fence_the_only_signer() {
         // The predecessor reached only home 0.
         world.arrays[0].owner_epoch = 2;
         let signer = world.start_signer();
-        world.deliver_event(signer, 0, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+        // The host only pretends that home 0 is lost.
+        world.deliver_event(signer, 0, create_loss_event());
         (1..3).for_each(|home| _ = world.run_round_trip(signer, home));
         world.run_arrays(signer, if is_serving_first { &[1, 2] } else { &[1] });
         world.deliver_event(signer, 0, ArrayEvent::Availability(Ok(())));
@@ -228,9 +230,7 @@ fn a_write_that_the_cache_array_acknowledged_is_readable_although_its_home_is_lo
     }
 }
 
-/// Open: one batch can need every line of so small a cache array (`journal/bugs/small-cache-reserves-no-lines.md`).
 #[test]
-#[should_panic(expected = "a lost home has every line")]
 fn a_lost_home_cannot_pin_every_line_of_64() {
     let mut world = World::new(1024, 2, Some(64), VolumeConfig::default());
     let signer = world.attach_signer();
@@ -254,9 +254,7 @@ fn a_home_that_answers_no_signer_does_not_hold_a_standby_back() {
     assert_eq!(world.arrays[CACHE].owner_epoch, 2, "the standby did not attach");
 }
 
-/// Open: `journal/bugs/failed-attach-has-fenced.md`.
 #[test]
-#[should_panic(expected = "the attach has fenced the owner, but reports no effect")]
 fn an_attach_that_times_out_after_fencing_is_not_unavailable() {
     let mut world = create_world(WriteRouting::Automatic);
     let standby = start_label_reads(&mut world);
@@ -268,9 +266,7 @@ fn an_attach_that_times_out_after_fencing_is_not_unavailable() {
     );
 }
 
-/// Open: `journal/bugs/attach-outlasts-its-timeout.md`.
 #[test]
-#[should_panic(expected = "the attach has outlasted attach_timeout")]
 fn an_attach_ends_at_its_timeout_although_labels_arrive() {
     let mut world = create_world(WriteRouting::Automatic);
     let standby = start_label_reads(&mut world);
@@ -294,15 +290,78 @@ fn start_label_reads(world: &mut World) -> usize {
     panic!("the standby did not fence the owner");
 }
 
+/// Without a cache array, home 1 gives the successor only `event`, before or after it has answered the probe.
+fn assert_only_one_signer_serves(event: ArrayEvent) {
+    for has_answered_probe in [false, true] {
+        let mut world = World::new(64, 2, None, VolumeConfig::default());
+        let (predecessor, successor) = (world.attach_signer(), world.start_signer());
+        if has_answered_probe {
+            world.run_round_trip(successor, 1);
+        }
+        world.deliver_event(successor, 1, event.clone());
+        world.run_arrays(successor, &[0]);
+        world.advance_time(successor, 9 * SECOND);
+        let write = world.write(predecessor, world.find_sectors(1)[0]);
+        world.run_arrays(predecessor, &[1]);
+        match world.signers[successor].state.get_status() {
+            VolumeStatus::Failed(VolumeError::Unavailable(_)) => assert_eq!(world.arrays[0].owner_epoch, 1),
+            VolumeStatus::Failed(VolumeError::OutcomeUnknown(_)) => assert!(has_answered_probe),
+            _ => assert!(!matches!(world.get_result(write), Some(Ok(_))), "the predecessor got a commit"),
+        }
+    }
+}
+
+#[test]
+fn a_predecessor_gets_no_commit_from_a_home_that_its_successor_has_not_reached() {
+    assert_only_one_signer_serves(ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+}
+
 /// Open: `journal/bugs/predecessor-serves-an-unreached-home.md`.
 #[test]
 #[should_panic(expected = "the predecessor got a commit")]
-fn a_predecessor_gets_no_commit_from_a_home_that_its_successor_has_not_reached() {
-    let mut world = World::new(64, 2, None, VolumeConfig::default());
-    let (predecessor, successor) = (world.attach_signer(), world.start_signer());
-    world.deliver_event(successor, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
-    assert_write_commits(&mut world, successor, 0, &[0]);
-    let write = world.write(predecessor, world.find_sectors(1)[0]);
-    world.run_arrays(predecessor, &[1]);
-    assert!(!matches!(world.get_result(write), Some(Ok(_))), "the predecessor got a commit");
+fn a_predecessor_gets_no_commit_from_a_home_whose_loss_the_host_fakes() {
+    assert_only_one_signer_serves(create_loss_event());
+}
+
+#[test]
+fn calls_wait_for_the_labels_that_an_attach_has_left_unread() {
+    let config = VolumeConfig { max_open_line_reads: 1, ..VolumeConfig::default() };
+    let mut world = World::new(64, 2, Some(16), config);
+    let owner = world.attach_signer();
+    world.commit_writes(owner, [5]);
+    let signer = world.start_signer();
+    for _ in 0..9 {
+        (0..=CACHE).for_each(|array| _ = world.run_round_trip(signer, array));
+        world.advance_time(signer, SECOND);
+    }
+    assert_eq!(world.signers[signer].state.get_status(), &VolumeStatus::Serving { epoch: 2 });
+    let read = world.read(signer, 5);
+    world.run_arrays(signer, &[0, 1]);
+    world.run_round_trip(signer, CACHE);
+    assert_eq!(world.get_result(read), None);
+    world.run_all_arrays(signer);
+    assert_eq!(world.get_result(read), Some(&Ok(Outcome::Read(world.checker.get_current_value(5).clone()))));
+}
+
+/// Home 0 gets 63 of the 64 lines and is lost. Then a batch writes one sector for each of `homes`.
+fn assert_batch_commits_beside_a_lost_home(homes: [usize; 2]) {
+    let mut world = World::new(1024, 3, Some(64), VolumeConfig::default());
+    let signer = world.attach_signer();
+    world.write_batch(signer, &[&world.find_sectors(0)[..63], &world.find_sectors(1)[..1]].concat());
+    world.deliver_event(signer, 0, create_loss_event());
+    let batch = world.write_batch(signer, &[0, 1].map(|index| world.find_sectors(homes[index])[index + 1]));
+    world.run_arrays(signer, &[1, 2, 3]);
+    assert!(matches!(world.get_result(batch), Some(Ok(_))), "a lost home has the lines");
+}
+
+#[test]
+fn a_batch_within_one_home_needs_no_line() {
+    assert_batch_commits_beside_a_lost_home([1, 1]);
+}
+
+/// Open: `journal/bugs/small-cache-reserves-no-lines.md`.
+#[test]
+#[should_panic(expected = "a lost home has the lines")]
+fn a_batch_across_homes_commits_although_a_lost_home_has_63_of_64_lines() {
+    assert_batch_commits_beside_a_lost_home([1, 2]);
 }

@@ -88,12 +88,26 @@ fn an_unavailable_home_refuses_only_its_own_sectors_with_the_cause() {
     let signer = world.attach_signer();
     world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
     let writes = [0, 1].map(|home| world.write(signer, world.find_sectors(home)[0]));
+    world.advance_time(signer, std::time::Duration::from_millis(100));
     assert_eq!(world.get_result(writes[1]), Some(&Err(create_unavailable_error(ArrayName::Home(1)))));
 
     world.deliver_event(signer, 1, ArrayEvent::Availability(Ok(())));
     let retry = world.write(signer, world.find_sectors(1)[0]);
     world.run_all_arrays(signer);
     assert!(world.get_written_version(writes[0]) < world.get_written_version(retry));
+}
+
+#[test]
+fn a_sixteenth_of_the_calls_wait_for_an_unavailable_home_and_keep_their_order() {
+    let config = VolumeConfig { max_open_operations: 32, ..VolumeConfig::default() };
+    let mut world = World::new(64, 2, Some(16), config);
+    let (signer, sector) = (world.attach_signer(), world.find_sectors(1)[0]);
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    let writes = [(); 3].map(|()| world.write(signer, sector));
+    assert_eq!(world.get_result(writes[2]), Some(&Err(create_unavailable_error(ArrayName::Home(1)))));
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Ok(())));
+    world.run_all_arrays(signer);
+    assert!(world.get_written_version(writes[0]) < world.get_written_version(writes[1]));
 }
 
 #[test]

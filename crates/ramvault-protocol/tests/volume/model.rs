@@ -73,6 +73,7 @@ impl ModelArray {
             return;
         }
         let is_owner = match command {
+            ArrayCommand::RetryNow | ArrayCommand::FinishQueuedWrites => true,
             ArrayCommand::CheckLabels | ArrayCommand::Stop | ArrayCommand::AnnounceExport => true,
             ArrayCommand::Attach { epoch } => epoch.is_none_or(|epoch| epoch > self.owner_epoch),
             ArrayCommand::Probe | ArrayCommand::SpareVersion1Owner | ArrayCommand::AttachFirst { .. } => true,
@@ -81,7 +82,9 @@ impl ModelArray {
         connection.is_fenced = !is_owner;
         let event = match command {
             _ if !is_owner => ArrayEvent::Fenced { epoch: self.owner_epoch },
-            ArrayCommand::AnnounceExport => return,
+            ArrayCommand::AnnounceExport | ArrayCommand::RetryNow | ArrayCommand::FinishQueuedWrites => {
+                return;
+            }
             ArrayCommand::Stop => return connection.is_fenced = true,
             ArrayCommand::SpareVersion1Owner => return connection.spares_version_1_owner = true,
             ArrayCommand::AttachFirst { min_epoch } if min_epoch > self.owner_epoch => {

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use ramvault_protocol::ArrayEvent;
 use ramvault_protocol::volume::{
-    Operation, SectorContent, SectorWrite, UpdateDecision, VolumeConfig, VolumeError, VolumeVersion,
+    Operation, Outcome, SectorContent, SectorWrite, UpdateDecision, VolumeConfig, VolumeError, VolumeVersion,
     WriteRouting,
 };
+use ramvault_protocol::{ArrayEvent, MemberStates};
 
 use crate::model::UNAVAILABILITY;
 use crate::world::{CACHE, World, create_world};
@@ -112,7 +112,6 @@ fn a_home_that_misses_attach_timeout_locks_no_sector_of_another_home() {
 }
 
 #[test]
-#[should_panic(expected = "the write waits for another home")]
 fn a_silent_home_locks_no_sector_of_another_home_before_it_is_reported() {
     let mut world = create_world(WriteRouting::Automatic);
     let signer = world.attach_signer();
@@ -122,4 +121,60 @@ fn a_silent_home_locks_no_sector_of_another_home_before_it_is_reported() {
     world.advance_time(signer, Duration::from_secs(1));
     world.run_arrays(signer, &[0, CACHE]);
     assert!(matches!(world.get_result(write), Some(Ok(_))), "the write waits for another home");
+}
+
+#[test]
+fn an_update_outlasts_a_silent_home_unless_it_delays_a_call_that_does_not_need_that_home() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    let sectors = [0, 1].map(|home| world.find_sectors(home)[0]);
+    let updates = [(); 2].map(|()| world.begin_update_many(signer, &sectors));
+    world.run_arrays(signer, &[0, CACHE]);
+    world.advance_time(signer, Duration::from_secs(3));
+    assert!(updates.iter().all(|&update| world.get_result(update).is_none()));
+    let write = world.write(signer, sectors[0]);
+    world.advance_time(signer, Duration::from_millis(250));
+    world.run_arrays(signer, &[CACHE]);
+    world.get_written_version(write);
+    assert!(
+        updates
+            .iter()
+            .all(|&update| matches!(world.get_result(update), Some(Err(VolumeError::Unavailable(_)))))
+    );
+}
+
+#[test]
+fn a_write_that_pauses_at_the_spare_limit_has_no_effect_and_delays_no_read() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    world.commit_writes(signer, [5]);
+    let expected = Outcome::Read(world.checker.get_current_value(5).clone());
+    let members = MemberStates { is_spare_memory_full: true, ..MemberStates::default() };
+    world.deliver_event(signer, CACHE, ArrayEvent::Members(members));
+    let expired_write = world.write(signer, 5);
+    world.advance_time(signer, Duration::from_secs(6));
+    assert!(matches!(world.get_result(expired_write), Some(Err(VolumeError::Unavailable(_)))));
+    let (write, read) = (world.write(signer, 5), world.read(signer, 5));
+    world.run_all_arrays(signer);
+    assert_eq!((world.get_result(write), world.get_result(read)), (None, Some(&Ok(expected))));
+    world.deliver_event(signer, CACHE, ArrayEvent::Members(MemberStates::default()));
+    world.run_all_arrays(signer);
+    world.get_written_version(write);
+    world.checker.check_failed_write(&world.records[expired_write]);
+}
+
+#[test]
+fn the_loads_of_expired_calls_to_a_silent_home_refuse_no_call_to_another() {
+    let config = VolumeConfig { max_open_operations: 8, ..VolumeConfig::default() };
+    let mut world = World::new(64, 2, Some(16), config);
+    let signer = world.attach_signer();
+    for sector in world.find_sectors(1) {
+        world.next_deadline = Some(world.now + Duration::from_millis(1));
+        world.read(signer, sector);
+        world.advance_time(signer, Duration::from_millis(1));
+    }
+    assert_eq!(world.get_counters(signer).home_read_count, 8);
+    let read = world.read(signer, world.find_sectors(0)[0]);
+    world.run_arrays(signer, &[0, CACHE]);
+    assert!(matches!(world.get_result(read), Some(Ok(_))), "{:?}", world.get_result(read));
 }

@@ -292,7 +292,9 @@ fn classify_result(result: Option<&OperationResult>) -> &'static str {
         Some(Err(VolumeError::Overloaded(Overload::CacheLines { .. }))) => "overloaded: lines",
         Some(Err(VolumeError::Overloaded(Overload::OpenOperations { .. }))) => "overloaded: operations",
         Some(Err(VolumeError::Overloaded(Overload::OpenWrites { .. }))) => "overloaded: writes",
-        Some(Err(VolumeError::Unavailable(_))) => "unavailable",
+        Some(Err(
+            VolumeError::Unavailable(_) | VolumeError::OutcomeUnknown(UnknownCause::FailedAttach(_)),
+        )) => "unavailable",
         Some(
             Ok(Outcome::LifecycleChanged | Outcome::Export(_))
             | Err(VolumeError::Overloaded(Overload::LifecycleChange))

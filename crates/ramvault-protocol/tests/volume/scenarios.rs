@@ -158,9 +158,10 @@ fn an_unreadable_or_duplicate_line_fails_the_attach() {
     world.run_all_arrays(signer);
     let assert_attach_fails = |world: &mut World, corruption| {
         let successor = world.attach_signer();
+        let cause = UnknownCause::FailedAttach(VolumeError::Corrupt(corruption).into());
         assert_eq!(
             world.signers[successor].state.get_status(),
-            &VolumeStatus::Failed(VolumeError::Corrupt(corruption))
+            &VolumeStatus::Failed(VolumeError::OutcomeUnknown(cause))
         );
     };
     world.arrays[CACHE].read_fault = Some((3, ReadError::Corrupt));

@@ -96,9 +96,10 @@ impl Owner {
         }
         let has_retired = matches!(self.volume.get_status(), VolumeStatus::Failed(_));
         match input {
-            Input::Call { submit_time, deadline, .. } => {
-                let default_deadline = submit_time + self.volume.get_config().operation_timeout;
-                self.cutover.hold_input(input, deadline.or(Some(default_deadline)));
+            Input::Call { call, submit_time, deadline } => {
+                // The call keeps this deadline, so that its timeout does not restart when it is released.
+                let deadline = deadline.or(Some(submit_time + self.volume.get_config().operation_timeout));
+                self.cutover.hold_input(Input::Call { call, submit_time, deadline }, deadline);
             }
             Input::Close(_) => self.cutover.hold_input(input, None),
             Input::FinishUpdate { .. } if has_retired => self.cutover.hold_input(input, None),
@@ -123,10 +124,10 @@ impl Owner {
 
     /// Refuses the held calls that have timed out, and starts the others if the volume no longer holds calls.
     pub fn release_held_inputs(&mut self, now: Timestamp) {
-        while let Some(&(expiry, number)) = self.cutover.deadlines.first().filter(|entry| entry.0 <= now) {
+        while let Some(&(_, number)) = self.cutover.deadlines.first().filter(|entry| entry.0 <= now) {
             self.cutover.deadlines.pop_first();
-            if let Some(Input::Call { call, submit_time, .. }) = self.cutover.held_inputs.remove(&number) {
-                self.apply_input(now, Input::Call { call, submit_time, deadline: Some(expiry) });
+            if let Some(input) = self.cutover.held_inputs.remove(&number) {
+                self.apply_input(now, input);
             }
         }
         if !self.cutover.held_inputs.is_empty() && !self.volume.is_holding_calls() {

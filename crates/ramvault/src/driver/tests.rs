@@ -269,3 +269,30 @@ fn calls_reach_the_successor_in_order_during_a_hand_over() {
         assert_eq!((versions, successor.get_metrics().0.commit_count), ([1, 2, 3], 3));
     });
 }
+
+#[test]
+fn a_call_that_a_pause_has_held_keeps_its_timeout() {
+    use super::call::{Call, Input, Request};
+
+    let check_timeout = || {
+        let (sender, _inputs) = create_mailbox(Arc::new(Event::default()).create_wake_function());
+        let layout = VolumeLayout::new(4, 1, None, BODY_BYTES, [0; 16]).unwrap();
+        let (config, start) = (VolumeConfig::default(), Timestamp::ZERO);
+        let (timeout, pause_timeout) = (config.operation_timeout, config.operation_timeout / 2);
+        let volume = VolumeState::new(layout, config, start);
+        let (mut owner, _attach) = Owner::new(Arc::new(Driver::new(3, sender)), volume, Duration::ZERO);
+        let create_sender = || futures_channel::oneshot::channel().0;
+        for command in [ExportCommand::Start, ExportCommand::Pause { timeout: pause_timeout }] {
+            owner.volume.submit(start, Operation::Export(command), Request::Migration(create_sender()));
+        }
+        assert!(owner.volume.is_holding_calls());
+        let call = Call::Operation(Ok(Operation::Read { sector: 0 }), create_sender());
+        owner.hold_or_apply_input(start, Input::Call { call, submit_time: start, deadline: None });
+        owner.volume.handle_timeout(pause_timeout);
+        owner.release_held_inputs(pause_timeout);
+        assert_eq!(owner.volume.get_open_operation_count(), 1);
+        owner.volume.handle_timeout(timeout + timeout / 16);
+        assert_eq!(owner.volume.get_open_operation_count(), 0);
+    };
+    shuttle::check_random(check_timeout, 1);
+}

@@ -54,6 +54,26 @@ async fn a_request_fails_after_the_timeout() {
 }
 
 #[tokio::test]
+async fn requests_that_have_expired_behind_a_failed_one_make_no_attempt() {
+    let outage_timeout = Duration::from_millis(50);
+    let server = TestServer::start_with(outage_timeout);
+    let mut client = server.connect().await;
+    server.store.set_outage(Some(create_unknown_outcome()));
+    let stall = server.store.pause_operations().await;
+    for _ in 0..8 {
+        client.send_request(command::WRITE, 0, 0, 1, &[1]).await;
+    }
+    // Its reply shows that the writes have arrived.
+    client.call(command::FLUSH, 0, 0, 0, &[]).await.unwrap();
+    sleep(2 * outage_timeout).await;
+    drop(stall);
+    for _ in 0..8 {
+        assert_eq!(client.receive_reply().await.0, ErrorCode::Io as u32);
+    }
+    assert_eq!(server.store.started_count.load(Ordering::SeqCst), 1);
+}
+
+#[tokio::test]
 async fn a_permanent_error_is_not_retried() {
     let server = TestServer::start();
     let mut client = server.connect().await;

@@ -390,15 +390,15 @@ fn a_home_that_is_hidden_from_the_retirement_keeps_the_target_inactive() {
         "{result:?}"
     );
 
-    // Now the host hides the retired home instead, and a signer spends from the other one.
+    // Now the host hides the retired home instead, and a signer tries to spend from the other one.
     testbed.world.borrow_mut().cluster.remove_rule(rule);
     let members = list_members(&testbed, SOURCE, 0);
     let rule = testbed.world.borrow_mut().cluster.isolate(&members);
     let layout = testbed.world.borrow().volumes[SOURCE].layout.clone();
     let sector = (0..2).find(|&sector| layout.locate_sector(sector).unwrap().home == 1).unwrap();
-    testbed.run_signer(SOURCE, async move |signer| signer.spend(sector).await).unwrap();
+    testbed.run_signer(SOURCE, async move |signer| signer.spend(sector).await).unwrap_err();
     testbed.world.borrow_mut().cluster.remove_rule(rule);
-    assert_eq!(testbed.migrate(TARGET).unwrap().copied_count, 1);
+    assert_eq!(testbed.migrate(TARGET).unwrap().copied_count, 0);
     testbed.assert_migrated(TARGET);
 }
 

@@ -99,9 +99,7 @@ fn an_attach_that_cannot_read_a_line_does_not_fence_the_signer_that_has_it() {
     assert_eq!(standby.read_counter(&mut cluster).1, 2);
 }
 
-/// Open: one such member disables the label check (`journal/bugs/damaged-line-blocked-every-home.md`).
 #[test]
-#[should_panic(expected = "version 2: the signer with the only copy was fenced")]
 fn an_attach_checks_the_labels_beside_a_member_of_version_2() {
     for version in [3, 2] {
         let (mut cluster, _owner) = start_with_damaged_line(Geometry::STANDARD, [SHARD_BIT; DAMAGED_COUNT]);

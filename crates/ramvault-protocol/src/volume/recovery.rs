@@ -1,0 +1,72 @@
+//! Tests an array that is reported unavailable before a call is refused. Only an answer ends that report, so it
+//! can outlast the fault by a whole retry interval.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{OperationId, VolumeError, VolumeState};
+use crate::{ArrayCommand, Timestamp};
+
+/// How long a call waits for the array's members to answer.
+const RECOVERY_TIMEOUT: Duration = Duration::from_millis(100);
+/// The writer's own backoff restarts with each request, and covers the calls in between.
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(25);
+/// At most 1 / this of `max_open_operations` wait for one array. Further calls are refused at once.
+const WAITER_DIVISOR: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    /// Ascending by deadline.
+    waiters: VecDeque<(Timestamp, OperationId)>,
+    next_retry_time: Timestamp,
+}
+
+impl<C> VolumeState<C> {
+    /// Whether a new call may wait for `array`, which is reported unavailable.
+    pub(super) fn can_await_recovery(&self, array: usize) -> bool {
+        let state = &self.arrays[array];
+        state.is_refusing
+            && !self.is_permanently_unavailable(array)
+            && state.recovery.waiters.len() < self.config.max_open_operations / WAITER_DIVISOR
+    }
+
+    /// Blocks a new operation if `array` is reported unavailable.
+    pub(super) fn wait_for_recovery(&mut self, array: usize, id: OperationId) {
+        let state = &mut self.arrays[array];
+        if !state.is_refusing || state.recovery.waiters.back().is_some_and(|&(_, last)| last == id) {
+            return;
+        }
+        let deadline = self.now.saturating_add(RECOVERY_TIMEOUT);
+        state.recovery.waiters.push_back((deadline, id));
+        self.recovery_deadline.get_or_insert(deadline);
+        self.scheduler.block(id);
+        self.scheduler[id].is_awaiting_recovery = true;
+        if state.recovery.next_retry_time <= self.now {
+            state.recovery.next_retry_time = self.now.saturating_add(MIN_RETRY_INTERVAL);
+            self.commands.push_back((array, ArrayCommand::RetryNow));
+        }
+    }
+
+    pub(super) fn wake_recovery_waiters(&mut self, array: usize) {
+        if !self.arrays[array].is_refusing {
+            self.arrays[array].recovery.waiters.drain(..).for_each(|(_, id)| self.scheduler.wake(id));
+        }
+    }
+
+    pub(super) fn expire_recovery_waiters(&mut self) {
+        if self.recovery_deadline.is_none_or(|deadline| self.now < deadline) {
+            return;
+        }
+        for array in 0..self.arrays.len() {
+            while let Some((_, id)) =
+                self.arrays[array].recovery.waiters.pop_front_if(|(deadline, _)| *deadline <= self.now)
+            {
+                if self.scheduler.is_open(id) {
+                    self.fail_operation(id, VolumeError::Unavailable(self.explain_unavailability(array)));
+                }
+            }
+        }
+        let first_waiters = self.arrays.iter().filter_map(|state| state.recovery.waiters.front());
+        self.recovery_deadline = first_waiters.map(|&(deadline, _)| deadline).min();
+    }
+}
