@@ -113,7 +113,8 @@ impl Volume {
         let mut future = Box::pin(migration.run(&volumes, &source));
         // A cutover holds `close` like a call. Dropping a stalled one releases it. Every timeout wakes this task.
         let (Attachment(target), copied_count) = block_on(std::future::poll_fn(|context| {
-            let close_time = attachment.driver.close_time.get();
+            // Every handle calls the driver of its first attachment, also after earlier migrations.
+            let close_time = self.get_attachment().driver.close_time.get();
             match future.as_mut().poll(context) {
                 Poll::Pending
                     if close_time.is_some_and(|time| time.elapsed() >= options.operation_timeout) =>

@@ -13,6 +13,8 @@ use crate::{Error, Operation, Sector, Version};
 /// One locked sector of an [`update_many`](crate::Volume::update_many). It is kept unless it is written or discarded.
 #[derive(Debug)]
 pub struct SectorUpdate {
+    /// Its index in the call's `sectors`. The function may reorder the slice.
+    index: usize,
     current: Sector,
     decision: Result<UpdateDecision, Error>,
 }
@@ -51,12 +53,16 @@ pub(crate) fn wrap_function<T: Send + 'static, E: Send + 'static>(
 ) -> (UpdateFunction, HeldResult<T, E>) {
     let (sender, receiver) = oneshot::channel();
     let function = move |values: Vec<SectorValue>| {
-        let create_update =
-            |value| SectorUpdate { current: Sector(value), decision: Ok(UpdateDecision::Keep) };
-        let mut updates: Vec<_> = values.into_iter().map(create_update).collect();
+        let create_update = |(index, value)| SectorUpdate {
+            index,
+            current: Sector(value),
+            decision: Ok(UpdateDecision::Keep),
+        };
+        let mut updates: Vec<_> = values.into_iter().enumerate().map(create_update).collect();
         let result = catch_unwind(AssertUnwindSafe(|| change(&mut updates)));
         let is_accepted = matches!(result, Ok(Ok(_)));
         drop(sender.send(result));
+        updates.sort_unstable_by_key(|update| update.index);
         let get_decision =
             |update: SectorUpdate| if is_accepted { update.decision } else { Ok(UpdateDecision::Keep) };
         updates.into_iter().map(get_decision).collect()

@@ -161,13 +161,19 @@ fn a_successor_during_the_cutover_fences_the_held_calls() {
 
 #[test]
 fn close_ends_a_cutover_whose_target_does_not_answer() {
-    for stalled_step in [MigrationStep::Retire, MigrationStep::Activate] {
+    let cases =
+        [(MigrationStep::Retire, false), (MigrationStep::Activate, false), (MigrationStep::Retire, true)];
+    for (stalled_step, is_second_migration) in cases {
         let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+        let first_target = is_second_migration.then(|| TestVolume::start(CAPACITY));
         let credential = ramvault::Credential::from_bytes(&target.credential.to_bytes()).unwrap();
         let (addresses, target) = (target.addresses.clone(), std::cell::Cell::new(Some(target)));
         let options = Options { operation_timeout: Duration::from_secs(5), ..Options::default() };
         let volume =
             block_on(Volume::attach_with_options(&source.credential, &source.addresses, options)).unwrap();
+        if let Some(TestVolume { credential, addresses, .. }) = &first_target {
+            volume.migrate_to(&OnlineMigrationSpec::new(credential, addresses)).unwrap();
+        }
         let close = std::cell::Cell::new(None);
         let report_progress = |step, _, _| {
             if step == stalled_step {

@@ -113,3 +113,20 @@ fn a_deadline_ends_every_kind_of_call() {
     assert!(is_unavailable(block_on(create_handle().update(1, |_| Some([2]))).unwrap_err()));
     assert!(is_unavailable(block_on(create_handle().update_many(&[1, 0], transfer_one)).unwrap_err()));
 }
+
+#[test]
+fn a_function_that_reorders_its_sectors_changes_those_that_it_has_seen() {
+    let cluster = TestVolume::start(4);
+    let volume = cluster.attach();
+    for (sector, balance) in [(1, 20), (2, 30), (3, 10)] {
+        volume.write(sector, &[balance]).wait().unwrap();
+    }
+    let charge_largest_and_discard_smallest = |wallets: &mut [SectorUpdate]| {
+        wallets.sort_by_key(|wallet| get_balance(wallet.current()));
+        wallets[0].discard();
+        wallets[2].write(&[29]);
+        Ok::<_, ()>(())
+    };
+    block_on(volume.update_many(&[1, 2, 3], charge_largest_and_discard_smallest)).unwrap().unwrap();
+    assert_eq!([1, 2, 3].map(|sector| get_balance(&volume.read(sector).wait().unwrap())), [20, 29, 0]);
+}
