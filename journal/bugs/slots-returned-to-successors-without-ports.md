@@ -15,7 +15,13 @@ An assigned enclave now listens at a second name, which has its array's id. A ho
 **Third fix.** An enclave of 0.2.0 publishes nothing, so the daemon saves each enclave's array in `enclaves.json`, under its random socket name, within 5 s of its first status.
 `the_slot_of_a_hung_enclave_of_the_previous_release_heals_without_a_standby` waits for that file, and passes. The tests that need an unknown array delete it.
 
-**Open.** An enclave of 0.2.0 that hangs before any such daemon has recorded it stays unknown. Its array is only in its memory, which is not dumpable, and a voter of another volume at the same slot and address has the same sockets and arguments. Any rule that kills the one kills the other.
-`the_slot_of_an_enclave_that_hung_under_the_previous_daemon_heals_without_a_standby` is expected to fail.
+**Fourth fix.** An enclave of 0.2.0 could hang before any such daemon had recorded it. The argument that its array is only in its memory was wrong: the daemon of 0.2.0 logs the enclave's lines, which name the array, with the pid.
+The host now searches its log files once for an adopted enclave that does not answer. A line counts only for the same pid and slot, and if it is not older than the process.
+`the_slot_of_an_enclave_that_hung_under_the_previous_daemon_heals_without_a_standby` failed before and passes. The tests that need an unknown array delete the log too.
+
+**Open.** The lines may have been dropped, rotated out or deleted. Then two histories are the same in every file, socket and answer: the process votes in this array; or it votes in a second volume, this array's member at that address is dead, and the host has an old state file.
+In both, a successor takes the slot. A kill in the second takes a paused voter from the other volume, so no rule may kill in the first. The process's memory is not dumpable, and its peers have closed their sessions.
+Leaving it the port was considered: the successor would advertise another one, which the layout, the relay and the hosts' probes do not know, so it would count as down anyway. An operator can kill the process.
+`the_slot_of_a_hung_enclave_that_no_file_names_heals_without_a_standby` is expected to fail.
 
 **Tests.** `a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port`, `a_paused_candidate_is_killed_once_its_successor_votes`.

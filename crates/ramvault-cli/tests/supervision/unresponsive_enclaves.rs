@@ -24,11 +24,21 @@ fn get_records_path(host: &TestHost) -> std::path::PathBuf {
     host.directory().get_host_path(&host.name).join("enclaves.json")
 }
 
-/// Leaves the files of a daemon of release 0.2.0.
-fn remove_records(host: &TestHost) {
-    let path = get_records_path(host);
-    if path.exists() {
-        std::fs::remove_file(path).unwrap();
+/// Which of a stopped daemon's files name the arrays of its enclaves.
+#[derive(Clone, Copy, PartialEq)]
+enum ArraySource {
+    Records,
+    /// As after a daemon of release 0.2.0.
+    Log,
+    None,
+}
+
+fn remove_other_sources(host: &TestHost, source: ArraySource) {
+    let log_path = host.directory().get_log_path(&host.name);
+    for (other, path) in [(ArraySource::Records, get_records_path(host)), (ArraySource::Log, log_path)] {
+        if other != source && path.exists() {
+            std::fs::remove_file(path).unwrap();
+        }
     }
 }
 
@@ -47,19 +57,18 @@ fn pause_candidate(cluster: &TestCluster, host: &mut TestHost) -> u32 {
 }
 
 /// Returns the id of a paused member of which the new daemon of `host` has no status.
-fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost, has_records: bool) -> u32 {
+fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost, source: ArraySource) -> u32 {
     wait_until("the host has recorded its enclaves", || {
         let text = std::fs::read_to_string(get_records_path(host)).unwrap_or_default();
-        !has_records || text.matches("ramvault/").count() == list_slots(cluster, &host.name).len()
+        source != ArraySource::Records
+            || text.matches("ramvault/").count() == list_slots(cluster, &host.name).len()
     });
     let pid = list_pids(cluster, &host.name)[0];
     // Otherwise `write_marker` is refused.
     wait_until("no member reports a signer", || !cluster.get_status().is_signer_connected());
     send_signal(pid, Signal::STOP);
     host.kill_daemon();
-    if !has_records {
-        remove_records(host);
-    }
+    remove_other_sources(host, source);
     host.start();
     cluster.write_marker();
     pid
@@ -68,7 +77,8 @@ fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost, has_records: 
 #[test]
 fn a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port() {
     let (cluster, mut hosts) = start_unidentified_deployment(7, &["--grace-seconds=1"]);
-    let (slot, pid) = (list_slots(&cluster, "h6")[0], adopt_paused_member(&cluster, &mut hosts[6], false));
+    let (slot, pid) =
+        (list_slots(&cluster, "h6")[0], adopt_paused_member(&cluster, &mut hosts[6], ArraySource::None));
     std::thread::sleep(RETURN_TIME);
     assert_ne!(cluster.wait_until_healthy().arrays[0].members[slot].host, "h6");
     assert!(is_running(pid), "the host has killed an enclave whose array is unknown");
@@ -90,7 +100,7 @@ fn a_standby_takes_the_slot_of_an_unidentified_enclave_in_an_idle_array() {
     });
     send_signal(pid, Signal::STOP);
     hosts[6].kill_daemon();
-    remove_records(&hosts[6]);
+    remove_other_sources(&hosts[6], ArraySource::None);
     hosts[6].start();
     wait_until("a standby has the slot", || {
         let status = cluster.get_status();
@@ -123,7 +133,7 @@ fn a_paused_member_that_was_replaced_does_not_block_the_next_standby() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
     let slot = list_slots(&cluster, "h6")[0];
     limit_memory(&hosts[6]);
-    adopt_paused_member(&cluster, &mut hosts[6], false);
+    adopt_paused_member(&cluster, &mut hosts[6], ArraySource::None);
     let standby_host = cluster.wait_until_healthy().arrays[0].members[slot].host.clone();
     hosts.iter_mut().find(|host| host.name == standby_host).unwrap().kill();
     cluster.wait_until_healthy();
@@ -131,9 +141,8 @@ fn a_paused_member_that_was_replaced_does_not_block_the_next_standby() {
 }
 
 /// Asserts that the hung process has ended, and that the slot's next voter has its port and its shards.
-fn assert_healing_without_a_standby(cluster: &TestCluster, hosts: &mut [TestHost], has_records: bool) {
-    let (slot, pid) =
-        (list_slots(cluster, "h0")[0], adopt_paused_member(cluster, &mut hosts[0], has_records));
+fn assert_healing_without_a_standby(cluster: &TestCluster, hosts: &mut [TestHost], source: ArraySource) {
+    let (slot, pid) = (list_slots(cluster, "h0")[0], adopt_paused_member(cluster, &mut hosts[0], source));
     wait_with_timeout("the hung enclave has freed its port", RETURN_TIME, || !is_running(pid));
     wait_until("its successor votes", || {
         let status = cluster.get_status();
@@ -150,18 +159,48 @@ fn assert_healing_without_a_standby(cluster: &TestCluster, hosts: &mut [TestHost
 #[test]
 fn the_slot_of_an_unidentified_enclave_heals_without_a_standby() {
     let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, false);
+    assert_healing_without_a_standby(&cluster, &mut hosts, ArraySource::None);
 }
 
 #[test]
 fn the_slot_of_a_hung_enclave_of_the_previous_release_heals_without_a_standby() {
     let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, true);
+    assert_healing_without_a_standby(&cluster, &mut hosts, ArraySource::Records);
+}
+
+#[test]
+fn the_slot_of_an_enclave_that_hung_under_the_previous_daemon_heals_without_a_standby() {
+    let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
+    assert_healing_without_a_standby(&cluster, &mut hosts, ArraySource::Log);
 }
 
 #[test]
 #[should_panic(expected = "timed out waiting until the hung enclave has freed its port")]
-fn the_slot_of_an_enclave_that_hung_under_the_previous_daemon_heals_without_a_standby() {
+fn the_slot_of_a_hung_enclave_that_no_file_names_heals_without_a_standby() {
     let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, false);
+    assert_healing_without_a_standby(&cluster, &mut hosts, ArraySource::None);
+}
+
+#[test]
+fn a_hung_enclave_is_killed_although_its_daemon_restarts_while_its_successor_fills() {
+    let (cluster, mut hosts) =
+        start_deployment(5, &["--standbys=0", "--grace-seconds=1", "--refill-seconds=10"]);
+    let pids = cluster.list_member_pids();
+    let hung_pid = list_pids(&cluster, "h0")[0];
+    send_signal(hung_pid, Signal::STOP);
+    let find_successor = |host: &TestHost| {
+        host.directory().find_enclaves("h0").unwrap().into_iter().find(|pid| !pids.contains(pid))
+    };
+    // An enclave that is not assigned yet would exit with its daemon.
+    wait_until("the successor has its array", || {
+        let text = std::fs::read_to_string(hosts[0].directory().get_log_path("h0")).unwrap();
+        text.contains("role=Prefilling")
+    });
+    hosts[0].kill_daemon();
+    let successor_pid = find_successor(&hosts[0]).expect("the successor outlives its daemon");
+    assert!(is_running(hung_pid));
+    hosts[0].start();
+    wait_until("the hung enclave has freed its port", || !is_running(hung_pid));
+    assert!(cluster.list_member_pids().contains(&successor_pid));
+    cluster.assert_marker();
 }

@@ -72,6 +72,9 @@ struct State {
     /// The key of the last `SetMissingMember`. `None` if an earlier host process may have sent one.
     missing_member: Option<Option<NodeKey>>,
     is_adopted: bool,
+    /// Of an adopted enclave, since the machine's boot.
+    process_start_time: Option<Duration>,
+    has_searched_log: bool,
     /// The last `LimitRefill`.
     refill_limit: Option<u32>,
     /// What an adopted enclave or an earlier host process has published, which needs no answer from it.
@@ -149,6 +152,7 @@ impl Enclave {
         let mut state = enclave.state.lock();
         (state.is_assignment_sent, state.is_adopted) = (true, true);
         state.published_array_id = published_array_id;
+        state.process_start_time = enclave.process.read_start_time();
         let request = Request::Supervise { socket_name: None };
         enclave.send_request(&mut state, RequestKind::Other, &request, &[enclave_log.as_fd()]);
         enclave.send_status_request(&mut state);
@@ -213,6 +217,34 @@ impl Enclave {
     pub(super) fn was_silent_before(&self, successor: &Self) -> bool {
         successor.is_successor()
             && self.state.lock().status_requested_at.is_some_and(|time| time < successor.started_at)
+    }
+
+    /// Returns whether both were adopted, and this one is older and has never answered. An earlier daemon then started
+    /// `successor` to replace it. With sessions to most members, `successor` cannot have missed its own replacement.
+    pub(super) fn is_adopted_predecessor_of(&self, successor: &Self) -> bool {
+        let successor_start_time = successor.state.lock().process_start_time;
+        let has_majority = successor.read_last_status(|status| {
+            status
+                .peers
+                .as_ref()
+                .is_some_and(|peers| 2 * peers.connected.len() > status.member.record.slots.len())
+        });
+        let state = self.state.lock();
+        has_majority == Some(true)
+            && state.status.is_none()
+            && state.process_start_time.zip(successor_start_time).is_some_and(|(own, other)| own < other)
+    }
+
+    /// Calls `search_log` once with the start time of the process, if nothing else names the enclave's array.
+    pub(super) fn recover_array_id(&self, search_log: impl FnOnce(Duration) -> Option<ArrayId>) {
+        let mut state = self.state.lock();
+        let is_unknown = state.status.is_none() && state.published_array_id.is_none();
+        if let Some(start_time) = state.process_start_time.filter(|_| is_unknown && !state.has_searched_log) {
+            state.has_searched_log = true;
+            drop(state);
+            let array_id = search_log(start_time);
+            self.state.lock().published_array_id = array_id;
+        }
     }
 
     /// Returns whether the last `SetMissingMember` named the member that `status` lists for its slot.

@@ -28,7 +28,7 @@ pub(super) fn may_kill_after_swap(enclave: &Enclave, successor: &Enclave) -> boo
             // An enclave has one occupancy in its life.
             Some(segment) => successor.get_join_segment().is_none_or(|other| segment < other),
             // It may have joined since its last status, but not after a successor that it never saw.
-            None => enclave.was_silent_before(successor),
+            None => enclave.was_silent_before(successor) || enclave.is_adopted_predecessor_of(successor),
         }
 }
 
