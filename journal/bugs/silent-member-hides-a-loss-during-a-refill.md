@@ -1,21 +1,27 @@
-# Open: a silent or older member hides a loss during a refill
+# A silent or older member hid a loss during a refill (partly open)
 
 **Found by** a model tester of the protocol's fixes.
 
 **How it showed.** Four to six members of each array crashed up to 0.8 s apart, and one other hung. 3 of 4 lost arrays were still `unavailable` after 40 s, and the signer's error was retryable. Enclaves of protocol version 2 under new hosts had the same effect without a hang. The previous release reported all 4.
 
-**Cause.** A joiner counts toward a loss only after its [refill check](shared-refill-replies-reported-as-lost.md), which needs the answer of every remaining member. Older enclaves have no such check.
+**Cause.** A joiner counts toward a loss only after its [refill check](shared-refill-replies-reported-as-lost.md), which needed the answer of every remaining member. Older enclaves have no such check.
 
-**Why the answer cannot be omitted.** A silent member may have sent the ranges that complete the refill. The previous release reported those arrays as lost too, wrongly. `an_array_that_the_replies_of_a_silent_decoder_restore_is_not_reported_as_lost` is such a schedule.
+The answer cannot simply be omitted: a silent member may have sent the ranges that complete the refill. The previous release reported those arrays as lost too, wrongly.
 
-**Why the others cannot answer for it.** A decoder can have 64 gathers open, for a candidate that reached only it. Let the three members answer those just before they die, and let its requests to the others be delayed.
-No member that answers the check has seen any of that, yet the decoder finishes all 64 ranges when it returns. So while a joiner lacks at most 64 ranges, as in the test, no report of a loss can be true in both histories.
+**Fix.** The others bound what the silent member can deliver (`member/served_ranges.rs`). Each range that it has decoded needed their shards, so they list the ranges that it has fetched in this segment. Beyond those, it can finish only the gathers that were open when the last restarted member died.
+The joiner reports the loss if it lacks more ranges than both together. A decoder now opens at most a quarter of an array's ranges, so that this also works for small arrays.
 
-| option | why it was not built |
-|---|---|
-| The joiner refuses the silent member's ranges from then on | That makes the report true by destroying an array that could recover |
-| Each member counts the requests of the silent one that it has answered, and the joiner reports a loss if it lacks more ranges than those and 64 | Sound for large arrays only if the restarted members are dead. But a member also withholds its answer while it has a session with one of them, and only a timeout would tell that from silence |
+A member that withholds its answer, because it has a session with a restarted member, still answers the new request. The joiner waits 2 s for that, and then does not take it for silent.
 
-Restarting the joiner or the silent member makes its slot blank, which counts.
+Making the joiner refuse the silent member's ranges was rejected. That makes the report true by destroying an array that could recover.
 
-**Test.** `a_loss_during_a_refill_is_reported_although_another_member_is_silent` is expected to fail. No test covers the older enclaves.
+**Tests.** `a_loss_during_a_refill_is_reported_although_another_member_is_silent` failed before. `an_array_that_the_replies_of_a_silent_decoder_restore_is_not_reported_as_lost` fails without the list, and `an_array_that_the_open_gathers_of_a_silent_decoder_restore_is_not_reported_as_lost` with a bound that is one lower. The case was not repeated on real processes.
+
+**Cost.** Two messages in protocol version 5, and one bit per range and peer.
+
+## Why the rest has no fix
+
+Let the joiner lack only the ranges that the silent member could have decoded, at most 64 or a quarter of the array beside those that it has fetched. In one history that member has the shards, and the array recovers when it returns. In the other it has not.
+Every node that answers has seen the same messages in both, so no report of a loss is true in both. `a_loss_at_the_last_range_of_a_refill_is_reported_although_another_member_is_silent` is expected to fail.
+
+Members of protocol version 2 tell neither their sessions nor what they have served, so the same holds for any range among them. Restarting the joiner or the silent member makes its slot blank, which counts.

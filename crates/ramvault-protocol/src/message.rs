@@ -213,6 +213,17 @@ pub enum Body {
     RefillPending {
         range: u32,
     },
+
+    /// A joiner asks which ranges the members of `silent_slots` have fetched in this segment. Since version 5.
+    GetServedRanges {
+        request_id: u64,
+        silent_slots: SlotSet,
+    },
+    /// Bit `range % 64` of word `range / 64` is set for each such range. Since version 5.
+    ServedRanges {
+        request_id: u64,
+        bitmap: Vec<u64>,
+    },
 }
 
 impl Body {
@@ -226,6 +237,10 @@ impl Body {
                 | Self::RefillCheckReply { .. }
                 | Self::IncumbentIsMissing { .. }
         )
+    }
+
+    fn requires_version_5(&self) -> bool {
+        matches!(self, Self::GetServedRanges { .. } | Self::ServedRanges { .. })
     }
 
     /// Returns the sender's progress, if this message reports it.

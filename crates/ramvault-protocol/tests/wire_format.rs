@@ -229,6 +229,16 @@ fn create_version_4_messages() -> Vec<Message> {
     messages
 }
 
+fn create_version_5_messages() -> Vec<Message> {
+    let bodies = [
+        Body::GetServedRanges { request_id: 85, silent_slots: SlotSet::from_iter([Slot(2)]) },
+        Body::ServedRanges { request_id: 85, bitmap: vec![5] },
+    ];
+    let mut messages = create_version_4_messages();
+    messages.extend(bodies.map(|body| Message { segment: Segment(7), body }));
+    messages
+}
+
 #[test]
 fn an_earlier_version_gets_a_fetch_for_a_suspect_sector() {
     let create_message = |body| Message { segment: Segment(7), body };
@@ -256,7 +266,7 @@ fn every_message_keeps_its_encoding() {
         (2, create_version_2_messages(), FIXTURE_2),
         (3, create_version_3_messages(), FIXTURE_3),
         (4, create_version_4_messages(), FIXTURE_4),
-        (5, create_version_4_messages(), FIXTURE_5),
+        (5, create_version_5_messages(), FIXTURE_5),
     ] {
         let actual: String = messages.iter().map(|message| format_line(version, message)).collect();
         assert!(

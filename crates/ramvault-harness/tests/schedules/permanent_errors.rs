@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use ramvault_harness::simulator::ReadValue::{Corrupt, Written};
-use ramvault_harness::simulator::{Cluster, Corruption, MessageKind, NodeId};
+use ramvault_harness::simulator::{Cluster, Corruption, Envelope, MessageKind, NodeId};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{ArrayCommand, ArrayEvent, Role, Slot};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, Message, Role, Slot};
 
 use crate::script::*;
 
@@ -182,13 +182,57 @@ fn an_array_that_the_replies_of_a_silent_decoder_restore_is_not_reported_as_lost
     script.resume_service(Written(V1));
 }
 
-/// The refill check needs every remaining member's answer (journal/bugs/silent-member-hides-a-loss-during-a-refill.md).
 #[test]
-#[should_panic(expected = "the loss is not reported")]
 fn a_loss_during_a_refill_is_reported_although_another_member_is_silent() {
     let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
     script.pause_refill(0, 0);
     let silent_member = script.founders[1];
     script.isolate(&[silent_member]);
+    assert!(probe_after_three_restarts(&mut script, None), "the loss is not reported");
+}
+
+/// Only the restarted members have seen the requests of the silent decoder, which completes the refill when it returns.
+#[test]
+fn an_array_that_the_open_gathers_of_a_silent_decoder_restore_is_not_reported_as_lost() {
+    let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
+    let (founders, range_count) =
+        (script.founders.clone(), script.get_status(script.founders[0]).range_count);
+    let (decoder, first_range) = (founders[9], range_count - range_count / 4);
+    let joiner = script.restart_member(0, 0);
+    script.drop_messages(move |envelope| {
+        matches!(envelope.message.body, Body::Refill { range, .. } if range >= first_range)
+            && (envelope.to != decoder || envelope.from != joiner)
+    });
+    let requests = script.hold_messages(move |envelope| {
+        matches!(&envelope.message.body, Body::Fetch(fetch) if fetch.sectors[0].0 >= 128 * first_range)
+            && !founders[10..].contains(&envelope.to)
+    });
+    script.wait_until("only those ranges are missing", |cluster| {
+        cluster.get_status(joiner).refilled_range_count == first_range
+    });
+    for range in first_range..range_count {
+        let body = Body::Refill { range, first_needed_range: first_range };
+        let message = Message { segment: script.get_record(0).segment, body };
+        script.deliver(Envelope { from: joiner, to: decoder, message });
+    }
+    script.run_for(Duration::from_millis(10));
+    script.set_clock_frozen(decoder, true);
+    let partition = script.isolate(&[decoder]);
+    assert!(!probe_after_three_restarts(&mut script, None));
+    script.remove_rule(partition);
+    script.release(requests);
+    script.set_clock_frozen(decoder, false);
+    script.resume_service(Written(V1));
+}
+
+/// The joiner cannot tell this from the schedule above (journal/bugs/silent-member-hides-a-loss-during-a-refill.md).
+#[test]
+#[should_panic(expected = "the loss is not reported")]
+fn a_loss_at_the_last_range_of_a_refill_is_reported_although_another_member_is_silent() {
+    let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
+    let (silent_member, range_count) =
+        (script.founders[1], script.get_status(script.founders[0]).range_count);
+    script.isolate(&[silent_member]);
+    script.pause_refill(0, range_count - 1);
     assert!(probe_after_three_restarts(&mut script, None), "the loss is not reported");
 }

@@ -101,6 +101,7 @@ impl Member {
     }
 
     pub(super) fn handle_peer_fetch(&mut self, from: Slot, fetch: &Fetch) {
+        self.record_served_range(from, fetch);
         let answer = self.create_fetch_answer(fetch);
         self.send_to_slot(from, answer);
     }

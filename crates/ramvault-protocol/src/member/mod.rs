@@ -34,6 +34,7 @@ mod replacement;
 mod replication;
 mod scrub;
 mod sequence;
+mod served_ranges;
 mod spares;
 mod stalls;
 mod status;
@@ -149,6 +150,7 @@ pub struct Member {
     host_refill_limit: Option<refill::HostLimit>,
     /// The last ranges that this member has decoded in this segment.
     sent_ranges: VecDeque<refill_decoder::SentRange>,
+    served_ranges: served_ranges::ServedRanges,
     repair: repair::Repair,
     suspect_shards: suspect_shards::SuspectShards,
     scrub: scrub::Scrub,
@@ -227,6 +229,7 @@ impl Member {
             prefill: None,
             candidates: candidates::Candidates::default(),
             sent_ranges: VecDeque::new(),
+            served_ranges: Default::default(),
             host_refill_limit: None,
             repair: repair::Repair::default(),
             suspect_shards: suspect_shards::SuspectShards::default(),
@@ -436,6 +439,10 @@ impl Member {
             Body::RefillCheckReply { request_id, needs_gather } => {
                 self.handle_refill_check_reply(from, request_id, needs_gather)
             }
+            Body::GetServedRanges { request_id, silent_slots } => {
+                self.handle_served_ranges_request(from, request_id, silent_slots)
+            }
+            Body::ServedRanges { request_id, bitmap } => self.handle_served_ranges(from, request_id, &bitmap),
             Body::Probe { probe_id } => self.handle_probe(from, probe_id),
             Body::Fetch(fetch) => self.handle_peer_fetch(from, &fetch),
             Body::FetchSuspect(fetch) => {

@@ -4,6 +4,7 @@
 //! timer: each request of a restarted enclave repeats it. It changes nothing but a report.
 
 use super::fetch::Purpose;
+use super::served_ranges::SilenceCheck;
 use super::{Member, Role};
 use crate::message::Body;
 use crate::{Slot, SlotSet};
@@ -15,6 +16,8 @@ pub(super) struct RefillCheck {
     answered: SlotSet,
     /// The joiners that need a new gather, and so a read quorum.
     incomplete_joiners: SlotSet,
+    /// Stands in for the members that have not answered.
+    pub silence_check: Option<SilenceCheck>,
 }
 
 impl Member {
@@ -42,11 +45,23 @@ impl Member {
             return;
         }
         let (request_id, empty) = (self.create_request_id(), SlotSet::default());
-        let check = RefillCheck { request_id, restarted_slots, answered: empty, incomplete_joiners: empty };
-        let request_id = self.refill_check.get_or_insert(check).request_id;
-        for slot in self.record.get_occupied_slots().difference(restarted_slots).iter() {
-            self.send_to_slot(slot, Body::RefillCheck { request_id, restarted_slots });
+        let mut check = self.refill_check.take().unwrap_or(RefillCheck {
+            request_id,
+            restarted_slots,
+            answered: empty,
+            incomplete_joiners: empty,
+            silence_check: None,
+        });
+        let receivers = self.record.get_occupied_slots().difference(restarted_slots);
+        for slot in receivers.iter() {
+            self.send_to_slot(slot, Body::RefillCheck { request_id: check.request_id, restarted_slots });
         }
+        let (silence_check, silent_slots) =
+            (check.silence_check.take(), receivers.difference(check.answered));
+        if !check.answered.is_empty() && !silent_slots.is_empty() {
+            check.silence_check = Some(self.send_silence_check(silence_check, silent_slots, receivers));
+        }
+        self.refill_check = Some(check);
     }
 
     /// Answers only if no shard of `restarted_slots` can still complete one of this member's gathers.
@@ -75,17 +90,20 @@ impl Member {
         }
     }
 
-    /// Returns the check if every remaining member has answered it, and a range is still missing.
+    /// Returns the check if a range is still missing, and no remaining member can have it or its shards.
     fn get_answered_refill_check(&self) -> Option<&RefillCheck> {
         let (refill, check) = (self.refill.as_ref()?, self.refill_check.as_ref()?);
-        let is_answered = check.answered.union(check.restarted_slots) == self.record.get_occupied_slots();
+        let is_answered = check.answered.union(check.restarted_slots) == self.record.get_occupied_slots()
+            || (check.silence_check.as_ref())
+                .is_some_and(|silence| silence.proves_missing_range(check.answered, self.now));
         (is_answered && refill.done_count() < self.refill_ranges.count()).then_some(check)
     }
 
     /// Returns true if a range needs a new gather, and fewer than a read quorum can ever answer one.
     pub(super) fn is_refill_blocked(&self) -> bool {
         self.get_answered_refill_check().is_some_and(|check| {
-            check.answered.difference(check.incomplete_joiners).len() < self.geometry.read_quorum()
+            let remaining = self.record.get_occupied_slots().difference(check.restarted_slots);
+            remaining.difference(check.incomplete_joiners).len() < self.geometry.read_quorum()
         })
     }
 }

@@ -40,6 +40,7 @@ impl Message {
         match version {
             1 => append_value(&version1::Message::downgrade(self.clone())?, output),
             2 if self.body.requires_version_3() => return None,
+            2..=4 if self.body.requires_version_5() => return None,
             2 | 3 if matches!(self.body, Body::RefillPending { .. }) => return None,
             2 | 3 if let Body::FetchSuspect(fetch) = &self.body => {
                 append_value(&Self { segment: self.segment, body: Body::Fetch(fetch.clone()) }, output)
@@ -86,6 +87,7 @@ impl Message {
         match &mut message.body {
             reply_with!(shards) => shards.set_shard_bytes(tail),
             body if (body.requires_version_3() && version < 3)
+                || (body.requires_version_5() && version < 5)
                 || (matches!(body, Body::FetchSuspect(_) | Body::RefillPending { .. }) && version < 4) =>
             {
                 return Err(MessageError::Malformed { cause: format!("{body:?} in version {version}") });

@@ -204,6 +204,7 @@ impl Message {
             CurrentBody::Prefill(_) | CurrentBody::PrefillReply { .. } | CurrentBody::OwnerHasQuorum => return None,
             CurrentBody::RefillCheck { .. } | CurrentBody::RefillCheckReply { .. } => return None,
             CurrentBody::IncumbentIsMissing { .. } | CurrentBody::RefillPending { .. } => return None,
+            CurrentBody::GetServedRanges { .. } | CurrentBody::ServedRanges { .. } => return None,
             CurrentBody::FetchSuspect(fetch) => Body::Fetch(fetch),
             CurrentBody::OwnerHasDetached | CurrentBody::OwnerHasStartedExport => return None,
             CurrentBody::Attach(attach) => Body::Attach { epoch: attach.epoch },

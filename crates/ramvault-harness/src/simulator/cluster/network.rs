@@ -30,6 +30,7 @@ macro_rules! define_message_kinds {
                     Body::IncumbentIsMissing { .. } => Self::Blank,
                     Body::FetchSuspect(_) => Self::Fetch,
                     Body::RefillPending { .. } => Self::Status,
+                    Body::GetServedRanges { .. } | Body::ServedRanges { .. } => Self::Status,
                     $(Body::$name { .. } => Self::$name),*
                 }
             }
