@@ -22,8 +22,19 @@ A standby's port has a lock, which is an abstract socket too, and so has the sco
 
 **Rejected.** Resident reservations would triple the memory of every idle volume, and free standbys would still need a process to hold theirs. `Committed_AS` counts every program's untouched mappings. A file in `/run` or `/dev/shm` is hidden by the same containers, and outlives its volume.
 
-**What cannot be seen.** Take two histories: in one, an idle volume runs in another container; in the other, an unrelated program with the same resident memory does, and will never grow. A daemon reads the same `/proc`, `/sys` and sockets in both, so it admits the same plan, and is wrong in the first. Only resident memory could tell them apart.
-Even that cannot close the gap: it is free from a process's exit to its restart, and a volume created then takes it for good. Refusing whenever other containers may exist would refuse every container, since none can see that it is alone.
-The same holds for a volume with no process at all, as after a reboot, and for the free standbys and ports of a stopped daemon. `memory_mib` and separate `ports` cover these.
+**Third fix.** I had argued that two containers read the same `/proc` whatever the other runs. That was wrong: `/proc/locks` lists every open file description lock of the machine, in every namespace.
+A daemon now also locks a range of an empty memory file, whose offset names the volume and whose length is the amount. Its enclaves inherit a second such file, so the last amount outlasts the daemon.
+A survey adds what these locks show beyond the visible sockets and processes, unless `/proc/meminfo` describes a container instead of the machine.
 
-**Tests.** All of `deployment/shared_machine.rs`, and `a_charge_counts_only_under_the_limits_that_contain_its_process`. `a_second_volume_in_another_container_leaves_the_first_one_room` is expected to fail.
+A further lock names the volume of the enclaves' directory. Before, the enclaves of a stopped daemon of the same volume on one machine counted as another volume's, at three times their tables.
+`the_enclaves_of_a_stopped_daemon_take_no_memory_from_its_own_volume` is that test.
+
+A hidden volume is subtracted from the machine only, because its cgroup is unknown. Two names with one tag, at a chance of 1 in a million for hosts of one volume and machine, count as one.
+
+**What cannot be seen.** An earlier release takes no lock, and a volume without a process, as after a reboot, leaves nothing in the kernel. A sandbox with a kernel of its own lists no other's locks.
+Take two histories: in one, such a volume is idle or about to start; in the other, an unrelated program has the same resident memory, and will never grow. A daemon reads the same in both, so it admits the same plan, and is wrong in the first.
+Resident reservations cannot close the gap: that memory is free from a process's exit to its restart. Refusing whenever such a volume may exist would refuse every volume. `memory_mib` and separate `ports` cover these.
+
+**Tests.** All of `deployment/shared_machine.rs`, `reservations/locks.rs` and `a_charge_counts_only_under_the_limits_that_contain_its_process`.
+`a_second_volume_in_another_container_leaves_the_first_one_room` was expected to fail, and passes. Its fixed `/proc/meminfo` now has the real `MemTotal`, and it hides the locks of concurrent tests.
+`a_second_volume_in_another_container_leaves_room_for_one_of_an_earlier_release` hides all reservation locks, and is expected to fail.

@@ -21,13 +21,14 @@ That cannot help a member that is cut off, or a host without memory for a second
 
 No fix keeps what the pause protects. With 3 members silent, a write reaches 10. If the 3 return and one of the 10 crashes before they have caught up, 9 members must hold the whole sector, so each needs 1/9 of it instead of 1/10.
 That excess grows with every sector written, and the spare limit is the memory for it. At the limit the array can only pause, take memory that the host lacks, or acknowledge writes that this one crash loses, which was [an earlier bug](spare-pressure-vacated-live-members.md).
+A host that killed its hung enclave and started a blank one would need no memory, but would let a timeout destroy live shards: after a pause of 3, one crash during the refill would lose the array.
 An operator can accept that risk: `killing_the_paused_members_ends_a_pause_at_the_spare_limit_without_more_memory`.
 
 A first design went by `applied`. A voter that holds for one standby reports a low `applied` too, so every slot would have got a standby.
 
 ## Tests
 
-`standbys_end_a_pause_at_the_spare_limit_although_the_paused_members_host_answers`, `a_successor_ends_a_pause_at_the_spare_limit_in_an_array_without_standbys` and `a_standby_ends_a_pause_at_the_spare_limit_although_a_few_voters_hear_the_incumbent`.
+`standbys_end_a_pause_at_the_spare_limit_although_the_paused_members_host_answers`, `a_successor_ends_a_pause_at_the_spare_limit_in_an_array_without_standbys`, `a_member_behind_a_firewall_does_not_block_erasure_although_its_host_answers` and `a_standby_ends_a_pause_at_the_spare_limit_although_a_few_voters_hear_the_incumbent`.
 
 ## Cost
 

@@ -2,16 +2,21 @@
 //!
 //! A daemon publishes its amount in the name of an abstract socket, which needs no disk and ends with the daemon.
 //! An enclave whose daemon publishes nothing, because it is stopped or older, is charged its largest possible plan.
+//! A volume in another container has no visible socket or process, and counts by its [`locks`].
+
+mod locks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
-use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::{fs, io};
 
 use ramvault_enclave::CgroupCharge;
 
+use self::locks::{LockListing, compute_directory_tag};
+pub(crate) use self::locks::{ReservationLocks, compute_volume_tag};
 use crate::ClusterDirectory;
 use crate::system::get_anonymous_bytes;
 
@@ -22,7 +27,7 @@ const MAX_PLAN_TO_TABLE_RATIO: u64 = 3;
 
 pub(crate) struct Reservation {
     /// `None` if no daemon has named it.
-    pub volume: Option<String>,
+    pub volume_tag: Option<u64>,
     pub charge: CgroupCharge,
 }
 
@@ -50,6 +55,22 @@ pub(crate) fn create_reservation_name(
 ) -> String {
     let (pid, hash) = (std::process::id(), compute_directory_hash(directory));
     format!("{NAME_PREFIX}{volume}/{instance_id:x}-{pid}-{hash}/{bytes}")
+}
+
+pub(crate) fn create_reservation_locks(
+    directory: &ClusterDirectory,
+    host_name: &str,
+) -> io::Result<ReservationLocks> {
+    let network_id = get_network_id("self").unwrap_or(0);
+    ReservationLocks::new(compute_directory_tag(network_id, &compute_directory_hash(directory)), host_name)
+}
+
+/// A container's `/proc/meminfo` may describe its own limit, which other containers do not share.
+fn does_meminfo_describe_machine() -> bool {
+    let system = rustix::system::sysinfo();
+    let total_kib = (system.totalram * u64::from(system.mem_unit) / 1024).to_string();
+    let text = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    text.lines().any(|line| line.split_whitespace().eq(["MemTotal:", &total_kib, "kB"]))
 }
 
 /// Unlike the link in `/proc/PID/ns`, this file needs no right to trace the process.
@@ -115,7 +136,8 @@ pub(crate) fn survey_reservations(
     for process in entries.filter_map(|entry| read_process(entry.file_name().to_str()?)) {
         networks.entry(process.network_id).or_default().push(process);
     }
-    let mut reservations = Vec::new();
+    let locks = LockListing::read();
+    let (mut reservations, directory_volumes) = (Vec::new(), locks.list_directory_volumes());
     for (network_id, processes) in networks {
         let is_own_network = network_id == own_network_id;
         let pids = processes.iter().map(|process| process.pid.to_string());
@@ -130,15 +152,32 @@ pub(crate) fn survey_reservations(
             let mut fields = publisher.split('-').skip(1);
             let pid = fields.next().and_then(|pid| daemon_pids.get(&pid.parse().ok()?).copied());
             covered_hashes.extend(fields.next().map(str::to_owned));
-            reservations.push(Reservation { volume: Some(volume), charge: create_charge(pid, bytes) });
+            let volume_tag = Some(compute_volume_tag(&volume));
+            reservations.push(Reservation { volume_tag, charge: create_charge(pid, bytes) });
         }
         let uncovered = processes.iter().filter(|process| {
             !own_pids.contains(&process.pid)
                 && process.directory_hash.as_ref().is_some_and(|hash| !covered_hashes.contains(hash))
         });
-        reservations.extend(uncovered.filter_map(|&ProcessEntry { pid, .. }| {
-            Some(Reservation { volume: None, charge: create_charge(Some(pid), estimate_unused_bytes(pid)?) })
+        reservations.extend(uncovered.filter_map(|&ProcessEntry { pid, ref directory_hash, .. }| {
+            let volume_tags =
+                directory_volumes.get(&compute_directory_tag(network_id, directory_hash.as_ref()?));
+            let volume_tag =
+                volume_tags.filter(|tags| tags.len() == 1).and_then(|tags| tags.first().copied());
+            Some(Reservation { volume_tag, charge: create_charge(Some(pid), estimate_unused_bytes(pid)?) })
         }));
     }
+    if does_meminfo_describe_machine() {
+        add_hidden_reservations(&mut reservations, locks.sum_amounts());
+    }
     reservations
+}
+
+/// Adds the part of each volume's `locked_amounts` that `reservations` does not cover yet.
+fn add_hidden_reservations(reservations: &mut Vec<Reservation>, locked_amounts: BTreeMap<u64, u64>) {
+    for (tag, locked_bytes) in locked_amounts {
+        let visible = reservations.iter().filter(|other| other.volume_tag == Some(tag));
+        let bytes = visible.map(|other| other.charge.bytes).fold(locked_bytes, u64::saturating_sub);
+        reservations.push(Reservation { volume_tag: Some(tag), charge: create_charge(None, bytes) });
+    }
 }

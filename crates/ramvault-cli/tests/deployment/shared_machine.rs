@@ -1,13 +1,15 @@
 //! Two volumes on one machine never plan the same memory or the same port.
 
 use std::collections::BTreeSet;
-use std::process::Output;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::process::{Command, Output};
 
-use ramvault_harness::fleet::{check_isolation, create_isolated_command};
+use ramvault_harness::fleet::{check_isolation, create_isolated_command, run_program};
 
 use crate::support::deployment::{TestDeployment, allocate_loopback_ip};
 use crate::support::get_ramvault_path;
-use crate::support::privileges::skip_test;
+use crate::support::privileges::{run_in_namespaces, skip_test};
 
 /// Each volume needs 220 MiB, half of it for spares that are not resident.
 const SPARE_VOLUME: [&str; 4] = ["--sectors", "10000", "--spare-limit", "10000"];
@@ -18,6 +20,8 @@ const LIMIT_CGROUP: &str = "mount -t tmpfs tmpfs /sys/fs/cgroup && mkdir /sys/fs
     echo 296960000 | tee /sys/fs/cgroup/memory.max >/sys/fs/cgroup/memory/memory.limit_in_bytes";
 const CREATE_FIRST: &str = r#""$@" --dir /run/first"#;
 const CREATE_SECOND: &str = r#""$@" --dir /run/second"#;
+const STOP_DAEMON: &str = r#"pid=$(grep -lx ramvault /proc/[0-9]*/comm | cut -d/ -f3) && kill -KILL $pid &&
+    while grep -q ramvault-reservation /proc/net/unix; do sleep 0.1; done"#;
 
 /// Runs `steps` in new namespaces until one fails. In them, `"$@"` creates a volume.
 fn run_steps(steps: &[&str], arguments: &[&str]) -> Option<Output> {
@@ -51,9 +55,7 @@ fn a_second_volume_on_a_machine_leaves_the_first_one_room_for_its_unwritten_tabl
 /// An older daemon publishes as little as one that is stopped.
 #[test]
 fn a_second_volume_leaves_room_for_enclaves_whose_daemon_is_stopped() {
-    let stop_daemon = r#"pid=$(grep -lx ramvault /proc/[0-9]*/comm | cut -d/ -f3) && kill -KILL $pid &&
-        while grep -q ramvault-reservation /proc/net/unix; do sleep 0.1; done"#;
-    assert_second_volume_refused(&[LIMIT_MACHINE, CREATE_FIRST, stop_daemon, CREATE_SECOND], &SPARE_VOLUME);
+    assert_second_volume_refused(&[LIMIT_MACHINE, CREATE_FIRST, STOP_DAEMON, CREATE_SECOND], &SPARE_VOLUME);
 }
 
 #[test]
@@ -77,14 +79,55 @@ fn volumes_that_are_created_at_once_do_not_share_memory() {
     assert!(volume_count <= 1 && volume_count + refusal_count == 3, "{output:?}");
 }
 
-/// Nothing of the first volume is visible (journal/bugs/second-volume-overcommits-memory.md).
+/// Creates the second volume in new network and PID namespaces, after `steps`. Each volume finds the machine's real
+/// `MemTotal`, and of the locks that its own `/proc` lists, only those of this test whose line has `lock_pattern`.
+fn assert_second_container_refused(steps: &[&str], lock_pattern: &str) {
+    let limit_machine = r#"grep MemTotal /proc/meminfo >/run/meminfo && echo "MemAvailable: 290000 kB" >>/run/meminfo &&
+        mount --bind /run/meminfo /proc/meminfo && mount --bind /dev/null /proc/locks"#;
+    let list_files =
+        r#"cat /proc/[0-9]*/fdinfo/* 2>/dev/null | awk '/^lock:/ { print " " $7 " " }' >/run/files"#;
+    let create_second = format!(
+        r#"unshare --net --pid --fork --mount-proc sh -c '
+        grep -Ff /run/files /proc/locks | grep {lock_pattern} >/run/locks; mount --bind /run/locks /proc/locks &&
+        mount --bind /run/meminfo /proc/meminfo && ip link set lo up && "$@"' sh "$@" --dir /run/second"#
+    );
+    let steps = [&[limit_machine, CREATE_FIRST], steps, &[list_files, &create_second]].concat();
+    assert_second_volume_refused(&steps, &SPARE_VOLUME);
+}
+
+#[test]
+fn a_second_volume_in_another_container_leaves_the_first_one_room() {
+    assert_second_container_refused(&[], "LCK");
+}
+
+#[test]
+fn a_second_volume_in_another_container_leaves_room_for_one_whose_daemon_is_stopped() {
+    assert_second_container_refused(&[STOP_DAEMON], "LCK");
+}
+
+/// An earlier release takes no lock, so nothing of it is visible (journal/bugs/second-volume-overcommits-memory.md).
 #[test]
 #[should_panic(expected = "the second volume got the first one's memory")]
-fn a_second_volume_in_another_container_leaves_the_first_one_room() {
+fn a_second_volume_in_another_container_leaves_room_for_one_of_an_earlier_release() {
     check_isolation().expect("an expected failure cannot be skipped");
-    let create_second = r#"unshare --net --pid --fork --mount-proc sh -c '
-        mount --bind /run/meminfo /proc/meminfo && ip link set lo up && "$@"' sh "$@" --dir /run/second"#;
-    assert_second_volume_refused(&[LIMIT_MACHINE, CREATE_FIRST, create_second], &SPARE_VOLUME);
+    assert_second_container_refused(&[], "FLOCK");
+}
+
+#[test]
+fn the_enclaves_of_a_stopped_daemon_take_no_memory_from_its_own_volume() {
+    run_in_namespaces(|| {
+        run_program(Command::new("sh").args(["-c", LIMIT_MACHINE])).unwrap();
+        let deployment = TestDeployment::start(&["a", "b", "c", "d", "e"], "");
+        let (cluster, mut hosts) = deployment.create_volume(&["--arrays=1", "--no-cache", "--sectors=64"]);
+        hosts[..2].iter_mut().for_each(|host| host.kill_daemon());
+        // This reservation of another volume shows when the new daemon has surveyed the machine.
+        let name = SocketAddr::from_abstract_name("ramvault-reservation/other/0/1024").unwrap();
+        let _socket = UnixDatagram::bind_addr(&name).unwrap();
+        hosts[1].start();
+        let status = cluster
+            .wait_for_status(|status| (1..290_000 * 1024).contains(&status.hosts[1].available_memory_bytes));
+        assert_eq!(status.hosts[1].available_memory_bytes, 289_999 * 1024);
+    });
 }
 
 #[test]

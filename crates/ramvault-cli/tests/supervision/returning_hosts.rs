@@ -152,6 +152,25 @@ fn no_slot_returns_to_a_host_that_the_signer_cannot_reach() {
 }
 
 #[test]
+fn a_member_behind_a_firewall_does_not_block_erasure_although_its_host_answers() {
+    run_in_namespaces(|| {
+        let (fleet, cluster) = create_volume();
+        let options = Options { attach_timeout: TIMEOUT, operation_timeout: TIMEOUT, ..Options::default() };
+        let (credential, addresses) = (cluster.load_credential().unwrap(), cluster.get_addresses());
+        let volume = block_on(Volume::attach_with_options(&credential, &addresses, options)).unwrap();
+        // After the first rule it can still dial its peers.
+        for rule in ["tcp dport 27401-27500 drop", "tcp sport 27401-27500 drop"] {
+            fleet.machines[6].add_input_rule(rule).unwrap();
+            volume.write(1, b"value").wait().unwrap();
+            volume.wait_erased(1, volume.discard(1).wait().unwrap()).wait().unwrap();
+        }
+        wait_for_healthy_array(&cluster, false);
+        fleet.machines[6].remove_input_rules().unwrap();
+        wait_for_healthy_array(&cluster, true);
+    });
+}
+
+#[test]
 fn a_reinstalled_host_counts_voters_on_standbys_toward_the_majority() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
     for index in [0, 1] {

@@ -19,6 +19,7 @@ use super::discovery::{EnclaveLabel, SocketNames};
 use super::enclave::Enclave;
 use super::process::Process;
 use super::protection::{check_memory_lock, lower_oom_score, write_oom_score};
+use crate::reservations::{ReservationLocks, create_reservation_locks};
 use crate::system::get_cpu_seconds;
 use crate::{ClusterDirectory, KeyKind, SlotId};
 
@@ -27,6 +28,7 @@ pub(super) struct Launcher {
     pub build_store: Mutex<BuildStore>,
     /// Absent if enclaves exit with this process.
     pub socket_names: Option<SocketNames>,
+    pub reservation_locks: ReservationLocks,
     /// The `oom_score_adj` of an enclave that outlives this process.
     oom_score: Option<String>,
     requires_memory_lock: bool,
@@ -59,6 +61,8 @@ impl Launcher {
             socket_names: is_independent
                 .then(|| SocketNames::new_for_adoption(directory, host_name))
                 .transpose()?,
+            reservation_locks: create_reservation_locks(directory, host_name)
+                .context("cannot create a memory file")?,
             oom_score: is_independent.then(lower_oom_score).transpose()?,
             requires_memory_lock,
             inherited_children: Mutex::new(if is_independent { list_children() } else { Vec::new() }),
@@ -88,7 +92,9 @@ impl Launcher {
         let mut command = Command::new(&path);
         // Other volumes' daemons tell by this path which directory the enclave belongs to.
         command.arg0(std::path::absolute(&path).with_context(context)?);
-        command.stdin(OwnedFd::from(enclave_socket)).stdout(Stdio::null()).stderr(Stdio::piped());
+        // An enclave writes nothing to its standard output, so that descriptor can hold the reservation.
+        let reservation_file = self.reservation_locks.enclave_file.try_clone().with_context(context)?;
+        command.stdin(OwnedFd::from(enclave_socket)).stdout(reservation_file).stderr(Stdio::piped());
         if let Some(oom_score) = self.oom_score.clone() {
             // Its own session keeps signals for the host's terminal or process group from the enclave.
             let detach_process = move || {

@@ -9,7 +9,7 @@ use ramvault_protocol::MemoryPlan;
 use super::Supervisor;
 use super::slot::SlotState;
 use super::table::SlotTable;
-use crate::reservations::{Reservation, survey_reservations};
+use crate::reservations::{Reservation, ReservationLocks, compute_volume_tag, survey_reservations};
 use crate::system::{get_anonymous_bytes, subtract_host_reserve};
 
 /// The id of the volume, and that of the claim under which it was created.
@@ -20,14 +20,14 @@ const MAX_OWN_VOLUME_COUNT: usize = 2;
 pub(super) struct MemorySurvey {
     start_time: Option<Instant>,
     reservations: Vec<Reservation>,
-    own_volumes: VecDeque<String>,
+    own_volumes: VecDeque<u64>,
 }
 
 impl MemorySurvey {
     /// Returns the available memory that no other volume has reserved, and how much their reservations have taken.
     fn measure_unreserved_bytes(&self) -> (u64, u64) {
         let is_foreign =
-            |other: &&Reservation| other.volume.as_ref().is_none_or(|id| !self.own_volumes.contains(id));
+            |other: &&Reservation| other.volume_tag.is_none_or(|tag| !self.own_volumes.contains(&tag));
         let charges = Vec::from_iter(self.reservations.iter().filter(is_foreign).map(|other| &other.charge));
         let (available_bytes, unreserved_bytes) = read_uncharged_bytes(&charges).unwrap_or_default();
         (unreserved_bytes, available_bytes - unreserved_bytes)
@@ -93,10 +93,14 @@ impl Supervisor {
         measure_capacity(&plans, &self.memory_survey.read())
     }
 
+    pub(crate) fn get_reservation_locks(&self) -> &ReservationLocks {
+        &self.shared.launcher.reservation_locks
+    }
+
     /// Omits the reservations under this name, which the volume's other hosts on this machine publish too.
-    pub(crate) fn add_own_volume(&self, volume: String) {
+    pub(crate) fn add_own_volume(&self, volume: &str) {
         let volumes = &mut self.memory_survey.write().own_volumes;
-        volumes.push_front(volume);
+        volumes.push_front(compute_volume_tag(volume));
         volumes.truncate(MAX_OWN_VOLUME_COUNT);
     }
 

@@ -46,13 +46,15 @@ impl Service {
             .retain(|_, (time, bytes)| time.elapsed() < CLAIM_LIFETIME && *bytes > state.planned_bytes);
         let planned_bytes =
             state.claims.values().map(|&(_, bytes)| bytes).fold(state.planned_bytes, u64::max);
+        let locks = self.supervisor.get_reservation_locks();
         if planned_bytes == 0 {
             state.socket = None;
-            return Ok(());
+            return locks.withdraw_amount().context("cannot release the reserved memory");
         }
         let bytes = planned_bytes.saturating_sub(self.supervisor.measure_slot_bytes());
         let name = create_reservation_name(&self.directory, &state.volume, self.instance_id, bytes);
         if state.socket.as_ref().is_none_or(|(current_name, _)| *current_name != name) {
+            locks.publish_amount(&state.volume, bytes).context("cannot publish the reserved memory")?;
             let result =
                 SocketAddr::from_abstract_name(&name).and_then(|name| UnixDatagram::bind_addr(&name));
             state.socket = Some((name, result.context("cannot publish the reserved memory")?));
@@ -68,7 +70,7 @@ impl Service {
 
     fn set_volume(&self, state: &mut State, volume: String) {
         if state.volume != volume {
-            self.supervisor.add_own_volume(volume.clone());
+            self.supervisor.add_own_volume(&volume);
             state.volume = volume;
         }
     }
