@@ -18,7 +18,7 @@ That missed a daemon that was stopped, older or in another network namespace, a 
 
 A standby's port has a lock, which is an abstract socket too, and so has the scope of the port: one network namespace.
 
-**Cost.** A local user can forge a reservation, which makes placement refuse or choose a lower spare limit. Each daemon reads `/proc` every 30 s, and reports can be that old; a claim that they misled is refused, and the rerun fits. An interrupted command's claim lasts 10 minutes. Uncovered enclaves with a reduced spare limit are overcharged.
+**Cost.** A local user, in any container, can forge a reservation, which makes placement refuse or choose a lower spare limit. Each daemon reads `/proc` every 30 s, and reports can be that old; a claim that they misled is refused, and the rerun fits. An interrupted command's claim lasts 10 minutes. Uncovered enclaves with a reduced spare limit are overcharged.
 
 **Rejected.** Resident reservations would triple the memory of every idle volume, and free standbys would still need a process to hold theirs. `Committed_AS` counts every program's untouched mappings. A file in `/run` or `/dev/shm` is hidden by the same containers, and outlives its volume.
 

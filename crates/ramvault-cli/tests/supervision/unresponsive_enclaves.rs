@@ -87,6 +87,33 @@ fn a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port() {
     cluster.assert_marker();
 }
 
+/// The signer must reach the successor before the handover, at the port that the hung process has.
+fn assert_return_under_a_signer(is_daemon_restarted: bool) {
+    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
+    let (volume, slot, pid) = (cluster.attach(), list_slots(&cluster, "h6")[0], list_pids(&cluster, "h6")[0]);
+    send_signal(pid, Signal::STOP);
+    if is_daemon_restarted {
+        hosts[6].kill_daemon();
+        hosts[6].start();
+    }
+    // It finishes once a standby has the slot.
+    volume.wait_erased(100, volume.discard(100).wait().unwrap()).wait().unwrap();
+    wait_until("the hung enclave has freed its port", || !is_running(pid));
+    wait_until("the slot has returned", || cluster.wait_until_healthy().arrays[0].members[slot].host == "h6");
+    volume.wait_erased(101, volume.discard(101).wait().unwrap()).wait().unwrap();
+    cluster.assert_marker();
+}
+
+#[test]
+fn the_slot_of_a_hung_member_returns_under_a_signer() {
+    assert_return_under_a_signer(false);
+}
+
+#[test]
+fn the_slot_of_an_adopted_hung_member_returns_under_a_signer() {
+    assert_return_under_a_signer(true);
+}
+
 #[test]
 fn a_standby_takes_the_slot_of_an_unidentified_enclave_in_an_idle_array() {
     let (cluster, mut hosts) = start_unidentified_deployment(7, &["--grace-seconds=2"]);

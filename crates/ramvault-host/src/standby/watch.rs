@@ -98,6 +98,14 @@ impl Round<'_> {
             && self.iter_slots(id.array).filter(has_voter).count() < array.genesis.geometry.read_quorum()
     }
 
+    /// Returns whether another host reports the slot's voter of `join_segment`.
+    pub fn has_remote_voter(&self, id: SlotId, join_segment: u64) -> bool {
+        let others = self.heartbeats.iter().filter(|(host, _)| *host != self.host_name);
+        others
+            .filter_map(|(_, heartbeat)| heartbeat.find_slot(id))
+            .any(|slot| slot.stage == Stage::Voter && slot.join_segment == Some(join_segment))
+    }
+
     /// Returns the highest `min_release` that more enclaves report than half of the array's slots. A host counts
     /// only for its own addresses in the layout, so that none can claim a value alone.
     pub fn find_min_release(&self, array: usize) -> Option<Release> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ramvault_protocol::{ArrayId, Release, Role};
+use ramvault_protocol::{ArrayId, PrefillStage, Release, Role};
 
 use super::leave_rule::create_cancellation;
 use super::slot::SlotState;
@@ -32,7 +32,26 @@ pub(super) fn may_kill_after_swap(enclave: &Enclave, successor: &Enclave) -> boo
         }
 }
 
+/// Returns the occupancy that `successor` would replace, if it has filled and another process has its port.
+fn find_blocked_occupancy(successor: &Enclave) -> Option<u64> {
+    successor.read_last_status(|status| {
+        status.member.prefill.filter(|prefill| prefill.stage >= PrefillStage::Ready)?;
+        let occupancy = status.member.record.slots.get(status.slot.index())?;
+        (status.is_port_blocked && occupancy.member?.key != status.key).then_some(occupancy.join_segment.0)
+    })?
+}
+
 impl SlotState {
+    /// Returns each unresponsive enclave that keeps the port from a filled successor, with the slot's join segment.
+    fn iter_port_blockers(&self) -> impl Iterator<Item = (&Enclave, u64)> {
+        self.enclaves.iter().filter_map(|enclave| {
+            let responsive = self.enclaves.iter().filter(|other| !other.is_unresponsive());
+            let mut successors = responsive.filter(|other| may_kill_after_swap(enclave, other));
+            let join_segment = successors.find_map(|successor| find_blocked_occupancy(successor))?;
+            (enclave.get_join_segment() < Some(join_segment)).then_some((&**enclave, join_segment))
+        })
+    }
+
     /// Ends the enclaves that the slot's voter on this host has made unnecessary.
     pub fn remove_surplus_enclaves(&self) {
         let is_voter =
@@ -66,6 +85,25 @@ impl Supervisor {
         let is_outdated =
             |slot: &&SlotState| slot.enclaves.iter().any(|enclave| slot.get_leave_cause(enclave).is_some());
         table.slots.values().filter(is_outdated).map(|slot| slot.id.array).collect()
+    }
+
+    /// Returns the arrays in which `kill_port_blockers` has an enclave to decide on.
+    pub(crate) fn list_blocked_arrays(&self) -> BTreeSet<usize> {
+        let table = self.shared.table.lock();
+        let slots = table.slots.values().filter(|slot| slot.iter_port_blockers().next().is_some());
+        slots.map(|slot| slot.id.array).collect()
+    }
+
+    /// A signer must reach a successor before a handover, so the port must be free before that one votes.
+    /// `votes_elsewhere` tells whether another host runs the voter of a slot and join segment.
+    pub(crate) fn kill_port_blockers(&self, votes_elsewhere: impl Fn(SlotId, u64) -> bool) {
+        for slot in self.shared.table.lock().slots.values() {
+            for (enclave, _) in
+                slot.iter_port_blockers().filter(|&(_, segment)| votes_elsewhere(slot.id, segment))
+            {
+                kill_replaced_enclave(enclave, "it does not answer, and another host runs the slot's voter");
+            }
+        }
     }
 
     /// A record with `min_release` lists no member of an older release, and its members refuse their sessions.

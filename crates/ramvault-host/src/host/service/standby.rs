@@ -156,6 +156,7 @@ impl Service {
                 self.supervisor.kill_retired_enclaves(layout.arrays[array].genesis.compute_id(), min_release);
             }
         }
+        self.supervisor.kill_port_blockers(|id, join_segment| round.has_remote_voter(id, join_segment));
         heartbeats.values_mut().for_each(Heartbeat::exclude_unresponsive_enclaves);
         let stalled_members = StalledMembers::new(layout, &heartbeats);
         stalled_members.mark_activities(&mut heartbeats);
@@ -207,7 +208,7 @@ impl Service {
     }
 
     /// Asks the hosts of the arrays in which this host has a standby or an outdated enclave, and those that may run
-    /// one of `awaited`.
+    /// one of `awaited`, or the voter of a slot whose port is blocked here.
     /// Also returns whether all have answered.
     fn collect_heartbeats(
         &self,
@@ -217,14 +218,15 @@ impl Service {
         let own_standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
         let indexes =
             own_standbys.map(|(array, _)| array).chain(awaited.iter().map(|member| member.id.array));
-        let indexes = indexes.chain(self.supervisor.list_outdated_arrays());
+        let blocked_arrays = self.supervisor.list_blocked_arrays();
+        let needs_all_hosts = !blocked_arrays.is_empty() || awaited.iter().any(|member| member.is_named);
+        let indexes = indexes.chain(self.supervisor.list_outdated_arrays()).chain(blocked_arrays);
         let arrays = indexes.filter_map(|index| layout.arrays.get(index));
         let names: BTreeSet<_> = arrays.flat_map(|array| array.iter_hosts()).collect();
         if names.is_empty() {
             return Default::default();
         }
-        let (mut clients, needs_all_hosts) =
-            (self.create_peer_clients(), awaited.iter().any(|member| member.is_named));
+        let mut clients = self.create_peer_clients();
         clients.retain(|client| needs_all_hosts || names.contains(client.host.name.as_str()));
         let results = query_hosts(clients, PEER_TIMEOUT, |client| {
             Ok((client.host.name.clone(), client.send_request(Request::GetHeartbeat)?))

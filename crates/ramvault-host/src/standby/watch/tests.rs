@@ -330,3 +330,20 @@ fn only_a_majority_of_the_slots_hosts_can_report_a_retired_release() {
         assert_eq!(round.find_min_release(0), Some(if host == 6 { 2 } else { 0 }));
     }
 }
+
+#[test]
+fn only_another_hosts_voter_of_the_same_occupancy_is_remote() {
+    let has_remote_voter = |host: u8, stage, join_segment| {
+        let mut simulation = Simulation::new();
+        simulation.set_stage(host, 0, stage);
+        let activities = &mut simulation.heartbeats.get_mut(&host.to_string()).unwrap().slots;
+        activities.last_mut().unwrap().join_segment = join_segment;
+        let round = Round { layout: &simulation.layout, host_name: "0", heartbeats: &simulation.heartbeats };
+        round.has_remote_voter(get_id(0), 5)
+    };
+    assert!(has_remote_voter(3, Stage::Voter, Some(5)));
+    assert!(!has_remote_voter(0, Stage::Voter, Some(5)));
+    assert!(!has_remote_voter(3, Stage::Refilling, Some(5)));
+    // A replaced member that is cut off, and an adopted enclave that has not answered.
+    assert!(!has_remote_voter(3, Stage::Voter, Some(4)) && !has_remote_voter(3, Stage::Voter, None));
+}
