@@ -1,6 +1,7 @@
 //! The function of [`Volume::update_many`](crate::Volume::update_many), and its result.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_channel::oneshot;
 use ramvault_protocol::volume::{SectorValue, UpdateDecision};
@@ -10,10 +11,15 @@ use crate::operation::{OutcomeReceiver, extract_version};
 use crate::sector::copy_to_body;
 use crate::{Error, Operation, Sector, Version};
 
+static NEXT_CALL_ID: AtomicU64 = AtomicU64::new(0);
+
 /// One locked sector of an [`update_many`](crate::Volume::update_many). It is kept unless it is written or discarded.
+///
+/// It refers to the same sector wherever the function moves it within its slice.
 #[derive(Debug)]
 pub struct SectorUpdate {
-    /// Its index in the call's `sectors`. The function may reorder the slice.
+    call_id: u64,
+    /// Its index in the call's `sectors`.
     index: usize,
     current: Sector,
     decision: Result<UpdateDecision, Error>,
@@ -53,13 +59,23 @@ pub(crate) fn wrap_function<T: Send + 'static, E: Send + 'static>(
 ) -> (UpdateFunction, HeldResult<T, E>) {
     let (sender, receiver) = oneshot::channel();
     let function = move |values: Vec<SectorValue>| {
+        let call_id = NEXT_CALL_ID.fetch_add(1, Ordering::Relaxed);
         let create_update = |(index, value)| SectorUpdate {
+            call_id,
             index,
             current: Sector(value),
             decision: Ok(UpdateDecision::Keep),
         };
         let mut updates: Vec<_> = values.into_iter().enumerate().map(create_update).collect();
-        let result = catch_unwind(AssertUnwindSafe(|| change(&mut updates)));
+        let result = catch_unwind(AssertUnwindSafe(|| {
+            let result = change(&mut updates);
+            // The type has no constructor and no `Clone`, so this also proves that each index occurs once.
+            assert!(
+                updates.iter().all(|update| update.call_id == call_id),
+                "the function of update_many left a SectorUpdate of another call in its slice"
+            );
+            result
+        }));
         let is_accepted = matches!(result, Ok(Ok(_)));
         drop(sender.send(result));
         updates.sort_unstable_by_key(|update| update.index);
@@ -75,5 +91,34 @@ impl<T, E> HeldResult<T, E> {
         let version = Operation::new(outcome, |outcome| Some(extract_version(outcome))).await?;
         let result = self.0.await.expect("an update succeeds only after its function has run");
         Ok(result.unwrap_or_else(|panic| resume_unwind(panic)).map(|value| Updated { value, version }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ramvault_protocol::volume::SectorContent;
+
+    use super::*;
+
+    fn create_values() -> Vec<SectorValue> {
+        vec![SectorValue { version: Version::UNWRITTEN, content: SectorContent::Unwritten }; 2]
+    }
+
+    #[test]
+    fn a_function_that_takes_a_sector_of_another_call_writes_nothing_and_panics() {
+        let (other_function, mut other_result) = wrap_function(|other_sectors| {
+            let current = other_sectors[0].current.clone();
+            let mut foreign = SectorUpdate { current, decision: Ok(UpdateDecision::Keep), ..other_sectors[0] };
+            let (function, mut result) = wrap_function(move |sectors| {
+                foreign.discard();
+                std::mem::swap(&mut sectors[1], &mut foreign);
+                Ok::<_, ()>(())
+            });
+            let decisions = function(create_values()).unwrap();
+            let is_kept = decisions.iter().all(|decision| matches!(decision, UpdateDecision::Keep));
+            Ok::<_, ()>((is_kept, result.0.try_recv().unwrap().unwrap().is_err()))
+        });
+        other_function(create_values()).unwrap();
+        assert_eq!(other_result.0.try_recv().unwrap().unwrap().unwrap(), Ok((true, true)));
     }
 }
