@@ -53,7 +53,7 @@ pub struct Admission {
     /// The requests of a closed socket that wait for the budget. The socket's buffer bounds their size.
     backlog: VecDeque<OpenRequest>,
     /// Other connections wait for the backlog's writes, so these must not wait for unsent replies.
-    backlog_write_budget: Arc<Semaphore>,
+    pub backlog_write_budget: Arc<Semaphore>,
     error: Option<io::Error>,
 }
 

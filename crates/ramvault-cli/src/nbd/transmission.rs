@@ -23,7 +23,7 @@ const STREAM_BUFFER_BYTES: usize = 64 << 10;
 /// A longer request runs in a task of its own, so that one connection can use several cores.
 const MAX_INLINE_BYTES: u32 = 64 << 10;
 /// How long a stopping server answers `ESHUTDOWN` to a client that has no open request and does not disconnect.
-const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(2);
+pub const SHUTDOWN_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 struct Reply {
@@ -53,11 +53,12 @@ pub async fn serve_requests<S: SectorStore>(
         let mut received = Ok(());
         let admission =
             Admission::new(reader, registration, size, budget.clone(), device.write_order.clone());
+        let budgets = [budget.clone(), admission.backlog_write_budget.clone()];
         let requests = stream::try_unfold(admission, |mut admission| async move {
             Ok(admission.receive_request().await?.map(|request| (request, admission)))
         });
         requests
-            .take_until(wait_until_drained(device, budget))
+            .take_until(wait_until_drained(device, &budgets))
             .filter_map(|request| std::future::ready(request.map_err(|error| received = Err(error)).ok()))
             .for_each_concurrent(None, |request| answer_request(device, peer, request, &replies))
             .await;
@@ -67,11 +68,11 @@ pub async fn serve_requests<S: SectorStore>(
     received.and(sent)
 }
 
-/// Completes when the server stops, the grace period has passed, and no request holds any of `budget`.
-async fn wait_until_drained<S: SectorStore>(device: &Device<S>, budget: &Semaphore) {
+/// Completes when the server stops, the grace period has passed, and no request holds any of `budgets`.
+async fn wait_until_drained<S: SectorStore>(device: &Device<S>, budgets: &[Arc<Semaphore>]) {
     device.wait_for_shutdown().await;
     tokio::time::sleep(SHUTDOWN_GRACE_PERIOD).await;
-    while budget.available_permits() < CONNECTION_BUDGET_BYTES as usize {
+    while budgets.iter().any(|budget| budget.available_permits() < CONNECTION_BUDGET_BYTES as usize) {
         tokio::time::sleep(SHUTDOWN_POLL_INTERVAL).await;
     }
 }

@@ -4,11 +4,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ramvault::{ArrayName, Error, MemberStates, UnavailableCause, UnknownCause};
+use tokio::io::AsyncWriteExt;
 use tokio::time::{sleep, timeout};
 
 use super::client::TestServer;
 use super::store::SIZE;
 use super::{OBSERVATION_PERIOD, wait_until};
+use crate::nbd::transmission::SHUTDOWN_GRACE_PERIOD;
 use crate::nbd::wire::{ErrorCode, MAX_PAYLOAD_BYTES, command};
 
 fn create_cause() -> UnavailableCause {
@@ -148,4 +150,31 @@ async fn a_stopping_server_ends_a_long_request_with_eshutdown() {
     sleep(Duration::from_secs(4)).await;
     drop(stall);
     assert_eq!(client.receive_reply().await, (ErrorCode::Shutdown as u32, 1));
+}
+
+#[tokio::test]
+async fn a_stopping_server_answers_the_whole_backlog_of_a_half_closed_client() {
+    const TRIM_COUNT: usize = 12;
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    // Its unsent reply holds the whole budget, so the trims join the backlog.
+    client.send_request(command::READ, 0, 0, MAX_PAYLOAD_BYTES, &[]).await;
+    assert_eq!(client.receive_reply().await, (0, 1));
+    let stall = server.store.pause_operations().await;
+    let read_count = server.store.started_count.load(Ordering::SeqCst);
+    for _ in 0..TRIM_COUNT {
+        client.send_request(command::TRIM, 0, 0, 8 << 20, &[]).await;
+    }
+    client.send_request(command::DISCONNECT, 0, 0, 0, &[]).await;
+    client.stream.shutdown().await.unwrap();
+    wait_for_attempts(&server, read_count + 1).await;
+    client.receive_bytes(MAX_PAYLOAD_BYTES as usize).await;
+    server.stop.send(()).unwrap();
+    sleep(SHUTDOWN_GRACE_PERIOD + OBSERVATION_PERIOD).await;
+    drop(stall);
+    for _ in 0..TRIM_COUNT {
+        let (error, _) = client.receive_reply().await;
+        assert!(error == 0 || error == ErrorCode::Shutdown as u32, "error {error}");
+    }
+    client.expect_closed().await;
 }
