@@ -111,12 +111,13 @@ impl<C> VolumeState<C> {
         self.run_woken_operations();
     }
 
-    pub(super) fn check_decision_is_awaited(&self, id: OperationId) -> Result<(), VolumeError> {
+    pub(super) fn check_decision_is_awaited(&mut self, id: OperationId) -> Result<(), VolumeError> {
         if self.scheduler.is_open(id) && matches!(self.scheduler[id].step, Step::AwaitDecision) {
             return Ok(());
         }
-        Err(match &self.status {
-            VolumeStatus::Failed(error) => error.clone(),
+        Err(match (self.update_errors.remove(&id), &self.status) {
+            (_, VolumeStatus::Failed(error)) => error.clone(),
+            (Some(error), _) => error,
             _ => VolumeError::Unavailable(self.describe_timeout(self.layout.get_deciding_array(0))),
         })
     }
@@ -125,6 +126,7 @@ impl<C> VolumeState<C> {
     /// `finish_update`, an error or a timeout.
     pub fn cancel_update(&mut self, now: Timestamp, id: OperationId) {
         self.advance_clock(now);
+        self.update_errors.remove(&id);
         if self.scheduler.is_open(id)
             && matches!(
                 self.scheduler[id].step,

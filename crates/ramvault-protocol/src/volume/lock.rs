@@ -43,10 +43,11 @@ impl<C> VolumeState<C> {
     /// An operation that waits for `home` would otherwise lock its sectors of other homes until its timeout.
     pub(super) fn fail_lock_holders_if_unavailable(&mut self, home: usize) {
         let Err(error) = self.check_cross_home_availability(home) else { return };
-        let holders = self.scheduler.iter().filter(|(_, operation)| {
-            let homes = operation.targets.iter().map(|target| self.sectors[target.entry].location.home);
-            let sector_count = homes.filter(|&other| other == home).count();
-            operation.has_locks && (1..operation.targets.len()).contains(&sector_count)
+        let holders = self.scheduler.iter().filter(|&(id, operation)| {
+            let iter_homes = || self.iter_locked_entries(id).map(|key| self.sectors[key].location.home);
+            operation.has_locks
+                && iter_homes().any(|other| other == home)
+                && iter_homes().any(|other| other != home)
         });
         for id in Vec::from_iter(holders.map(|(id, _)| id)) {
             self.fail_operation(id, error.clone());

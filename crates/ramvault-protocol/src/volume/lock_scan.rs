@@ -44,7 +44,7 @@ impl<C> VolumeState<C> {
         }
     }
 
-    fn iter_locked_entries(&self, id: OperationId) -> impl Iterator<Item = EntryKey> {
+    pub(super) fn iter_locked_entries(&self, id: OperationId) -> impl Iterator<Item = EntryKey> {
         let operation = &self.scheduler[id];
         operation.targets.iter().map(|target| target.entry).chain(operation.kept_entries.iter().copied())
     }

@@ -1,6 +1,6 @@
 //! The volume's inputs and outputs, and the loop that runs operations.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ramvault_codec::SecretBytes;
@@ -80,6 +80,8 @@ pub struct VolumeState<C> {
     pub(super) eviction: Eviction,
     pub(super) preload: Preload,
     pub(super) scheduler: Scheduler<C>,
+    /// The errors of the updates that failed while their functions ran, at most `max_open_operations`.
+    pub(super) update_errors: BTreeMap<OperationId, VolumeError>,
     /// The arrays from which an operation needs a confirmation that has not been sent.
     pub(super) requested_confirmations: Vec<usize>,
     /// The loads that operations have started. The background load and eviction have their own limits.
@@ -125,6 +127,7 @@ impl<C> VolumeState<C> {
             eviction: Eviction::default(),
             preload: Preload::new(&layout, &config),
             scheduler: Scheduler::new(),
+            update_errors: BTreeMap::new(),
             requested_confirmations: Vec::new(),
             open_load_count: 0,
             corrupt_sectors: SectorSet::default(),
@@ -308,8 +311,12 @@ impl<C> VolumeState<C> {
 
     pub(super) fn fail_operation(&mut self, id: OperationId, error: VolumeError) {
         if let Some(context) = self.remove_operation(id).context {
-            self.push_completion(context, Err(error));
+            return self.push_completion(context, Err(error));
         }
+        if self.update_errors.len() >= self.config.max_open_operations {
+            self.update_errors.pop_first();
+        }
+        self.update_errors.insert(id, error);
     }
 
     pub(super) fn remove_operation(&mut self, id: OperationId) -> OpenOperation<C> {

@@ -73,6 +73,8 @@ impl<C> VolumeState<C> {
                 writes.push((entry.line.expect("allocate_lines gave the target a line"), Some(plaintext)));
                 entry.is_write_through = is_discard
                     || should_bypass_cache
+                    // Only a batch exceeds the quota, and the home would keep those lines if it were lost.
+                    || self.arrays[entry.location.home].dirty_count > self.lines.quota
                     || self.corrupt_sectors.contains(SectorIndex(entry.sector));
                 // The line's earlier body can no longer be loaded. This write's commit queues it again.
                 if entry.value.is_none() {

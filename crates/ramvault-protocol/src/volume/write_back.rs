@@ -28,6 +28,8 @@ pub(super) struct Eviction {
     credit: usize,
     /// The sum of `ArrayState::open_write_back_count`.
     open_count: usize,
+    /// The lines whose load has failed since anything else has started an eviction.
+    failed_load_count: usize,
 }
 
 impl<C> VolumeState<C> {
@@ -111,9 +113,14 @@ impl<C> VolumeState<C> {
         array.dirty_count >= array.open_write_back_count + limit - limit / HEADROOM_DIVISOR
     }
 
+    pub(super) fn evict_lines(&mut self) {
+        self.eviction.failed_load_count = 0;
+        self.start_evictions();
+    }
+
     /// Batches are small, so that none delays a commit on the signer's link. While a full batch's
     /// worth is unanswered, they are full, so that a high rate wakes the homes less often.
-    pub(super) fn evict_lines(&mut self) {
+    fn start_evictions(&mut self) {
         let full_count = self.config.limits.entry_writes;
         loop {
             let is_pipeline_full = self.eviction.open_count >= full_count;
@@ -196,16 +203,24 @@ impl<C> VolumeState<C> {
     /// Call after any load. It continues an eviction that waited for the line's body.
     pub(super) fn handle_line_load(&mut self, key: EntryKey) {
         if !std::mem::take(&mut self.sectors[key].is_loading_for_write_back) {
+            // Eviction may have stopped at this line.
+            if self.eviction.failed_load_count > 0 && self.sectors[key].write_back_value.is_some() {
+                self.evict_lines();
+            }
             return;
         }
         let home = self.sectors[key].location.home;
         self.close_write_back(home);
         if self.sectors[key].value.is_some() {
             self.write_back_sector(key);
-        } else {
-            // The line is unreadable, so it keeps hiding the home's copy. Its next turn is after all others.
-            self.queue_write_back(key, self.next_version);
+            return self.evict_lines();
         }
-        self.evict_lines();
+        // The line is unreadable, so it keeps hiding the home's copy. Its next turn is after all others.
+        self.queue_write_back(key, self.next_version);
+        // Failures alone repeat each line once, or a waiting batch would have it read without a pause.
+        self.eviction.failed_load_count += 1;
+        if self.eviction.failed_load_count <= self.arrays[home].write_back_queue.len() {
+            self.start_evictions();
+        }
     }
 }

@@ -365,3 +365,15 @@ fn a_batch_within_one_home_needs_no_line() {
 fn a_batch_across_homes_commits_although_a_lost_home_has_63_of_64_lines() {
     assert_batch_commits_beside_a_lost_home([1, 2]);
 }
+
+#[test]
+fn a_home_gives_up_the_lines_of_a_batch_that_has_exceeded_its_quota() {
+    let mut world = World::new(1024, 3, Some(64), VolumeConfig::default());
+    let signer = world.attach_signer();
+    world.write_batch(signer, &[&world.find_sectors(0)[..63], &world.find_sectors(1)[..1]].concat());
+    world.run_all_arrays(signer);
+    world.deliver_event(signer, 0, create_loss_event());
+    let batch = world.write_batch(signer, &[1, 2].map(|home| world.find_sectors(home)[1]));
+    world.run_arrays(signer, &[1, 2, 3]);
+    world.get_written_version(batch);
+}

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use ramvault_protocol::volume::{
-    Operation, Outcome, SectorContent, SectorWrite, UpdateDecision, VolumeConfig, VolumeError, VolumeVersion,
-    WriteRouting,
+    ArrayName, Operation, Outcome, SectorContent, SectorWrite, UnavailableCause, UpdateDecision,
+    VolumeConfig, VolumeError, VolumeVersion, WriteRouting,
 };
 use ramvault_protocol::{ArrayEvent, MemberStates};
 
@@ -177,4 +177,64 @@ fn the_loads_of_expired_calls_to_a_silent_home_refuse_no_call_to_another() {
     let read = world.read(signer, world.find_sectors(0)[0]);
     world.run_arrays(signer, &[0, CACHE]);
     assert!(matches!(world.get_result(read), Some(Ok(_))), "{:?}", world.get_result(read));
+}
+
+#[test]
+fn an_update_that_keeps_a_sector_of_an_unavailable_home_unlocks_its_other_sectors() {
+    let mut world = create_world(WriteRouting::AlwaysDirect);
+    let signer = world.attach_signer();
+    let sectors = [0, 1].map(|home| world.find_sectors(home)[0]);
+    world.write(signer, sectors[1]);
+    let update = world.begin_update_many(signer, &sectors);
+    world.run_arrays(signer, &[0, CACHE]);
+    let body = world.create_body();
+    world.finish_update_many(update, vec![UpdateDecision::Write(body), UpdateDecision::Keep]);
+    let write = world.write(signer, sectors[0]);
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    world.run_arrays(signer, &[0, CACHE]);
+    assert!(matches!(world.get_result(update), Some(Err(VolumeError::Unavailable(_)))));
+    world.get_written_version(write);
+}
+
+#[test]
+fn an_update_that_fails_while_its_function_runs_names_its_own_array() {
+    let mut world = World::new(64, 2, None, VolumeConfig::default());
+    let signer = world.attach_signer();
+    let update = world.begin_update(signer, world.find_sectors(1)[0]);
+    world.run_all_arrays(signer);
+    world.advance_time(signer, Duration::from_secs(6));
+    world.finish_update(update, UpdateDecision::Keep);
+    let Some(Err(VolumeError::Unavailable(UnavailableCause::Timeout { array, .. }))) =
+        world.get_result(update)
+    else {
+        panic!("{:?}", world.get_result(update))
+    };
+    assert_eq!(*array, ArrayName::Home(1));
+
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    let update = world.begin_update_many(signer, &[0, 1].map(|home| world.find_sectors(home)[0]));
+    world.run_all_arrays(signer);
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    world.finish_update_many(update, vec![UpdateDecision::Keep; 2]);
+    let cause = UnavailableCause::Array { array: ArrayName::Home(1), cause: *UNAVAILABILITY };
+    assert_eq!(world.get_result(update), Some(&Err(VolumeError::Unavailable(cause))));
+}
+
+#[test]
+fn a_discard_waits_for_no_later_write_to_its_home() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let (signer, sectors) = (world.attach_signer(), world.find_sectors(0));
+    let create_discard =
+        |sector| Operation::Write(SectorWrite { sector, body: None, expected_version: None });
+    world.commit_writes(signer, [sectors[0]]);
+    let discard = world.submit(signer, create_discard(sectors[0]));
+    world.run_arrays(signer, &[CACHE]);
+    let later_discard = world.submit(signer, create_discard(sectors[1]));
+    assert_eq!(world.get_result(discard), None);
+    // The home answers only the tombstone's write-back.
+    assert!(world.signers[signer].connections[0].ordered_commands.pop_back().is_some());
+    world.run_arrays(signer, &[0, CACHE]);
+    world.get_written_version(discard);
+    assert_eq!(world.get_result(later_discard), None);
 }

@@ -182,3 +182,21 @@ fn the_background_load_does_not_count_toward_max_open_operations() {
     let signer = start_successor(&mut world);
     world.commit_writes(signer, [998]);
 }
+
+#[test]
+fn eviction_stops_at_an_unreadable_line_until_a_read_of_it_succeeds() {
+    let mut world = World::new(64, 2, Some(4), VolumeConfig::default());
+    let signer = world.attach_signer();
+    world.commit_writes(signer, [0]);
+    world.arrays[CACHE].body_fault = Some((3, ReadError::Corrupt));
+    let successor = world.attach_signer();
+    // It needs every line.
+    let batch = world.write_batch(successor, &[2, 3, 4, 5]);
+    let round_trip_count = (0..100).take_while(|_| world.run_round_trip(successor, CACHE)).count();
+    assert!(round_trip_count < 100, "the unreadable line is read without end");
+
+    world.arrays[CACHE].clear_faults();
+    world.read(successor, 0);
+    world.run_all_arrays(successor);
+    world.get_written_version(batch);
+}
