@@ -78,6 +78,9 @@ impl Driver {
                 | ArrayCommand::FinishQueuedWrites
                 | ArrayCommand::AnnounceExport
                 | ArrayCommand::CheckLabels
+                | ArrayCommand::CheckPeers
+                | ArrayCommand::QueryOwner
+                | ArrayCommand::ReportToStandby { .. }
                 | ArrayCommand::Stop => continue,
                 ArrayCommand::Probe => {
                     ArrayEvent::Probed(ArrayProbe { is_reachable: true, ..Default::default() })

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ramvault_codec::SecretBytes;
 use smallvec::SmallVec;
 
+use crate::message::OwnerQuery;
 use crate::{Epoch, Lifecycle, SectorIndex, Slot, SlotSet};
 
 /// The content of one array sector before encryption.
@@ -26,6 +27,12 @@ pub enum ArrayCommand {
     Probe,
     /// Makes the probe also check that `ReadLabel` would succeed for every sector.
     CheckLabels,
+    /// Makes the probe also check that the members reach each other, without which no attach finishes.
+    CheckPeers,
+    /// Makes the probe also ask the owner which arrays it cannot use.
+    QueryOwner,
+    /// The owner's answer to [`ArrayEvent::OwnerQuery`].
+    ReportToStandby { slot: Slot, query: OwnerQuery, unavailable_arrays: Vec<u32> },
     /// Takes ownership with `epoch`. `None` uses the owner's epoch + 1 and retries until it wins.
     Attach { epoch: Option<Epoch> },
     /// Asks for `min_epoch`. If another writer takes that or a higher one, this one probes again, and so reports it.
@@ -63,6 +70,15 @@ pub enum ArrayCommand {
 pub enum ArrayEvent {
     /// Reported on each change.
     Probed(ArrayProbe),
+    /// The member of `slot` has passed on a standby's `QueryOwner`.
+    OwnerQuery {
+        slot: Slot,
+        query: OwnerQuery,
+    },
+    /// The arrays that the present owner has just said it cannot use. Reported on each change, after `QueryOwner`.
+    OwnerReport {
+        unavailable_arrays: Vec<u32>,
+    },
     Attached {
         epoch: Epoch,
     },
@@ -107,7 +123,10 @@ pub struct ArrayProbe {
     pub is_partitioned: bool,
     /// False if there is no owner, or it has no session with a read quorum.
     pub is_owner_connected: bool,
-    pub has_version_1_member: bool,
+    /// Whether `is_owner_connected` is only assumed, because members of protocol version 1 do not report it.
+    pub is_owner_unreported: bool,
+    /// `None` before `CheckPeers`. It is also true if too few members' releases support the check.
+    pub has_peer_quorum: Option<bool>,
     pub lifecycle: Lifecycle,
     pub has_committed_entry: bool,
     /// `None` before `CheckLabels`.

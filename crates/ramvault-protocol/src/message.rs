@@ -224,6 +224,22 @@ pub enum Body {
         request_id: u64,
         bitmap: Vec<u64>,
     },
+
+    /// A standby signer asks the owner, through a member, which arrays it cannot use. Since version 5.
+    OwnerQuery(OwnerQuery),
+    /// The owner's answer, which the member passes on. Since version 5.
+    OwnerReport {
+        query: OwnerQuery,
+        /// Indexes in the volume's layout.
+        unavailable_arrays: Vec<u32>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnerQuery {
+    pub standby: crate::NodeKey,
+    /// The standby's clock, in nanoseconds.
+    pub stamp: u64,
 }
 
 impl Body {
@@ -240,7 +256,13 @@ impl Body {
     }
 
     fn requires_version_5(&self) -> bool {
-        matches!(self, Self::GetServedRanges { .. } | Self::ServedRanges { .. })
+        matches!(
+            self,
+            Self::GetServedRanges { .. }
+                | Self::ServedRanges { .. }
+                | Self::OwnerQuery(_)
+                | Self::OwnerReport { .. }
+        )
     }
 
     /// Returns the sender's progress, if this message reports it.
@@ -274,6 +296,9 @@ pub struct Presence {
     /// Whether it answers the `FetchLabels` of any signer. Protocol version 3 implies that.
     #[serde(skip)]
     pub answers_label_checks: bool,
+    /// Whether a read quorum has answered this member since the previous check of its peers. `None` before version 5.
+    #[serde(skip)]
+    pub has_peer_quorum: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -148,6 +148,7 @@ fn create_version_2_messages() -> Vec<Message> {
             lacks_quorum: false,
             is_missing_ranges: true,
             answers_label_checks: false,
+            has_peer_quorum: None,
         }),
         Body::Attach(Attach {
             epoch: 2,
@@ -230,11 +231,19 @@ fn create_version_4_messages() -> Vec<Message> {
 }
 
 fn create_version_5_messages() -> Vec<Message> {
+    let mut messages = create_version_4_messages();
+    for message in &mut messages {
+        if let Body::Presence(presence) = &mut message.body {
+            presence.has_peer_quorum = Some(true);
+        }
+    }
+    let query = ramvault_protocol::message::OwnerQuery { standby: NodeKey([0x44; 32]), stamp: 85 };
     let bodies = [
         Body::GetServedRanges { request_id: 85, silent_slots: SlotSet::from_iter([Slot(2)]) },
         Body::ServedRanges { request_id: 85, bitmap: vec![5] },
+        Body::OwnerQuery(query),
+        Body::OwnerReport { query, unavailable_arrays: vec![3, 300] },
     ];
-    let mut messages = create_version_4_messages();
     messages.extend(bodies.map(|body| Message { segment: Segment(7), body }));
     messages
 }

@@ -108,7 +108,8 @@ mod tests {
     fn a_function_that_takes_a_sector_of_another_call_writes_nothing_and_panics() {
         let (other_function, mut other_result) = wrap_function(|other_sectors| {
             let current = other_sectors[0].current.clone();
-            let mut foreign = SectorUpdate { current, decision: Ok(UpdateDecision::Keep), ..other_sectors[0] };
+            let mut foreign =
+                SectorUpdate { current, decision: Ok(UpdateDecision::Keep), ..other_sectors[0] };
             let (function, mut result) = wrap_function(move |sectors| {
                 foreign.discard();
                 std::mem::swap(&mut sectors[1], &mut foreign);

@@ -1,6 +1,7 @@
 //! A counter is spent once, whether signers or threads compete for it.
 
 mod labels;
+mod takeover;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -195,36 +196,6 @@ fn a_standby_that_misses_a_home_does_not_fence_a_signer_that_attached_after_its_
 
     cluster.remove_rule(partition);
     assert_eq!(standby.read_counter(&mut cluster).1, 1);
-}
-
-/// The members of the home have lost their links to each other, and the owner still uses all of them.
-fn assert_owner_of_partitioned_home_is_not_fenced(standby_member_count: usize) {
-    let mut cluster = start_volume_cluster();
-    let config = VolumeConfig { write_routing: WriteRouting::AlwaysDirect, ..VolumeConfig::default() };
-    let mut owner = Signer::attach_with_config(&mut cluster, config);
-    let version = owner.update_counter(&mut cluster, 1);
-    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
-    let (members, home_writer) = (cluster.get_members(0), standby.get_writers()[0]);
-    cluster.drop_messages(move |envelope| {
-        members.contains(&envelope.from) && members.contains(&envelope.to)
-            || envelope.from == home_writer && members[standby_member_count..].contains(&envelope.to)
-    });
-    standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
-    let write = owner.submit_write(version, 2);
-    let result = owner.wait_for_result(&mut cluster, write, SETTLING_TIME);
-    assert!(matches!(result, Some(Ok(_))), "the owner was fenced: {result:?}");
-}
-
-#[test]
-fn a_standby_that_misses_a_partitioned_home_does_not_fence_a_signer_that_uses_it() {
-    assert_owner_of_partitioned_home_is_not_fenced(9);
-}
-
-/// Open: the standby then cannot attach that home (`journal/bugs/standby-fenced-the-user-of-a-partitioned-home.md`).
-#[test]
-#[should_panic(expected = "the owner was fenced")]
-fn a_standby_that_reaches_a_partitioned_home_does_not_fence_a_signer_that_uses_it() {
-    assert_owner_of_partitioned_home_is_not_fenced(SLOT_COUNT);
 }
 
 #[test]

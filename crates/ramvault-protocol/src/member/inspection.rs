@@ -105,6 +105,11 @@ impl Member {
         (*self.storage.table).as_mut()
     }
 
+    /// Forgets the copy of the label of `sector`, like a refill that could not decode it.
+    pub fn drop_label(&mut self, sector: SectorIndex) {
+        self.storage.labels.mark_unknown(sector);
+    }
+
     /// Flips a bit of the shard of `sector` and gives the cell a valid tag, like a fault just before tagging.
     pub fn flip_bit_and_retag(&mut self, sector: SectorIndex, bit: usize) {
         let cell = self.storage.read_primary(sector, self.storage.get_cells().get(sector));

@@ -401,9 +401,11 @@ impl Member {
             Body::Inquire { should_check_peers } => self.handle_inquiry(key, should_check_peers),
             Body::Attach(attach) => self.handle_attach(key, attach),
             Body::GetRecord => {}
+            Body::OwnerQuery(query) => self.forward_owner_query(key, query.stamp),
             Body::FetchLabels(fetch) if !self.record.is_owner(key) => self.handle_label_check(key, fetch),
             _ if !self.record.is_owner(key) => self.counters.refused_messages += 1,
             Body::ChangeLifecycle(lifecycle) => self.handle_lifecycle_request(lifecycle),
+            body @ Body::OwnerReport { query, .. } => self.send(Destination::Node(query.standby), body),
             Body::OwnerHasQuorum => self.owner_quorum_time = Some(self.now),
             Body::Write(write) => self.handle_write(write),
             Body::Fetch(fetch) => self.handle_read(fetch, self.geometry),

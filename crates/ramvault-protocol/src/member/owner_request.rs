@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Member;
-use crate::message::{Attach, Body, Presence};
+use crate::message::{Attach, Body, OwnerQuery, Presence};
 use crate::{Destination, Lifecycle, NodeKey, Owner, Record, Timestamp};
 
 /// How long after its challenge a request may still fence the owner. A signer repeats its request, with
@@ -44,7 +44,7 @@ impl Member {
             // An unanswered message makes the transport find out whether the owner's machine is still there.
             self.send(Destination::Node(owner.key), Body::GetRecord);
         }
-        let mut lacks_quorum = false;
+        let (mut lacks_quorum, mut has_peer_quorum) = (false, false);
         if should_check_peers {
             // On an idle array, silence may date from a partition that healed long ago.
             let series = self.peer_check_times.filter(|&(_, last)| self.now < last + ATTACH_LIFETIME);
@@ -55,14 +55,21 @@ impl Member {
                 self.owner_quorum_time.is_some_and(|time| first <= time && self.now < time + ATTACH_LIFETIME);
             lacks_quorum =
                 !is_in_use && first + self.config.vacancy_timeout <= self.now && self.guess_lacks_quorum();
+            has_peer_quorum = series.is_some_and(|(_, last)| self.guess_has_quorum_since(last));
             let request = Body::Status { progress: self.get_progress(), is_request: true };
             self.send_request(self.get_other_slots(), &request);
         }
-        self.send_presence(key, lacks_quorum);
+        self.send_presence(key, lacks_quorum, has_peer_quorum);
+    }
+
+    pub(super) fn forward_owner_query(&mut self, standby: NodeKey, stamp: u64) {
+        if let Some(owner) = self.record.owner.filter(|_| self.is_owner_connected) {
+            self.send(Destination::Node(owner.key), Body::OwnerQuery(OwnerQuery { standby, stamp }));
+        }
     }
 
     pub(super) fn handle_attach(&mut self, key: NodeKey, attach: Attach) {
-        self.send_presence(key, false);
+        self.send_presence(key, false, false);
         // The challenge also dates a request that waited in a socket while this member was paused.
         let sent_after = attach.challenge.map_or(self.now, |challenge| challenge.min(self.now));
         let request = OwnerRequest {
@@ -94,13 +101,14 @@ impl Member {
         self.reasons.owner.take_if(|request| !request.is_valid(&self.record, self.now));
     }
 
-    fn send_presence(&mut self, key: NodeKey, lacks_quorum: bool) {
+    fn send_presence(&mut self, key: NodeKey, lacks_quorum: bool, has_peer_quorum: bool) {
         let presence = Presence {
             progress: self.get_progress(),
             challenge: self.now,
             is_owner_connected: self.record.owner.is_some() && self.is_owner_connected,
             lacks_quorum,
             answers_label_checks: true,
+            has_peer_quorum: Some(has_peer_quorum),
             is_missing_ranges: self.is_refill_blocked(),
         };
         self.send(Destination::Node(key), Body::Presence(presence));

@@ -53,6 +53,9 @@ impl Message {
         if let (3.., Body::FetchReply { shards, .. }) = (version, &self.body) {
             append_value(&shards.recurrence_count, output);
         }
+        if let (5.., Body::Presence(presence)) = (version, &self.body) {
+            append_value(&presence.has_peer_quorum, output);
+        }
         Some(match &self.body {
             reply_with!(shards) => shards.get_shard_bytes(),
             _ => &[],
@@ -77,6 +80,9 @@ impl Message {
         }
         if let (3.., Body::FetchReply { shards, .. }) = (version, &mut message.body) {
             (shards.recurrence_count, tail) = take_value(tail)?;
+        }
+        if let (5.., Body::Presence(presence)) = (version, &mut message.body) {
+            (presence.has_peer_quorum, tail) = take_value(tail)?;
         }
         if let Body::FetchReply { shards, .. } = &mut message.body {
             shards.lacks_recurrence_count = version < 3;

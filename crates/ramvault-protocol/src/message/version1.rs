@@ -205,6 +205,7 @@ impl Message {
             CurrentBody::RefillCheck { .. } | CurrentBody::RefillCheckReply { .. } => return None,
             CurrentBody::IncumbentIsMissing { .. } | CurrentBody::RefillPending { .. } => return None,
             CurrentBody::GetServedRanges { .. } | CurrentBody::ServedRanges { .. } => return None,
+            CurrentBody::OwnerQuery(_) | CurrentBody::OwnerReport { .. } => return None,
             CurrentBody::FetchSuspect(fetch) => Body::Fetch(fetch),
             CurrentBody::OwnerHasDetached | CurrentBody::OwnerHasStartedExport => return None,
             CurrentBody::Attach(attach) => Body::Attach { epoch: attach.epoch },

@@ -35,6 +35,8 @@ pub(super) struct ArrayState {
     pub other_owner_epoch: Option<Epoch>,
     /// The last report before the attach.
     pub probe: Option<ArrayProbe>,
+    /// Whether the signer that this one would replace has said that it cannot use this home.
+    pub is_missed_by_owner: bool,
     /// The last cause that the array writer reported, while it lasts.
     pub unavailability: Option<Unavailability>,
     /// Whether that report came after the attach. An earlier one may only mean "still connecting".

@@ -30,6 +30,8 @@ pub(super) struct AttachProgress {
     pub first_array: Option<usize>,
     /// The epoch that `first_array` is asked for.
     pub requested_epoch: Option<Epoch>,
+    /// Whether the checks that protect a connected signer have started.
+    pub has_takeover_checks: bool,
     next_line: u32,
     unread_line_count: u32,
     /// When the last label arrived.
@@ -44,6 +46,7 @@ impl AttachProgress {
             condition: None,
             first_array: None,
             requested_epoch: None,
+            has_takeover_checks: false,
             next_line: 0,
             label_time: None,
             unread_line_count: layout.line_count().unwrap_or(0),

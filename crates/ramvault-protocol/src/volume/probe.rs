@@ -2,7 +2,8 @@
 
 use super::attach::Purpose;
 use super::{ArrayName, UnavailableCause, VolumeState, VolumeStatus};
-use crate::{ArrayCommand, ArrayProbe, Epoch, LabelCheckReport, Lifecycle};
+use crate::message::OwnerQuery;
+use crate::{ArrayCommand, ArrayProbe, Epoch, LabelCheckReport, Lifecycle, Slot};
 
 /// What a signer can learn of a volume without fencing its owner.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,7 +13,7 @@ pub struct ProbeReport {
     pub epoch: Epoch,
     /// Whether that signer still has its sessions.
     pub is_signer_connected: bool,
-    /// The homes that are lost, or whose members lack a quorum among themselves. No signer can attach them.
+    /// The homes that are lost, whose members lack a quorum among themselves, or that the connected signer misses too.
     pub unavailable_arrays: Vec<ArrayName>,
 }
 
@@ -35,7 +36,46 @@ impl<C> VolumeState<C> {
         {
             self.attach.first_array = None;
         }
+        if self.needs_takeover_checks() && !std::mem::replace(&mut self.attach.has_takeover_checks, true) {
+            self.commands.extend((0..self.layout.home_count()).map(|home| (home, ArrayCommand::CheckPeers)));
+            self.commands.extend(self.layout.cache_array().map(|cache| (cache, ArrayCommand::QueryOwner)));
+        }
         self.finish_probe_if_complete();
+    }
+
+    fn needs_takeover_checks(&self) -> bool {
+        self.attach.purpose != Purpose::Survey && self.is_signer_connected()
+    }
+
+    /// The connected signer can use a home whose members do not reach each other, but no successor can attach it.
+    fn is_peer_check_pending(&self, array: usize) -> bool {
+        Some(array) != self.layout.cache_array()
+            && self.attach.has_takeover_checks
+            && self.is_signer_connected()
+            && self.arrays[array].probe.is_none_or(|probe| probe.has_peer_quorum != Some(true))
+    }
+
+    pub(super) fn handle_owner_report(&mut self, unavailable_arrays: &[u32]) {
+        for home in 0..self.layout.home_count() {
+            self.arrays[home].is_missed_by_owner = unavailable_arrays.contains(&(home as u32));
+        }
+        self.finish_probe_if_complete();
+    }
+
+    /// The owner's side. An idle signer would not notice a silent home, so each query also tests the homes.
+    pub(super) fn answer_standby(&mut self, array: usize, slot: Slot, query: OwnerQuery) {
+        let mut unavailable_arrays = Vec::new();
+        for home in 0..self.layout.home_count() {
+            if self.check_availability(home).is_err() {
+                unavailable_arrays.push(home as u32);
+            }
+            let state = &mut self.arrays[home];
+            if state.is_attached && state.confirmations.get_open_count() == 0 {
+                self.commands
+                    .push_back((home, ArrayCommand::Confirm { token: state.confirmations.issue_token() }));
+            }
+        }
+        self.commands.push_back((array, ArrayCommand::ReportToStandby { slot, query, unavailable_arrays }));
     }
 
     /// An unreadable label fails the attach, and the connected signer may have the only copy of that line.
@@ -76,13 +116,15 @@ impl<C> VolumeState<C> {
     pub(super) fn is_reachable(&self, array: usize) -> bool {
         self.arrays[array].probe.is_some_and(|probe| probe.is_reachable)
             && !self.is_label_check_pending(array)
+            && !self.is_peer_check_pending(array)
     }
 
-    /// Returns true if the members' answers show that no other signer can attach `array` either.
+    /// Returns true if the members' answers or the owner's show that no other signer can use `array` either.
     pub(super) fn is_out_of_service(&self, array: usize) -> bool {
         let state = &self.arrays[array];
         state.unavailability.is_some_and(|cause| cause.is_lost())
-            || state.probe.is_some_and(|probe| probe.is_partitioned && !probe.is_reachable)
+            || state.probe.is_some_and(|probe| probe.is_partitioned)
+            || state.is_missed_by_owner
     }
 
     /// Returns the array that decides the epoch: the cache array, or else the first home that is not lost.
@@ -107,9 +149,8 @@ impl<C> VolumeState<C> {
             return Some(array);
         }
         let first_array = self.find_first_array();
-        // Members of protocol version 1 do not report their owner's session.
         let is_in_use =
-            self.iter_probes().any(|probe| probe.is_owner_connected && !probe.has_version_1_member);
+            self.iter_probes().any(|probe| probe.is_owner_connected && !probe.is_owner_unreported);
         if !self.is_reachable(first_array) || (is_in_use && !self.config.may_fence_signer) {
             return Some(first_array);
         }

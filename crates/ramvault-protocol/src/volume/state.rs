@@ -206,6 +206,8 @@ impl<C> VolumeState<C> {
         };
         match event {
             ArrayEvent::Probed(probe) => self.handle_probe(array, probe),
+            ArrayEvent::OwnerQuery { slot, query } => self.answer_standby(array, slot, query),
+            ArrayEvent::OwnerReport { unavailable_arrays } => self.handle_owner_report(&unavailable_arrays),
             ArrayEvent::LifecycleChanged => self.handle_lifecycle_changed(array),
             ArrayEvent::WrongLifecycle(lifecycle) => self.handle_inactive_array(array, lifecycle),
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),

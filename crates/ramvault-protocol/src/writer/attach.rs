@@ -77,7 +77,8 @@ impl ArrayWriter {
                 };
                 (link.last_send_time, link.is_inquiring) = (self.now, request.is_none());
                 link.record_request(self.now);
-                let should_check_peers = !has_quorum && link.retry_count >= PEER_CHECK_RETRY_COUNT;
+                let is_overdue = link.retry_count >= PEER_CHECK_RETRY_COUNT;
+                let should_check_peers = (!has_quorum && is_overdue) || self.has_peer_quorum == Some(false);
                 let body = request.map_or(Body::Inquire { should_check_peers }, |request| {
                     Body::Attach(Attach { challenge, ..request })
                 });
@@ -85,6 +86,9 @@ impl ArrayWriter {
                 let slot = Slot(index as u8);
                 let member = self.record.get_destination(slot).filter(|_| link.retry_count % 2 == 1);
                 self.send(member.unwrap_or(Destination::Address(slot)), body);
+                if is_overdue && self.state == State::Probing {
+                    self.send_owner_query(slot);
+                }
             }
         }
         self.send_deadline = find_earliest(self.links.iter().map(|link| Some(get_retry_time(link))));

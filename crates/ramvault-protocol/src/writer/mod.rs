@@ -9,6 +9,7 @@ mod labels;
 mod lifecycle;
 mod link;
 mod log;
+mod owner_query;
 mod probe;
 mod read;
 mod send;
@@ -72,6 +73,10 @@ pub struct ArrayWriter {
     availability: availability::Availability,
     reported_probe: Option<ArrayProbe>,
     label_check: Option<labels::LabelCheck>,
+    /// `None` before `CheckPeers`.
+    has_peer_quorum: Option<bool>,
+    /// `None` before `QueryOwner`.
+    owner_reports: Option<owner_query::OwnerReports>,
     lifecycle_request: Option<lifecycle::LifecycleRequest>,
     log: log::Log,
     waiters: commit::Waiters,
@@ -116,6 +121,8 @@ impl ArrayWriter {
             availability: availability::Availability::default(),
             reported_probe: None,
             label_check: None,
+            has_peer_quorum: None,
+            owner_reports: None,
             lifecycle_request: None,
             log: log::Log::default(),
             waiters: commit::Waiters::default(),
@@ -149,6 +156,11 @@ impl ArrayWriter {
             ArrayCommand::FinishQueuedWrites => self.exempt_queued_writes(),
             ArrayCommand::Probe => self.start_probe(),
             ArrayCommand::CheckLabels => _ = self.label_check.get_or_insert_default(),
+            ArrayCommand::CheckPeers => self.start_peer_check(),
+            ArrayCommand::QueryOwner => _ = self.owner_reports.get_or_insert_default(),
+            ArrayCommand::ReportToStandby { slot, query, unavailable_arrays } => {
+                self.send_to_slot(slot, Body::OwnerReport { query, unavailable_arrays })
+            }
             ArrayCommand::Attach { epoch } => {
                 self.start_attach(attach::Request { fixed_epoch: epoch, ..Default::default() })
             }
@@ -217,6 +229,12 @@ impl ArrayWriter {
                     }
                     Body::Presence(presence) => self.links[slot.index()].presence = Some(presence),
                     Body::GetRecord if self.is_attached() => self.handle_quorum_request(slot),
+                    Body::OwnerQuery(query) if self.is_attached() => {
+                        self.events.push_back(ArrayEvent::OwnerQuery { slot, query })
+                    }
+                    Body::OwnerReport { query, unavailable_arrays } => {
+                        self.handle_owner_report(query, unavailable_arrays)
+                    }
                     Body::Sealed => self.links[slot.index()].tally.is_sealed = true,
                     Body::WrongLifecycle => self.handle_wrong_lifecycle(slot),
                     Body::Status { .. } => self.links[slot.index()].is_version_1 = true,
@@ -280,6 +298,7 @@ impl ArrayWriter {
             attach::State::Probing => {
                 self.send_attach_requests();
                 self.drive_label_check();
+                self.update_owner_report();
                 self.update_probe();
             }
             attach::State::Attaching(_) => self.send_attach_requests(),

@@ -5,22 +5,39 @@ use super::link::Link;
 use crate::{ArrayEvent, ArrayProbe, Version};
 
 impl ArrayWriter {
+    pub(super) fn start_peer_check(&mut self) {
+        self.has_peer_quorum.get_or_insert(false);
+        self.links.iter_mut().for_each(|link| link.retry_now(self.now));
+    }
+
+    /// One member that reaches a read quorum can propose the record.
+    fn update_peer_check(&mut self, veto_count: usize) {
+        if self.has_peer_quorum == Some(false) && self.has_read_quorum() {
+            let answers =
+                Vec::from_iter(self.iter_links().filter_map(|(_, link)| link.presence?.has_peer_quorum));
+            self.has_peer_quorum = Some(answers.contains(&true) || answers.len() < veto_count);
+        }
+    }
+
     /// Reports each change of the probe's result, once there is one.
     pub(super) fn update_probe(&mut self) {
-        let count_links = |predicate: fn(&Link) -> bool| self.select_slots(predicate).len();
         // No read quorum avoids this many members.
         let veto_count = self.geometry.loss_tolerance() + 1;
+        self.update_peer_check(veto_count);
+        let count_links = |predicate: fn(&Link) -> bool| self.select_slots(predicate).len();
         let is_reachable = self.has_read_quorum();
         let probe = ArrayProbe {
             epoch: self.record.get_epoch(),
             is_reachable,
-            is_partitioned: !is_reachable
+            is_partitioned: (!is_reachable || self.has_peer_quorum == Some(false))
                 && count_links(|link| link.presence.is_some_and(|presence| presence.lacks_quorum))
                     >= veto_count,
             is_owner_connected: self.record.owner.is_some()
                 && count_links(|link| link.presence.is_some_and(|presence| !presence.is_owner_connected))
                     < veto_count,
-            has_version_1_member: count_links(|link| link.is_version_1) > 0,
+            is_owner_unreported: count_links(|link| link.is_version_1) > 0
+                && count_links(|link| link.presence.is_some_and(|presence| presence.is_owner_connected)) == 0,
+            has_peer_quorum: self.has_peer_quorum,
             lifecycle: self.record.lifecycle,
             label_check: self.describe_label_check(),
             has_committed_entry: self.record.start > Version(0)

@@ -74,8 +74,13 @@ fn a_silent_home_does_not_delay_the_successor_of_a_dead_signer() {
 fn a_probe_reports_the_owner_and_sends_nothing_else() {
     let layout = create_world(WriteRouting::Automatic).layout;
     let mut state = VolumeState::<()>::new_probe(layout, VolumeConfig::default(), SECOND);
-    let probe =
-        ArrayProbe { epoch: 7, is_reachable: true, is_owner_connected: true, ..ArrayProbe::default() };
+    let probe = ArrayProbe {
+        epoch: 7,
+        is_reachable: true,
+        is_owner_connected: true,
+        has_peer_quorum: Some(true),
+        ..ArrayProbe::default()
+    };
     state.handle_event(SECOND, CACHE, ArrayEvent::Probed(probe));
     state.handle_event(SECOND, 0, ArrayEvent::Probed(probe));
     assert_eq!(state.get_status(), &VolumeStatus::Attaching);
@@ -83,10 +88,10 @@ fn a_probe_reports_the_owner_and_sends_nothing_else() {
     let VolumeStatus::Probed(report) = state.get_status().clone() else { panic!("{:?}", state.get_status()) };
     assert_eq!((report.epoch, report.is_signer_connected), (7, true));
     assert_eq!(report.unavailable_arrays, [ArrayName::Home(1)]);
-    assert!(
-        std::iter::from_fn(|| state.poll_command())
-            .all(|(_, command)| matches!(command, ArrayCommand::Probe))
-    );
+    assert!(std::iter::from_fn(|| state.poll_command()).all(|(_, command)| matches!(
+        command,
+        ArrayCommand::Probe | ArrayCommand::CheckPeers | ArrayCommand::QueryOwner
+    )));
 }
 
 #[test]
@@ -239,19 +244,6 @@ fn a_lost_home_cannot_pin_every_line_of_64() {
     let batch = world.write_batch(signer, &world.find_sectors(1)[..2]);
     world.run_arrays(signer, &[1, CACHE]);
     assert!(matches!(world.get_result(batch), Some(Ok(_))), "a lost home has every line");
-}
-
-/// Open: the standby cannot tell this from its own partition (`journal/bugs/silent-home-blocks-a-takeover.md`).
-#[test]
-#[should_panic(expected = "the standby did not attach")]
-fn a_home_that_answers_no_signer_does_not_hold_a_standby_back() {
-    let mut world = create_world(WriteRouting::Automatic);
-    let (owner, standby) = start_owner_and_standby(&mut world);
-    for signer in [owner, standby] {
-        world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
-        world.run_arrays(signer, &[0, CACHE]);
-    }
-    assert_eq!(world.arrays[CACHE].owner_epoch, 2, "the standby did not attach");
 }
 
 #[test]

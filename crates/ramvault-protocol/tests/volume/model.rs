@@ -74,6 +74,7 @@ impl ModelArray {
         }
         let is_owner = match command {
             ArrayCommand::RetryNow | ArrayCommand::FinishQueuedWrites => true,
+            ArrayCommand::CheckPeers | ArrayCommand::QueryOwner => true,
             ArrayCommand::CheckLabels | ArrayCommand::Stop | ArrayCommand::AnnounceExport => true,
             ArrayCommand::Attach { epoch } => epoch.is_none_or(|epoch| epoch > self.owner_epoch),
             ArrayCommand::Probe | ArrayCommand::SpareVersion1Owner | ArrayCommand::AttachFirst { .. } => true,
@@ -85,6 +86,9 @@ impl ModelArray {
             ArrayCommand::AnnounceExport | ArrayCommand::RetryNow | ArrayCommand::FinishQueuedWrites => {
                 return;
             }
+            ArrayCommand::CheckPeers | ArrayCommand::QueryOwner | ArrayCommand::ReportToStandby { .. } => {
+                return;
+            }
             ArrayCommand::Stop => return connection.is_fenced = true,
             ArrayCommand::SpareVersion1Owner => return connection.spares_version_1_owner = true,
             ArrayCommand::AttachFirst { min_epoch } if min_epoch > self.owner_epoch => {
@@ -93,6 +97,7 @@ impl ModelArray {
             ArrayCommand::Probe | ArrayCommand::CheckLabels | ArrayCommand::AttachFirst { .. } => {
                 ArrayEvent::Probed(ArrayProbe {
                     label_check: Some(Default::default()),
+                    has_peer_quorum: Some(true),
                     epoch: self.owner_epoch,
                     is_reachable: true,
                     is_owner_connected: self.is_owner_connected,

@@ -319,6 +319,11 @@ impl Cluster {
         self.inspect_node(id);
     }
 
+    /// With a damaged cell, the member then cannot answer for the label.
+    pub fn drop_label(&mut self, id: NodeId, sector: u32) {
+        self.get_member_mut(id).0.drop_label(SectorIndex(sector));
+    }
+
     /// Exempts a sector from durability, so that it can be corrupted on more members than parity covers.
     pub fn declare_sector_lost(&mut self, array: usize, sector: u32) {
         self.arrays[array].oracle.add_lost_sector(SectorIndex(sector));

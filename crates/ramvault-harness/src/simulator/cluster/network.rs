@@ -24,7 +24,7 @@ macro_rules! define_message_kinds {
             fn from_body(body: &Body) -> Self {
                 match body {
                     // It is part of a probe, and a kind of its own would change what every seed draws.
-                    Body::OwnerHasQuorum => Self::Inquire,
+                    Body::OwnerHasQuorum | Body::OwnerQuery(_) | Body::OwnerReport { .. } => Self::Inquire,
                     Body::OwnerHasDetached | Body::OwnerHasStartedExport => Self::Inquire,
                     Body::RefillCheck { .. } | Body::RefillCheckReply { .. } => Self::Status,
                     Body::IncumbentIsMissing { .. } => Self::Blank,

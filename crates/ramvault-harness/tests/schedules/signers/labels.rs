@@ -82,27 +82,40 @@ fn the_homes_serve_after_the_loss_of_the_cache_array() {
     assert!(matches!(result, Some(Ok(_))), "an intact home is unreadable: {result:?}");
 }
 
+/// The damaged members also lack their copies of the label.
+fn start_with_unreadable_label(geometry: Geometry) -> (Cluster, Signer) {
+    let (mut cluster, signer) = start_with_damaged_line(geometry, [SHARD_BIT; DAMAGED_COUNT]);
+    for member in cluster.get_members(CACHE_ARRAY).into_iter().take(DAMAGED_COUNT) {
+        cluster.drop_label(member, LINE);
+    }
+    (cluster, signer)
+}
+
 #[test]
 fn an_attach_that_cannot_read_a_line_does_not_fence_the_signer_that_has_it() {
     // Release 0.1.0 created cache arrays with the standard geometry, which has no labels.
-    let (mut cluster, mut owner) = start_with_damaged_line(Geometry::STANDARD, [SHARD_BIT; DAMAGED_COUNT]);
-    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
-    standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
-    assert_eq!(owner.read_counter(&mut cluster).1, 1);
-    standby.volume.handle_timeout(VolumeConfig::default().attach_timeout);
-    let expected = VolumeError::Unavailable(UnavailableCause::UnreadableLine { index: LINE });
-    assert_eq!(standby.volume.get_status(), &VolumeStatus::Failed(expected));
+    for geometry in [Geometry::CACHE, Geometry::STANDARD] {
+        let (mut cluster, mut owner) = start_with_unreadable_label(geometry);
+        let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+        standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
+        assert_eq!(owner.read_counter(&mut cluster).1, 1);
+        standby.volume.handle_timeout(VolumeConfig::default().attach_timeout);
+        let expected = VolumeError::Unavailable(UnavailableCause::UnreadableLine { index: LINE });
+        assert_eq!(standby.volume.get_status(), &VolumeStatus::Failed(expected));
 
-    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
-    standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
-    owner.update_counter(&mut cluster, 2);
-    assert_eq!(standby.read_counter(&mut cluster).1, 2);
+        let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+        standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
+        owner.update_counter(&mut cluster, 2);
+        assert_eq!(standby.read_counter(&mut cluster).1, 2);
+    }
 }
 
 #[test]
 fn an_attach_checks_the_labels_beside_a_member_of_version_2() {
-    for version in [3, 2] {
-        let (mut cluster, _owner) = start_with_damaged_line(Geometry::STANDARD, [SHARD_BIT; DAMAGED_COUNT]);
+    for (geometry, version) in
+        [Geometry::CACHE, Geometry::STANDARD].into_iter().flat_map(|geometry| [(geometry, 3), (geometry, 2)])
+    {
+        let (mut cluster, _owner) = start_with_unreadable_label(geometry);
         let (expected, member) =
             (cluster.get_record(CACHE_ARRAY).owner, cluster.get_members(CACHE_ARRAY)[12]);
         cluster.hold_messages(move |envelope| envelope.from == member);

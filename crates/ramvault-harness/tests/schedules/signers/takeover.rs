@@ -1,0 +1,116 @@
+//! What a standby checks before it fences a connected signer.
+
+use std::time::Duration;
+
+use ramvault_harness::simulator::Cluster;
+use ramvault_protocol::volume::{VolumeConfig, VolumeStatus, WriteRouting};
+
+use crate::old_sessions::deliver_held_in_version;
+use crate::script::{SETTLING_TIME, SLOT_COUNT};
+use crate::scripted_signer::{CACHE_ARRAY, Signer, start_volume_cluster};
+
+const STEP: Duration = Duration::from_millis(1);
+
+fn run_signers(cluster: &mut Cluster, mut signers: [&mut Signer; 2], duration: Duration) {
+    let end = cluster.get_time() + duration;
+    while cluster.get_time() < end {
+        signers.iter_mut().for_each(|signer| _ = signer.run_until(cluster, Duration::ZERO, |_| true));
+        cluster.run_for(STEP);
+    }
+}
+
+fn start_idle_owner_and_standby(config: VolumeConfig) -> (Cluster, Signer, Signer) {
+    let mut cluster = start_volume_cluster();
+    let mut owner = Signer::attach(&mut cluster);
+    owner.update_counter(&mut cluster, 1);
+    owner.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    let standby = Signer::begin_attach(&mut cluster, config);
+    (cluster, owner, standby)
+}
+
+/// The members of the home have lost their links to each other, and the owner still uses all of them.
+fn assert_owner_of_partitioned_home_is_not_fenced(standby_member_count: usize) {
+    let mut cluster = start_volume_cluster();
+    let config = VolumeConfig { write_routing: WriteRouting::AlwaysDirect, ..VolumeConfig::default() };
+    let mut owner = Signer::attach_with_config(&mut cluster, config);
+    let version = owner.update_counter(&mut cluster, 1);
+    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    let (members, home_writer) = (cluster.get_members(0), standby.get_writers()[0]);
+    cluster.drop_messages(move |envelope| {
+        members.contains(&envelope.from) && members.contains(&envelope.to)
+            || envelope.from == home_writer && members[standby_member_count..].contains(&envelope.to)
+    });
+    run_signers(&mut cluster, [&mut owner, &mut standby], VolumeConfig::default().attach_timeout);
+    let write = owner.submit_write(version, 2);
+    let result = owner.wait_for_result(&mut cluster, write, SETTLING_TIME);
+    assert!(matches!(result, Some(Ok(_))), "the owner was fenced: {result:?}");
+}
+
+#[test]
+fn a_standby_that_misses_a_partitioned_home_does_not_fence_a_signer_that_uses_it() {
+    assert_owner_of_partitioned_home_is_not_fenced(9);
+}
+
+#[test]
+fn a_standby_that_reaches_a_partitioned_home_does_not_fence_a_signer_that_uses_it() {
+    assert_owner_of_partitioned_home_is_not_fenced(SLOT_COUNT);
+}
+
+#[test]
+fn a_home_that_answers_no_signer_does_not_hold_a_standby_back() {
+    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    let members = cluster.get_members(0);
+    cluster.drop_messages(move |envelope| members.contains(&envelope.to));
+    run_signers(&mut cluster, [&mut owner, &mut standby], VolumeConfig::default().attach_timeout);
+    assert_eq!(standby.volume.get_status(), &VolumeStatus::Serving { epoch: 2 });
+    assert_eq!(standby.read_counter(&mut cluster).1, 1);
+}
+
+#[test]
+fn a_delayed_report_of_a_silent_home_does_not_fence_a_signer_that_reaches_it_again() {
+    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    let [home_writer, cache_writer] = standby.get_writers();
+    cluster.isolate(&[home_writer]);
+    let outage = cluster.isolate(&owner.get_writers()[..1]);
+    let reports = cluster.hold_messages(move |envelope| {
+        envelope.to == cache_writer
+            && matches!(envelope.message.body, ramvault_protocol::message::Body::OwnerReport { .. })
+    });
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(7));
+    cluster.remove_rule(outage);
+    let old_reports = cluster.take_held(|_| true);
+    assert!(!old_reports.is_empty());
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(2));
+    old_reports.into_iter().for_each(|envelope| cluster.deliver(envelope));
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_millis(100));
+    cluster.remove_rule(reports);
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(3));
+    owner.update_counter(&mut cluster, 2);
+}
+
+#[test]
+fn a_standby_replaces_a_signer_on_members_of_every_protocol_version() {
+    for version in 1..=ramvault_protocol::PROTOCOL_VERSION {
+        let (mut cluster, _owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+        let writers = standby.get_writers();
+        cluster.hold_messages(move |envelope| writers.contains(&envelope.to));
+        for _ in 0..1_000 {
+            standby.run_until(&mut cluster, STEP, |_| false);
+            deliver_held_in_version(&mut cluster, version, |_| true);
+        }
+        assert_eq!(standby.volume.get_status(), &VolumeStatus::Serving { epoch: 2 }, "version {version}");
+    }
+}
+
+#[test]
+fn an_attach_that_may_not_fence_spares_a_signer_beside_a_member_of_version_1() {
+    let config = VolumeConfig { may_fence_signer: false, ..VolumeConfig::default() };
+    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(config);
+    let (member, writer) = (cluster.get_members(CACHE_ARRAY)[0], standby.get_writers()[CACHE_ARRAY]);
+    cluster.hold_messages(move |envelope| envelope.from == member && envelope.to == writer);
+    for _ in 0..2_000 {
+        standby.run_until(&mut cluster, STEP, |_| false);
+        deliver_held_in_version(&mut cluster, 1, |_| true);
+    }
+    owner.update_counter(&mut cluster, 2);
+}
