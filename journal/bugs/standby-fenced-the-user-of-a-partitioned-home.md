@@ -1,4 +1,4 @@
-# A standby fenced a signer that still used a partitioned home (partly open)
+# A standby fenced a signer that still used a partitioned home
 
 A model tester of the clients cut the links between a home's members, and those from a standby to 4 of them. The signer reached all 13, and kept serving. The standby fenced it, and could not serve that home.
 
@@ -13,7 +13,9 @@ Excusing the home only if the owner has no session was rejected: it would also b
 
 Test: `a_standby_that_misses_a_partitioned_home_does_not_fence_a_signer_that_uses_it`.
 
-## Open
+## A standby that reaches the members
 
-A standby that reaches 10 of those members passes its check, and can attach that home only once its links return. A fix needs the members of every home to test their links before each takeover.
-`a_standby_that_reaches_a_partitioned_home_does_not_fence_a_signer_that_uses_it` is expected to fail.
+It passed its check, and could attach that home only once the links returned. Before a takeover from a connected signer, one member of each home must now report that a read quorum has just answered it.
+Cost: such a takeover or probe takes one more retry, and a round of status messages in each home. The check is skipped with fewer than 4 members of protocol version 5.
+
+Tests: `a_standby_that_reaches_a_partitioned_home_does_not_fence_a_signer_that_uses_it` and `a_standby_replaces_a_signer_on_members_of_every_protocol_version`.

@@ -66,6 +66,21 @@ fn a_home_that_answers_no_signer_does_not_hold_a_standby_back() {
     assert_eq!(standby.read_counter(&mut cluster).1, 1);
 }
 
+/// Open: a healthy owner's report may only be delayed (`journal/bugs/silent-home-blocks-a-takeover.md`).
+#[test]
+#[should_panic(expected = "the standby did not attach")]
+fn a_silent_home_does_not_block_the_successor_of_a_hung_signer() {
+    let (mut cluster, _owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    let members = cluster.get_members(0);
+    cluster.drop_messages(move |envelope| members.contains(&envelope.to));
+    standby.run_until(&mut cluster, VolumeConfig::default().attach_timeout, |_| false);
+    assert_eq!(
+        standby.volume.get_status(),
+        &VolumeStatus::Serving { epoch: 2 },
+        "the standby did not attach"
+    );
+}
+
 #[test]
 fn a_delayed_report_of_a_silent_home_does_not_fence_a_signer_that_reaches_it_again() {
     let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
