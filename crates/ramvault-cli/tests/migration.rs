@@ -229,8 +229,21 @@ fn a_stopped_migration_cannot_activate_its_target_after_another_one_has_finished
 #[test]
 fn the_sectors_of_a_lost_home_are_listed_and_given_up_only_on_request() {
     let (source, target) = (TestCluster::start(2, CAPACITY), TestCluster::start(1, CAPACITY));
-    let signer = source.attach();
-    let expected = fill_volume(&signer, 1).unwrap();
+    let attach_with_routing =
+        |write_routing| source.attach_with_options(Options { write_routing, ..Options::default() }).unwrap();
+    let layout = source.cluster().load_credential().unwrap().create_layout();
+    let home_sectors =
+        (0..CAPACITY as usize).filter(|&sector| layout.locate_sector(sector as u64).unwrap().home == 1);
+    let (cached_sectors, expected_lost_sectors): (Vec<_>, Vec<_>) =
+        home_sectors.partition(|sector| sector % 30 == 0);
+    let signer = attach_with_routing(ramvault::WriteRouting::AlwaysDirect);
+    fill_volume(&signer, 1).unwrap();
+    block_on(signer.close()).unwrap();
+    let signer = attach_with_routing(ramvault::WriteRouting::AlwaysCache);
+    for &sector in &cached_sectors {
+        signer.write(sector as u64, b"cached").wait().unwrap();
+    }
+    let expected = read_sectors(&signer).unwrap();
     block_on(signer.close()).unwrap();
     source.kill_members(&[(1, 0), (1, 1), (1, 2), (1, 3)]);
     let run_migration =
@@ -240,7 +253,7 @@ fn the_sectors_of_a_lost_home_are_listed_and_given_up_only_on_request() {
     let unreadable_sectors =
         Vec::from_iter((0..expected.len()).filter(|&sector| signer.read(sector as u64).wait().is_err()));
     block_on(signer.close()).unwrap();
-    assert!((21..=300).contains(&unreadable_sectors.len()), "{unreadable_sectors:?}");
+    assert_eq!(unreadable_sectors, expected_lost_sectors);
     assert_refusal(run_migration(&[]).unwrap(), &format!("and {} more: lost", unreadable_sectors.len() - 20));
 
     let list_path = target.directory().join("uncopied-sectors.txt");
@@ -279,6 +292,33 @@ fn the_source_of_a_later_migration_does_not_pass_for_a_failed_target() {
     let output = command.args(["--force", "--failed-target"]).arg(second.directory()).output().unwrap();
     assert_refusal(output, "the target is importing");
     assert_refusal(second.run(&["down", "--yes"]), "nothing was erased");
+}
+
+#[test]
+fn a_replaced_target_does_not_pass_for_the_source_of_its_replacement() {
+    let [source, failed, target] = [(); 3].map(|()| TestCluster::start(1, 64));
+    crash_before_activation(source.attach(), &failed);
+    let [old, first, second] = [&source, &failed, &target]
+        .map(|volume| (volume.cluster().load_credential().unwrap(), volume.cluster().get_addresses()));
+    let spec = MigrationSpec {
+        source: (&old.0, &old.1),
+        target: (&second.0, &second.1),
+        discarded_sectors: Default::default(),
+        attach_timeout: TIMEOUT,
+        report_progress: &|step, _, _| assert!(step != ramvault::MigrationStep::Activate),
+    };
+    let wait_for_no_signer = || {
+        let volumes = [&source, &failed, &target];
+        wait_until("no signer is connected", || {
+            volumes.iter().all(|volume| !volume.get_status().is_signer_connected())
+        })
+    };
+    wait_for_no_signer();
+    let replace_target = || ramvault::replace_migration_target(&spec, &[(&first.0, &first.1)]);
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(replace_target)).unwrap_err();
+    wait_for_no_signer();
+    assert_refusal(create_migration(&failed, &target).output().unwrap(), "the target is importing");
+    assert_refusal(failed.run(&["down", "--yes"]), "nothing was erased");
 }
 
 #[test]

@@ -83,13 +83,13 @@ impl Migration {
         let (source_epoch, target_epoch) = (source_epoch + 1, epoch + 2);
 
         let importing = Lifecycle::Importing { source: self.source.id };
-        // The last of `failed_targets` may have served, and be the source of an unfinished migration.
-        let is_foreign = |array: &&ArraySurvey| matches!(array.lifecycle, Lifecycle::Importing { source } if source != self.source.id);
-        if let Some(array) = target.iter_arrays().find(is_foreign).filter(|_| !failed_targets.is_empty()) {
-            return Err(MigrationError::WrongLifecycle { side: Side::Target, lifecycle: array.lifecycle });
-        }
-        // A replaced target is retired too, and its replacement may still need the source.
-        if let lifecycle @ Lifecycle::Retired { successor: Some(_) } = target.leading_lifecycle {
+        // A name in a retired volume does not show that its import has ended. That volume may be a replaced target,
+        // whose successor imports from another source, or the target may have been replaced itself.
+        let is_foreign = |lifecycle: &Lifecycle| {
+            *lifecycle != importing
+                && !matches!(lifecycle, Lifecycle::Active | Lifecycle::Retired { successor: None })
+        };
+        if let Some(lifecycle) = target.iter_arrays().map(|array| array.lifecycle).find(is_foreign) {
             return Err(MigrationError::WrongLifecycle { side: Side::Target, lifecycle });
         }
         if is_target_named && target.leading_lifecycle != importing {
