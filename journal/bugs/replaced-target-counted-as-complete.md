@@ -10,3 +10,4 @@ Cost: once the target has been migrated on, a source without `migrated.json` nee
 
 A model tester of the runbooks then ran `migrate` from the replaced target to its replacement, which still imported from the first source. That also counted as complete, so `down` erased the replaced target, without which the replacement could never activate.
 A target that imports from another volume was refused only with `--failed-target`, and now always is. The test is `a_replaced_target_does_not_pass_for_the_source_of_its_replacement`.
+On real processes, the same commands lost the volume before the fix, and ended with a serving replacement after it.

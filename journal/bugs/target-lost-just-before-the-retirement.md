@@ -29,6 +29,7 @@ Only the source could decide between them, with a new transition that changes a 
 
 ## Tests
 
-`a_target_that_loses_a_home_just_before_the_retirement_is_replaced` replaces `a_target_that_is_lost_just_before_the_retirement_leaves_the_source_active`, which demanded the impossible. It has the same fault, and requires that exactly one volume serves every sector.
+`a_target_that_loses_a_home_just_before_the_retirement_is_replaced` requires that exactly one volume serves every sector after the replacement.
+`a_target_that_is_lost_just_before_the_retirement_leaves_the_source_active` has the same fault, and requires that without one. By the argument under Cause it cannot pass, and it is expected to fail.
 The other tests of `migration/replacement.rs` race the two targets, and `a_target_that_loses_a_home_after_the_retirement_is_replaced` uses real processes.
 Expected to fail: `a_target_that_loses_its_cache_array_just_before_the_retirement_is_replaced`.

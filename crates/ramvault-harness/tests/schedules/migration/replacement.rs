@@ -1,5 +1,6 @@
 //! A retired source is migrated again if its target has lost a home, and only if that target never serves.
 
+use ramvault_protocol::Lifecycle;
 use ramvault_protocol::migration::{MigrationError, Step};
 
 use super::refusals::list_members;
@@ -127,6 +128,26 @@ fn of_a_target_and_its_replacement_exactly_one_activates() {
         }
         assert_eq!(winners.len(), 2);
     }
+}
+
+/// The second replacement finds the failed target as in the next test: its home importing, and its cache array lost.
+#[test]
+fn a_replaced_target_whose_home_is_still_importing_is_not_replaced_again() {
+    let mut testbed = start_testbed(true, 3, 0);
+    crash_before_activation(&mut testbed);
+    let members = list_members(&testbed, TARGET, 0);
+    let rule =
+        testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to));
+    testbed.failed_targets = vec![TARGET];
+    testbed.migrate(OTHER_TARGET).unwrap();
+    testbed.spend_all(OTHER_TARGET).unwrap();
+    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    for member in list_members(&testbed, TARGET, 1) {
+        testbed.world.borrow_mut().cluster.kill(member);
+    }
+    assert!(matches!(testbed.get_lifecycles(TARGET)[0], Lifecycle::Importing { .. }));
+    assert!(testbed.migrate(THIRD_TARGET).is_err(), "two copies of the source serve");
+    testbed.spend_all(OTHER_TARGET).unwrap();
 }
 
 /// Open: only that array can prove that the target never served (`journal/bugs/target-lost-just-before-the-retirement.md`).

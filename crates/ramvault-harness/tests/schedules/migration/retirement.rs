@@ -112,6 +112,22 @@ fn the_members_of_a_source_know_of_an_offline_migration_before_its_retirement() 
     }
 }
 
+/// No message can make the retirement of one volume conditional on the state of another.
+#[test]
+#[should_panic(expected = "neither volume serves every sector")]
+fn a_target_that_is_lost_just_before_the_retirement_leaves_the_source_active() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Retire);
+    for member in list_members(&testbed, TARGET, 0) {
+        testbed.world.borrow_mut().cluster.kill(member);
+    }
+    let _ = testbed.wait_for_result(&migration.result);
+    assert!(
+        [SOURCE, TARGET].iter().any(|&volume| testbed.spend_all(volume).is_ok()),
+        "neither volume serves every sector"
+    );
+}
+
 #[test]
 fn a_cutover_resumes_after_an_outage_of_the_signers_network() {
     let mut testbed = start_testbed(true, 1, 0);
