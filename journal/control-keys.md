@@ -40,7 +40,8 @@ command, and the operator needs no old secret. The hard part is two operators wh
 
 A host promises a generation to the highest ballot, and commits only what it last promised. A rotation needs a majority of claims if no host has seen another key set for
 that generation. Otherwise it needs every host, because only that proves that the other has committed nowhere and no longer can. The secret is on disk before the first claim.
-The price: after a race or an abandoned attempt, one dead host delays the rotation until it returns or leaves `hosts.toml`. The old key works meanwhile.
+Both quorums also count [by the layout](bugs/stale-hosts-file-forked-the-keys.md).
+The price: after a race or an abandoned attempt, one dead host delays the rotation until it returns or leaves `hosts.toml` and the layout. The old key works meanwhile.
 
 ## Layouts
 

@@ -135,6 +135,42 @@ fn a_rotation_without_a_majority_changes_nothing_and_blocks_no_later_one() {
     assert!(hosts.iter().all(|host| get_key_generation(host) == 3));
 }
 
+/// Keeps the hosts with these indexes in the directory's `hosts.toml`.
+fn retain_hosts(directory: &Path, indexes: std::ops::Range<usize>) {
+    let path = directory.join("hosts.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let sections = Vec::from_iter(text.split("[[host]]"));
+    fs::write(path, [&sections[..1], &sections[1..][indexes]].concat().join("[[host]]")).unwrap();
+}
+
+#[test]
+fn a_majority_of_a_stale_hosts_file_cannot_fork_the_keys() {
+    let (cluster, mut hosts) = start_cluster();
+    let stale = copy_directory(cluster.directory(), "control.key");
+    retain_hosts(stale.path(), 0..3);
+    hosts[2..].iter_mut().for_each(TestHost::kill_daemon);
+    let stale_output = run_command(stale.path(), &["rotate-key"]);
+    hosts[..2].iter_mut().for_each(TestHost::kill_daemon);
+    hosts[2..].iter_mut().for_each(TestHost::start);
+    assert_success(cluster.run(&["rotate-key"]));
+    assert_refusal(stale_output, "more than half of array 0's slots");
+    hosts[..2].iter_mut().for_each(TestHost::start);
+    assert_success(cluster.run(&["down", "--yes"]));
+}
+
+#[test]
+fn a_contested_rotation_needs_the_hosts_that_a_stale_hosts_file_lacks() {
+    let (cluster, mut hosts) = start_cluster();
+    let stale = copy_directory(cluster.directory(), "control.key");
+    retain_hosts(stale.path(), 0..4);
+    // For all that the stale directory knows, this rotation has committed on the host that it lacks.
+    hosts[..3].iter_mut().for_each(TestHost::kill_daemon);
+    assert_refusal(cluster.run(&["rotate-key"]), "only 2 of 5 hosts");
+    hosts[..3].iter_mut().for_each(TestHost::start);
+    assert_refusal(run_command(stale.path(), &["rotate-key"]), "[\"h4\"]");
+    assert_success(cluster.run(&["rotate-key"]));
+}
+
 #[test]
 fn the_key_of_a_refused_rotation_is_retired_by_the_next_one() {
     let TestDeployment { directory, mut hosts } = TestDeployment::start(&DOMAINS, "");
@@ -306,22 +342,61 @@ fn a_lost_key_is_replaced_also_from_a_directory_without_a_layout() {
 
 fn replace_lost_key(change_layout_file: fn(&std::path::Path, Vec<u8>) -> std::io::Result<()>) {
     let (cluster, mut hosts) = start_cluster();
-    let (layout_path, keys_path) =
-        (cluster.directory().join("layout.json"), cluster.directory().join("keys"));
+    let layout_path = cluster.directory().join("layout.json");
     let old_layout = fs::read(&layout_path).unwrap();
     assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "60"]));
     change_layout_file(&layout_path, old_layout).unwrap();
+    run_lost_key_runbook(&cluster, &mut hosts);
+    assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "90"]));
+}
+
+#[test]
+fn a_lost_key_is_replaced_also_with_a_layout_from_before_array_0_moved() {
+    let deployment = TestDeployment::start(&[&DOMAINS[..], &DOMAINS[..4]].concat(), "");
+    let hosts_path = deployment.directory.path().join("hosts.toml");
+    let all_hosts = fs::read(&hosts_path).unwrap();
+    retain_hosts(deployment.directory.path(), 0..5);
+    let (cluster, mut hosts) =
+        deployment.create_volume(&["--arrays", "1", "--sectors", "64", "--standbys", "0"]);
+    let layout_path = cluster.directory().join("layout.json");
+    let old_layout = fs::read(&layout_path).unwrap();
+    fs::write(hosts_path, all_hosts).unwrap();
+    for index in 0..4 {
+        let (source, target) = (format!("h{index}"), format!("h{}", index + 5));
+        assert_success(cluster.run(&["move", "--from", &source, "--to", &target, "--margin", "0"]));
+    }
+    hosts.drain(..4);
+    retain_hosts(cluster.directory(), 4..9);
+    fs::write(layout_path, old_layout).unwrap();
+    run_lost_key_runbook(&cluster, &mut hosts);
+    assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "90"]));
+}
+
+#[test]
+fn a_lost_key_is_replaced_also_with_the_layout_of_an_erased_volume() {
+    let (cluster, mut hosts) = start_cluster();
+    let layout_path = cluster.directory().join("layout.json");
+    let erased_layout = fs::read(&layout_path).unwrap();
+    assert_success(cluster.run(&["down", "--yes"]));
+    assert_success(cluster.run(&["create", "--arrays", "1", "--sectors", "64"]));
+    fs::write(&layout_path, erased_layout).unwrap();
+    run_lost_key_runbook(&cluster, &mut hosts);
+    fs::remove_file(layout_path).unwrap();
+    assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "90"]));
+}
+
+fn run_lost_key_runbook(cluster: &TestCluster, hosts: &mut [TestHost]) {
+    let keys_path = cluster.directory().join("keys");
     for name in ["control.key", "control.pub", "status.key"] {
         fs::remove_file(keys_path.join(name)).unwrap();
     }
     assert_success(cluster.run(&["keygen", "control"]));
-    for host in &mut hosts {
+    for host in hosts.iter_mut() {
         host.kill_daemon();
         fs::copy(keys_path.join("control.pub"), host.directory().path().join("keys/control.pub")).unwrap();
     }
     hosts.iter_mut().for_each(TestHost::start);
     assert_success(cluster.run(&["rotate-key"]));
-    assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "90"]));
 }
 
 #[test]

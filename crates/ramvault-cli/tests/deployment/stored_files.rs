@@ -7,7 +7,7 @@ use ramvault_host::Cluster;
 use serde_json::Value;
 
 use crate::support::deployment::{TestDeployment, TestHost};
-use crate::support::{TestCluster, assert_refusal, assert_success};
+use crate::support::{TestCluster, assert_refusal, assert_success, create_command};
 use crate::{SIX_DOMAINS, get_host_pids};
 
 const VOLUME: [&str; 4] = ["--arrays", "1", "--sectors", "64"];
@@ -124,6 +124,67 @@ fn a_host_never_takes_the_layout_of_an_erased_volume() {
         file_names.iter().for_each(|name| fs::remove_file(cluster.directory().join(name)).unwrap());
         assert_current_layout(&cluster, 0);
     }
+}
+
+/// To its hosts, a command that began before `down` looks the same.
+#[test]
+fn a_command_does_not_restart_an_erased_volume_that_one_host_still_reports() {
+    let (cluster, mut hosts) = start_deployment();
+    hosts[4].kill_daemon();
+    assert_refusal(cluster.run(&["down", "--yes", "--force"]), "host h4");
+    hosts[0].kill_daemon();
+    for index in [0, 4] {
+        start_and_wait(&mut hosts[index]);
+    }
+    let output = cluster.run(&["move", "--from", "h4"]);
+    for host in &hosts[..4] {
+        assert!(!get_file_path(host, "state.json").exists(), "{} took the erased layout", host.name);
+    }
+    assert_refusal(output, "has erased this volume");
+    assert_success(cluster.run(&["down", "--yes"]));
+    assert_success(cluster.command("create").args(VOLUME).output().unwrap());
+}
+
+#[test]
+fn a_host_that_down_erased_alone_rejoins_after_a_restart() {
+    let (cluster, mut hosts) = start_deployment();
+    hosts[1..].iter_mut().for_each(TestHost::kill_daemon);
+    assert_refusal(cluster.run(&["down", "--yes", "--force"]), "host h4");
+    assert!(!get_file_path(&hosts[0], "state.json").exists());
+    hosts[0].kill_daemon();
+    hosts.iter_mut().rev().for_each(start_and_wait);
+    cluster.wait_until_healthy();
+    assert_success(cluster.run(&["assign-standbys", "--grace-seconds", "600"]));
+    assert_current_layout(&cluster, 0);
+}
+
+#[test]
+fn down_for_no_volume_or_an_earlier_one_does_not_keep_a_reinstalled_host_from_its_layout() {
+    let (cluster, mut hosts) = start_deployment();
+    let erased_layout = replace_volume(&cluster);
+    hosts.iter_mut().for_each(TestHost::kill_daemon);
+    hosts[0].kill();
+    hosts[0].remove_state();
+    start_and_wait(&mut hosts[0]);
+    let stale_directory = tempfile::tempdir().unwrap();
+    fs::create_dir(stale_directory.path().join("keys")).unwrap();
+    for file in ["hosts.toml", "keys/control.key"] {
+        fs::copy(cluster.directory().join(file), stale_directory.path().join(file)).unwrap();
+    }
+    let run_down = || create_command("down", stale_directory.path()).args(["--yes", "--force"]).output();
+    assert_refusal(run_down().unwrap(), "host h4");
+    fs::write(stale_directory.path().join("layout.json"), erased_layout).unwrap();
+    assert_refusal(run_down().unwrap(), "host h4");
+    hosts[1..].iter_mut().for_each(start_and_wait);
+    assert_current_layout(&cluster, 0);
+}
+
+#[test]
+fn migrate_in_the_directory_of_an_erased_volume_does_not_mark_the_running_one() {
+    let (cluster, hosts) = start_deployment();
+    fs::write(cluster.directory().join("layout.json"), replace_volume(&cluster)).unwrap();
+    cluster.cluster().record_started_migration().unwrap();
+    assert!(hosts.iter().all(|host| !get_file_path(host, "migrating.json").exists()));
 }
 
 #[test]

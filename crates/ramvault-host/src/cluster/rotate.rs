@@ -6,6 +6,7 @@
 
 mod endorsement;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,13 +14,14 @@ use ramvault_channel::ControlKey;
 use serde::de::DeserializeOwned;
 
 use super::{Cluster, HostSet};
+use crate::agreement::is_majority;
 use crate::control::{
     Access, ChannelError, Claim, Digest, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey, Request,
     get_requester, query_hosts,
 };
 use crate::files::{remove_path, save_json, try_lock_file};
 use crate::keys::PendingRotation;
-use crate::{ClusterDirectory, KeyKind, Layout};
+use crate::{ArrayLayout, ClusterDirectory, KeyKind, Layout};
 
 /// Covers a handshake and one small synchronous write on the host.
 const ROTATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -76,16 +78,9 @@ impl HostSet {
         create_request: impl Fn() -> Request + Send + Sync + 'static,
     ) -> (Vec<T>, Vec<anyhow::Error>) {
         let clients = self.create_clients(|_| true);
-        let results =
-            query_hosts(clients, ROTATION_TIMEOUT, move |client| client.send_request(create_request()));
-        let (mut responses, mut errors) = (Vec::new(), Vec::new());
-        for result in results {
-            match result {
-                Ok(response) => responses.push(response),
-                Err(error) => errors.push(error),
-            }
-        }
-        (responses, errors)
+        split_results(query_hosts(clients, ROTATION_TIMEOUT, move |client| {
+            client.send_request(create_request())
+        }))
     }
 
     /// Returns the highest ballot, and the errors of hosts that do not answer. Like every request, it
@@ -190,25 +185,26 @@ impl HostSet {
     }
 
     fn commit_on_hosts(&self, key_set: &KeySet) -> Result<()> {
-        let (ballot, claimed_set) = (self.query_claims()?.0.saturating_add(1), key_set.clone());
-        let (claims, errors) = self.broadcast_request::<Claim>(move || Request::ClaimRotation {
-            key_set: claimed_set.clone(),
-            ballot,
+        let (layout, ballot) = (self.find_running_layout()?, self.query_claims()?.0.saturating_add(1));
+        let claimed_set = key_set.clone();
+        let (claims, errors) =
+            split_results(query_hosts(self.create_clients(|_| true), ROTATION_TIMEOUT, move |client| {
+                let request = Request::ClaimRotation { key_set: claimed_set.clone(), ballot };
+                Ok((client.host.name.clone(), client.send_request::<Claim>(request)?))
+            }));
+        if let Err(error) = self.check_claims(&claims, layout.as_ref()) {
+            let causes = String::from_iter(describe_errors(&errors).iter().map(|cause| format!("; {cause}")));
+            bail!("{error}; the keys are unchanged{causes}");
+        }
+        // A contested rotation asks every host of the layout, so no other may be the only one to commit. The
+        // others learn the keys from the next request.
+        let clients = self.create_clients(|host| {
+            layout.as_ref().is_none_or(|layout| list_layout_hosts(layout).contains(host.name.as_str()))
         });
-        let host_count = self.deployment.hosts.len();
-        let is_contested = claims.iter().any(|claim| claim.is_contested);
-        let required_count = if is_contested { host_count } else { host_count / 2 + 1 };
-        ensure!(
-            claims.len() >= required_count,
-            "only {} of {host_count} hosts agreed to the rotation, and it needs {required_count}{}; the keys are \
-             unchanged: {}",
-            claims.len(),
-            if is_contested { ", because another rotation has started" } else { "" },
-            describe_errors(&errors).join("; ")
-        );
         let committed_set = key_set.clone();
-        let (commits, errors) =
-            self.broadcast_request::<()>(move || Request::CommitRotation { key_set: committed_set.clone() });
+        let (commits, errors) = split_results(query_hosts(clients, ROTATION_TIMEOUT, move |client| {
+            client.send_request::<()>(Request::CommitRotation { key_set: committed_set.clone() })
+        }));
         if !commits.is_empty() {
             self.keyring.append_key_sets(std::slice::from_ref(key_set));
         }
@@ -219,6 +215,47 @@ impl HostSet {
         );
         Ok(())
     }
+
+    /// Two directories may list different hosts, so only the layout makes their quorums intersect.
+    fn check_claims(&self, claims: &[(String, Claim)], layout: Option<&Layout>) -> Result<()> {
+        let host_count = self.deployment.hosts.len();
+        let is_contested = claims.iter().any(|(_, claim)| claim.is_contested);
+        let required_count = if is_contested { host_count } else { host_count / 2 + 1 };
+        ensure!(
+            claims.len() >= required_count,
+            "only {} of {host_count} hosts agreed to the rotation, and it needs {required_count}{}",
+            claims.len(),
+            if is_contested { ", because another rotation has started" } else { "" },
+        );
+        let Some(layout) = layout else { return Ok(()) };
+        let names = BTreeSet::from_iter(claims.iter().map(|(name, _)| name.as_str()));
+        let missing_hosts = &list_layout_hosts(layout) - &names;
+        ensure!(
+            if is_contested { missing_hosts.is_empty() } else { is_majority(layout, names.into_iter()) },
+            "the rotation needs {}, and hosts {:?} of the layout are not in hosts.toml or did not agree",
+            match is_contested {
+                true => "every host with a slot or a standby, because another rotation has started",
+                false => "hosts with more than half of array 0's slots",
+            },
+            Vec::from_iter(missing_hosts)
+        );
+        Ok(())
+    }
+}
+
+fn list_layout_hosts(layout: &Layout) -> BTreeSet<&str> {
+    layout.arrays.iter().flat_map(ArrayLayout::iter_hosts).collect()
+}
+
+fn split_results<T>(results: Vec<Result<T>>) -> (Vec<T>, Vec<anyhow::Error>) {
+    let (mut responses, mut errors) = (Vec::new(), Vec::new());
+    for result in results {
+        match result {
+            Ok(response) => responses.push(response),
+            Err(error) => errors.push(error),
+        }
+    }
+    (responses, errors)
 }
 
 fn describe_errors(errors: &[anyhow::Error]) -> Vec<String> {

@@ -46,18 +46,18 @@ struct CallerHello {
 pub(crate) struct Caller {
     /// `USER@HOSTNAME`, as the holder of the key states it.
     pub requester: String,
-    pub key_fingerprint: String,
+    pub key: PublicKey,
 }
 
 impl Caller {
-    /// Fails unless `key` permits `request` now. A rotation can retire it while the envelope arrives.
-    fn check_access(&self, key: PublicKey, keyring: &Keyring, request: &Request) -> Result<(), ChannelError> {
-        let reason = match keyring.get_access(key) {
+    /// Fails unless `key` permits `request` now. A rotation can retire it while the request arrives or waits.
+    pub fn check_access(&self, keyring: &Keyring, request: &Request) -> Result<(), ChannelError> {
+        let reason = match keyring.get_access(self.key) {
             Some(access) if access >= request.get_access() => return Ok(()),
             Some(_) => "the key is read-only",
             None => "the key was retired during the request",
         };
-        let (requester, key_fingerprint) = (self.requester.clone(), self.key_fingerprint.clone());
+        let (requester, key_fingerprint) = (self.requester.clone(), self.key.get_fingerprint());
         Err(ChannelError::Unauthorized { requester, key_fingerprint, reason })
     }
 }
@@ -162,8 +162,8 @@ pub(crate) fn accept_request(
             receive_signed_request(&mut channel, keyring, admit_peer)
         }
     };
-    let result = result.and_then(|(caller, key, envelope)| {
-        caller.check_access(key, keyring, &envelope.request).map(|()| (caller, envelope))
+    let result = result.and_then(|(caller, envelope)| {
+        caller.check_access(keyring, &envelope.request).map(|()| (caller, envelope))
     });
     if let Err(error @ (ChannelError::Unauthorized { .. } | ChannelError::Malformed(_))) = &result {
         channel.send_json(&Err::<(), _>(error.to_string())).ok();
@@ -209,21 +209,21 @@ fn receive_preshared_request(
     channel: &mut ControlChannel,
     keyring: &Keyring,
     admit_peer: &dyn Fn() -> bool,
-) -> Result<(Caller, PublicKey, Envelope), ChannelError> {
+) -> Result<(Caller, Envelope), ChannelError> {
     // A replayed first handshake message gets this far, so only the first chunk proves the key.
     let first_chunk = channel.receive_chunk()?;
     let max_bytes = finish_authentication(channel, Access::Change, admit_peer)?;
     let envelope = serde_json::from_slice(&channel.complete_message(first_chunk, max_bytes)?)?;
     let key = PublicKey::from_secret(keyring.get_preshared_key().ok_or(ChannelError::Handshake)?);
     let requester = "unknown (control protocol 1)".to_owned();
-    Ok((Caller { requester, key_fingerprint: key.get_fingerprint() }, key, envelope))
+    Ok((Caller { requester, key }, envelope))
 }
 
 fn receive_signed_request(
     channel: &mut ControlChannel,
     keyring: &Keyring,
     admit_peer: &dyn Fn() -> bool,
-) -> Result<(Caller, PublicKey, Envelope), ChannelError> {
+) -> Result<(Caller, Envelope), ChannelError> {
     let hello: CallerHello = channel.receive_json_up_to(MAX_HELLO_BYTES)?;
     keyring.append_key_sets(&hello.key_sets);
     let requester: String = hello.requester.chars().take(MAX_REQUESTER_CHARS).collect();
@@ -245,5 +245,5 @@ fn receive_signed_request(
     if Digest::compute(&bytes) != hello.envelope_digest {
         return Err(create_refusal("the signature is for another request"));
     }
-    Ok((Caller { requester, key_fingerprint }, hello.key, serde_json::from_slice(&bytes)?))
+    Ok((Caller { requester, key: hello.key }, serde_json::from_slice(&bytes)?))
 }

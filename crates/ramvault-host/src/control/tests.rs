@@ -92,7 +92,7 @@ fn a_message_of_many_frames_arrives_intact_and_names_its_sender() {
     let (caller, _, payload) = server.join().unwrap().unwrap();
     assert_eq!(payload, message);
     assert_eq!(caller.requester, get_requester());
-    assert_eq!(caller.key_fingerprint, fixture.host.get_current_keys().control_key.get_fingerprint());
+    assert_eq!(caller.key, fixture.host.get_current_keys().control_key);
 }
 
 #[test]

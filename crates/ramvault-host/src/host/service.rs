@@ -1,12 +1,15 @@
 //! Answers control requests.
 
 mod creation;
+mod erased_volumes;
 mod health;
 mod maintenance;
 mod relay;
 mod reservation;
 mod standby;
 mod synchronization;
+#[cfg(test)]
+mod tests;
 mod voting;
 
 use std::fs::File;
@@ -17,6 +20,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use anyhow::{Result, bail, ensure};
 use creation::Creation;
+use erased_volumes::ErasedVolumes;
 use maintenance::Drain;
 use parking_lot::Mutex;
 use ramvault_protocol::ArrayId;
@@ -54,6 +58,7 @@ pub(super) struct Service {
     acceptor: Mutex<Acceptor>,
     creation: Mutex<Creation>,
     drain: Mutex<Drain>,
+    erased_volumes: Mutex<ErasedVolumes>,
     /// Serializes everything that starts or stops enclaves. Status requests do not take it.
     change_lock: Mutex<()>,
     next_peer_index: AtomicUsize,
@@ -70,6 +75,7 @@ impl Service {
         ip: IpAddr,
         supervisor: Supervisor,
     ) -> Result<Self> {
+        let erased_path = directory.get_host_path(&config.name).join("erased.json");
         Ok(Self {
             keyring: Keyring::load_for_host(&directory, &config.name)?,
             relay: RelayListener::new(&config, ip)?,
@@ -86,6 +92,7 @@ impl Service {
             acceptor: Mutex::new(Acceptor::new_recovering()),
             creation: Mutex::default(),
             drain: Mutex::default(),
+            erased_volumes: Mutex::new(ErasedVolumes::load(erased_path)),
             instance_id: generate_random_id(),
             change_lock: Mutex::default(),
             next_peer_index: AtomicUsize::new(0),
@@ -122,7 +129,7 @@ impl Service {
     ) -> Result<(), ChannelError> {
         let (mut channel, caller, envelope) =
             accept_request(stream, &self.config.name, &self.keyring, admit_peer)?;
-        let Caller { requester, key_fingerprint: key } = caller;
+        let (requester, key) = (caller.requester.as_str(), caller.key.get_fingerprint());
         if envelope.request.get_access() == Access::Change {
             tracing::info!(request = envelope.request.get_name(), requester, key, peer, "control request");
         }
@@ -138,8 +145,9 @@ impl Service {
         }
         let is_erasure = matches!(envelope.request, Request::EraseVolume);
         let is_restart = matches!(envelope.request, Request::Change(ChangeRequest::Restart));
-        let result =
-            self.handle_request(envelope, upload, &mut download).map_err(|error| format!("{error:#}"));
+        let result = self
+            .handle_request(&caller, envelope, upload, &mut download)
+            .map_err(|error| format!("{error:#}"));
         if let Err(error) = &result {
             tracing::warn!(error, requester, key, peer, "control request refused");
         }
@@ -156,6 +164,7 @@ impl Service {
     /// `upload` is the input of `InstallBuild`, and `download` the output of `GetBuild`.
     fn handle_request(
         &self,
+        caller: &Caller,
         envelope: Envelope,
         upload: Option<Result<StagedExecutable>>,
         download: &mut Option<File>,
@@ -184,6 +193,7 @@ impl Service {
         let is_discovery =
             volume_id.is_none() && (matches!(request, Request::GetLayout { .. }) || request.is_rotation());
         let _guard = (!is_query).then(|| self.change_lock.lock());
+        caller.check_access(&self.keyring, &request)?;
         let layout = self.get_layout();
         ensure!(host_name == self.config.name, "this address belongs to host {}", self.config.name);
         if let Some(layout) =
@@ -231,7 +241,7 @@ impl Service {
                 self.supervisor.raise_min_release(&slots, &order);
                 Ok(Value::Null)
             }
-            Request::EraseVolume => to_value(self.erase_volume(volume_id.as_slice())?),
+            Request::EraseVolume => to_value(self.erase_volume(volume_id, volume_id.as_slice())?),
             Request::GetRotationClaim => to_value(self.keyring.get_claim()),
             Request::ClaimRotation { key_set, ballot } => {
                 to_value(self.keyring.claim_rotation(&key_set, ballot)?)
@@ -259,10 +269,12 @@ impl Service {
             ChangeRequest::AnnounceReboot { slots } => self.record_reboot(slots),
             ChangeRequest::EraseArrays { array_ids, max_epoch } => {
                 max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(epoch))?;
-                self.erase_volume(&array_ids)?;
+                self.erase_volume(volume_id, &array_ids)?;
             }
             ChangeRequest::RecordMigration => {
-                let Some(layout) = self.get_layout() else { bail!("the host has no volume") };
+                // This request takes no lock, so the host may have got a layout since the envelope's check.
+                let layout = self.get_layout().filter(|layout| Some(layout.volume_id) == volume_id);
+                let Some(layout) = layout else { bail!("the host does not have this volume") };
                 self.directory.record_host_migration(&self.config.name, layout.volume_id)?;
             }
             ChangeRequest::HoldDrain => self.hold_drain()?,
@@ -274,7 +286,7 @@ impl Service {
     }
 
     /// Without a layout, only the enclaves can tell which volume the host serves, so they must be of `array_ids`.
-    fn erase_volume(&self, array_ids: &[ArrayId]) -> Result<()> {
+    fn erase_volume(&self, volume_id: Option<ArrayId>, array_ids: &[ArrayId]) -> Result<()> {
         match self.get_layout() {
             Some(layout) => self
                 .supervisor
@@ -282,6 +294,7 @@ impl Service {
             None if self.deployment.local => {}
             None => self.supervisor.check_array_ids(array_ids)?,
         }
+        volume_id.into_iter().for_each(|id| self.erased_volumes.lock().record_erasure(id));
         self.clear_activations()?;
         // Another directory may have been moved to this host's path.
         let state_path = self.directory.get_host_state_path(&self.config.name);
@@ -291,7 +304,6 @@ impl Service {
         *self.layout.lock() = None;
         self.release_memory();
         *self.creation.lock() = Creation::default();
-        self.is_bootstrapping.store(false, Ordering::Relaxed);
         self.supervisor.stop_all()?;
         self.undrain_host()?;
         tracing::warn!("volume erased");

@@ -110,6 +110,7 @@ impl Service {
                 current.generation
             ),
             None => {
+                self.erased_volumes.lock().check_not_erased(layout.volume_id)?;
                 self.creation.lock().check_claim(creation_id)?;
                 self.check_running_volume(&layout)?;
                 *self.acceptor.lock() =
@@ -147,7 +148,6 @@ impl Service {
         }
     }
 
-    /// An erased host must not take the volume back from one that `down` has yet to reach.
     fn is_awaiting_volume(&self) -> bool {
         self.is_bootstrapping.load(Relaxed) || self.creation.lock().founder_owner.is_some()
     }
@@ -163,9 +163,11 @@ impl Service {
             return;
         };
         let _guard = self.change_lock.lock();
+        // An erased host must not take the volume back from one that `down` has yet to reach.
+        let is_erased = self.erased_volumes.lock().is_recently_erased(newer.volume_id);
         match (current, self.get_layout()) {
             (Some(current), Some(layout)) if Arc::ptr_eq(&current, &layout) => self.apply_layout(newer),
-            (None, None) if self.is_awaiting_volume() => {
+            (None, None) if self.is_awaiting_volume() && !is_erased => {
                 *self.acceptor.lock() = Acceptor::new_recovering();
                 self.apply_layout(newer);
             }

@@ -1,0 +1,38 @@
+use std::net::TcpListener;
+
+use ramvault_channel::ControlKey;
+
+use super::*;
+use crate::control::{HostClient, KeySet, PublicKey};
+use crate::supervisor::EnclaveLifetime;
+use crate::{KeyKind, LOCAL_HOST_NAME};
+
+#[test]
+fn a_request_that_waits_for_the_lock_during_the_rotation_of_its_key_is_refused() {
+    let (root, listener) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let (directory, address) = (ClusterDirectory::new(root.path()), listener.local_addr().unwrap());
+    KeyKind::ALL.iter().for_each(|&kind| assert!(directory.generate_key(kind).unwrap()));
+    let deployment = Deployment::new_local(address, address);
+    let (host, keyring) = (deployment.hosts[0].clone(), Keyring::load_for_operator(&directory).unwrap());
+    let supervisor =
+        Supervisor::new(&directory, &host, address.ip(), None, EnclaveLifetime::EndsWithHost, false).unwrap();
+    let service = Service::new(directory, deployment, host.clone(), address.ip(), supervisor).unwrap();
+    let control_key = PublicKey::from_secret(&ControlKey::generate());
+    let key_set = KeySet { generation: 1, control_key, ..keyring.get_current_keys() }
+        .sign_with(&keyring.select_key(Access::Change).unwrap());
+
+    let client = HostClient { host, keyring, volume_id: None };
+    std::thread::spawn(move || client.send_request::<()>(Request::EraseVolume));
+    let stream = listener.accept().unwrap().0.into();
+    let (_channel, caller, envelope) =
+        accept_request(stream, LOCAL_HOST_NAME, &service.keyring, &|| true).unwrap();
+    let result = std::thread::scope(|scope| {
+        let guard = service.change_lock.lock();
+        let request = scope.spawn(|| service.handle_request(&caller, envelope, None, &mut None));
+        service.keyring.append_key_sets(&[key_set]);
+        drop(guard);
+        request.join().unwrap()
+    });
+    service.supervisor.shut_down();
+    assert!(result.unwrap_err().to_string().contains("retired during the request"));
+}
