@@ -181,6 +181,7 @@ impl<C> VolumeState<C> {
         if needs_locks {
             self.acquire_locks(id);
         }
+        self.scheduler[id].first_confirmation_token = self.get_next_confirmation_token(id);
         self.scheduler[id].write_count = write_count;
         self.awaited_write_count += write_count;
         for index in 0..self.scheduler[id].targets.len() {
@@ -200,6 +201,7 @@ impl<C> VolumeState<C> {
                 }
             }
         }
+        self.record_if_delayed(id);
         id
     }
 

@@ -282,6 +282,9 @@ impl<C> VolumeState<C> {
         let has_predecessor = self.attach.requested_epoch.is_some_and(|epoch| epoch > 1);
         let claims_no_effect = match &error {
             VolumeError::Unavailable(cause) => !cause.is_lost(),
+            VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }) => {
+                !lifecycle.is_retired() && self.arrays.iter().any(|array| array.is_attached)
+            }
             error => matches!(error, VolumeError::Corrupt(_)),
         };
         if self.status == VolumeStatus::Attaching && has_predecessor && claims_no_effect {

@@ -16,11 +16,8 @@ impl<C> VolumeState<C> {
                 entry.lock_owner = Some(id);
             } else {
                 entry.lock_waiters.push_back(id);
-                let is_owner_stalled = entry.lock_owner.is_some_and(|owner| {
-                    self.scheduler[owner].is_awaiting_recovery && self.scheduler[owner].targets.len() > 1
-                });
                 self.scheduler.block(id);
-                self.schedule_lock_scan(is_owner_stalled);
+                self.schedule_lock_scan();
             }
         }
         self.scheduler[id].has_locks = true;

@@ -9,38 +9,75 @@ use super::{OperationId, VolumeError, VolumeState};
 const SILENCE_DIVISOR: u32 = 5;
 const SCANS_PER_TIMEOUT: u32 = 20;
 
+/// One bit for each of the homes of one pass.
+type HomeMask = u64;
+
 impl<C> VolumeState<C> {
-    pub(super) fn schedule_lock_scan(&mut self, is_immediate: bool) {
-        if is_immediate {
-            self.lock_scan_time = Some(self.now);
-        } else if self.lock_scan_time.is_none() {
-            self.lock_scan_time =
-                Some(self.now.saturating_add(self.config.operation_timeout / SCANS_PER_TIMEOUT));
+    pub(super) fn schedule_lock_scan(&mut self) {
+        self.lock_scan_time
+            .get_or_insert(self.now.saturating_add(self.config.operation_timeout / SCANS_PER_TIMEOUT));
+    }
+
+    /// Call for a new operation. It does not wait for the next scan if its predecessor's array is already reported.
+    pub(super) fn record_if_delayed(&mut self, id: OperationId) {
+        if self.recovery_deadline.is_some()
+            && self.scheduler[id].recovering_array.is_none()
+            && self.iter_stalled_entries(id).next().is_some()
+        {
+            self.delayed_operations.push(id);
+        }
+    }
+
+    /// Returns the entries whose locks `id` needs, and whose owners wait for a recovery.
+    fn iter_stalled_entries(&self, id: OperationId) -> impl Iterator<Item = EntryKey> {
+        self.iter_locked_entries(id).filter(move |&key| {
+            self.scheduler[id].has_locks
+                && self.sectors[key]
+                    .lock_owner
+                    .is_some_and(|owner| self.scheduler[owner].recovering_array.is_some())
+        })
+    }
+
+    fn fail_stalled_predecessors(&mut self, id: OperationId) {
+        for key in Vec::from_iter(self.iter_stalled_entries(id)) {
+            let entry = &self.sectors[key];
+            let queue = entry.lock_owner.into_iter().chain(entry.lock_waiters.iter().copied());
+            for predecessor in Vec::from_iter(queue.take_while(|&other| other != id)) {
+                if let Some(array) = self.scheduler[predecessor].recovering_array {
+                    self.fail_operation(
+                        predecessor,
+                        VolumeError::Unavailable(self.explain_unavailability(array)),
+                    );
+                }
+            }
         }
     }
 
     pub(super) fn scan_locks_if_due(&mut self) {
+        while let Some(id) = self.delayed_operations.pop() {
+            if self.scheduler.is_open(id) {
+                self.fail_stalled_predecessors(id);
+            }
+        }
         if self.lock_scan_time.take_if(|time| *time <= self.now).is_none() {
             return;
         }
         let timeout = self.config.operation_timeout / SILENCE_DIVISOR;
-        for home in 0..self.layout.home_count() {
+        let silent_homes = Vec::from_iter((0..self.layout.home_count()).filter(|&home| {
             let state = &self.arrays[home];
-            if state.is_refusing
+            state.is_refusing
                 || state.silent_since.is_some_and(|since| since.saturating_add(timeout) <= self.now)
-            {
+        }));
+        for homes in silent_homes.chunks(HomeMask::BITS as usize) {
+            for (id, home) in self.find_blocking_operations(homes) {
                 let cause = self
                     .get_reported_cause(home)
                     .unwrap_or_else(|| self.describe_timeout_after(home, timeout));
-                for id in self.list_blocking_operations(home) {
-                    if self.scheduler.is_open(id) {
-                        self.fail_operation(id, VolumeError::Unavailable(cause.clone()));
-                    }
-                }
+                self.fail_operation(id, VolumeError::Unavailable(cause));
             }
         }
         if self.scheduler.get_open_count() > 0 {
-            self.schedule_lock_scan(false);
+            self.schedule_lock_scan();
         }
     }
 
@@ -49,30 +86,48 @@ impl<C> VolumeState<C> {
         operation.targets.iter().map(|target| target.entry).chain(operation.kept_entries.iter().copied())
     }
 
-    /// Whether the operation cannot be sent before `home` answers.
-    fn is_waiting_for_home(&self, id: OperationId, home: usize) -> bool {
-        let state = &self.arrays[home];
-        let entries = self.iter_locked_entries(id).map(|key| &self.sectors[key]);
-        entries.filter(|entry| entry.location.home == home).any(|entry| {
-            !state.is_attached
-                || state.is_refusing
-                || (entry.is_loading && entry.value.is_none() && entry.line.is_none())
-                || (entry.last_write.array == home && !self.is_committed(entry.last_write))
-        })
+    /// Whether no write of the sector can be sent before its home answers.
+    fn is_waiting_for_home(&self, key: EntryKey) -> bool {
+        let entry = &self.sectors[key];
+        let state = &self.arrays[entry.location.home];
+        !state.is_attached
+            || state.is_refusing
+            || (entry.is_loading && entry.value.is_none() && entry.line.is_none())
+            || (entry.last_write.array == entry.location.home && !self.is_committed(entry.last_write))
     }
 
-    /// Returns the operations that wait for `home`, and precede one that does not in the queue of another home's sector.
-    fn list_blocking_operations(&self, home: usize) -> Vec<OperationId> {
-        let mut blocking_ids = Vec::new();
+    /// Returns the operations that wait for one of `homes`, and precede one that does not in the queue of another
+    /// home's sector, each with that home and oldest first. It visits each queue position twice.
+    fn find_blocking_operations(&self, homes: &[usize]) -> Vec<(OperationId, usize)> {
+        let get_mask = |key: EntryKey| -> HomeMask {
+            homes.binary_search(&self.sectors[key].location.home).map_or(0, |index| 1 << index)
+        };
+        // By the key of the operation.
+        let mut awaited_homes: Vec<HomeMask> = Vec::new();
+        for (id, _) in self.scheduler.iter() {
+            let keys = self.iter_locked_entries(id).filter(|&key| self.is_waiting_for_home(key));
+            awaited_homes.resize(id.key as usize, 0);
+            awaited_homes.push(keys.fold(0, |mask, key| mask | get_mask(key)));
+        }
+        let mut blocked_homes: Vec<HomeMask> = vec![0; awaited_homes.len()];
         for (owner, _) in self.scheduler.iter() {
-            for entry in self.iter_locked_entries(owner).map(|key| &self.sectors[key]) {
-                if entry.lock_owner == Some(owner) && entry.location.home != home {
-                    let is_waiting = |id: &OperationId| self.is_waiting_for_home(*id, home);
-                    let newest_first = entry.lock_waiters.iter().rev().copied().chain([owner]);
-                    blocking_ids.extend(newest_first.skip_while(is_waiting).filter(is_waiting));
+            for key in
+                self.iter_locked_entries(owner).filter(|&key| self.sectors[key].lock_owner == Some(owner))
+            {
+                let (other_homes, mut shared_homes) = (!get_mask(key), HomeMask::MAX);
+                for id in self.sectors[key].lock_waiters.iter().rev().chain([&owner]) {
+                    let awaited = awaited_homes[id.key as usize];
+                    blocked_homes[id.key as usize] |= awaited & !shared_homes & other_homes;
+                    shared_homes &= awaited;
                 }
             }
         }
-        blocking_ids
+        let mut operations = Vec::from_iter(self.scheduler.iter().filter_map(|(id, _)| {
+            let mask = blocked_homes[id.key as usize];
+            (mask != 0).then(|| (id, homes[mask.trailing_zeros() as usize]))
+        }));
+        // Each is then near the front of its queues when it leaves them.
+        operations.sort_by_key(|(id, _)| id.generation);
+        operations
     }
 }

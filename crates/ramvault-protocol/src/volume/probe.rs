@@ -117,6 +117,16 @@ impl<C> VolumeState<C> {
         self.arrays[array].probe.is_some_and(|probe| probe.is_reachable)
             && !self.is_label_check_pending(array)
             && !self.is_peer_check_pending(array)
+            && !self.is_activation_pending(array)
+    }
+
+    /// A home that still imports refuses the attach, and the connected signer may be the one that is activating it.
+    fn is_activation_pending(&self, array: usize) -> bool {
+        let get_lifecycle = |array: usize| self.arrays[array].probe.map(|probe| probe.lifecycle);
+        self.attach.purpose == Purpose::Attach
+            && matches!(get_lifecycle(array), Some(Lifecycle::Importing { .. }))
+            && get_lifecycle(self.layout.get_leading_array()) == Some(Lifecycle::Active)
+            && self.is_signer_connected()
     }
 
     /// Returns true if the members' answers or the owner's show that no other signer can use `array` either.

@@ -51,12 +51,29 @@ impl<C> VolumeState<C> {
     /// operation began.
     fn request_confirmation(&mut self, id: OperationId) {
         if self.scheduler[id].confirmation_token == 0 {
-            let array = self.get_deciding_array(id);
-            self.scheduler[id].confirmation_token = self.arrays[array].confirmations.get_last_token() + 1;
-            if !self.requested_confirmations.contains(&array) {
-                self.requested_confirmations.push(array);
-            }
+            self.scheduler[id].confirmation_token = self.get_next_confirmation_token(id);
+            self.request_next_confirmation(self.get_deciding_array(id));
         }
+    }
+
+    pub(super) fn get_next_confirmation_token(&self, id: OperationId) -> u64 {
+        self.arrays[self.get_deciding_array(id)].confirmations.get_last_token() + 1
+    }
+
+    fn request_next_confirmation(&mut self, array: usize) {
+        if !self.requested_confirmations.contains(&array) {
+            self.requested_confirmations.push(array);
+        }
+    }
+
+    /// Blocks the operation unless a confirmation shows that it began before any successor attached. The operations
+    /// in one lock queue share it.
+    pub(super) fn wait_for_first_confirmation(&mut self, id: OperationId) {
+        let (array, token) = (self.get_deciding_array(id), self.scheduler[id].first_confirmation_token);
+        if token == self.get_next_confirmation_token(id) {
+            self.request_next_confirmation(array);
+        }
+        self.arrays[array].confirmations.wait_for(token, id, &mut self.scheduler);
     }
 
     pub(super) fn wait_for_confirmation(&mut self, id: OperationId) {

@@ -40,7 +40,7 @@ impl<C> VolumeState<C> {
         state.recovery.waiters.push_back((deadline, id));
         self.recovery_deadline.get_or_insert(deadline);
         self.scheduler.block(id);
-        self.scheduler[id].is_awaiting_recovery = true;
+        self.scheduler[id].recovering_array = Some(array);
         if state.recovery.next_retry_time <= self.now {
             state.recovery.next_retry_time = self.now.saturating_add(MIN_RETRY_INTERVAL);
             self.commands.push_back((array, ArrayCommand::RetryNow));
@@ -49,7 +49,12 @@ impl<C> VolumeState<C> {
 
     pub(super) fn wake_recovery_waiters(&mut self, array: usize) {
         if !self.arrays[array].is_refusing {
-            self.arrays[array].recovery.waiters.drain(..).for_each(|(_, id)| self.scheduler.wake(id));
+            for (_, id) in self.arrays[array].recovery.waiters.drain(..) {
+                if self.scheduler.is_open(id) {
+                    self.scheduler[id].recovering_array.take_if(|awaited| *awaited == array);
+                    self.scheduler.wake(id);
+                }
+            }
         }
     }
 

@@ -37,7 +37,10 @@ impl<C> VolumeState<C> {
         for target in &self.scheduler[id].targets {
             self.check_availability(self.sectors[target.entry].location.home)?;
         }
-        if self.layout.cache_array().is_some() && !self.should_bypass_cache(id) {
+        if self.layout.cache_array().is_some()
+            && !self.should_bypass_cache(id)
+            && !self.scheduler[id].is_routed_to_home
+        {
             self.record_line_demand(id);
         }
         let targets = &self.scheduler[id].targets;
@@ -100,6 +103,9 @@ impl<C> VolumeState<C> {
             .any(|entry| entry.line.is_some() || !self.arrays[cache].commits.has_reached(entry.release_token))
         {
             return false;
+        }
+        if self.scheduler[id].is_routed_to_home {
+            return true;
         }
         let [target] = &targets[..] else { return self.should_write_batch_directly(id) };
         // In each of these cases, the write would wait for a home's commit through the cache array too.

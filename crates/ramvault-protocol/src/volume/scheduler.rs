@@ -48,10 +48,15 @@ pub(super) struct OpenOperation<C> {
     pub step: Step,
     /// The token of a confirmation that was requested after the operation began; 0 if none was.
     pub confirmation_token: u64,
+    /// The token of the deciding array's first confirmation after the operation began.
+    pub first_confirmation_token: u64,
     /// Whether it owns, or is queued for, the lock of each target.
     pub has_locks: bool,
     pub is_waiting_for_lines: bool,
-    pub is_awaiting_recovery: bool,
+    /// Set once the write has waited to go directly to its home, so that it is routed only once.
+    pub is_routed_to_home: bool,
+    /// An array that is reported unavailable, and whose recovery the operation waits for.
+    pub recovering_array: Option<usize>,
     /// Once set, every failure is an unknown outcome.
     pub is_sent: bool,
     /// The sectors that it may write.
@@ -91,9 +96,11 @@ impl<C> Scheduler<C> {
             kept_entries: Vec::new(),
             step,
             confirmation_token: 0,
+            first_confirmation_token: 0,
             has_locks: false,
             is_waiting_for_lines: false,
-            is_awaiting_recovery: false,
+            is_routed_to_home: false,
+            recovering_array: None,
             is_sent: false,
             write_count: 0,
             generation: self.generation,

@@ -96,6 +96,8 @@ pub struct VolumeState<C> {
     pub(super) attach_lock_deadline: Option<Timestamp>,
     /// When to look next for operations that a silent home keeps ahead of others in a lock queue.
     pub(super) lock_scan_time: Option<Timestamp>,
+    /// New operations that are queued for a lock whose owner waits for the recovery of an array that they do not need.
+    pub(super) delayed_operations: Vec<OperationId>,
     /// When to refuse the next operation that waits for an unavailable array.
     pub(super) recovery_deadline: Option<Timestamp>,
     pub(super) zero_body: Body,
@@ -135,6 +137,7 @@ impl<C> VolumeState<C> {
             expiry_deadline: None,
             attach_lock_deadline: None,
             lock_scan_time: None,
+            delayed_operations: Vec::new(),
             recovery_deadline: None,
             zero_body: Arc::new(SecretBytes::zeroed(layout.body_bytes())),
             commands: (0..layout.array_count()).rev().map(|array| (array, ArrayCommand::Probe)).collect(),

@@ -26,6 +26,7 @@ impl<C> VolumeState<C> {
             self.expiry_deadline,
             self.attach_lock_deadline,
             self.lock_scan_time,
+            self.delayed_operations.first().map(|_| self.now),
             self.recovery_deadline,
             call_deadline,
         ])

@@ -18,6 +18,14 @@ impl<C> VolumeState<C> {
         } else if !self.scheduler.is_blocked(id)
             && let Some(array) = self.choose_array(id)?
         {
+            // A home that the successor has not attached yet would commit a fenced signer's write.
+            if array != self.get_deciding_array(id) {
+                self.wait_for_first_confirmation(id);
+                if self.scheduler.is_blocked(id) {
+                    self.scheduler[id].is_routed_to_home = true;
+                    return Ok(());
+                }
+            }
             self.send_operation(id, array, self.next_version);
             self.next_version.counter += 1;
         }

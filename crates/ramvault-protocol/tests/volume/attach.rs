@@ -3,7 +3,7 @@
 use ramvault_protocol::volume::{
     ArrayName, Outcome, UnavailableCause, VolumeConfig, VolumeError, VolumeState, VolumeStatus, WriteRouting,
 };
-use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayProbe, Slot, Unavailability};
+use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayProbe, Lifecycle, Slot, Unavailability, VolumeId};
 
 use crate::model::UNAVAILABILITY;
 use crate::world::{CACHE, SECOND, World, create_world};
@@ -256,6 +256,33 @@ fn an_attach_that_times_out_after_fencing_is_not_unavailable() {
         !matches!(status, VolumeStatus::Failed(VolumeError::Unavailable(_))),
         "the attach has fenced the owner, but reports no effect"
     );
+}
+
+const IMPORTING: Lifecycle = Lifecycle::Importing { source: VolumeId(ramvault_protocol::ArrayId([1; 32])) };
+
+#[test]
+fn a_standby_does_not_fence_a_signer_that_is_still_activating_a_home() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let (_, standby) = start_owner_and_standby(&mut world);
+    let probe = ArrayProbe {
+        is_reachable: true,
+        has_peer_quorum: Some(true),
+        lifecycle: IMPORTING,
+        ..Default::default()
+    };
+    world.deliver_event(standby, 1, ArrayEvent::Probed(probe));
+    world.run_arrays(standby, &[0, CACHE]);
+    assert_eq!(world.arrays[CACHE].owner_epoch, 1, "the signer was fenced");
+    assert_write_commits(&mut world, standby, 1, &[0, 1, CACHE]);
+}
+
+#[test]
+fn an_attach_that_meets_an_importing_home_after_fencing_reports_its_effect() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let standby = start_label_reads(&mut world);
+    world.deliver_event(standby, 1, ArrayEvent::WrongLifecycle(IMPORTING));
+    let status = world.signers[standby].state.get_status();
+    assert!(matches!(status, VolumeStatus::Failed(VolumeError::OutcomeUnknown(_))), "{status:?}");
 }
 
 #[test]

@@ -151,6 +151,7 @@ impl Checker {
             if let Some((_, value)) = timeline.iter().find(|(_, value)| value.content == content) {
                 let is_unknown = matches!(record.result, None | Some(Err(VolumeError::OutcomeUnknown(_))));
                 assert!(is_unknown, "a write took effect after {:?}", record.result);
+                assert!(record.start_epoch <= value.version.epoch, "a fenced signer's new write took effect");
                 self.check_applied_write(record, writes, value.version);
             }
         }

@@ -48,10 +48,12 @@ fn a_sector_whose_line_is_being_reused_is_not_written_directly() {
     let signer = world.attach_signer();
     world.commit_writes(signer, [1]);
     world.write(signer, 2);
+    world.run_confirmations(signer);
     world.run_arrays(signer, &[0]);
     assert_eq!(world.signers[signer].state.get_dirty_count(), 0);
     world.write(signer, 3);
     let write = world.write(signer, 1);
+    world.run_confirmations(signer);
     assert_eq!(world.get_counters(signer).direct_write_count, 1);
     world.run_all_arrays(signer);
     assert_eq!(world.checker.get_current_value(1).version, world.get_written_version(write));

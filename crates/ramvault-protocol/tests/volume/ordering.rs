@@ -231,10 +231,46 @@ fn a_discard_waits_for_no_later_write_to_its_home() {
     let discard = world.submit(signer, create_discard(sectors[0]));
     world.run_arrays(signer, &[CACHE]);
     let later_discard = world.submit(signer, create_discard(sectors[1]));
+    world.run_confirmations(signer);
     assert_eq!(world.get_result(discard), None);
     // The home answers only the tombstone's write-back.
     assert!(world.signers[signer].connections[0].ordered_commands.pop_back().is_some());
     world.run_arrays(signer, &[0, CACHE]);
     world.get_written_version(discard);
     assert_eq!(world.get_result(later_discard), None);
+}
+
+#[test]
+fn a_write_that_begins_after_the_successor_has_attached_reaches_no_home() {
+    let mut world = create_world(WriteRouting::AlwaysDirect);
+    let (stale, successor) = (world.attach_signer(), world.start_signer());
+    world.run_arrays(successor, &[CACHE]);
+    let write = world.write(stale, world.find_sectors(1)[0]);
+    world.run_arrays(stale, &[1]);
+    world.run_all_arrays(stale);
+    assert_eq!(world.arrays[1].iter_plaintexts().count(), 0, "the fenced signer got a commit");
+    assert_eq!(world.get_result(write), Some(&Err(VolumeError::Fenced { epoch: 2 })));
+}
+
+#[test]
+fn queued_direct_writes_of_one_sector_share_their_confirmation() {
+    let mut world = create_world(WriteRouting::AlwaysDirect);
+    let signer = world.attach_signer();
+    (0..100).for_each(|_| _ = world.write(signer, 5));
+    (0..2).for_each(|_| _ = world.run_round_trip(signer, CACHE));
+    assert_eq!(world.get_counters(signer).direct_write_count, 100);
+}
+
+#[test]
+fn a_call_that_is_queued_behind_a_recovery_fails_only_its_own_predecessors() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.attach_signer();
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    let (healthy, silent) = (world.find_sectors(0), world.find_sectors(1));
+    let batches = [0, 0, 1].map(|index| world.write_batch(signer, &[healthy[index], silent[index]]));
+    let update = world.begin_update(signer, healthy[0]);
+    world.advance_time(signer, Duration::ZERO);
+    world.run_arrays(signer, &[0]);
+    assert!(world.get_update_input(update).is_some());
+    assert_eq!(batches.map(|batch| world.get_result(batch).is_some()), [true, true, false]);
 }

@@ -21,12 +21,16 @@ fn a_backlog_switches_to_direct_writes_until_it_ends() {
     for sector in 0..30 {
         world.write(signer, sector);
     }
+    // They exceed `max_open_confirmations`.
+    (0..2).for_each(|_| world.run_confirmations(signer));
     assert_eq!(get_write_counts(&world, signer), (10, 20));
     world.run_arrays(signer, &[CACHE]);
     world.write(signer, 60);
+    world.run_confirmations(signer);
     assert_eq!(get_write_counts(&world, signer), (10, 21));
     world.run_all_arrays(signer);
     world.write(signer, 61);
+    world.run_confirmations(signer);
     assert_eq!(get_write_counts(&world, signer), (11, 21));
 }
 
@@ -36,9 +40,11 @@ fn updates_that_wait_for_their_reads_are_a_backlog_and_reads_are_not() {
     let signer = world.attach_signer();
     (0..10).for_each(|sector| _ = world.read(signer, sector));
     world.write(signer, 60);
+    world.run_confirmations(signer);
     assert_eq!(get_write_counts(&world, signer), (1, 0));
     (10..19).for_each(|sector| _ = world.begin_update(signer, sector));
     world.write(signer, 61);
+    world.run_confirmations(signer);
     assert_eq!(get_write_counts(&world, signer), (1, 1));
 }
 

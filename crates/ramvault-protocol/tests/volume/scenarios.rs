@@ -70,6 +70,7 @@ fn nothing_reveals_a_timed_out_write_until_it_commits() {
     let mut world = create_world(WriteRouting::AlwaysDirect);
     let signer = world.attach_signer();
     let write = world.write(signer, 5);
+    world.run_confirmations(signer);
     world.advance_time(signer, 6 * SECOND);
     assert!(matches!(
         world.get_result(write),
@@ -106,11 +107,13 @@ fn a_batch_waits_for_an_uncommitted_direct_write_of_its_sector() {
 fn a_signer_that_keeps_a_home_gets_no_result_from_it() {
     let mut world = create_world(WriteRouting::AlwaysDirect);
     let stale = world.attach_signer();
+    let sectors = world.find_sectors(1);
+    let write = world.write(stale, sectors[1]);
+    world.run_confirmations(stale);
     let successor = world.start_signer();
     world.run_arrays(successor, &[CACHE]);
 
-    let sectors = world.find_sectors(1);
-    let (read, write) = (world.read(stale, sectors[0]), world.write(stale, sectors[1]));
+    let read = world.read(stale, sectors[0]);
     world.run_arrays(stale, &[1]);
     world.run_all_arrays(stale);
     let fenced = Some(&Err(VolumeError::Fenced { epoch: 2 }));
@@ -207,9 +210,11 @@ fn a_write_during_a_release_goes_to_the_cache_array() {
     assert_eq!(world.signers[signer].state.get_dirty_count(), 0);
 
     world.write(signer, 5);
+    world.run_confirmations(signer);
     assert_eq!(world.signers[signer].state.get_counters().direct_write_count, 0);
     world.run_all_arrays(signer);
     world.write(signer, 6);
+    world.run_confirmations(signer);
     assert_eq!(world.signers[signer].state.get_counters().direct_write_count, 1);
 }
 

@@ -67,6 +67,7 @@ fn a_write_waits_for_the_commit_of_a_kept_sector() {
     let signer = world.attach_signer();
     let [kept, written] = [0, 1].map(|home| world.find_sectors(home)[0]);
     world.write(signer, kept);
+    world.run_confirmations(signer);
     let update = world.begin_update_many(signer, &[kept, written]);
     world.run_arrays(signer, &[1]);
     let body = world.create_body();
@@ -87,6 +88,7 @@ fn an_update_that_keeps_every_sector_needs_their_commits_and_a_confirmation() {
     let signer = world.attach_signer();
     let sectors = [0, 1].map(|home| world.find_sectors(home)[0]);
     sectors.iter().for_each(|&sector| _ = world.write(signer, sector));
+    world.run_confirmations(signer);
     let update = world.begin_update_many(signer, &sectors);
     world.finish_update_many(update, vec![UpdateDecision::Keep; 2]);
     world.run_arrays(signer, &[0, CACHE]);

@@ -287,6 +287,15 @@ impl World {
         has_events
     }
 
+    /// Answers the open confirmations of the cache array, which direct writes wait for, and commits nothing.
+    pub fn run_confirmations(&mut self, signer: usize) {
+        let cache = self.layout.cache_array().unwrap();
+        let writes = std::mem::take(&mut self.signers[signer].connections[cache].ordered_commands);
+        self.run_round_trip(signer, cache);
+        let commands = &mut self.signers[signer].connections[cache].ordered_commands;
+        *commands = writes.into_iter().chain(commands.drain(..)).collect();
+    }
+
     /// Runs `arrays` until they are idle. The others stay silent, and no time passes.
     pub fn run_arrays(&mut self, signer: usize, arrays: &[usize]) {
         while arrays.iter().filter(|&&array| self.run_round_trip(signer, array)).count() > 0 {}
