@@ -29,12 +29,19 @@ Serving `s` from its home is a rollback in the first history, and nothing tells 
 | option | why it was not taken |
 |---|---|
 | Mark the sector at its home before its first write to a line | It is a new stored format, and adds the home's round trip that the cache array exists to avoid |
+| Decrypt the header of a line without a label from its first shard | Only the whole stripe has a tag. One changed bit would name another sector, and so roll the real one back |
 | Let an operator serve the homes anyway, or rebuild the cache array from the running signer | Each is a new feature, and the first is a rollback |
 
 `the_homes_serve_after_the_loss_of_the_cache_array` and `a_lost_line_without_a_label_fails_only_its_sector` are expected to fail.
 A cache array that release 0.1.0 created has no labels, so any lost line is such a case. A migration gives the volume labels.
 
-`an_attach_finds_damage_that_only_members_of_version_2_have` is expected to fail: released members tell only the owner about their cells.
+### Members of releases 0.1.0 and 0.2.0
+
+They tell no signer but the owner about their cells, so a standby gets the same messages from them with and without the damage. It can only refuse every takeover from a connected signer, or none.
+Refusing all saves nothing: the refusal would say nothing about the line, so every failover would have to stop the old signer first, which destroys the same copy. Members of 0.1.0 do not even report the session, so no signer could attach again.
+Newer members could fetch those cells for the standby, but only while an upgrade is half done. The upgrade steps replace the signer after the enclaves, so that was not built.
+
+`an_attach_finds_damage_that_only_members_of_version_2_have` is expected to fail.
 
 ## The testers' scripts
 

@@ -9,7 +9,15 @@ Cost: one silent or partitioned home blocks every attach of such a volume. A vol
 
 Test: `a_predecessor_gets_no_commit_from_a_home_that_its_successor_has_not_reached`. Two tests that attached beside a silent home now report that home as lost.
 
-## Open
+## A faked loss has no fix
 
-A host can fake a loss with blank enclaves. The successor gets the same messages as after a real loss, so refusing both would let one lost home make every other home unreadable for good.
-Confirming each call on a shared home has the same cost. `a_predecessor_gets_no_commit_from_a_home_whose_loss_the_host_fakes` is expected to fail.
+A host can fake a loss with blank enclaves. Take homes 0 and 1, signer A, and its successor B, to which the host shows home 1 as lost. It shows home 0 as lost to A.
+
+1. B gets the same messages as when home 1 is really lost and A has crashed. If it refuses, the intact home 0 is unreadable for ever, because no signer can attach and a migration needs every home.
+2. A gets the same messages as when home 0 is really lost and there is no successor. If it refuses, the intact home 1 is unreadable.
+3. The host delivers nothing between the two sides, and controls both clocks, so neither a message nor a lease can separate the cases.
+
+So either both serve, or the real loss of one home destroys the other's data, which breaks promise 1 for that array. Confirming each call on a fixed home or a majority of homes picks the second: release 0.1.0 did, and [it was a bug](lost-home-blocked-the-others.md).
+The first loses nothing and returns no old value. Each home has one owner, B gets `Lost` for A's sectors, and whoever attaches them later sees A's writes (`a_signer_that_keeps_home_0_gets_no_result_from_the_homes_of_its_successor`).
+
+`a_predecessor_gets_no_commit_from_a_home_whose_loss_the_host_fakes` is expected to fail.

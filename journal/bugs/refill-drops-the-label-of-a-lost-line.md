@@ -17,7 +17,7 @@ A tag of the label's own inside the cell was rejected: it survives damage to the
 
 Tests: `the_label_of_a_lost_line_survives_refills` and `the_label_of_a_line_survives_zeroed_cells_on_all_members_and_their_replacement`.
 `the_label_of_a_rolled_back_write_does_not_replace_that_of_a_lost_sector` expected `Corrupt`, and now expects the committed label.
-The tests of an attach that cannot read a line now use only the geometry without labels, because no damage to cells makes a label unreadable.
+No damage to cells makes a label unreadable any more, so the tests of an attach that cannot read a line also drop the damaged members' copies. They run in both geometries.
 
 ## Cost
 

@@ -1,0 +1,12 @@
+# A fenced signer's new write took effect
+
+This was a documented exception to promise 7, and a model's review of the exceptions found that it needs no trade-off but latency.
+A successor attaches the cache array first and the homes later. A direct write that its predecessor began in between committed on the home. Its caller got `OutcomeUnknown`.
+
+The confirmation ran beside the write, so it could only withhold the acknowledgment. A direct write is now sent only after a confirmation that was requested after its call began.
+
+Cost: a direct write takes two round trips instead of one. That affects discards of sectors without a line, and single writes under a backlog. The writes in one lock queue share a confirmation.
+
+Tests: `a_write_that_begins_after_the_successor_has_attached_reaches_no_home` and `queued_direct_writes_of_one_sector_share_their_confirmation`. The model's checker now applies the rule to every write.
+Nine tests over model arrays relied on a direct write being sent at once. They now answer its confirmation first (`run_confirmations`), with the same assertions.
+In one of them, `a_signer_that_keeps_a_home_gets_no_result_from_it`, the write now begins before the successor attaches.
