@@ -10,3 +10,4 @@ Cost: a direct write takes two round trips instead of one. That affects discards
 Tests: `a_write_that_begins_after_the_successor_has_attached_reaches_no_home` and `queued_direct_writes_of_one_sector_share_their_confirmation`. The model's checker now applies the rule to every write.
 Nine tests over model arrays relied on a direct write being sent at once. They now answer its confirmation first (`run_confirmations`), with the same assertions.
 In one of them, `a_signer_that_keeps_a_home_gets_no_result_from_it`, the write now begins before the successor attaches.
+So does the update of `a_fenced_signer_commits_no_decision_that_rests_on_an_old_kept_sector`, which would otherwise pass without its own rule.

@@ -165,13 +165,17 @@ fn a_fenced_signer_commits_no_decision_that_rests_on_an_old_kept_sector() {
     world.read(stale, discarded);
     world.run_all_arrays(stale);
 
+    // A direct write could be sent after this confirmation.
+    let update = world.begin_update_many(stale, &[kept, discarded]);
+    world.read(stale, kept);
+    world.run_confirmations(stale);
+
     let successor = world.start_signer();
     world.run_arrays(successor, &[0, CACHE]);
     let write = world.write(successor, kept);
     world.run_arrays(successor, &[0, CACHE]);
     let version = world.get_written_version(write);
 
-    let update = world.begin_update_many(stale, &[kept, discarded]);
     assert!(world.updates[0].many_inputs[0].version < version);
     world.finish_update_many(update, vec![UpdateDecision::Keep, UpdateDecision::Discard]);
     world.run_arrays(stale, &[1]);
