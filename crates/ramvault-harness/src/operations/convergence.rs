@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use ramvault::Geometry;
 use ramvault_host::{ClusterStatus, Layout};
 
-use super::OperationsTestbed;
+use super::{OperationsTestbed, Topology};
 use crate::chaos::retry_until_ok;
 use crate::fleet::Machine;
 
@@ -16,11 +16,22 @@ const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl OperationsTestbed {
     pub(super) fn wait_until_converged(&self) -> Result<ClusterStatus> {
+        let mut has_assigned_standbys = false;
         let result = retry_until_ok(CONVERGENCE_TIMEOUT, || {
             let status = self.cluster().get_status();
             let layout = self.cluster().get_layout();
             let destroyed_hosts = self.list_destroyed_hosts();
-            check_status(&status, &layout, &destroyed_hosts)?;
+            check_hosts(&status, &layout, &destroyed_hosts)?;
+            // Five large domains have room for only 2 standbys, and reinstalled hosts get theirs from an operator.
+            if self.topology == Topology::LARGE_DOMAINS
+                && lacks_standbys(&layout, &destroyed_hosts)
+                && !std::mem::replace(&mut has_assigned_standbys, true)
+            {
+                self.share_control_key()?;
+                let outcome = self.run_operator_command(0, "assign-standbys", None)?;
+                self.write_log(&format!("an array has too few standbys, and `assign-standbys` {outcome}"));
+            }
+            check_members(&status, &layout, &destroyed_hosts)?;
             check_domain_limit(&status)?;
             self.fleet.machines.iter().try_for_each(|machine| check_enclave_count(machine, &status))?;
             Ok(status)
@@ -32,7 +43,16 @@ impl OperationsTestbed {
     }
 }
 
-fn check_status(status: &ClusterStatus, layout: &Layout, destroyed_hosts: &[&String]) -> Result<()> {
+/// Returns whether an array has more members on destroyed hosts than standbys on the others.
+fn lacks_standbys(layout: &Layout, destroyed_hosts: &[&String]) -> bool {
+    layout.arrays.iter().any(|array| {
+        let members = array.members.iter().filter(|member| destroyed_hosts.contains(&&member.host));
+        members.count()
+            > array.standbys.iter().filter(|standby| !destroyed_hosts.contains(&&standby.host)).count()
+    })
+}
+
+fn check_hosts(status: &ClusterStatus, layout: &Layout, destroyed_hosts: &[&String]) -> Result<()> {
     for host in status.hosts.iter().filter(|host| !destroyed_hosts.contains(&&host.name)) {
         if let Some(error) = &host.error {
             bail!("host {} does not answer: {error}", host.name);
@@ -44,6 +64,10 @@ fn check_status(status: &ClusterStatus, layout: &Layout, destroyed_hosts: &[&Str
             "host {name} has layout generation {generation:?}; expected {expected_generation}"
         );
     }
+    Ok(())
+}
+
+fn check_members(status: &ClusterStatus, layout: &Layout, destroyed_hosts: &[&String]) -> Result<()> {
     for (member, (id, expected)) in status.iter_members().zip(layout.iter_members()) {
         let (host, report) = (&member.host, &member.report);
         ensure!(

@@ -2,7 +2,7 @@
 //!
 //! The array refills such a slot within a second, so neither the history nor the converged status shows it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use anyhow::{Context, Result};
@@ -26,13 +26,20 @@ pub(super) struct ExitCauses {
 struct LogEvent {
     #[serde(skip)]
     host: String,
+    timestamp: String,
     message: String,
     array: usize,
     slot: u8,
+    pid: u32,
+    release: u32,
+    status: String,
     line: String,
 }
 
 const START_MESSAGE: &str = "enclave started";
+const EXIT_MESSAGE: &str = "enclave exited";
+const KILL_MESSAGE: &str = "killing a replaced member";
+const VOTER_PATTERN: &str = "role=Voter segment=";
 const REFILL_PATTERN: &str = "role=Refilling segment=";
 
 impl LogEvent {
@@ -92,6 +99,7 @@ impl<'a> ExitChecker<'a> {
             let parsed = lines.filter_map(|line| serde_json::from_slice::<LogEvent>(line).ok());
             events.extend(parsed.map(|event| LogEvent { host: machine.name.clone(), ..event }));
         }
+        events.sort_by(|left, right| left.timestamp.cmp(&right.timestamp));
         Ok(events)
     }
 }
@@ -109,15 +117,14 @@ fn find_unexpected_exit(
     causes: &ExitCauses,
 ) -> Option<String> {
     let events = events.iter().filter(|event| (event.array, event.slot) == (old.array, old.slot));
+    let evidence = find_unexpected_refill((old, new), layout_host, events.clone(), causes);
+    if let Some(evidence) = evidence.or_else(|| find_crash(old, events.clone())) {
+        return Some(evidence);
+    }
     let start_hosts = events.clone().filter(|event| event.message == START_MESSAGE).map(|event| &event.host);
     let mut possible_hosts = start_hosts.clone().chain([&old.host]).chain(&causes.full_hosts);
     if new.release != old.release || possible_hosts.any(|host| causes.emptied_hosts.contains(host)) {
         return None;
-    }
-    // A swap needs no refill. This also finds a voter that both started and exited within the round.
-    let mut refill_segments = events.filter_map(LogEvent::get_refill_segment);
-    if let Some(segment) = refill_segments.find(|&segment| segment > old.report.segment) {
-        return Some(format!("the slot refilled in segment {segment}"));
     }
     let may_be_swapped = new.host != old.host
         || old.host != layout_host
@@ -126,3 +133,58 @@ fn find_unexpected_exit(
     (new.pid != old.pid && !may_be_swapped)
         .then(|| format!("its pid changed from {:?} to {:?}", old.pid, new.pid))
 }
+
+/// A swap needs no refill. A fault or a command explains one only until the next voter that it does not affect.
+fn find_unexpected_refill<'a>(
+    (old, new): (&SlotStatus, &SlotStatus),
+    layout_host: &str,
+    events: impl Iterator<Item = &'a LogEvent>,
+    causes: &ExitCauses,
+) -> Option<String> {
+    let is_emptied = |host: &str| causes.emptied_hosts.contains(host);
+    if causes.full_hosts.iter().any(|host| is_emptied(host) || new.release != old.release) {
+        return None;
+    }
+    // A `move` of the slot's own host also names its voter on a standby.
+    let may_exit = |host: &str| is_emptied(host) || (is_emptied(layout_host) && host != new.host);
+    let (mut may_voter_exit, mut voter_release) = (may_exit(&old.host), old.release);
+    // By pid, the start of each enclave that is not known to have voted. Nothing is logged while its daemon is stopped.
+    let mut starts = BTreeMap::new();
+    for event in events {
+        if event.message == START_MESSAGE {
+            starts.insert(event.pid, event);
+        } else if event.line.contains(VOTER_PATTERN)
+            && let Some(start) = starts.remove(&event.pid)
+        {
+            (may_voter_exit, voter_release) = (may_exit(&start.host), start.release);
+        } else if let Some(segment) =
+            event.get_refill_segment().filter(|&segment| segment > old.report.segment)
+            && !may_voter_exit
+            && starts.values().all(|start| !is_emptied(&start.host) && start.release == voter_release)
+        {
+            return Some(format!("the slot refilled in segment {segment}"));
+        }
+    }
+    None
+}
+
+/// A voter that is replaced or leaves exits with 0. Only the daemon that has started it learns its status.
+fn find_crash<'a>(old: &SlotStatus, events: impl Iterator<Item = &'a LogEvent>) -> Option<String> {
+    let mut voter_pids = BTreeSet::from_iter(old.pid);
+    for event in events {
+        match &*event.message {
+            KILL_MESSAGE => _ = voter_pids.remove(&event.pid),
+            EXIT_MESSAGE
+                if voter_pids.contains(&event.pid)
+                    && !["exit status: 0", "unknown"].contains(&&*event.status) =>
+            {
+                return Some(format!("pid {} on {} ended with {}", event.pid, event.host, event.status));
+            }
+            _ => voter_pids.extend(event.line.contains(VOTER_PATTERN).then_some(event.pid)),
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests;
