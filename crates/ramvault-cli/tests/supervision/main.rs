@@ -7,6 +7,7 @@ mod adoption;
 mod control_socket;
 mod faulty_hosts;
 mod fixture;
+mod hung_successors;
 mod leaving;
 mod listeners;
 mod repair_budget;

@@ -4,6 +4,8 @@
 //! delays nobody and finds its requests waiting when it resumes.
 
 mod output;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -31,6 +33,10 @@ use crate::standby::FillProgress;
 
 /// Covers the time from a request to leave to the exit.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
+/// Too short for a pause in which the array replaces a member.
+const MAX_STATUS_DELAY: Duration = Duration::from_secs(2);
+/// After a pause, an enclave takes at most this long to notice that its sessions have ended.
+const SESSION_RECOVERY_TIME: Duration = Duration::from_secs(10);
 /// A changed limit must be able to follow an unanswered renewal.
 const MAX_PENDING_LIMITS: usize = 4;
 
@@ -77,12 +83,14 @@ struct State {
     has_searched_log: bool,
     /// The last `LimitRefill`.
     refill_limit: Option<u32>,
-    /// What an adopted enclave or an earlier host process has published, which needs no answer from it.
+    /// That of its assignment, or what an adopted enclave or an earlier host process has published.
     published_array_id: Option<ArrayId>,
     /// When the unanswered `GetStatus` was sent.
     status_requested_at: Option<Instant>,
     /// Set by `check_responsiveness`, until the next status.
     is_unresponsive: bool,
+    /// When `check_responsiveness` last found a status later than `MAX_STATUS_DELAY`.
+    last_stall_time: Option<Instant>,
     /// By slot, the addresses that the enclave has been told.
     sent_addresses: Vec<Option<SocketAddr>>,
     /// In the order of their responses. The socket's buffer bounds their number.
@@ -200,9 +208,37 @@ impl Enclave {
         !state.is_assignment_sent
     }
 
+    /// Kills an enclave that has not reported its key after `timeout`. It holds no shards.
     pub(super) fn check_responsiveness(&self, timeout: Duration) {
         let mut state = self.state.lock();
-        state.is_unresponsive = state.status_requested_at.is_some_and(|time| time.elapsed() >= timeout);
+        let delay = state.status_requested_at.map(|time| time.elapsed());
+        state.is_unresponsive = delay >= Some(timeout);
+        if delay >= Some(MAX_STATUS_DELAY) {
+            state.last_stall_time = Some(Instant::now());
+        }
+        // Without a certificate it cannot be assigned before the signal arrives.
+        if self.get_uptime() >= timeout && state.certificate.take().is_some() {
+            state.refusal.get_or_insert_with(|| format!("it did not report a boot key within {timeout:?}"));
+            self.process.send_kill_signal();
+        }
+    }
+
+    /// Returns whether its last status shows sessions with most members. It then cannot have missed its replacement.
+    fn has_majority(&self) -> bool {
+        let has_majority = self.read_last_status(|status| {
+            let connected_count = status.peers.as_ref().map_or(0, |peers| peers.connected.len());
+            2 * connected_count > status.member.record.slots.len()
+        });
+        has_majority == Some(true)
+    }
+
+    /// Returns whether its last status shows a voter that knows the current record, and takes part in no seal.
+    pub(super) fn is_current_voter(&self) -> bool {
+        let is_unsealed_voter =
+            self.read_last_status(|status| status.member.role == Role::Voter && !status.member.is_sealed);
+        is_unsealed_voter == Some(true)
+            && self.has_majority()
+            && self.state.lock().last_stall_time.is_none_or(|time| time.elapsed() >= SESSION_RECOVERY_TIME)
     }
 
     pub(super) fn has_overdue_status(&self, timeout: Duration) -> bool {
@@ -220,17 +256,12 @@ impl Enclave {
     }
 
     /// Returns whether both were adopted, and this one is older and has never answered. An earlier daemon then started
-    /// `successor` to replace it. With sessions to most members, `successor` cannot have missed its own replacement.
+    /// `successor` to replace it.
     pub(super) fn is_adopted_predecessor_of(&self, successor: &Self) -> bool {
         let successor_start_time = successor.state.lock().process_start_time;
-        let has_majority = successor.read_last_status(|status| {
-            status
-                .peers
-                .as_ref()
-                .is_some_and(|peers| 2 * peers.connected.len() > status.member.record.slots.len())
-        });
+        let has_majority = successor.has_majority();
         let state = self.state.lock();
-        has_majority == Some(true)
+        has_majority
             && state.status.is_none()
             && state.process_start_time.zip(successor_start_time).is_some_and(|(own, other)| own < other)
     }
@@ -279,7 +310,7 @@ impl Enclave {
         self.state.lock().is_legacy
     }
 
-    /// Returns the array that its last status named, or that was published before its adoption.
+    /// Returns the array that its last status or its assignment named, or that was published before its adoption.
     pub(super) fn get_array_id(&self) -> Option<ArrayId> {
         self.read_last_status(|status| status.array_id).or_else(|| self.state.lock().published_array_id)
     }
@@ -521,6 +552,7 @@ impl Enclave {
             ..Assignment::new(array.genesis.clone(), Slot(slot), evidence.clone(), addresses)
         };
         state.sent_addresses = array.members.iter().map(|member| Some(member.address)).collect();
+        state.published_array_id = Some(array.genesis.compute_id());
         let request = Request::Assign(Box::new(assignment));
         state.is_assignment_sent = self.send_request(state, RequestKind::Boot, &request, &[]);
     }

@@ -12,6 +12,8 @@ use crate::SlotId;
 
 /// Exceeds the interval at which the table is updated.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(2);
+/// Exceeds the time after which an idle enclave closes a session whose packets are dropped.
+const IDLE_SESSION_TIMEOUT: Duration = Duration::from_secs(25);
 
 fn kill_replaced_enclave(enclave: &Enclave, cause: &str) {
     let SlotId { array, slot } = enclave.label.id;
@@ -66,6 +68,15 @@ impl SlotState {
             match enclave.get_join_segment() {
                 _ if voter.get_join_segment().is_some() && may_kill_after_swap(enclave, voter) => {
                     kill_replaced_enclave(enclave, "it does not answer")
+                }
+                // Had it replaced `voter` before it hung, that one would have learned it or lost its sessions.
+                None if enclave.is_unresponsive() && enclave.has_overdue_status(IDLE_SESSION_TIMEOUT) => {
+                    match voter.has_recent_status(MAX_STATUS_AGE) {
+                        true if voter.is_current_voter() => {
+                            kill_replaced_enclave(enclave, "it does not answer, and is no member")
+                        }
+                        _ => voter.request_status(),
+                    }
                 }
                 None if !self.get_target().is_some_and(|target| target.is_served_by(voter)) => {}
                 None if voter.has_recent_status(MAX_STATUS_AGE) => {

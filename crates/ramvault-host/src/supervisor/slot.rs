@@ -75,9 +75,13 @@ impl Target {
         self.array.as_ref().is_some_and(|(_, array)| !array.standbys.is_empty())
     }
 
-    pub fn is_served_by(&self, enclave: &Enclave) -> bool {
+    pub fn may_share_array(&self, enclave: &Enclave) -> bool {
         let array_ids = self.array.as_ref().zip(enclave.get_array_id());
-        self.label == enclave.label && array_ids.is_none_or(|((expected, _), actual)| *expected == actual)
+        array_ids.is_none_or(|((expected, _), actual)| *expected == actual)
+    }
+
+    pub fn is_served_by(&self, enclave: &Enclave) -> bool {
+        self.label == enclave.label && self.may_share_array(enclave)
     }
 }
 

@@ -11,6 +11,9 @@ use super::status::STATUS_TIMEOUT;
 use super::table::SlotTable;
 use crate::SlotId;
 
+/// A member and a successor that both hang leave room for one more.
+const MAX_ENCLAVE_COUNT: usize = 3;
+
 /// How a slot gets to its target while an older enclave runs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) enum ReplacementMethod {
@@ -60,11 +63,17 @@ impl SlotState {
     }
 
     fn lacks_successor(&self) -> bool {
-        let [enclave] = &self.enclaves[..] else { return false };
         // A successor would take the slot of a paused member without a margin.
-        let may_resume = enclave.has_overdue_status(STATUS_TIMEOUT / 2) && !enclave.is_unresponsive();
-        (self.awaits_local_successor(enclave) && !may_resume)
-            || (self.is_unresponsive_member(enclave) && !self.needs_standby(enclave))
+        let may_resume =
+            |enclave: &Enclave| enclave.has_overdue_status(STATUS_TIMEOUT / 2) && !enclave.is_unresponsive();
+        let is_hung = |enclave: &Arc<Enclave>| self.is_hung_enclave(enclave) && !self.needs_standby(enclave);
+        matches!(&self.enclaves[..], [enclave] if self.awaits_local_successor(enclave) && !may_resume(enclave))
+            || ((1..MAX_ENCLAVE_COUNT).contains(&self.enclaves.len()) && self.enclaves.iter().all(is_hung))
+    }
+
+    /// Returns how many tables its enclaves need beyond the member's, with a successor that is about to start.
+    fn count_extra_tables(&self) -> u64 {
+        self.enclaves.len().saturating_sub(1) as u64 + u64::from(self.should_start_successor())
     }
 
     /// The host may not kill an enclave whose array is unknown, so a successor would vote without the slot's port.
@@ -73,8 +82,9 @@ impl SlotState {
     }
 
     /// Its successor decodes from the other members, and takes the slot only if `enclave` is then still silent.
-    fn is_unresponsive_member(&self, enclave: &Enclave) -> bool {
-        self.get_target().is_some_and(|target| target.is_served_by(enclave))
+    /// It may be of another build, but not of another array.
+    fn is_hung_enclave(&self, enclave: &Enclave) -> bool {
+        self.get_target().is_some_and(|target| target.may_share_array(enclave))
             && enclave.is_unresponsive()
             && !enclave.is_legacy()
     }
@@ -127,7 +137,7 @@ impl SlotTable {
             }
             // The next successor needs a new check of the memory.
             if slot.replacement_method == ReplacementMethod::Prefill
-                && slot.enclaves.len() == 1
+                && (slot.enclaves.len() == 1 || slot.enclaves.iter().any(|enclave| enclave.is_unresponsive()))
                 && !slot.lacks_successor()
             {
                 slot.replacement_method = ReplacementMethod::Undecided;
@@ -138,9 +148,9 @@ impl SlotTable {
         };
         let undecided = Vec::from_iter(self.slots.values().filter(is_undecided).map(|slot| slot.id));
         // A successor's table becomes resident only when it fills, so each is charged its final size.
-        let has_two_tables = |slot: &&SlotState| slot.enclaves.len() > 1 || slot.should_start_successor();
         let get_table_bytes = |slot: &SlotState| slot.get_member_bytes(MemoryPlan::get_resting_bytes);
-        let mut used_bytes: u64 = self.slots.values().filter(has_two_tables).map(get_table_bytes).sum();
+        let mut used_bytes: u64 =
+            self.slots.values().map(|slot| slot.count_extra_tables() * get_table_bytes(slot)).sum();
         let has_new_slot = used_bytes > 0 && self.slots.values().any(SlotState::has_never_started);
         self.is_memory_overcommitted = false;
         if undecided.is_empty() && !has_new_slot {
@@ -159,7 +169,7 @@ impl SlotTable {
             if used_bytes + table_bytes <= free_bytes {
                 (slot.replacement_method, used_bytes) =
                     (ReplacementMethod::Prefill, used_bytes + table_bytes);
-            } else if used_bytes == 0 && !slot.is_unresponsive_member(&slot.enclaves[0]) {
+            } else if used_bytes == 0 && !slot.is_hung_enclave(&slot.enclaves[0]) {
                 slot.stop_first(format!(
                     "a second table needs {table_bytes} bytes, and the host has {free_bytes} free"
                 ));
