@@ -118,6 +118,24 @@ fn successors_get_neither_the_spares_nor_the_unwritten_tables_of_members() {
     });
 }
 
+/// A successor that waits for its margin behind a silent member keeps spares like any voter.
+#[test]
+fn a_successor_starts_only_with_memory_for_its_spares() {
+    run_in_namespaces(|| {
+        // Beyond its reserve, a host has 180 MiB: room for two members and a table, but not for three members.
+        set_available_memory(215);
+        let arguments = [&VOLUME[..], &["--standbys", "0"]].concat();
+        let (cluster, _hosts) = TestDeployment::start(&SEVEN_DOMAINS, "").create_volume(&arguments);
+        assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster)]));
+        let status = cluster.wait_for_status(|status| status.is_healthy());
+        for host in &status.hosts {
+            let members = Vec::from_iter(status.iter_members().filter(|member| member.host == host.name));
+            let has_stopped_first = members.iter().any(|member| member.stop_first_cause.is_some());
+            assert_eq!(has_stopped_first, members.len() == 2, "{}", host.name);
+        }
+    });
+}
+
 #[test]
 fn a_successor_returns_the_memory_of_a_standby_before_that_starts() {
     // An enclave takes 5.3 MiB. Only h0 has room for a second one, and so it has the only standby.

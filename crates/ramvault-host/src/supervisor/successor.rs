@@ -147,8 +147,8 @@ impl SlotTable {
             slot.replacement_method == ReplacementMethod::Undecided && slot.lacks_successor()
         };
         let undecided = Vec::from_iter(self.slots.values().filter(is_undecided).map(|slot| slot.id));
-        // A successor's table becomes resident only when it fills, so each is charged its final size.
-        let get_table_bytes = |slot: &SlotState| slot.get_member_bytes(MemoryPlan::get_resting_bytes);
+        // A successor's memory becomes resident late, and behind a silent member it keeps spares like a voter.
+        let get_table_bytes = |slot: &SlotState| slot.get_member_bytes(MemoryPlan::get_total_bytes);
         let mut used_bytes: u64 =
             self.slots.values().map(|slot| slot.count_extra_tables() * get_table_bytes(slot)).sum();
         let has_new_slot = used_bytes > 0 && self.slots.values().any(SlotState::has_never_started);
@@ -171,7 +171,7 @@ impl SlotTable {
                     (ReplacementMethod::Prefill, used_bytes + table_bytes);
             } else if used_bytes == 0 && !slot.is_hung_enclave(&slot.enclaves[0]) {
                 slot.stop_first(format!(
-                    "a second table needs {table_bytes} bytes, and the host has {free_bytes} free"
+                    "a second table needs {table_bytes} bytes with its spares, and the host has {free_bytes} free"
                 ));
             }
         }
