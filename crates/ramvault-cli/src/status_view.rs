@@ -91,6 +91,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     );
     lines.extend(format_lifecycles(status));
     lines.extend(format_isolation_warnings(status));
+    lines.extend(format_signer_warning(status));
     lines.extend(status.find_deployment_fault().map(|fault| format!("warning: {fault}")));
     lines.extend(status.hosts.iter().filter_map(|host| Some(format!("warning: {}", host.error.as_ref()?))));
     lines.extend(status.iter_members().filter_map(|member| {
@@ -160,6 +161,26 @@ fn format_isolation_warnings(status: &ClusterStatus) -> Vec<String> {
         )
     };
     hosts.into_iter().map(format_warning).collect()
+}
+
+/// No host can test the signer's paths, so this goes by the arrays in which some voters have its session.
+fn format_signer_warning(status: &ClusterStatus) -> Option<String> {
+    let has_signer =
+        |array: &&ArrayStatus| array.members.iter().any(|member| member.report.is_signer_connected);
+    let members = status.arrays.iter().filter(has_signer).flat_map(|array| &array.members);
+    let voters =
+        Vec::from_iter(members.filter(|member| {
+            member.is_voter() && member.has_answered() && !member.report.is_signer_connected
+        }));
+    let hosts = Vec::from_iter(BTreeSet::from_iter(voters.iter().map(|member| member.host.as_str())));
+    (!voters.is_empty()).then(|| {
+        format!(
+            "warning: the signer has no session with {} on {}; if that lasts, they count as down for it, so check \
+             its path to their ports",
+            format_count(voters.len(), "voter"),
+            hosts.join(", ")
+        )
+    })
 }
 
 /// Formats arrays of the same role and state. The counts are those of the fullest member.

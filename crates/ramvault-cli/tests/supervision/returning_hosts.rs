@@ -1,16 +1,16 @@
 //! A host comes back after standbys have taken its slots.
 
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use ramvault::{Options, Volume, block_on};
-use ramvault_harness::fleet::{Fleet, OPERATOR_ADDRESS, run_program};
+use ramvault_harness::fleet::{Fleet, Machine, OPERATOR_ADDRESS, run_program};
 use ramvault_host::{Cluster, ClusterStatus, SlotStatus};
 
 use crate::fixture::create_distinct_build;
 use crate::silent_members::start_deployment;
-use crate::support::privileges::{create_fleet, run_in_namespaces};
+use crate::support::privileges::{create_fleet, run_expected_failure_in_namespaces, run_in_namespaces};
 use crate::support::{Signal, TIMEOUT, send_signal, wait_until};
 
 fn create_volume() -> (Fleet, Cluster) {
@@ -106,48 +106,111 @@ fn a_slot_does_not_return_to_a_host_whose_enclave_ports_are_closed() {
     });
 }
 
+/// Three times the delay of a return, and longer than a dial test takes to fail.
+const OBSERVATION_TIME: Duration = Duration::from_secs(6);
+const FIREWALLED_HOSTS: [&str; 2] = ["h1", "h2"];
+
+fn attach_signer(cluster: &Cluster) -> Volume {
+    let options = Options { attach_timeout: TIMEOUT, operation_timeout: TIMEOUT, ..Options::default() };
+    let (credential, addresses) = (cluster.load_credential().unwrap(), cluster.get_addresses());
+    block_on(Volume::attach_with_options(&credential, &addresses, options)).unwrap()
+}
+
+fn wait_for_standbys(cluster: &Cluster, count: usize) {
+    wait_until("that many slots are on standbys, and the signer reaches those", || {
+        let status = cluster.get_status();
+        let mut members = status.iter_members().filter(|member| !FIREWALLED_HOSTS.contains(&&*member.host));
+        status.is_healthy()
+            && status.arrays[0].count_occupied_standbys() == count
+            && members.all(|member| member.report.is_signer_connected)
+    });
+}
+
+fn block_signer(machine: &Machine) {
+    machine.add_input_rule(&format!("ip saddr {OPERATOR_ADDRESS} tcp dport 27401-27500 drop")).unwrap();
+}
+
+/// Returns the members that wait for the signer's dial test. Fails if a slot votes on a firewalled host.
+fn list_waiting_members(cluster: &Cluster) -> Vec<SlotStatus> {
+    let mut members = cluster.get_status().arrays[0].members.clone();
+    let has_returned = |member: &SlotStatus| member.is_voter() && FIREWALLED_HOSTS.contains(&&*member.host);
+    assert!(!members.iter().any(has_returned), "a slot has returned beyond the signer's reach");
+    members.retain(|member| {
+        let obstacle = member.pending_leave.as_ref().and_then(|leave| leave.obstacle.as_ref());
+        obstacle.is_some_and(|obstacle| obstacle.contains("signer cannot reach"))
+    });
+    members
+}
+
+/// Reboots two hosts behind a firewall that drops the returned signer, so that four slots wait on standbys.
+fn return_hosts_behind_firewall() -> (Fleet, Cluster, Volume) {
+    let (fleet, cluster) = create_volume();
+    let volume = attach_signer(&cluster);
+    for (machine, count) in fleet.machines[1..].iter().zip([2, 4]) {
+        machine.power_off().unwrap();
+        wait_for_standbys(&cluster, count);
+    }
+    for machine in &fleet.machines[1..3] {
+        block_signer(machine);
+        machine.start_daemon().unwrap();
+    }
+    wait_until("the four members name the cause", || list_waiting_members(&cluster).len() == 4);
+    thread::sleep(OBSERVATION_TIME);
+    list_waiting_members(&cluster);
+    (fleet, cluster, volume)
+}
+
 #[test]
 fn no_slot_returns_to_a_host_that_the_signer_cannot_reach() {
     run_in_namespaces(|| {
-        let (fleet, cluster) = create_volume();
-        let options = Options { attach_timeout: TIMEOUT, operation_timeout: TIMEOUT, ..Options::default() };
-        let (credential, addresses) = (cluster.load_credential().unwrap(), cluster.get_addresses());
-        let volume = block_on(Volume::attach_with_options(&credential, &addresses, options)).unwrap();
-        let wait_for_standbys = |count| {
-            wait_until("that many slots are on standbys, and the signer reaches those", || {
-                let status = cluster.get_status();
-                let mut members =
-                    status.iter_members().filter(|member| !["h1", "h2"].contains(&&*member.host));
-                status.is_healthy()
-                    && status.arrays[0].count_occupied_standbys() == count
-                    && members.all(|member| member.report.is_signer_connected)
-            });
-        };
-        for (machine, count) in fleet.machines[1..].iter().zip([2, 4]) {
-            machine.power_off().unwrap();
-            wait_for_standbys(count);
-        }
-        for machine in &fleet.machines[1..3] {
-            machine
-                .add_input_rule(&format!("ip saddr {OPERATOR_ADDRESS} tcp dport 27401-27500 drop"))
-                .unwrap();
-            machine.start_daemon().unwrap();
-        }
-        let list_waiting_members = || {
-            let members = cluster.get_status().arrays[0].members.clone();
-            let has_returned =
-                |member: &SlotStatus| member.is_voter() && ["h1", "h2"].contains(&&*member.host);
-            assert!(!members.iter().any(has_returned), "a slot has returned beyond the signer's reach");
-            let obstacles = members.into_iter().filter_map(|member| member.pending_leave?.obstacle);
-            Vec::from_iter(obstacles.filter(|obstacle| obstacle.contains("signer cannot reach")))
-        };
-        wait_until("the four members name the cause", || list_waiting_members().len() == 4);
-        // Three times the delay of a return.
-        std::thread::sleep(Duration::from_secs(6));
-        list_waiting_members();
+        let (fleet, cluster, volume) = return_hosts_behind_firewall();
         volume.write(1, b"value").wait().unwrap();
         fleet.machines[1..3].iter().for_each(|machine| machine.remove_input_rules().unwrap());
-        wait_for_standbys(0);
+        wait_for_standbys(&cluster, 0);
+    });
+}
+
+#[test]
+fn no_slot_returns_to_a_firewalled_host_while_the_signer_restarts() {
+    run_in_namespaces(|| {
+        let (fleet, cluster, volume) = return_hosts_behind_firewall();
+        // The tests fail 5 s after they began, if each enclave gets to run.
+        thread::sleep(OBSERVATION_TIME);
+        drop(volume);
+        thread::sleep(OBSERVATION_TIME);
+        list_waiting_members(&cluster);
+        let volume = attach_signer(&cluster);
+        volume.write(1, b"value").wait().unwrap();
+        fleet.machines[1..3].iter().for_each(|machine| machine.remove_input_rules().unwrap());
+        wait_for_standbys(&cluster, 0);
+    });
+}
+
+/// See journal/bugs/slots-returned-beyond-the-signers-reach.md.
+#[test]
+#[should_panic(expected = "a slot has returned beyond the signer's reach")]
+fn no_slot_returns_to_a_firewalled_host_while_its_member_is_paused() {
+    run_expected_failure_in_namespaces("a slot has returned beyond the signer's reach", || {
+        let (_fleet, cluster, _volume) = return_hosts_behind_firewall();
+        let members = list_waiting_members(&cluster);
+        members.iter().flat_map(|member| member.pid).take(1).for_each(|pid| send_signal(pid, Signal::STOP));
+        let start_time = Instant::now();
+        while start_time.elapsed() < 5 * OBSERVATION_TIME {
+            list_waiting_members(&cluster);
+        }
+    });
+}
+
+#[test]
+fn status_names_the_hosts_that_the_connected_signer_does_not_reach() {
+    run_in_namespaces(|| {
+        let (fleet, cluster) = create_volume();
+        block_signer(&fleet.machines[1]);
+        let _volume = attach_signer(&cluster);
+        wait_until("status names only h1", || {
+            let output = fleet.create_command("status").output().unwrap();
+            String::from_utf8_lossy(&output.stdout).contains("the signer has no session with 2 voters on h1;")
+        });
     });
 }
 
@@ -155,9 +218,7 @@ fn no_slot_returns_to_a_host_that_the_signer_cannot_reach() {
 fn a_member_behind_a_firewall_does_not_block_erasure_although_its_host_answers() {
     run_in_namespaces(|| {
         let (fleet, cluster) = create_volume();
-        let options = Options { attach_timeout: TIMEOUT, operation_timeout: TIMEOUT, ..Options::default() };
-        let (credential, addresses) = (cluster.load_credential().unwrap(), cluster.get_addresses());
-        let volume = block_on(Volume::attach_with_options(&credential, &addresses, options)).unwrap();
+        let volume = attach_signer(&cluster);
         // After the first rule it can still dial its peers.
         for rule in ["tcp dport 27401-27500 drop", "tcp sport 27401-27500 drop"] {
             fleet.machines[6].add_input_rule(rule).unwrap();

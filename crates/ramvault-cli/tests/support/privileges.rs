@@ -35,6 +35,18 @@ pub fn run_in_namespaces(test: impl FnOnce()) {
     assert!(report.contains("test result: ok. 1 passed"), "the test did not run in its namespaces");
 }
 
+/// For a test with `#[should_panic(expected = message)]`. The run in the namespaces passes only with that panic,
+/// and this one then repeats it.
+#[track_caller]
+pub fn run_expected_failure_in_namespaces(message: &str, test: impl FnOnce()) {
+    if is_isolated() {
+        return test();
+    }
+    check_isolation().expect("an expected failure cannot be skipped");
+    run_in_namespaces(test);
+    panic!("{message}");
+}
+
 /// Creates one machine per entry of `domains`, inside [`run_in_namespaces`]. No daemon runs yet.
 pub fn create_fleet(domains: &[&str]) -> Fleet {
     Fleet::create(Path::new(get_ramvault_path()), Path::new("/run/fleet"), domains).unwrap()

@@ -219,7 +219,7 @@ fn describe_obstacle(is_legacy: bool, answer: Option<&EnclaveStatus>) -> Option<
         return Some("its build cannot ask to leave, so only a running command can replace it".to_owned());
     }
     if answer.has_unreachable_successor {
-        return Some("the connected signer cannot reach its successor".to_owned());
+        return Some("the signer cannot reach its successor; a connected signer repeats the test".to_owned());
     }
     answer.member.leave_refusal.map(|refusal| {
         format!("the array would keep {} voters, and needs {}", refusal.voter_count, refusal.required_count)

@@ -22,6 +22,10 @@ pub(super) struct DialTestState {
     next_request_time: Timestamp,
     /// The last client that reached the enclave, and when it reported that.
     last_success: Option<(NodeKey, Timestamp)>,
+    /// The first request since then, while a client has had a session.
+    first_request_time: Option<Timestamp>,
+    /// The requests of `RESULT_LIFETIME` had no success, and none has had one since.
+    has_failed: bool,
 }
 
 /// Marks a client's link that closes as soon as its handshake has authenticated the listener.
@@ -33,13 +37,18 @@ pub(super) struct DialTest {
 impl Endpoint {
     /// Returns whether `client` has a session with this member, and has not recently shown that it can open one with
     /// the enclave `key`. Calls repeat the test. A client below [`DIAL_TEST_VERSION`] is not tested, nor is an
-    /// enclave that will take over this member's address.
+    /// enclave that will take over this member's address. A failed test counts until one succeeds, because a client
+    /// that has paused or restarts will return.
     pub fn is_unreachable_for_client(&mut self, now: Timestamp, client: NodeKey, key: NodeKey) -> bool {
         let Some(client_index) = (self.routes.iter())
             .rfind(|route| route.key == client && route.remote.version >= DIAL_TEST_VERSION)
             .map(|route| route.link_index)
         else {
-            return false;
+            let route = self.routes.iter_mut().find(|route| route.key == key);
+            return route.is_some_and(|route| {
+                route.dial_test.first_request_time = None;
+                route.dial_test.has_failed
+            });
         };
         let Some(route) = self.routes.iter_mut().find(|route| route.key == key) else { return true };
         let Some((slot, address)) = route.remote.slot.zip(route.remote.advertised_address.clone()) else {
@@ -51,6 +60,7 @@ impl Endpoint {
         let state = &mut route.dial_test;
         let is_reached =
             state.last_success.is_some_and(|(other, time)| other == client && now < time + RESULT_LIFETIME);
+        state.has_failed |= now >= *state.first_request_time.get_or_insert(now) + RESULT_LIFETIME;
         if now >= state.next_request_time {
             state.next_request_time = now + REQUEST_INTERVAL;
             self.get_link(client_index)
@@ -108,7 +118,9 @@ impl Endpoint {
 
     pub(super) fn record_dial_success(&mut self, now: Timestamp, client: NodeKey, key: NodeKey) {
         for route in self.routes.iter_mut().filter(|route| route.key == key) {
-            route.dial_test.last_success = Some((client, now));
+            let state = &mut route.dial_test;
+            (state.last_success, state.first_request_time, state.has_failed) =
+                (Some((client, now)), None, false);
         }
     }
 }

@@ -53,6 +53,21 @@ fn a_successor_is_reachable_only_while_it_answers_the_client() {
 }
 
 #[test]
+fn a_failed_dial_test_counts_without_a_client_until_one_succeeds() {
+    let mut network = Network::start();
+    let (client, successor) = (network.connect_client(), add_successor(&mut network, None));
+    let absent_client = network.add_node(LocalNode::client(&network.keys.credential_key), None, vec![]);
+    network.get_node(successor).is_paused = true;
+    assert!(is_unreachable(&mut network, client, successor));
+    assert!(!is_unreachable(&mut network, absent_client, successor));
+    assert_stays_unreachable(&mut network, client, successor);
+    assert!(is_unreachable(&mut network, absent_client, successor));
+    network.get_node(successor).is_paused = false;
+    network.wait_until(|network| !is_unreachable(network, client, successor));
+    assert!(!is_unreachable(&mut network, absent_client, successor));
+}
+
+#[test]
 fn another_enclave_at_the_successors_address_does_not_pass_its_dial_test() {
     let mut network = Network::start();
     let (client, successor) = (network.connect_client(), add_successor(&mut network, Some(1)));
