@@ -15,6 +15,8 @@ That `Join` removes a member that is only silent, and the host's conclusion is a
 
 Nor can the signer conclude it. It sees an unlisted enclave that answers nothing at four addresses, and the same if the members run on standbys that are cut off from it. In that history the array is intact, so `Lost` would be the wrong answer, and its runbook ends in `down`.
 
+A new path from the host to the signer would not help either. The upgrade replaces the signer after the enclaves, so in this window both run released code, and the signer believes only enclaves.
+
 Upgrading the enclaves first avoids the case, but the changelog puts the hosts first: an old daemon's memory use during an upload can lose data, which is worse.
 
 **Test.** `status_reports_a_loss_among_enclaves_of_the_previous_release`, with a copy of the enclave binary in which the request has another name.

@@ -1,4 +1,4 @@
-# A silent or older member hid a loss during a refill (partly open)
+# A silent or older member hid a loss during a refill
 
 **Found by** a model tester of the protocol's fixes.
 
@@ -15,13 +15,23 @@ A member that withholds its answer, because it has a session with a restarted me
 
 Making the joiner refuse the silent member's ranges was rejected. That makes the report true by destroying an array that could recover.
 
-**Tests.** `a_loss_during_a_refill_is_reported_although_another_member_is_silent` failed before. `an_array_that_the_replies_of_a_silent_decoder_restore_is_not_reported_as_lost` fails without the list, and `an_array_that_the_open_gathers_of_a_silent_decoder_restore_is_not_reported_as_lost` with a bound that is one lower. The case was not repeated on real processes.
+**Tests.** `a_loss_during_a_refill_is_reported_although_another_member_is_silent` failed before. `an_array_that_the_replies_of_a_silent_decoder_restore_is_not_reported_as_lost` fails without the list, and `an_array_that_the_open_gathers_of_a_silent_decoder_restore_is_not_reported_as_lost` with a bound that is one lower.
 
 **Cost.** Two messages in protocol version 5, and one bit per range and peer.
 
-## Why the rest has no fix
+## The first fix lasted 2 s
+
+A model tester of the core ran it on real processes. `status` said `lost`, and then `unavailable` again; with the member paused earlier, or its machine off, it never said `lost`.
+The transport closes a silent member's session, and the check needed a `Join` for every slot without one. The schedules had left that session open.
+
+Only a slot that a blank enclave asks for now counts as restarted, and any other is silent. `a_loss_during_a_refill_stays_reported_without_a_session_to_the_silent_member` failed before, and the tester's three cases pass.
+
+## Why the last ranges have no fix
 
 Let the joiner lack only the ranges that the silent member could have decoded, at most 64 or a quarter of the array beside those that it has fetched. In one history that member has the shards, and the array recovers when it returns. In the other it has not.
-Every node that answers has seen the same messages in both, so no report of a loss is true in both. `a_loss_at_the_last_range_of_a_refill_is_reported_although_another_member_is_silent` is expected to fail.
+Every node that answers has seen the same messages in both, so no report of a loss is true in both.
+
+`a_loss_at_the_last_range_of_a_refill_is_reported_although_another_member_is_silent` demanded that report, and was expected to fail. Its expectation was wrong.
+`a_loss_at_the_last_range_of_a_refill_is_reported_once_the_silent_member_answers` replaces it. It runs both histories, compares every message that the other nodes get, and requires the recovery in one and the report in the other.
 
 Members of protocol version 2 tell neither their sessions nor what they have served, so the same holds for any range among them. Restarting the joiner or the silent member makes its slot blank, which counts.

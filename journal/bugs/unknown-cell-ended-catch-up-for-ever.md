@@ -12,6 +12,10 @@ Nothing ended that refusal. After the repair the member counted as undamaged, an
 The member keeps the set of sectors whose version is unknown, and refuses only while it is not empty. A repair or an overwrite removes a sector, because both log a write that is at least as new as any that was missed.
 Each such sector is damaged, so a member that refuses counts as down. Within the fault limit no voter has one, since a member repairs before it votes.
 
-Beyond the limit, such a sector still kept a lagging member from all other sectors. That member now counts a refusing peer as a holder: it takes the list of writes from any peer that serves, stores those that do not decode without shards, and repairs them from the tables. That also works around members of earlier releases, which refuse for ever. If no peer serves, it waits for the overwrite.
+Beyond the limit, such a sector still kept a lagging member from all other sectors. That member now counts a refusing peer as a holder: it takes the list of writes from any peer that serves, stores those that do not decode without shards, and repairs them from the tables. That also works around members of earlier releases, which refuse for ever.
+
+**Open.** If no peer serves, it waits for the overwrite, and so does `wait_erased` of every sector of the array. A model tester of the core showed that with a sector damaged on 8 members, and a member that was paused while all 12 peers restarted.
+No peer can then say whether the laggard has missed a write of that sector. Skipping it would let the laggard's old cell count as current. A fix needs a reply that names the unknown sectors, and a laggard that gives up its intact cells of them; it was not built.
+`a_laggard_catches_up_although_no_peer_knows_the_version_of_a_lost_sector` is expected to fail.
 
 Tests: `successors_that_copied_a_corrupt_cell_serve_catch_up`, `a_sector_of_unknown_version_does_not_keep_a_laggard_from_the_other_sectors` and `joiners_serve_catch_up_once_a_sector_of_unknown_version_is_overwritten`.

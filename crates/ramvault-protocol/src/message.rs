@@ -299,6 +299,9 @@ pub struct Presence {
     /// Whether a read quorum has answered this member since the previous check of its peers. `None` before version 5.
     #[serde(skip)]
     pub has_peer_quorum: Option<bool>,
+    /// As in an [`Ack`]. It follows `has_peer_quorum`, and is false below protocol version 5.
+    #[serde(skip)]
+    pub is_spare_memory_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

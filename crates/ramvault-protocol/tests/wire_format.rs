@@ -149,6 +149,7 @@ fn create_version_2_messages() -> Vec<Message> {
             is_missing_ranges: true,
             answers_label_checks: false,
             has_peer_quorum: None,
+            is_spare_memory_full: false,
         }),
         Body::Attach(Attach {
             epoch: 2,

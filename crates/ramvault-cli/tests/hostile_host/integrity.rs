@@ -163,7 +163,7 @@ fn an_undecodable_sector_blocks_no_upgrade() {
     fixture.wait_for_members(HOME, &[0, 1, 2, 3], |member| member.damaged_count == 1);
     let key = fixture.cluster().directory().load_release_key().unwrap();
     let build = Build::sign(crate::support::ENCLAVE.as_ref(), 2, &key).unwrap();
-    let options = UpgradeOptions { keep_min_release: true, margin: Some(0), timeout: TIMEOUT };
+    let options = UpgradeOptions { keep_min_release: true, margin: Some(0), timeout: REFUSAL_TIMEOUT };
     fixture
         .cluster()
         .upgrade(&build, &options, &|_, _, _| ())

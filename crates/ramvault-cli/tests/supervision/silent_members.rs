@@ -116,6 +116,33 @@ fn a_fourth_loss_while_a_rebooted_host_fills_is_reported() {
     });
 }
 
+/// Its swap needs the promises of 10 voters, like any other replacement.
+#[test]
+fn a_fourth_loss_beside_a_filled_successor_is_reported() {
+    let (cluster, _hosts) = start_deployment(7, &["--standbys=0", SLOW_REFILL]);
+    let pids = Vec::from_iter((0..13).map(|slot| cluster.get_pid(0, slot)));
+    let (moved_slots, other_slots) =
+        (list_slots(&cluster, "h0"), ["h1", "h2"].map(|host| list_slots(&cluster, host)));
+    let mut lost_pids = Vec::from_iter(other_slots.concat()[..3].iter().map(|&slot| pids[slot]));
+    // It times out, after it has changed the layout. The paused member then denies the successor its margin.
+    cluster.run(&["move", "--from", "h0", "--margin=2", "--timeout-seconds=1"]);
+    send_signal(lost_pids[0], Signal::STOP);
+    wait_until("a successor has filled", || {
+        let members = cluster.get_status().arrays.remove(0).members;
+        let has_filled = |&&slot: &&usize| {
+            members[slot].get_successor().is_some_and(|successor| successor.refill_progress == 1.0)
+        };
+        lost_pids.extend(moved_slots.iter().find(has_filled).map(|&slot| pids[slot]));
+        lost_pids.len() == 4
+    });
+    send_signals(&lost_pids, Signal::STOP);
+    send_signals(&lost_pids, Signal::KILL);
+    wait_until("the array is lost", || cluster.get_status().get_state() == ArrayState::Lost);
+    wait_until("a signer learns of the loss", || {
+        matches!(cluster.attach_with_options(Default::default()), Err(ramvault::Error::Lost { .. }))
+    });
+}
+
 /// Creates a volume whose build lacks the feature that the string `name` stands for, as an earlier release does.
 pub fn start_deployment_without(
     name: &[u8],

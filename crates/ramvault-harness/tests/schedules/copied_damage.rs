@@ -131,3 +131,16 @@ fn a_sector_of_unknown_version_does_not_keep_a_laggard_from_the_other_sectors() 
     let shards = list_shards(&script, laggard);
     assert!(shards.iter().any(|held| (held.sector.0, held.version) == (1, commit) && held.bytes.is_some()));
 }
+
+/// Open bug: journal/bugs/unknown-cell-ended-catch-up-for-ever.md.
+#[test]
+#[should_panic(expected = "the laggard has not caught up")]
+fn a_laggard_catches_up_although_no_peer_knows_the_version_of_a_lost_sector() {
+    let mut script = Script::start();
+    let laggard = create_laggard(&mut script);
+    refill_without_a_version(&mut script);
+    (8..12).for_each(|slot| _ = script.cycle_member(slot));
+    script.heal();
+    script.run_for(SETTLING_TIME);
+    assert_eq!(script.get_status(laggard).last, script.get_commit(0), "the laggard has not caught up");
+}

@@ -211,3 +211,31 @@ fn an_undecodable_write_and_three_silent_holders_do_not_block_an_attach() {
     assert!(script.is_attached(successor), "10 voters answer, but the signer has not attached");
     assert_eq!(script.read(successor, 1), Written(V1));
 }
+
+/// The 10 voters hold the same in both histories, so neither a rollback nor a forced level is safe in the test above.
+#[test]
+fn a_seal_that_waits_for_three_silent_members_keeps_the_value_that_only_they_can_tell() {
+    for is_acknowledged in [false, true] {
+        let mut script = Script::start_with_all_spares();
+        let (writer, founders) = (script.writer, script.founders.clone());
+        let version = script.get_next_version();
+        let holders = founders[if is_acknowledged { 0..8 } else { 3..8 }].to_vec();
+        script.drop_messages(move |envelope| {
+            carries_entry(envelope, version) && !holders.contains(&envelope.to)
+        });
+        script.drop_messages(
+            move |envelope| matches!(&envelope.message.body, Body::Write(write) if write.commit >= version),
+        );
+        let token = script.begin_write(writer, SECTOR, V2);
+        script.run_for(Duration::from_millis(1));
+        assert_eq!(script.is_committed(writer, token), is_acknowledged);
+        script.kill(writer);
+        script.isolate(&founders[..3]);
+        script.corrupt(founders[3], SECTOR, Corruption::FlipLogBit(SHARD_BIT));
+        script.begin_attach(0);
+        script.run_for(Duration::from_secs(60));
+        script.heal();
+        script.run_for(SETTLING_TIME);
+        script.resume_service(Written(if is_acknowledged { V2 } else { V1 }));
+    }
+}

@@ -191,6 +191,22 @@ fn a_loss_during_a_refill_is_reported_although_another_member_is_silent() {
     assert!(probe_after_three_restarts(&mut script, None), "the loss is not reported");
 }
 
+/// The transport closes the session with a silent member after some seconds.
+#[test]
+fn a_loss_during_a_refill_stays_reported_without_a_session_to_the_silent_member() {
+    let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
+    script.pause_refill(0, 0);
+    let silent_member = script.founders[1];
+    script.isolate(&[silent_member]);
+    probe_after_three_restarts(&mut script, None);
+    for member in script.get_members(0)[..10].to_vec() {
+        script.set_disconnected_slots(member, [1, 10, 11, 12].map(Slot).into_iter().collect());
+    }
+    let standby = start_probe(&mut script);
+    script.run_for(2 * SETTLING_TIME);
+    assert!(has_reported_loss(&script, standby), "the loss is no longer reported");
+}
+
 /// Only the restarted members have seen the requests of the silent decoder, which completes the refill when it returns.
 #[test]
 fn an_array_that_the_open_gathers_of_a_silent_decoder_restore_is_not_reported_as_lost() {
@@ -225,14 +241,55 @@ fn an_array_that_the_open_gathers_of_a_silent_decoder_restore_is_not_reported_as
     script.resume_service(Written(V1));
 }
 
-/// The joiner cannot tell this from the schedule above (journal/bugs/silent-member-hides-a-loss-during-a-refill.md).
-#[test]
-#[should_panic(expected = "the loss is not reported")]
-fn a_loss_at_the_last_range_of_a_refill_is_reported_although_another_member_is_silent() {
+/// Leaves the last range to a silent decoder, which has the restarted members' shards of it if
+/// `has_shards`. Returns the messages that all other nodes get, and whether a loss is reported once it has returned.
+fn run_with_silent_decoder(has_shards: bool) -> (Vec<(NodeId, NodeId, Message)>, bool) {
     let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
-    let (silent_member, range_count) =
-        (script.founders[1], script.get_status(script.founders[0]).range_count);
-    script.isolate(&[silent_member]);
-    script.pause_refill(0, range_count - 1);
-    assert!(probe_after_three_restarts(&mut script, None), "the loss is not reported");
+    let founders = script.founders.clone();
+    let (decoder, range_count) = (founders[9], script.get_status(founders[0]).range_count);
+    let last_range = range_count - 1;
+    let joiner = script.restart_member(0, 0);
+    script.drop_messages(
+        move |envelope| matches!(envelope.message.body, Body::Refill { range, .. } if range >= last_range),
+    );
+    let restarted = founders[10..].to_vec();
+    let requests = script.hold_messages(move |envelope| {
+        matches!(&envelope.message.body, Body::Fetch(fetch) if fetch.sectors[0].0 >= 128 * last_range)
+            && !founders[10..].contains(&envelope.to)
+    });
+    script.wait_until("only that range is missing", |cluster| {
+        cluster.get_status(joiner).refilled_range_count == last_range
+    });
+    script.drop_messages(move |envelope| {
+        !has_shards && envelope.to == decoder && restarted.contains(&envelope.from)
+    });
+    let body = Body::Refill { range: last_range, first_needed_range: last_range };
+    let message = Message { segment: script.get_record(0).segment, body };
+    script.deliver(Envelope { from: joiner, to: decoder, message });
+    script.run_for(Duration::from_millis(10));
+    script.set_clock_frozen(decoder, true);
+    let partition = script.isolate(&[decoder]);
+    let copies = script.copy_messages(move |envelope| envelope.to != decoder);
+    assert!(!probe_after_three_restarts(&mut script, None), "has_shards {has_shards}");
+    let received = script.remove_rule(copies).into_iter().map(|copy| (copy.from, copy.to, copy.message));
+    let received = received.collect();
+
+    script.remove_rule(partition);
+    script.release(requests);
+    script.set_clock_frozen(decoder, false);
+    let standby = start_probe(&mut script);
+    script.run_for(2 * SETTLING_TIME);
+    let is_lost = has_reported_loss(&script, standby);
+    if has_shards {
+        script.resume_service(Written(V1));
+    }
+    (received, is_lost)
+}
+
+/// No node that answers can tell the lost array from the one that recovers, so neither is reported earlier.
+#[test]
+fn a_loss_at_the_last_range_of_a_refill_is_reported_once_the_silent_member_answers() {
+    let [recovered, lost] = [true, false].map(|has_shards| run_with_silent_decoder(has_shards));
+    assert!(!lost.0.is_empty() && recovered.0 == lost.0, "the two histories differ for a node that answers");
+    assert_eq!((recovered.1, lost.1), (false, true));
 }

@@ -105,6 +105,21 @@ fn three_rebooted_slots_refill_despite_a_corrupt_cell() {
     assert!(has_refilled, "the slots stay down without an operator");
 }
 
+/// The nodes that run get the same messages as in the test above, so no timeout may let the candidates vote.
+#[test]
+fn a_corrupt_cell_and_candidates_for_three_cut_off_members_cost_no_sector() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    let partition = script.isolate(&founders[..3]);
+    script.corrupt(founders[3], SECTOR, Corruption::FlipBit(SHARD_BIT));
+    (0..3).for_each(|slot| _ = script.start_candidate(0, slot, FIRST_RELEASE, PrefillKind::Successor));
+    script.run_for(std::time::Duration::from_secs(120));
+    script.remove_rule(partition);
+    script.run_for(SETTLING_TIME);
+    founders[4..7].iter().for_each(|&member| script.kill(member));
+    script.resume_service(Written(V1));
+}
+
 #[test]
 fn a_candidate_whose_swap_is_not_decided_joins_once_its_incumbent_is_declared_dead() {
     let mut script = Script::start();

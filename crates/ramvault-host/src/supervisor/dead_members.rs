@@ -16,14 +16,15 @@ pub(crate) struct AwaitedMember {
     pub is_named: bool,
 }
 
-/// Returns the occupant for which the slot's only enclave waits, unless that enclave has filled.
+/// Returns the occupant for which the slot's only enclave waits, unless that enclave has promised its swap.
+/// Until then the swap needs a read quorum, but afterwards a ballot may already be under way.
 fn find_awaited_member(slot: &SlotState) -> Option<AwaitedMember> {
     let ([enclave], (_, array)) = (&slot.enclaves[..], slot.get_target()?.array.as_ref()?) else {
         return None;
     };
     let index = usize::from(slot.id.slot);
     let occupancy = enclave.read_last_status(|status| {
-        status.member.prefill.filter(|prefill| prefill.stage < PrefillStage::Ready)?;
+        status.member.prefill.filter(|prefill| prefill.stage < PrefillStage::Promised)?;
         status.member.record.slots.get(index).copied()
     })??;
     let (key, join_segment) = (occupancy.member?.key, occupancy.join_segment.0);

@@ -10,7 +10,7 @@ use super::hints::Targets;
 use crate::backoff::compute_backoff;
 use crate::gather::{Gather, Resolution};
 use crate::message::{Body, Fetch};
-use crate::{Cap, Destination, SectorIndex, ShardBatch, Slot, Timestamp, Version};
+use crate::{Cap, Destination, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 /// A gather with a quorum stops waiting for the other voters after this many timeouts.
 const FINAL_ATTEMPT: u32 = 3;
@@ -37,6 +37,8 @@ pub(super) struct GatherTask {
     pub deadline: Timestamp,
     /// This member's committed version of each sector. The host could damage the cells before a late answer.
     own_versions: Vec<Version>,
+    /// The slots whose members had restarted when the gather began.
+    pub restarted_slots: SlotSet,
     start_time: Timestamp,
     attempt_count: u32,
 }
@@ -71,6 +73,9 @@ impl Member {
         self.writer.is_ack_pending = true;
         // The owner's retry would come up to twice as late as the end of the catch-up.
         let is_lagging = self.is_voter() && self.sequence.last() < fetch.position;
+        if is_lagging {
+            self.shorten_catch_up_backoff();
+        }
         if is_lagging && self.deferred_reads.iter().all(|(read, _)| read.request_id != fetch.request_id) {
             if Cap::DeferredReads.mark_if(self.deferred_reads.len() >= self.config.limits.read_batches) {
                 self.deferred_reads.pop_front();
@@ -155,6 +160,7 @@ impl Member {
             gather,
             purpose,
             deadline: self.now + self.get_fetch_timeout(0),
+            restarted_slots: self.list_restarted_slots(),
             start_time: self.now,
             attempt_count: 0,
         };
@@ -186,6 +192,7 @@ impl Member {
         if let Some(task_index) = self.find_gather(request_id) {
             let mut task = self.gathers.swap_remove(task_index);
             task.gather.declined.insert(from);
+            self.vote_without_repair(&task);
             self.advance_gather(task);
         }
     }

@@ -108,6 +108,7 @@ impl Member {
             is_owner_connected: self.record.owner.is_some() && self.is_owner_connected,
             lacks_quorum,
             answers_label_checks: true,
+            is_spare_memory_full: self.storage.spare_count() >= self.spare_limit,
             has_peer_quorum: Some(has_peer_quorum),
             is_missing_ranges: self.is_refill_blocked(),
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::fetch::MAX_RETRY_DELAY;
+use super::fetch::{GatherTask, MAX_RETRY_DELAY, Purpose};
 use super::hints::Targets;
 use super::refill_window::RefillWindow;
 use super::storage::Origin;
@@ -289,6 +289,21 @@ impl Member {
 
     pub(super) fn finish_refill(&mut self) {
         if self.is_refill_complete() {
+            self.become_voter();
+        }
+    }
+
+    /// Makes a joiner that lacks only repairs a damaged voter, if `task` shows that no read quorum is left to supply
+    /// them. Waiting would turn the damage of a few sectors into the loss of the array.
+    pub(super) fn vote_without_repair(&mut self, task: &GatherTask) {
+        // A slot that declines has been refilling since before the gather began, so all were down at one time.
+        let down_slots = task.restarted_slots.union(task.gather.declined);
+        let source_count = self.record.get_occupied_slots().difference(down_slots).len();
+        if task.purpose == Purpose::Repair
+            && source_count < self.geometry.read_quorum()
+            && self.role == Role::Refilling
+            && self.has_copied_all_ranges()
+        {
             self.become_voter();
         }
     }

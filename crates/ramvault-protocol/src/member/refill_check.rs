@@ -25,7 +25,13 @@ impl Member {
     pub fn set_disconnected_slots(&mut self, slots: SlotSet) {
         self.disconnected_slots = slots.intersection(self.get_other_slots());
         self.missing_slots = self.missing_slots.intersection(slots);
-        self.refill_check.take_if(|check| check.restarted_slots != self.disconnected_slots);
+        self.refill_check.take_if(|check| !check.restarted_slots.difference(slots).is_empty());
+    }
+
+    /// A member without a session is only silent until a blank enclave asks for its slot.
+    pub(super) fn list_restarted_slots(&self) -> SlotSet {
+        let is_requested = |&slot: &Slot| self.missing_slots.contains(slot) || self.reasons.has_join(slot);
+        self.disconnected_slots.iter().filter(is_requested).collect()
     }
 
     pub(super) fn handle_missing_incumbent(&mut self, slot: Slot) {
@@ -36,14 +42,11 @@ impl Member {
     }
 
     pub(super) fn send_refill_check(&mut self) {
-        let restarted_slots = self.disconnected_slots;
-        if self.role != Role::Refilling
-            || restarted_slots.is_empty()
-            || !restarted_slots.difference(self.missing_slots).iter().all(|slot| self.reasons.has_join(slot))
-            || self.is_refill_blocked()
-        {
+        let restarted_slots = self.list_restarted_slots();
+        if self.role != Role::Refilling || restarted_slots.is_empty() || self.is_refill_blocked() {
             return;
         }
+        self.refill_check.take_if(|check| check.restarted_slots != restarted_slots);
         let (request_id, empty) = (self.create_request_id(), SlotSet::default());
         let mut check = self.refill_check.take().unwrap_or(RefillCheck {
             request_id,

@@ -54,7 +54,7 @@ impl Message {
             append_value(&shards.recurrence_count, output);
         }
         if let (5.., Body::Presence(presence)) = (version, &self.body) {
-            append_value(&presence.has_peer_quorum, output);
+            append_value(&(presence.has_peer_quorum, presence.is_spare_memory_full), output);
         }
         Some(match &self.body {
             reply_with!(shards) => shards.get_shard_bytes(),
@@ -82,7 +82,7 @@ impl Message {
             (shards.recurrence_count, tail) = take_value(tail)?;
         }
         if let (5.., Body::Presence(presence)) = (version, &mut message.body) {
-            (presence.has_peer_quorum, tail) = take_value(tail)?;
+            ((presence.has_peer_quorum, presence.is_spare_memory_full), tail) = take_value(tail)?;
         }
         if let Body::FetchReply { shards, .. } = &mut message.body {
             shards.lacks_recurrence_count = version < 3;

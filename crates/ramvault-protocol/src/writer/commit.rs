@@ -59,7 +59,7 @@ impl ArrayWriter {
         }
         if ack.stamp >= tally.acknowledged_stamp {
             tally.acknowledged_stamp = ack.stamp;
-            tally.is_spare_memory_full = ack.is_spare_memory_full;
+            link.is_spare_memory_full = ack.is_spare_memory_full;
         }
         if ack.stamp >= tally.resend_stamp {
             tally.gap = ack.gap;

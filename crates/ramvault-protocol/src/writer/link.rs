@@ -22,7 +22,6 @@ pub(super) struct Tally {
     pub protected: Version,
     pub applied: Version,
     pub acknowledged_stamp: u64,
-    pub is_spare_memory_full: bool,
 
     pub sent_stamp: u64,
     pub sent_through: Version,
@@ -44,6 +43,8 @@ pub(super) struct Link {
     pub is_voter: bool,
     /// From its last acknowledgment. It also outlives a segment.
     pub counts_shards: bool,
+    /// It outlives a segment and precedes the attach, or each of those would add a window of writes.
+    pub is_spare_memory_full: bool,
     pub presence: Option<Presence>,
     /// Whether the member answered as one of protocol version 1, which sends no `Presence`.
     pub is_version_1: bool,

@@ -181,7 +181,7 @@ impl ArrayWriter {
 
     pub(super) fn is_spare_memory_full(&self) -> bool {
         let is_blocking = |link: &Link| {
-            link.tally.is_spare_memory_full && !link.is_silent(self.now, self.config.unreachable_timeout)
+            link.is_spare_memory_full && !link.is_silent(self.now, self.config.unreachable_timeout)
         };
         !self.select_slots(is_blocking).is_empty()
     }

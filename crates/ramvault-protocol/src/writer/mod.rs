@@ -227,7 +227,13 @@ impl ArrayWriter {
                     Body::FetchReply { request_id, shards, .. } => {
                         self.handle_read_reply(slot, request_id, shards)
                     }
-                    Body::Presence(presence) => self.links[slot.index()].presence = Some(presence),
+                    Body::Presence(presence) => {
+                        let (is_attached, link) = (self.is_attached(), &mut self.links[slot.index()]);
+                        link.presence = Some(presence);
+                        if !is_attached {
+                            link.is_spare_memory_full = presence.is_spare_memory_full;
+                        }
+                    }
                     Body::GetRecord if self.is_attached() => self.handle_quorum_request(slot),
                     Body::OwnerQuery(query) if self.is_attached() => {
                         self.events.push_back(ArrayEvent::OwnerQuery { slot, query })

@@ -70,7 +70,7 @@ impl ArrayWriter {
             || tally.last < tally.sent_through
             || tally.applied < tally.sent_commit
             || tally.protected < tally.sent_through && self.log.commit < tally.sent_through
-            || tally.is_spare_memory_full
+            || link.is_spare_memory_full
             || !link.is_voter
             || !self.waiters.stable.is_empty();
         // A read is not a send, and its answer deserves a whole timeout.

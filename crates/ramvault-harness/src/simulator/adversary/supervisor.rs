@@ -99,7 +99,13 @@ impl Adversary {
             }
             let live_nodes = list_live_nodes(cluster, array);
             for (slot, _) in dead_members {
-                if live_nodes.iter().all(|&node| cluster.get_slot(node) != Some(slot)) {
+                if live_nodes.iter().any(|&node| cluster.get_slot(node) == Some(slot)) {
+                    continue;
+                }
+                if cluster.get_oracle(array).has_exempt_sector() {
+                    // No standby can prove that sector lost, so the operator declares the member dead.
+                    self.start_member(cluster, array, slot.index());
+                } else {
                     cluster.start_candidate(array, slot.index(), self.release, PrefillKind::Standby);
                 }
             }

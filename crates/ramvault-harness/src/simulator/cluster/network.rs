@@ -151,6 +151,11 @@ impl Network {
         self.arrivals.push(Reverse((arrival_time.as_nanos() as u64, self.send_count, index)));
     }
 
+    /// Returns the messages that are in flight or held.
+    pub fn iter_pending(&self) -> impl Iterator<Item = &Envelope> {
+        self.envelopes.iter().flatten().chain(self.held.iter().map(|(_, envelope)| envelope))
+    }
+
     pub fn get_next_arrival_time(&self) -> Option<Timestamp> {
         self.arrivals.peek().map(|&Reverse((nanoseconds, ..))| Duration::from_nanos(nanoseconds))
     }

@@ -47,6 +47,11 @@ impl VolumeWorkload {
             signer.epoch,
             start.owner_epoch
         );
+        let has_timed_out = match &result {
+            Err(VolumeError::Unavailable(UnavailableCause::OtherOwner { .. })) => false,
+            result => matches!(result, Err(VolumeError::Unavailable(_) | VolumeError::OutcomeUnknown(_))),
+        };
+        assert!(self.may_time_out || !has_timed_out, "progress: without faults, {request:?} got {result:?}");
         if let Request::ReadDuringPause { sector } = request {
             self.next_pause_sector = self.next_pause_sector.max(sector + u64::from(result.is_ok()));
             self.coverage.add("reads_during_pauses", result.is_ok().into());

@@ -21,6 +21,9 @@ use crate::simulator::coverage::Coverage;
 use crate::simulator::random::Random;
 use crate::simulator::scenario::VolumeShape;
 
+/// A call with a longer timeout outlasts any backoff that the faults have left.
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy)]
 enum Action {
     Read,
@@ -48,6 +51,8 @@ pub(in crate::simulator) struct VolumeWorkload {
     update_count: usize,
     /// The operations of the final check that have succeeded, or `None` before it.
     final_step: Option<u64>,
+    /// Whether the final check's open operation may time out.
+    may_time_out: bool,
     /// The next sector to read while writes pause at `spare_limit`.
     next_pause_sector: u64,
     coverage: Coverage,
@@ -85,6 +90,7 @@ impl VolumeWorkload {
             erased_below: vec![Default::default(); shape.capacity as usize],
             update_count: 0,
             final_step: None,
+            may_time_out: true,
             next_pause_sector: 0,
             coverage: Coverage::default(),
             random,
@@ -342,6 +348,8 @@ impl Workload for VolumeWorkload {
             return Some("a signer attaches");
         };
         // One operation at a time. A refused one is repeated, because its limits can be very small.
+        self.may_time_out =
+            redundancy == Redundancy::Degraded || self.config.operation_timeout <= MAX_RETRY_INTERVAL;
         let (capacity, last_sector) = (self.layout.capacity(), self.layout.capacity() - 1);
         match *self.final_step.get_or_insert(0) {
             sector if sector < capacity => {

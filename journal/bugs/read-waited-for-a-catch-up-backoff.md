@@ -1,0 +1,13 @@
+# A read timed out behind a member's backoff
+
+**Found by** the simulator, with seed 1300004086.
+
+**How it showed.** With 3 slots down and no other fault left, a read with a timeout of 500 ms failed.
+
+**Cause.** It needed a lagging member, whose requests for catch-up had been dropped earlier. The next one was 1 s away.
+
+**Fix.** A read that the member must defer shortens that backoff to 250 ms, or to four times the latency of its last request. Large replies still postpone the retry.
+
+**Test.** `a_waiting_read_shortens_the_backoff_of_a_catch_up`.
+
+**Cost.** Up to four requests per second from a member that reads wait for, instead of one.
