@@ -289,7 +289,7 @@ fn run_with_silent_decoder(has_shards: bool) -> (Vec<(NodeId, NodeId, Message)>,
 /// No node that answers can tell the lost array from the one that recovers, so neither is reported earlier.
 #[test]
 fn a_loss_at_the_last_range_of_a_refill_is_reported_once_the_silent_member_answers() {
-    let [recovered, lost] = [true, false].map(|has_shards| run_with_silent_decoder(has_shards));
+    let [recovered, lost] = [true, false].map(run_with_silent_decoder);
     assert!(!lost.0.is_empty() && recovered.0 == lost.0, "the two histories differ for a node that answers");
     assert_eq!((recovered.1, lost.1), (false, true));
 }

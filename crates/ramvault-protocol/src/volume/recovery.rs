@@ -27,7 +27,7 @@ impl<C> VolumeState<C> {
         let state = &self.arrays[array];
         state.is_refusing
             && !self.is_permanently_unavailable(array)
-            && state.recovery.waiters.len() < self.config.max_open_operations / WAITER_DIVISOR
+            && state.recovery.waiters.len() < self.config.max_open_operations.div_ceil(WAITER_DIVISOR)
     }
 
     /// Blocks a new operation if `array` is reported unavailable.

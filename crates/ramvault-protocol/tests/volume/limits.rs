@@ -111,6 +111,16 @@ fn a_sixteenth_of_the_calls_wait_for_an_unavailable_home_and_keep_their_order() 
 }
 
 #[test]
+fn one_call_waits_for_an_unavailable_home_under_a_limit_below_16() {
+    let mut world =
+        World::new(64, 2, Some(16), VolumeConfig { max_open_operations: 2, ..VolumeConfig::default() });
+    let (signer, sector) = (world.attach_signer(), world.find_sectors(1)[0]);
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    let write = world.write(signer, sector);
+    assert_eq!(world.get_result(write), None);
+}
+
+#[test]
 fn an_array_that_never_attaches_is_reported_with_the_cause() {
     let mut world = create_world(WriteRouting::Automatic);
     let (signer, sector) = (world.start_signer(), world.find_sectors(1)[0]);
