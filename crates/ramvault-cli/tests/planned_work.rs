@@ -5,7 +5,7 @@ mod support;
 mod voter_locations;
 
 use std::net::TcpListener;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ramvault_host::{Build, ClusterStatus, MemberState, UpgradeOptions};
@@ -332,9 +332,7 @@ fn a_running_daemon_restores_the_deleted_files_of_its_drain() {
     assert_drained(&cluster);
 }
 
-/// Nothing on the machine then tells the new daemon of the drain (journal/bugs/deleted-files-ended-a-drain.md).
 #[test]
-#[should_panic(expected = "the drain has ended without a reboot")]
 fn a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs() {
     let (cluster, mut hosts) = start_deployment(5);
     assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
@@ -342,6 +340,106 @@ fn a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs() {
     delete_drain_files(&hosts[0]);
     hosts[0].start();
     assert_drained(&cluster);
+}
+
+/// Returns with h0 drained and stopped, and with no file of its drain or its layout.
+fn start_with_cleared_drained_host() -> (TestCluster, Vec<TestHost>) {
+    let (cluster, mut hosts) = start_deployment(5);
+    assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
+    hosts[0].kill_daemon();
+    delete_drain_files(&hosts[0]);
+    hosts[0].remove_state();
+    (cluster, hosts)
+}
+
+fn get_drained_peers_path(host: &TestHost) -> PathBuf {
+    host.directory().get_host_path(&host.name).join("drained_peers.json")
+}
+
+fn wait_for_restored_drain(host: &TestHost) {
+    let paths = host.directory().get_drain_paths(&host.name).unwrap();
+    wait_until("the drain's files are restored", || paths.iter().all(|path| path.exists()));
+}
+
+#[test]
+fn a_drain_outlasts_all_files_of_its_host_and_the_restart_of_every_daemon() {
+    let (cluster, mut hosts) = start_with_cleared_drained_host();
+    for host in &mut hosts[1..] {
+        host.kill_daemon();
+        host.start();
+    }
+    hosts[0].start();
+    wait_for_restored_drain(&hosts[0]);
+    assert_drained(&cluster);
+    assert_eq!(count_host_processes(&cluster, "h0"), 0);
+
+    // The other hosts need no request to forget the drain.
+    assert_success(cluster.run(&["restart-host", "h0", "--undrain"]));
+    wait_until("no host has a record", || hosts.iter().all(|host| !get_drained_peers_path(host).exists()));
+    hosts[0].kill();
+    hosts[0].remove_state();
+    hosts[0].start();
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_host_without_a_record_of_its_drain_waits_for_the_other_hosts() {
+    let (cluster, mut hosts) = start_deployment(5);
+    hosts[1].kill_daemon();
+    // h1 misses the drain, and is then the only host that answers h0.
+    wait_until("h0 is drained", || {
+        cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]).status.success()
+    });
+    hosts.iter_mut().for_each(TestHost::kill_daemon);
+    delete_drain_files(&hosts[0]);
+    hosts[1].start();
+    wait_until("h1 answers", || cluster.get_status().hosts[1].error.is_none());
+    hosts[0].start();
+    assert_drained(&cluster);
+    hosts[2].start();
+    wait_for_restored_drain(&hosts[0]);
+    assert_eq!(count_host_processes(&cluster, "h0"), 0);
+}
+
+#[test]
+fn a_drained_host_that_is_reinstalled_and_rebooted_starts_its_members() {
+    let (cluster, mut hosts) = start_with_cleared_drained_host();
+    for host in &mut hosts[1..] {
+        host.kill_daemon();
+        let path = get_drained_peers_path(host);
+        let mut file: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        file["boot_ids"]["h0"] = "that of the previous boot".into();
+        file.as_object_mut().unwrap().remove("checksum");
+        std::fs::write(&path, file.to_string()).unwrap();
+        host.start();
+    }
+    hosts[0].start();
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_drain_that_too_few_hosts_can_record_stops_no_member() {
+    let (cluster, mut hosts) = start_deployment(5);
+    let pid = cluster.get_pid(0, 0);
+    hosts[1..4].iter_mut().for_each(TestHost::kill_daemon);
+    let output = cluster.run(&["restart-host", "h0", "--drain", "--margin", "0", "--timeout-seconds", "1"]);
+    assert_refusal(output, "must record the drain");
+    assert_eq!(cluster.get_pid(0, 0), pid);
+}
+
+#[test]
+fn the_copy_of_a_drain_that_an_earlier_release_has_ended_drains_no_serving_host() {
+    let (cluster, mut hosts) = start_deployment(5);
+    assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
+    let [_, copy_path] = hosts[0].directory().get_drain_paths("h0").unwrap();
+    let content = std::fs::read(&copy_path).unwrap();
+    assert_success(cluster.run(&["restart-host", "h0", "--undrain"]));
+    cluster.wait_until_healthy();
+    hosts[0].kill_daemon();
+    // A daemon of release 0.2.0 does not know the copy, and so leaves it.
+    std::fs::write(&copy_path, content).unwrap();
+    hosts[0].start();
+    assert!(!cluster.wait_for_status(|status| status.hosts[0].error.is_none()).hosts[0].is_drained);
 }
 
 fn delete_drain_files(host: &TestHost) {

@@ -114,6 +114,23 @@ impl ArrayLayout {
 }
 
 impl Layout {
+    /// Returns whether the hosts that `is_included` accepts have more than half of array 0's slots: by this layout,
+    /// or because they run one of `members`. A drain is recorded by such hosts, and ruled out by such hosts.
+    pub(crate) fn has_drain_quorum<'a>(
+        &self,
+        members: impl IntoIterator<Item = &'a crate::SlotStatus>,
+        is_included: impl Fn(&str) -> bool,
+    ) -> bool {
+        let voters = members.into_iter().filter(|member| member.array == 0 && member.is_voter());
+        let voter_slots =
+            Vec::from_iter(voters.filter(|member| is_included(&member.host)).map(|member| member.slot));
+        let planned = &self.arrays[0].members;
+        let included = (0..)
+            .zip(planned)
+            .filter(|(slot, member)| is_included(&member.host) || voter_slots.contains(slot));
+        2 * included.count() > planned.len()
+    }
+
     pub fn iter_members(&self) -> impl Iterator<Item = (SlotId, &MemberLayout)> {
         self.arrays.iter().enumerate().flat_map(|(array, layout)| {
             (0..=u8::MAX).zip(&layout.members).map(move |(slot, member)| (SlotId { array, slot }, member))

@@ -1,6 +1,6 @@
 //! Restarts a host's daemon, or drains the host so that its machine can reboot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -8,12 +8,14 @@ use serde::de::DeserializeOwned;
 
 use super::commit::{draw_backoff, is_legacy_host};
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_reachable};
-use crate::control::{ChangeRequest, HostClient, Request, query_hosts};
+use crate::control::{ChangeRequest, DrainedHost, HostClient, HostReport, Request, query_hosts};
 use crate::status::Presence;
 use crate::{ClusterStatus, SlotId, SlotStatus};
 
 /// Two drains that have blocked each other both cancel, and each waits a random time up to this.
 const MAX_DRAIN_BACKOFF: Duration = Duration::from_secs(3);
+const DRAIN_QUORUM_MESSAGE: &str =
+    "other hosts with more than half of array 0's slots must record the drain; see `ramvault status`";
 
 fn send_change<T: DeserializeOwned>(client: &HostClient, request: ChangeRequest) -> Result<T> {
     client.send_request(Request::Change(request))
@@ -60,7 +62,11 @@ impl Cluster {
             })?;
             // Only the members' permission is binding. This check keeps a drain that cannot finish from holding
             // members out of other arrays.
-            let shortage = find_shortage(&status, name, &margins);
+            let can_record = |host: &str| host != name && is_reachable(&status, host);
+            let mut shortage = match self.get_layout().has_drain_quorum(status.iter_members(), can_record) {
+                true => find_shortage(&status, name, &margins),
+                false => Some(DRAIN_QUORUM_MESSAGE.to_owned()),
+            };
             if shortage.is_some() {
                 must_back_off = true;
                 if std::mem::take(&mut is_requested) {
@@ -73,9 +79,11 @@ impl Cluster {
                 is_requested = true;
                 let running_count: usize = send_change(client, ChangeRequest::RenewDrain { margins })?;
                 if running_count == 0 {
-                    self.announce_reboot(name, &status);
-                    // Last, because the drain outlasts an interruption from here on.
-                    return send_change(client, ChangeRequest::HoldDrain);
+                    if self.announce_reboot(client, &status)? {
+                        // Last, because the drain outlasts an interruption from here on.
+                        return send_change(client, ChangeRequest::HoldDrain);
+                    }
+                    shortage = Some(DRAIN_QUORUM_MESSAGE.to_owned());
                 }
                 let slot_count = self.get_layout().get_host_slots(name).len();
                 progress("draining", slot_count.saturating_sub(running_count) as u64, slot_count as u64);
@@ -95,12 +103,24 @@ impl Cluster {
         }
     }
 
-    /// The machine may be off before the others' next heartbeat. A host that misses this only heals early.
-    fn announce_reboot(&self, name: &str, status: &ClusterStatus) {
-        let members = status.iter_members().filter(|member| member.host == name);
-        let request = ChangeRequest::AnnounceReboot { slots: members.map(SlotStatus::get_id).collect() };
+    /// The machine may be off before the others' next heartbeat, and may lose its own files of the drain.
+    /// Returns whether enough hosts have recorded it.
+    fn announce_reboot(&self, client: &HostClient, status: &ClusterStatus) -> Result<bool> {
+        let name = &client.host.name;
+        let report: HostReport = client.send_request(Request::GetStatus { known_generation: u64::MAX })?;
+        let drained_host = report.boot_id.map(|boot_id| DrainedHost { name: name.clone(), boot_id });
+        let members = status.iter_members().filter(|member| member.host == *name);
+        let request =
+            ChangeRequest::AnnounceReboot { slots: members.map(SlotStatus::get_id).collect(), drained_host };
         let clients = self.hosts.create_clients(|host| is_reachable(status, &host.name));
-        query_hosts(clients, STATUS_TIMEOUT, move |client| send_change::<()>(client, request.clone()));
+        let results = query_hosts(clients, STATUS_TIMEOUT, move |client| {
+            send_change(client, request.clone()).map(|()| client.host.name.clone())
+        });
+        let names = BTreeSet::from_iter(results.into_iter().flatten());
+        // Earlier releases record nothing, and must not block the drains of their upgrade.
+        let has_recorded =
+            |host: &str| host != name && (names.contains(host) || is_legacy_host(status, host));
+        Ok(self.get_layout().has_drain_quorum(status.iter_members(), has_recorded))
     }
 
     pub fn undrain_host(&self, name: &str) -> Result<()> {

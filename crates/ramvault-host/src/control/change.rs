@@ -34,7 +34,12 @@ pub(crate) enum ChangeRequest {
     /// `()`: ends any drain.
     Undrain,
     /// `()`: the host of `slots` has been drained, and its silence is no sign of its death.
-    AnnounceReboot { slots: Vec<SlotId> },
+    AnnounceReboot {
+        slots: Vec<SlotId>,
+        /// The receiver saves it until that host reports the end of its drain.
+        #[serde(default)]
+        drained_host: Option<DrainedHost>,
+    },
     /// `bool`, whether the host has a candidate for `slot`: that may replace the member of `join_segment` unfilled.
     DeclareDead { slot: SlotId, join_segment: u64 },
     /// `Vec<SocketAddr>`: up to `count` further addresses for standbys, which are kept until the next layout.
@@ -52,6 +57,12 @@ pub(crate) enum ChangeRequest {
     GetInstanceId,
     /// `()`, after which the daemon executes its installed binary.
     Restart,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct DrainedHost {
+    pub name: String,
+    pub boot_id: String,
 }
 
 pub(crate) fn generate_random_id() -> u64 {

@@ -10,12 +10,13 @@ mod keyring;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use authentication::{Caller, accept_request, get_requester};
-pub(crate) use change::{ChangeRequest, LEASE_DURATION, generate_random_id};
+pub(crate) use change::{ChangeRequest, DrainedHost, LEASE_DURATION, generate_random_id};
 pub(crate) use channel::{ChannelError, ControlChannel};
 pub(crate) use client::{HostClient, query_hosts};
 pub(crate) use key_chain::{Digest, KeyChain, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey};
@@ -179,6 +180,10 @@ pub(crate) struct HostReport {
     pub cpu_seconds: f64,
     #[serde(default)]
     pub is_drained: bool,
+    pub boot_id: Option<String>,
+    /// The other hosts whose drains this one has recorded, each with the boot of its drain.
+    #[serde(default)]
+    pub drained_peers: BTreeMap<String, String>,
     #[serde(default)]
     pub supports_standbys: bool,
     #[serde(default)]

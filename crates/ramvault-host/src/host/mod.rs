@@ -29,6 +29,7 @@ use crate::{AddressTranslator, ClusterDirectory, Deployment, Supervisor, raise_d
 /// Further connections are closed at once. One that does not authenticate holds its thread for 5 s at most.
 const MAX_CONTROL_CONNECTIONS: usize = 64;
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const DRAIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(5);
 const BUILD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// After a failed download, which may have transferred the whole build to a full disk.
@@ -103,6 +104,10 @@ impl Host {
         host.spawn_periodic_task("health", LOSS_CHECK_INTERVAL, Service::check_for_lost_arrays)?;
         host.spawn_periodic_task("synchronization", SYNCHRONIZATION_INTERVAL, Service::synchronize_layout)?;
         host.spawn_periodic_task("local-state", SYNCHRONIZATION_INTERVAL, Service::refresh_local_state)?;
+        host.spawn_periodic_task("drains", DRAIN_CHECK_INTERVAL, |service| {
+            service.retry_drain_check();
+            service.expire_drained_peers();
+        })?;
         host.spawn_task("standbys", |service, is_stopping| {
             while !is_stopping.load(Ordering::Relaxed) {
                 thread::park_timeout(service.watch_slots().saturating_duration_since(Instant::now()));

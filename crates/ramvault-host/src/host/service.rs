@@ -2,6 +2,7 @@
 
 mod creation;
 mod erased_volumes;
+mod drained_peers;
 mod health;
 mod maintenance;
 mod relay;
@@ -21,7 +22,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use anyhow::{Result, bail, ensure};
 use creation::Creation;
 use erased_volumes::ErasedVolumes;
-use maintenance::Drain;
+use maintenance::{Drain, read_boot_id};
 use parking_lot::Mutex;
 use ramvault_protocol::ArrayId;
 use relay::RelayListener;
@@ -45,6 +46,7 @@ pub(super) struct Service {
     pub supervisor: Supervisor,
     pub refused_connection_count: AtomicU64,
     instance_id: u64,
+    boot_id: String,
     directory: ClusterDirectory,
     deployment: Deployment,
     keyring: Arc<Keyring>,
@@ -59,6 +61,7 @@ pub(super) struct Service {
     creation: Mutex<Creation>,
     drain: Mutex<Drain>,
     erased_volumes: Mutex<ErasedVolumes>,
+    drained_peers: Mutex<drained_peers::DrainedPeers>,
     /// Serializes everything that starts or stops enclaves. Status requests do not take it.
     change_lock: Mutex<()>,
     next_peer_index: AtomicUsize,
@@ -93,6 +96,8 @@ impl Service {
             creation: Mutex::default(),
             drain: Mutex::default(),
             erased_volumes: Mutex::new(ErasedVolumes::load(erased_path)),
+            drained_peers: Mutex::default(),
+            boot_id: read_boot_id()?,
             instance_id: generate_random_id(),
             change_lock: Mutex::default(),
             next_peer_index: AtomicUsize::new(0),
@@ -266,7 +271,10 @@ impl Service {
             ChangeRequest::DeclareDead { slot, join_segment } => {
                 return Ok(self.supervisor.declare_dead_member(slot, join_segment).into());
             }
-            ChangeRequest::AnnounceReboot { slots } => self.record_reboot(slots),
+            ChangeRequest::AnnounceReboot { slots, drained_host } => {
+                self.record_reboot(slots);
+                drained_host.map_or(Ok(()), |host| self.record_drained_peer(host))?;
+            }
             ChangeRequest::EraseArrays { array_ids, max_epoch } => {
                 max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(epoch))?;
                 self.erase_volume(volume_id, &array_ids)?;

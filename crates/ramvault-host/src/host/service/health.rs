@@ -104,6 +104,8 @@ impl OwnHost for Service {
                 .unwrap_or_default(),
             newer_layout: layout.filter(|layout| layout.generation > known_generation),
             is_drained: self.is_drained(),
+            boot_id: Some(self.boot_id.clone()),
+            drained_peers: self.get_drained_peers(),
             supports_standbys: true,
             supports_memory_claims: true,
             supports_slot_statuses: true,

@@ -14,11 +14,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Service;
 use crate::control::{Keyring, LEASE_DURATION};
-use crate::files::{load_json, remove_path, save_json_with_checksum};
+use crate::files::{load_json, remove_path, save_json_with_checksum, write_atomically};
 use crate::host::listen_address::choose_listen_address;
 use crate::supervisor::SocketNames;
 use crate::system::query_program;
-use crate::{ClusterDirectory, Deployment, HostConfig};
+use crate::{ClusterDirectory, Deployment, HostConfig, Layout};
 
 #[derive(Default)]
 pub(super) enum Drain {
@@ -28,6 +28,10 @@ pub(super) enum Drain {
     Leased { renewal: Instant, margins: BTreeMap<usize, u8> },
     /// An operator may have been told that the machine can reboot.
     Held,
+    /// No file tells whether the host is drained. It asks the other hosts once it has a layout.
+    Unchecked,
+    /// Too few of them have answered, so it starts no enclave yet.
+    Unknown,
 }
 
 /// Keeps a held drain across restarts of the daemon, but not of the machine.
@@ -42,7 +46,7 @@ fn get_program_path() -> PathBuf {
     std::env::args_os().next().unwrap_or_default().into()
 }
 
-fn read_boot_id() -> Result<String> {
+pub(super) fn read_boot_id() -> Result<String> {
     let path = "/proc/sys/kernel/random/boot_id";
     std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))
 }
@@ -73,29 +77,106 @@ impl Service {
         self.list_drain_files()?.iter().try_for_each(|path| remove_path(path))
     }
 
+    /// This empty file lets the next daemon start enclaves without asking the other hosts.
+    fn get_undrained_path(&self) -> PathBuf {
+        self.directory.get_host_path(&self.config.name).join("undrained")
+    }
+
     pub(super) fn is_drained(&self) -> bool {
-        !matches!(*self.drain.lock(), Drain::Inactive)
+        !matches!(*self.drain.lock(), Drain::Inactive | Drain::Unchecked)
+    }
+
+    /// A held drain has none.
+    fn has_enclaves(&self) -> bool {
+        self.supervisor.count_running_enclaves().is_ok_and(|count| count > 0)
     }
 
     pub(super) fn resume_drain(&self) -> Result<()> {
-        let Some(path) = self.list_drain_files()?.into_iter().next() else { return Ok(()) };
+        let Some(path) = self.list_drain_files()?.into_iter().next() else {
+            if !self.deployment.local && !self.get_undrained_path().exists() {
+                *self.drain.lock() = Drain::Unchecked;
+            }
+            return Ok(());
+        };
         // A damaged file may be from this boot.
-        let boot_id = read_boot_id()?;
-        let file = load_json(&path).unwrap_or(DrainFile { boot_id: boot_id.clone(), margins: Vec::new() });
-        if file.boot_id == boot_id {
-            tracing::warn!("the host stays drained until its machine reboots, or `restart-host --undrain`");
-            self.supervisor.drain(file.margins.into_iter().collect());
-            *self.drain.lock() = Drain::Held;
+        let file =
+            load_json(&path).unwrap_or(DrainFile { boot_id: self.boot_id.clone(), margins: Vec::new() });
+        // A daemon of release 0.2.0 leaves the copy when it ends a drain.
+        let is_stale_copy = path == self.get_drain_paths()?[1] && self.has_enclaves();
+        if file.boot_id == self.boot_id && !is_stale_copy {
+            self.continue_drain(file.margins.into_iter().collect());
         } else {
             // They have no effect, so a read-only disk is no obstacle.
             self.remove_drain_files().ok();
+            self.end_drain();
         }
         Ok(())
     }
 
+    fn continue_drain(&self, margins: BTreeMap<usize, u8>) {
+        tracing::warn!("the host stays drained until its machine reboots, or `restart-host --undrain`");
+        self.supervisor.drain(margins);
+        *self.drain.lock() = Drain::Held;
+    }
+
+    fn end_drain(&self) {
+        // Without the file, the next daemon only has to ask the other hosts.
+        if !self.deployment.local {
+            write_atomically(&self.get_undrained_path(), &[], 0o600).ok();
+        }
+        *self.drain.lock() = Drain::Inactive;
+        self.supervisor.undrain();
+    }
+
+    /// Call it before `layout` can start an enclave.
+    pub(super) fn check_drain(&self, layout: &Layout) {
+        if matches!(*self.drain.lock(), Drain::Unchecked) {
+            self.resolve_drain(self.find_drain(layout));
+        }
+    }
+
+    /// Takes `change_lock` itself.
+    pub fn retry_drain_check(&self) {
+        let is_unknown = matches!(*self.drain.lock(), Drain::Unknown);
+        if let Some(layout) = self.get_layout().filter(|_| is_unknown) {
+            let is_drained = self.find_drain(&layout);
+            let _guard = self.change_lock.lock();
+            self.resolve_drain(is_drained);
+        }
+    }
+
+    fn find_drain(&self, layout: &Layout) -> Option<bool> {
+        if self.has_enclaves() { Some(false) } else { self.query_own_drain(layout, &self.boot_id) }
+    }
+
+    /// Has no effect once the state is known. `is_drained` is `None` if too few hosts have answered.
+    pub(super) fn resolve_drain(&self, is_drained: Option<bool>) {
+        let is_first_check = match *self.drain.lock() {
+            Drain::Unchecked => true,
+            Drain::Unknown => false,
+            _ => return,
+        };
+        match is_drained {
+            Some(true) => self.continue_drain(BTreeMap::new()),
+            Some(false) => self.end_drain(),
+            None if is_first_check => {
+                tracing::warn!(
+                    "the host may be drained, and starts no enclave until more hosts answer, or `restart-host --undrain`"
+                );
+                self.supervisor.drain(BTreeMap::new());
+                *self.drain.lock() = Drain::Unknown;
+            }
+            None => {}
+        }
+    }
+
     pub(super) fn renew_drain(&self, margins: BTreeMap<usize, u8>) -> Result<usize> {
+        if self.has_enclaves() {
+            self.resolve_drain(Some(false));
+        }
         let mut drain = self.drain.lock();
-        if !matches!(*drain, Drain::Held) {
+        // The end of a lease must not end an earlier drain.
+        if matches!(*drain, Drain::Inactive | Drain::Leased { .. }) {
             self.supervisor.drain(margins.clone());
             *drain = Drain::Leased { renewal: Instant::now(), margins };
         }
@@ -106,16 +187,19 @@ impl Service {
         let margins = match &*self.drain.lock() {
             Drain::Inactive => anyhow::bail!("the drain has expired or was cancelled"),
             Drain::Leased { margins, .. } => margins.clone().into_iter().collect(),
+            Drain::Unchecked | Drain::Unknown => Vec::new(),
             Drain::Held => return Ok(()),
         };
         let enclave_count = self.supervisor.count_running_enclaves()?;
         ensure!(enclave_count == 0, "{enclave_count} enclaves still run");
         self.check_slot_ports()?;
-        let file = DrainFile { boot_id: read_boot_id()?, margins };
+        remove_path(&self.get_undrained_path())?;
+        let file = DrainFile { boot_id: self.boot_id.clone(), margins };
         let result =
             self.get_drain_paths()?.iter().try_for_each(|path| save_json_with_checksum(path, &file, 0o600));
         // One copy alone would drain the next daemon, although the command has failed.
         result.inspect_err(|_| drop(self.remove_drain_files()))?;
+        self.supervisor.drain(file.margins.into_iter().collect());
         *self.drain.lock() = Drain::Held;
         tracing::info!("host drained");
         Ok(())
@@ -159,15 +243,14 @@ impl Service {
             return Ok(());
         }
         // No enclave runs, so none needs a margin.
-        let file = DrainFile { boot_id: read_boot_id()?, margins: Vec::new() };
+        let file = DrainFile { boot_id: self.boot_id.clone(), margins: Vec::new() };
         let mut missing_paths = self.get_drain_paths()?.into_iter().rev().filter(|path| !path.exists());
         missing_paths.try_for_each(|path| save_json_with_checksum(&path, &file, 0o600))
     }
 
     pub(super) fn undrain_host(&self) -> Result<()> {
         self.remove_drain_files()?;
-        *self.drain.lock() = Drain::Inactive;
-        self.supervisor.undrain();
+        self.end_drain();
         Ok(())
     }
 

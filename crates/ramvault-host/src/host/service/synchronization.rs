@@ -53,6 +53,7 @@ impl Service {
         let newest = self.fetch_newer_layout(saved.as_deref(), usize::MAX, PEER_TIMEOUT).or(saved);
         let guard = self.change_lock.lock();
         self.resume_drain()?;
+        self.load_drained_peers();
         self.load_activations();
         newest.into_iter().for_each(|layout| self.apply_layout(layout));
         drop(guard);
@@ -113,6 +114,9 @@ impl Service {
                 self.erased_volumes.lock().check_not_erased(layout.volume_id)?;
                 self.creation.lock().check_claim(creation_id)?;
                 self.check_running_volume(&layout)?;
+                if creation_id.is_some() {
+                    self.resolve_drain(Some(false));
+                }
                 *self.acceptor.lock() =
                     if creation_id.is_some() { Acceptor::default() } else { Acceptor::new_recovering() };
             }
@@ -123,6 +127,7 @@ impl Service {
 
     /// The caller holds `change_lock`.
     fn apply_layout(&self, layout: Arc<Layout>) {
+        self.check_drain(&layout);
         self.acceptor.lock().advance_generation(layout.generation);
         *self.creation.lock() = Creation::default();
         self.apply_activations(&layout);
