@@ -1,5 +1,7 @@
 //! `upgrade`, `move` and `restart-host` end a member only with its array's permission.
 
+#[path = "planned_work/deployment_edits.rs"]
+mod deployment_edits;
 mod support;
 #[path = "planned_work/voter_locations.rs"]
 mod voter_locations;

@@ -24,6 +24,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let get_name = |name: &String| Ok(cluster.deployment().get_host(name)?.name.as_str());
     let names = arguments.hosts.iter().map(get_name).collect::<anyhow::Result<Vec<_>>>()?;
     let (status, is_restarted) = (cluster.get_status(), |host: &str| names.contains(&host));
+    cluster.check_member_hosts(&status).context("unsafe")?;
     let affected = status
         .arrays
         .iter()

@@ -19,7 +19,7 @@ use crate::support::{
 /// In sectors per second. No enclave finishes its copy during a test.
 pub const SLOW_REFILL_RATE: Option<NonZeroU32> = NonZeroU32::new(64);
 /// Only domain a has 3 members. h3 has one, and h13 none.
-const RACKS: [&str; 14] = ["a", "a", "a", "b", "b", "c", "c", "d", "d", "e", "e", "f", "f", "g"];
+pub const RACKS: [&str; 14] = ["a", "a", "a", "b", "b", "c", "c", "d", "d", "e", "e", "f", "f", "g"];
 
 /// Creates one array with no standby, and with no slot on the last host.
 pub fn start_with_spare_host(
@@ -49,7 +49,7 @@ fn create_volume_with_spare_host(directory: &Path, max_refill_rate: Option<NonZe
 }
 
 /// Returns while slot 0 votes on h0, and the layout gives it to `target`.
-fn begin_move(cluster: &TestCluster, target: &str) {
+pub fn begin_move(cluster: &TestCluster, target: &str) {
     let arguments = ["move", "--from", "h0", "--to", target, "--margin", "2", "--timeout-seconds", "1"];
     wait_until("the handover has begun", || {
         cluster.run(&arguments);

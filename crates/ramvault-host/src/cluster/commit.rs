@@ -62,7 +62,7 @@ impl Cluster {
         mut layout: Layout,
         status: &ClusterStatus,
     ) -> Result<()> {
-        self.check_standby_hosts(base, status)?;
+        self.check_placement_hosts(base, &layout, status)?;
         self.check_domain_limit(base, &layout, status)?;
         self.remove_excess_standbys(base, &mut layout, status);
         let mut addresses = BTreeSet::new();

@@ -17,6 +17,7 @@ mod replace;
 mod restart;
 mod rotate;
 mod standbys;
+mod unlisted_hosts;
 mod upgrade;
 
 use std::collections::BTreeMap;

@@ -139,6 +139,10 @@ impl Cluster {
             true => self.wait_for_empty_host(&source, options.timeout)?,
             false => self.wait_for_abandoned_members(&source, options.timeout)?,
         }
+        if slots.is_empty() {
+            // The source may be a renamed host, whose daemon does not find the members of its previous name.
+            self.check_member_hosts(&self.get_status())?;
+        }
         self.refresh_standbys(None, Some(&source))?;
         Ok(slots.len())
     }

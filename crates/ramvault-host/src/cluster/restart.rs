@@ -146,9 +146,8 @@ impl Cluster {
     ) -> Result<BTreeMap<usize, u8>> {
         let layout = self.get_layout();
         let plan_array = |array| Ok((array, self.plan_drain_margin(&layout, status, array, name, margin)?));
-        (0..layout.arrays.len())
-            .map(plan_array)
-            .collect::<Result<_>>()
+        self.check_member_hosts(status)
+            .and_then(|()| (0..layout.arrays.len()).map(plan_array).collect())
             .with_context(|| format!("cannot drain host {name}"))
     }
 }

@@ -166,20 +166,6 @@ impl Cluster {
         Ok(reserved?.into_iter().collect())
     }
 
-    /// Fails if a voter may run on a host that this command can neither ask nor charge to a failure domain.
-    pub(super) fn check_standby_hosts(&self, layout: &Layout, status: &ClusterStatus) -> Result<()> {
-        for (array, standby) in layout.iter_standbys() {
-            ensure!(
-                self.deployment().get_host(&standby.host).is_ok()
-                    || !has_missing_member(&status.arrays[array]),
-                "a member of array {array} may run on a standby of host {}, but hosts.toml does not list that host; \
-                 list it until every member answers",
-                standby.host
-            );
-        }
-        Ok(())
-    }
-
     /// Removes the standbys whose domain, memory or port the members of `layout` need. Placement leaves room for
     /// occupied ones, so one goes only if `hosts.toml` has overfilled its domain, and its host reports the occupant.
     pub(super) fn remove_excess_standbys(&self, base: &Layout, layout: &mut Layout, status: &ClusterStatus) {
@@ -234,7 +220,7 @@ impl Cluster {
 }
 
 /// Returns whether some slot lacks an answer from the member that the newest record lists.
-fn has_missing_member(array: &ArrayStatus) -> bool {
+pub(super) fn has_missing_member(array: &ArrayStatus) -> bool {
     array.members.iter().any(|member| {
         let own_segment = member.report.join_segments.get(usize::from(member.slot));
         member.report.is_blank || own_segment != Some(&array.find_join_segment(member.slot))

@@ -130,11 +130,7 @@ impl ClusterStatus {
 
     /// Returns the first of the failure domains with the most slots, and their count.
     pub(crate) fn find_largest_domain(&self, slot_hosts: &SlotHosts) -> (String, u8) {
-        let mut counts = BTreeMap::new();
-        for location in self.charge_domains(slot_hosts) {
-            *counts.entry(location.domain).or_insert(0) += 1;
-        }
-        counts.into_iter().rev().max_by_key(|&(_, count)| count).unwrap_or_default()
+        find_most_frequent_domain(&self.charge_domains(slot_hosts))
     }
 
     /// Describes a risk that the arrays' states do not show.
@@ -150,18 +146,43 @@ impl ClusterStatus {
                 host.name
             ));
         }
+        let is_unlisted = |name: &&String| self.hosts.iter().all(|host| host.name != **name);
+        let standbys = self.arrays.iter().flat_map(|array| &array.standbys);
+        if let Some(name) = standbys.map(|standby| &standby.host).find(is_unlisted) {
+            return Some(format!(
+                "host {name} has standbys, but hosts.toml does not list it; list it, or drop them with \
+                 `ramvault assign-standbys`"
+            ));
+        }
         // A local cluster has one host, and no domain limit.
         let mut arrays = self.arrays.iter().enumerate().filter(|_| self.hosts.len() > 1);
-        arrays.find_map(|(index, array)| {
-            let known = array.slot_hosts.clone().filter_entries(|_, _, presence| presence != Presence::Unknown);
-            let (domain, count) = self.find_largest_domain(&known);
-            let limit = array.loss_tolerance + (array.members.len() - array.count_healthy()) as i32;
-            (i32::from(count) > limit).then(|| {
-                format!(
-                    "failure domain {domain} has {count} members of array {index}, which survives the loss of only \
-                     {limit}; `ramvault move` a host's slots out of it"
-                )
-            })
-        })
+        arrays.find_map(|(index, array)| self.find_overfull_domain(index, array))
     }
+
+    /// Any slot can occupy a standby with no command, so each standby counts as one more member.
+    fn find_overfull_domain(&self, index: usize, array: &ArrayStatus) -> Option<String> {
+        let limit = array.loss_tolerance + (array.members.len() - array.count_healthy()) as i32;
+        let members = array.slot_hosts.clone().filter_entries(|_, _, presence| presence == Presence::Member);
+        let mut locations = self.charge_domains(&members);
+        let member_domain = find_most_frequent_domain(&locations);
+        locations.extend(array.standbys.iter().map(|standby| self.locate_host(&standby.host)));
+        let checks = [
+            (member_domain, "members", "`ramvault move` a host's slots out of it"),
+            (find_most_frequent_domain(&locations), "members and standbys", "run `ramvault assign-standbys`"),
+        ];
+        let ((domain, count), noun, remedy) =
+            checks.into_iter().find(|((_, count), ..)| i32::from(*count) > limit)?;
+        Some(format!(
+            "failure domain {domain} has {count} {noun} of array {index}, which survives the loss of only {limit}; \
+             {remedy}"
+        ))
+    }
+}
+
+fn find_most_frequent_domain(locations: &[Location]) -> (String, u8) {
+    let mut counts = BTreeMap::new();
+    for location in locations {
+        *counts.entry(location.domain.clone()).or_insert(0) += 1;
+    }
+    counts.into_iter().rev().max_by_key(|&(_, count)| count).unwrap_or_default()
 }
