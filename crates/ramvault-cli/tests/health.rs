@@ -2,14 +2,14 @@
 
 mod support;
 
-use std::io::{Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::ToSocketAddrs;
 use std::process::Output;
 use std::time::Duration;
 
 use ramvault::{ArrayName, Error, Options, UnavailableCause};
 use ramvault_harness::fleet::{CONTROL_PORT, Fleet, METRICS_PORT, Machine, run_ip, run_program};
 use ramvault_host::{ArrayState, Cluster, ClusterStatus, MemberState};
+use support::alerts::{is_alert_firing, scrape_address};
 use support::deployment::TestDeployment;
 use support::privileges::{create_fleet, run_in_namespaces};
 use support::{Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
@@ -42,9 +42,7 @@ fn has_only_down(status: &ClusterStatus, hosts: &[&str]) -> bool {
 }
 
 fn sum_metric(address: impl ToSocketAddrs, name: &str) -> f64 {
-    let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
-    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-    stream.read_to_string(&mut response).unwrap();
+    let response = scrape_address(address);
     let samples = response.lines().filter(|line| line.starts_with(&format!("ramvault_{name}{{")));
     samples.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()
 }
@@ -84,6 +82,27 @@ fn firewalled_enclave_ports() {
 
         fleet.machines[..2].iter().for_each(|machine| machine.remove_input_rules().unwrap());
         wait_for_status(&cluster, ClusterStatus::is_healthy);
+    });
+}
+
+#[test]
+fn a_host_that_reaches_no_other_host_reports_its_members_as_isolated() {
+    run_in_namespaces(|| {
+        let fleet = create_fleet(&DOMAINS);
+        let member_count = create_volume(&fleet).get_layout().get_host_slots("h0").len();
+        for peer in &fleet.machines[1..] {
+            fleet.machines[0].add_input_rule(&format!("ip saddr {} drop", peer.address)).unwrap();
+        }
+        wait_until("h0 reports its members as isolated", || {
+            sum_machine_metric(&fleet.machines[0], "member_isolated") == member_count as f64
+        });
+        wait_until("only h0 raises the alert", || {
+            let has_alert = |machine: &Machine| {
+                let metrics = scrape_address((machine.address, METRICS_PORT));
+                is_alert_firing(&metrics, &metrics, "RamvaultMembersIsolated")
+            };
+            has_alert(&fleet.machines[0]) && !has_alert(&fleet.machines[1])
+        });
     });
 }
 

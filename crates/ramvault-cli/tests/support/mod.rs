@@ -3,6 +3,7 @@
 // Each test binary uses its own part of the fixture.
 #![allow(dead_code)]
 
+pub mod alerts;
 mod binaries;
 pub mod deployment;
 pub mod enclave;

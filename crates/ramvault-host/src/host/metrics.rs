@@ -28,12 +28,12 @@ const ARRAY_METRICS: [ArrayMetric; 5] = [
 const MEMBER_METRICS: [MemberMetric; 13] = [
     ("member_up", Gauge, "1 if the enclave answered its host", |slot| slot.has_answered().into()),
     ("member_voter", Gauge, "1 if it is a voter that its peers reach, without damaged sectors", |slot| {
-        // Each side of a partition sees only itself, so the smaller one must count itself as down.
-        (slot.is_healthy() && slot.report.disconnected_slots.len() * 2 < slot.report.join_segments.len())
-            .into()
+        (slot.is_healthy() && !is_in_minority(slot)).into()
     }),
     ("member_isolated", Gauge, "1 if it is a voter that its peers cannot reach", |slot| {
-        (!slot.disconnected_hosts.is_empty()).into()
+        (!slot.disconnected_hosts.is_empty()
+            || (slot.is_voter() && slot.has_answered() && is_in_minority(slot)))
+        .into()
     }),
     ("member_refill_ratio", Gauge, "Refilled share of the table", |slot| slot.report.refill_progress),
     ("member_provisional_writes", Gauge, "Writes above commit", |slot| slot.report.provisional_count as f64),
@@ -56,6 +56,11 @@ const MEMBER_METRICS: [MemberMetric; 13] = [
         slot.report.min_release.into()
     }),
 ];
+
+/// Each side of a partition sees only itself, so the smaller one must count itself as cut off.
+fn is_in_minority(slot: &SlotStatus) -> bool {
+    slot.report.disconnected_slots.len() * 2 >= slot.report.join_segments.len()
+}
 
 /// The member counters that indicate tampering, by their `kind` label. They are reported even at
 /// zero, because `increase()` misses the first event of a new series.
