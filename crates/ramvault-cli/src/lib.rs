@@ -1,9 +1,26 @@
 //! The subcommands of `ramvault`.
 
-/// Replaces the standard macro, whose panic on a full or closed standard error would stop a command midway.
-macro_rules! eprintln {
+// The standard macros panic on a full or closed output, which would stop a command midway.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
+macro_rules! eprint {
     ($($arguments:tt)*) => {{
-        std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($arguments)*))).ok();
+        std::io::Write::write_fmt(&mut std::io::stderr(), format_args!($($arguments)*)).ok();
+    }};
+}
+
+macro_rules! eprintln {
+    ($($arguments:tt)*) => { eprint!("{}\n", format_args!($($arguments)*)) };
+}
+
+/// For a message about work that is done, which a failure of the command would deny. A result that exists only as
+/// output needs `write_output`.
+macro_rules! println {
+    ($($arguments:tt)*) => {{
+        let line = format!("{}\n", format_args!($($arguments)*));
+        if let Err(error) = crate::output::write_output(line.as_bytes()) {
+            eprint!("warning: {error:#}\n{line}");
+        }
     }};
 }
 

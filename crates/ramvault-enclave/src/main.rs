@@ -3,6 +3,7 @@
 
 use std::alloc::System;
 use std::io;
+use std::io::Write;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::process::ExitCode;
@@ -21,8 +22,7 @@ fn main() -> ExitCode {
         _ => None,
     };
     if let Some(answer) = answer {
-        println!("{answer}");
-        return ExitCode::SUCCESS;
+        return writeln!(std::io::stdout(), "{answer}").map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
     }
     // Reporting a failed log write would panic, and so erase the enclave.
     tracing_subscriber::fmt()

@@ -113,11 +113,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let is_image = report_path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("svg"));
     let markup = if is_image { report.render_svg() } else { report.render_html() };
     std::fs::write(report_path, markup).with_context(describe_failure)?;
-    if arguments.json {
-        println!("{}", serde_json::to_string(&report)?);
-    } else {
-        println!("{report}\ntimeline    {}", report_path.display());
-    }
+    let text = match arguments.json {
+        true => serde_json::to_string(&report)? + "\n",
+        false => format!("{report}\ntimeline    {}\n", report_path.display()),
+    };
+    crate::output::write_output(text.as_bytes())?;
     ensure!(report.violation_count == 0, "the checks failed: violation_count is {}", report.violation_count);
     Ok(())
 }

@@ -65,11 +65,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let history_result =
         history_file.map_or(Ok(()), |file| check_history(&file, credential.capacity(), &mut report));
 
-    if arguments.json {
-        println!("{}", serde_json::to_string(&report)?);
-    } else {
-        print!("{report}");
-    }
+    let text = if arguments.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
+    crate::output::write_output(text.as_bytes())?;
     if let Some(error) = target.first_error() {
         eprintln!("warning: {} operations failed; the first: {error}", report.load.error_count);
     }
