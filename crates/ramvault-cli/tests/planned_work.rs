@@ -2,6 +2,8 @@
 
 #[path = "planned_work/deployment_edits.rs"]
 mod deployment_edits;
+#[path = "planned_work/local_faults.rs"]
+mod local_faults;
 mod support;
 #[path = "planned_work/voter_locations.rs"]
 mod voter_locations;
@@ -10,11 +12,14 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ramvault_host::{Build, ClusterStatus, MemberState, UpgradeOptions};
+use ramvault_host::{Build, Cluster, ClusterStatus, MemberState, UpgradeOptions};
 use support::deployment::{TestDeployment, TestHost};
+use support::privileges::{create_fleet, run_in_namespaces};
 use support::updates::UpdateLoad;
-use support::{ENCLAVE, Signal, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
-use voter_locations::{SLOW_REFILL_RATE, start_with_spare_host};
+use support::{
+    ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until,
+};
+use voter_locations::{SLOW_REFILL_RATE, create_volume_with_spare_host, start_with_spare_host};
 
 /// `create` adds the standbys in a second generation.
 const CREATED_GENERATION: u64 = 2;
@@ -585,6 +590,38 @@ fn a_voter_that_resumes_during_an_upgrade_waits_for_its_successor() {
         let member = &cluster.get_status().arrays[0].members[12];
         assert_eq!(member.pid, Some(pid), "the voter left without a successor");
         member.is_voter() && member.get_successor().is_some_and(|successor| successor.refill_progress > 0.0)
+    });
+}
+
+#[test]
+fn a_voter_that_a_probe_has_missed_waits_for_its_successor() {
+    run_in_namespaces(|| {
+        let fleet = create_fleet(&["a", "b", "c", "d", "e", "f"]);
+        fleet.start_daemons().unwrap();
+        create_volume_with_spare_host(&fleet.operator_directory, SLOW_REFILL_RATE);
+        let cluster = Cluster::open(&fleet.operator_directory).unwrap();
+        let get_member = || cluster.get_status().arrays[0].members[0].clone();
+        let (pid, port) = (
+            cluster.wait_until_healthy(TIMEOUT).unwrap().arrays[0].members[0].pid,
+            get_member().address.port(),
+        );
+        fleet.machines[0]
+            .add_input_rule(&format!("tcp dport {port} tcp flags & (syn | ack) == syn drop"))
+            .unwrap();
+        let build =
+            Build::sign(ENCLAVE.as_ref(), 2, &cluster.directory().load_release_key().unwrap()).unwrap();
+        let options = UpgradeOptions { keep_min_release: true, margin: Some(2), timeout: Duration::ZERO };
+        wait_until("the member counts as cut off", || !get_member().disconnected_hosts.is_empty());
+        wait_until("the slot is planned", || {
+            cluster.upgrade(&build, &options, &|_, _, _| ()).unwrap_err();
+            cluster.get_layout().arrays[0].members[0].certificate.release == 2
+        });
+        fleet.machines[0].remove_input_rules().unwrap();
+        wait_until("the successor fills", || {
+            let member = get_member();
+            assert!(member.pid == pid || !member.has_answered(), "the voter left without a successor");
+            member.get_successor().is_some_and(|successor| successor.refill_progress > 0.0)
+        });
     });
 }
 

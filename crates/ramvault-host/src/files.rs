@@ -1,5 +1,7 @@
 //! Atomic, owner-only files that carry a format version.
 
+mod write_timeout;
+
 use std::fs::{DirBuilder, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
@@ -9,6 +11,8 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use write_timeout::run_write;
+pub(crate) use write_timeout::{WriteTimeout, enable_write_timeout};
 
 /// The format of every file that this crate reads or writes.
 pub const FORMAT_VERSION: u32 = 1;
@@ -44,9 +48,18 @@ pub(crate) fn create_private_directory(path: &Path) -> Result<()> {
     result.with_context(|| format!("cannot create directory {}", path.display()))
 }
 
+fn get_parent_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
 /// Replaces `path` so that a crash leaves either the old content or the new.
 pub(crate) fn write_atomically(path: &Path, content: &[u8], mode: u32) -> Result<()> {
-    let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    let (owned_path, content) = (path.to_owned(), zeroize::Zeroizing::new(content.to_owned()));
+    run_write(get_parent_directory(path), move || replace_file(&owned_path, &content, mode))
+}
+
+fn replace_file(path: &Path, content: &[u8], mode: u32) -> Result<()> {
+    let directory = get_parent_directory(path);
     create_private_directory(directory)?;
     let write_file = || -> std::io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
@@ -115,6 +128,11 @@ pub(crate) fn find_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
 
 /// Removes a file or a directory tree. A missing `path` is not an error.
 pub(crate) fn remove_path(path: &Path) -> Result<()> {
+    let owned_path = path.to_owned();
+    run_write(get_parent_directory(path), move || remove_entry(&owned_path))
+}
+
+fn remove_entry(path: &Path) -> Result<()> {
     let result = if path.is_dir() { std::fs::remove_dir_all(path) } else { std::fs::remove_file(path) };
     match result {
         Err(error) if error.kind() != ErrorKind::NotFound => {

@@ -71,7 +71,7 @@ fn a_renamed_host_is_neither_drained_nor_empty() {
     let assert_refusals = |cause| {
         assert_refusal(cluster.run(&["restart-host", "renamed", "--drain", "--margin", "0"]), cause);
         assert_refusal(cluster.run(&["check-restart", "renamed"]), cause);
-        assert_refusal(cluster.run(&["move", "--from", "renamed"]), cause);
+        assert_refusal(cluster.run(&["move", "--from", "renamed", "--timeout-seconds", "1"]), cause);
     };
     assert_refusals("host h0, which hosts.toml does not list");
     // The layout then no longer names h0.

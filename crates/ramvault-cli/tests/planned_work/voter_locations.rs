@@ -31,7 +31,7 @@ pub fn start_with_spare_host(
     (TestCluster::adopt(deployment.directory), deployment.hosts)
 }
 
-fn create_volume_with_spare_host(directory: &Path, max_refill_rate: Option<NonZeroU32>) {
+pub fn create_volume_with_spare_host(directory: &Path, max_refill_rate: Option<NonZeroU32>) {
     let path = directory.join("hosts.toml");
     let text = fs::read_to_string(&path).unwrap();
     fs::write(&path, text.rsplit_once("[[host]]").unwrap().0).unwrap();

@@ -230,6 +230,28 @@ fn declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector() {
 }
 
 #[test]
+fn a_dead_hosts_slots_can_be_moved_and_declared_dead_beside_a_damaged_sector() {
+    let (cluster, mut hosts) = start_deployment(6, &["--standbys=0"]);
+    write_stable_sector(&cluster);
+    let slots = Vec::from_iter(list_slots(&cluster, "h0").iter().map(usize::to_string)).join(",");
+    hosts[0].kill();
+    corrupt_stable_sector(&cluster);
+    wait_until("9 of the 10 voters are undamaged", || {
+        cluster.read_sector(8);
+        let array = &cluster.get_status().arrays[0];
+        (array.count_voters(), array.count_healthy()) == (10, 9)
+    });
+    let declare_dead = || cluster.run(&["declare-dead", "--array", "0", "--slots", &slots]);
+    assert_refusal(declare_dead(), "run `ramvault move --dead`");
+    // The successors cannot decode that sector, and remove no member by themselves.
+    assert_refusal(cluster.run(&["move", "--from=h0", "--dead", "--timeout-seconds=1"]), "are voters after");
+    assert_no_unfilled_member(&cluster);
+    wait_until("the members are declared dead", || declare_dead().status.success());
+    wait_until("all slots vote", || cluster.get_status().arrays[0].count_voters() == 13);
+    cluster.assert_marker();
+}
+
+#[test]
 fn declare_dead_refuses_paused_members_on_the_source_host_of_a_move() {
     let (cluster, mut hosts) = start_deployment(6, &["--standbys=0"]);
     write_stable_sector(&cluster);

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
+use std::path::Path;
 use std::process::{Child, Output};
 use std::sync::atomic::{AtomicU8, Ordering};
 
@@ -20,8 +21,13 @@ pub struct TestHost {
 
 impl TestHost {
     pub fn start(&mut self) {
-        self.process =
-            Some(create_command("host", self.directory.path()).args(["--name", &self.name]).spawn().unwrap());
+        self.start_with_environment(&[]);
+    }
+
+    pub fn start_with_environment(&mut self, variables: &[(&str, &Path)]) {
+        let mut command = create_command("host", self.directory.path());
+        command.args(["--name", &self.name]).envs(variables.iter().copied());
+        self.process = Some(command.spawn().unwrap());
         wait_until("the host listens", || TcpStream::connect(self.address.address()).is_ok());
     }
 

@@ -73,15 +73,16 @@ impl HostSet {
             .with_context(|| format!("another `create`, `move` or `upgrade` holds {}", path.display()))
     }
 
-    /// Saves the hosts' newest layout, so that a volume outlives its operator's directory. It is that of the
+    /// Returns the hosts' newest layout, so that a volume outlives its operator's directory. It is that of the
     /// credential's volume, if the directory has a credential.
-    pub fn restore_layout(&self) -> Result<()> {
+    pub fn restore_layout(&self) -> Option<Arc<Layout>> {
         let layouts = self.query_verified_layouts(STATUS_TIMEOUT);
         let newest = match self.directory.find_credential_id() {
             Some(volume_id) => layouts.find_newest(volume_id),
             None => layouts.select_served_volume().or_else(|| layouts.select_volume(|_| true)),
         };
-        newest.map_or(Ok(()), |layout| save_layout(self, &layout))
+        // The files are a cache here, and a read-only directory must not fail `status`.
+        newest.inspect(|layout| drop(save_layout(self, layout)))
     }
 
     /// Omits the hosts that are silent, or whose layout the current keys do not verify.
@@ -96,13 +97,13 @@ impl HostSet {
         ReportedLayouts(results.into_iter().flatten().collect())
     }
 
-    /// Downloads a build that the cluster directory lacks from the first selected host that has it.
+    /// Downloads a build that the cluster directory lacks, or has damaged, from the first selected host that has it.
     pub fn restore_build(
         &self,
         measurement: Measurement,
         filter: impl Fn(&HostConfig) -> bool,
     ) -> Result<()> {
-        if self.directory.get_executable_path(measurement).exists() {
+        if self.directory.has_executable(measurement) {
             return Ok(());
         }
         let clients = self.create_clients(filter);

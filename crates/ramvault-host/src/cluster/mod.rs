@@ -62,16 +62,19 @@ impl Cluster {
     /// Reads the cluster directory. It contacts the hosts only if the directory lacks the layout.
     pub fn open(directory: &Path) -> Result<Self> {
         let directory = ClusterDirectory::new(directory);
-        if !directory.get_layout_path().exists() && directory.get_deployment_path().exists() {
-            HostSet::load(&directory, None)?.restore_layout()?;
-        }
-        let layout = load_layout(&directory)?.with_context(|| {
+        let layout = match load_layout(&directory)? {
+            None if directory.get_deployment_path().exists() => {
+                HostSet::load(&directory, None)?.restore_layout()
+            }
+            layout => layout.map(Arc::new),
+        };
+        let layout = layout.with_context(|| {
             format!(
                 "{} has no volume; `ramvault up` or `ramvault create` makes one",
                 directory.path().display()
             )
         })?;
-        Ok(Self::new(HostSet::load(&directory, Some(layout.volume_id))?, Arc::new(layout)))
+        Ok(Self::new(HostSet::load(&directory, Some(layout.volume_id))?, layout))
     }
 
     fn new(hosts: HostSet, layout: Arc<Layout>) -> Self {

@@ -15,7 +15,9 @@ use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_rea
 use crate::control::{HostReport, Request};
 use crate::placement::{Location, Planner};
 use crate::status::Presence;
-use crate::{ClusterStatus, HostConfig, Layout, MemberLayout, MemberState, SlotHosts, SlotId, SlotStatus};
+use crate::{
+    ArrayState, ClusterStatus, HostConfig, Layout, MemberLayout, MemberState, SlotHosts, SlotId, SlotStatus,
+};
 
 pub struct MoveOptions {
     pub source: String,
@@ -63,6 +65,8 @@ impl Cluster {
         let slots = self.list_source_slots(&layout, &status, &source)?;
         if slots.is_empty() {
             self.deployment().get_host(&source)?;
+            // The daemon of a renamed host does not find the members of its previous name.
+            is_reachable(&status, &source).then(|| self.check_member_hosts(&status)).transpose()?;
         }
         // A silent source does not report the slots on its standbys.
         let may_have_occupant = layout.iter_members().any(|(id, member)| {
@@ -138,10 +142,6 @@ impl Cluster {
         match is_reachable(&status, &source) {
             true => self.wait_for_empty_host(&source, options.timeout)?,
             false => self.wait_for_abandoned_members(&source, options.timeout)?,
-        }
-        if slots.is_empty() {
-            // The source may be a renamed host, whose daemon does not find the members of its previous name.
-            self.check_member_hosts(&self.get_status())?;
         }
         self.refresh_standbys(None, Some(&source))?;
         Ok(slots.len())
@@ -421,10 +421,20 @@ fn check_source(status: &ClusterStatus, source: &str, is_dead: bool) -> Result<(
     );
     // The source's members may be alive behind a partition, and be the array's only way back.
     for (index, array) in status.arrays.iter().enumerate() {
+        if array.slot_hosts.list_slots(|host| host == source).is_empty() {
+            continue;
+        }
         ensure!(
-            array.loss_tolerance >= 0 || array.slot_hosts.list_slots(|host| host == source).is_empty(),
+            array.state <= ArrayState::Degraded,
             "array {index} has only {} reachable voters, too few to refill from; bring unreachable hosts back first",
             array.count_voters()
+        );
+        // Without a prefill, a successor removes the member that may have a damaged sector's last needed shard.
+        ensure!(
+            array.loss_tolerance >= 0 || supports_prefill(status, index),
+            "array {index} has only {} voters without damaged sectors; bring unreachable hosts back, or write those \
+             sectors first",
+            array.count_healthy()
         );
     }
     Ok(())

@@ -73,12 +73,12 @@ pub(super) fn supports_prefill(status: &ClusterStatus, array: usize) -> bool {
 
 /// Returns how the successor of `member` fills before it joins.
 fn choose_prefill(status: &ClusterStatus, member: &SlotStatus, is_moved: bool) -> Option<PrefillKind> {
+    let may_vote =
+        member.pid.is_some() && member.report.state == MemberState::Unreachable && !is_empty(status, member);
     let kind = match member.is_voter() {
         true => Some(PrefillKind::Successor),
-        // It may be a paused voter. Its host starts the successor once it answers.
-        false if !is_moved && member.pid.is_some() && !member.has_answered() && !is_empty(status, member) => {
-            Some(PrefillKind::Successor)
-        }
+        // It may be a voter that is paused, or that a probe has missed. Its host starts the successor once it answers.
+        false if !is_moved && may_vote => Some(PrefillKind::Successor),
         // No copy may reach it, so it leaves without waiting for one. On the same host it would keep its port.
         false => (is_moved && !is_empty(status, member)).then_some(PrefillKind::Standby),
     };

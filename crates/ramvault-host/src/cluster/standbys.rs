@@ -50,7 +50,29 @@ impl Cluster {
         new_hosts.iter().for_each(|(_, host)| *port_counts.entry(host.clone()).or_default() += 1);
         let peer_names = base.iter_members().map(|(_, member)| member.host.as_str());
         self.hosts.check_reachability(&port_counts, &peer_names.collect())?;
-        self.commit_standbys(&base, layout, new_hosts, &status)
+        self.commit_standbys(&base, layout, new_hosts, &status)?;
+        // A host fetches a lost build only when a slot starts, and only if another host still has it.
+        let layout = self.get_layout();
+        let is_selected = |host: &HostConfig| {
+            is_reachable(&status, &host.name) && layout.find_host_ip(&host.name).is_some()
+        };
+        self.distribute_builds(&layout, &status, is_selected)
+            .context("the standbys are assigned, but a host may lack a build")
+    }
+
+    /// Uploads each build of `layout` to the selected hosts that lack it.
+    fn distribute_builds(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        filter: impl Fn(&HostConfig) -> bool,
+    ) -> Result<()> {
+        let measurements = layout.iter_members().map(|(_, member)| member.certificate.measurement);
+        for measurement in HashSet::<_>::from_iter(measurements) {
+            self.hosts.restore_build(measurement, |host| is_reachable(status, &host.name))?;
+            self.hosts.distribute_build(measurement, &filter)?;
+        }
+        Ok(())
     }
 
     /// Like [`Self::assign_standbys`], at the end of a command that has placed members. It adds none where hosts
@@ -151,10 +173,8 @@ impl Cluster {
         counts: BTreeMap<String, usize>,
     ) -> Result<BTreeMap<String, Vec<SocketAddr>>> {
         let names: BTreeSet<_> = counts.keys().cloned().collect();
-        let measurements = layout.iter_members().map(|(_, member)| member.certificate.measurement);
-        for measurement in HashSet::<_>::from_iter(measurements.filter(|_| !names.is_empty())) {
-            self.hosts.restore_build(measurement, |host| is_reachable(status, &host.name))?;
-            self.hosts.distribute_build(measurement, |host| names.contains(&host.name))?;
+        if !names.is_empty() {
+            self.distribute_builds(layout, status, |host| names.contains(&host.name))?;
         }
         let reserved = self.hosts.run_on_hosts(
             |host| names.contains(&host.name),

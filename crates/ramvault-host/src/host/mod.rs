@@ -58,6 +58,7 @@ impl Host {
     /// Like [`Self::start`], but it adopts its running enclaves, and they outlive it. It must have the process
     /// to itself, because it changes the process's `oom_score_adj` and reaps its children.
     pub fn start_daemon(directory: &ClusterDirectory, name: &str) -> Result<Self> {
+        crate::files::enable_write_timeout();
         Self::start_with_lifetime(directory, name, None, EnclaveLifetime::Independent)
     }
 

@@ -1,8 +1,8 @@
 //! Answers control requests.
 
 mod creation;
-mod erased_volumes;
 mod drained_peers;
+mod erased_volumes;
 mod health;
 mod maintenance;
 mod relay;
@@ -62,6 +62,7 @@ pub(super) struct Service {
     drain: Mutex<Drain>,
     erased_volumes: Mutex<ErasedVolumes>,
     drained_peers: Mutex<drained_peers::DrainedPeers>,
+    drained_peers_save_lock: Mutex<()>,
     /// Serializes everything that starts or stops enclaves. Status requests do not take it.
     change_lock: Mutex<()>,
     next_peer_index: AtomicUsize,
@@ -97,6 +98,7 @@ impl Service {
             drain: Mutex::default(),
             erased_volumes: Mutex::new(ErasedVolumes::load(erased_path)),
             drained_peers: Mutex::default(),
+            drained_peers_save_lock: Mutex::default(),
             boot_id: read_boot_id()?,
             instance_id: generate_random_id(),
             change_lock: Mutex::default(),

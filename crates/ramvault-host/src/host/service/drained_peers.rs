@@ -12,7 +12,7 @@ use crate::files::{load_json, remove_path, save_json_with_checksum};
 use crate::status::STATUS_TIMEOUT;
 use crate::{Layout, SlotStatus};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct DrainedPeers {
     /// By host, the boot in which it was drained.
     boot_ids: BTreeMap<String, String>,
@@ -39,10 +39,13 @@ impl Service {
         *self.drained_peers.lock() = load_json(&self.get_drained_peers_path()).unwrap_or_default();
     }
 
-    fn save_drained_peers(&self, peers: &DrainedPeers) -> Result<()> {
+    /// It does not hold `drained_peers` meanwhile, so that a slow disk delays no report.
+    fn save_drained_peers(&self) -> Result<()> {
+        let _guard = self.drained_peers_save_lock.lock();
+        let peers = self.drained_peers.lock().clone();
         match peers.boot_ids.is_empty() {
             true => remove_path(&self.get_drained_peers_path()),
-            false => save_json_with_checksum(&self.get_drained_peers_path(), peers, 0o600),
+            false => save_json_with_checksum(&self.get_drained_peers_path(), &peers, 0o600),
         }
     }
 
@@ -57,7 +60,8 @@ impl Service {
         let mut peers = self.drained_peers.lock();
         peers.boot_ids.insert(host.name, host.boot_id);
         peers.announcement_count += 1;
-        self.save_drained_peers(&peers)
+        drop(peers);
+        self.save_drained_peers()
     }
 
     /// Removes the records of the hosts that report the end of their drain. That needs nothing new from the
@@ -78,7 +82,8 @@ impl Service {
         let mut peers = self.drained_peers.lock();
         if !reports.is_empty() && peers.announcement_count == announcement_count {
             peers.boot_ids.retain(|name, _| !reports.contains_key(name));
-            if let Err(error) = self.save_drained_peers(&peers) {
+            drop(peers);
+            if let Err(error) = self.save_drained_peers() {
                 tracing::warn!(error = format!("{error:#}"), "cannot save the drained hosts");
             }
         }

@@ -14,11 +14,13 @@ use serde::{Deserialize, Serialize};
 
 use super::Service;
 use crate::control::{Keyring, LEASE_DURATION};
-use crate::files::{load_json, remove_path, save_json_with_checksum, write_atomically};
+use crate::files::{WriteTimeout, load_json, remove_path, save_json_with_checksum, write_atomically};
 use crate::host::listen_address::choose_listen_address;
 use crate::supervisor::SocketNames;
 use crate::system::query_program;
 use crate::{ClusterDirectory, Deployment, HostConfig, Layout};
+
+const DRAIN_FILE_NAME: &str = "drain.json";
 
 #[derive(Default)]
 pub(super) enum Drain {
@@ -54,8 +56,8 @@ pub(super) fn read_boot_id() -> Result<String> {
 impl ClusterDirectory {
     /// The second copy is outside the host's directory, so that clearing that does not end a drain.
     pub fn get_drain_paths(&self, host_name: &str) -> Result<[PathBuf; 2]> {
-        let name = SocketNames::new(self, host_name)?.get_file_name("drain.json");
-        Ok([self.get_host_path(host_name).join("drain.json"), Path::new("/dev/shm").join(name)])
+        let name = SocketNames::new(self, host_name)?.get_file_name(DRAIN_FILE_NAME);
+        Ok([self.get_host_path(host_name).join(DRAIN_FILE_NAME), Path::new("/dev/shm").join(name)])
     }
 }
 
@@ -237,9 +239,11 @@ impl Service {
         }
     }
 
-    /// Writes the files of a held drain again if they were deleted.
+    /// Writes the files of a held drain again if they were deleted, and removes those of a failed one.
     pub(super) fn restore_drain_files(&self) -> Result<()> {
         if !matches!(*self.drain.lock(), Drain::Held) {
+            // A write that has timed out can still leave this file.
+            remove_path(&self.directory.get_host_path(&self.config.name).join(DRAIN_FILE_NAME)).ok();
             return Ok(());
         }
         // No enclave runs, so none needs a margin.
@@ -265,6 +269,7 @@ impl Service {
         self.check_listen_addresses(
             Deployment::load(&self.directory.get_deployment_path())?.get_host(&self.config.name)?,
         )?;
+        self.check_disk()?;
         self.restore_drain_files()?;
         Keyring::load_for_host(&self.directory, &self.config.name)?;
         // Every release that has this command adopts running enclaves.
@@ -278,6 +283,15 @@ impl Service {
             );
         }
         Ok(())
+    }
+
+    /// `execve` waits for every thread that is blocked in a write. A full or read-only disk is no obstacle.
+    fn check_disk(&self) -> Result<()> {
+        let path = self.directory.get_host_path(&self.config.name).join("write_test");
+        match write_atomically(&path, &[], 0o600).and_then(|()| remove_path(&path)) {
+            Err(error) if error.is::<WriteTimeout>() => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Fails unless a daemon with `config` can listen once this one has closed its ports.

@@ -1,0 +1,89 @@
+//! Commands and drains beside an output, a directory or a disk that takes no writes.
+
+use std::fs::{self, File};
+use std::process::Command;
+
+use crate::support::{assert_refusal, assert_success, run_with_input, wait_until};
+use crate::{assert_drained, start_deployment};
+
+#[test]
+fn a_full_standard_output_fails_only_a_command_whose_result_is_its_output() {
+    let (cluster, _hosts) = start_deployment(5);
+    let run_command = |subcommand, arguments: &[&str]| {
+        let full_device = File::options().write(true).open("/dev/full").unwrap();
+        cluster.command(subcommand).args(arguments).stdout(full_device).output().unwrap()
+    };
+    assert_refusal(run_command("status", &[]), "cannot write standard output");
+    assert_refusal(run_command("bench", &["--seconds", "0", "--json"]), "cannot write standard output");
+    // After a failure, the operator would expect the members to rejoin.
+    assert_success(run_command("restart-host", &["h0", "--drain", "--margin", "0"]));
+    assert_drained(&cluster);
+}
+
+#[test]
+fn status_needs_no_writable_directory_to_take_the_layout_from_the_hosts() {
+    let (cluster, _hosts) = start_deployment(5);
+    let directory = cluster.cluster().directory();
+    fs::remove_file(directory.get_layout_path()).unwrap();
+    // A directory in place of the file fails each write, also for root.
+    fs::remove_file(directory.get_addresses_path()).unwrap();
+    fs::create_dir(directory.get_addresses_path()).unwrap();
+    wait_until("status succeeds", || {
+        let output = cluster.run(&["status"]);
+        assert!(!String::from_utf8_lossy(&output.stderr).contains("cannot write"), "{output:?}");
+        output.status.success()
+    });
+    assert!(!directory.get_layout_path().exists());
+}
+
+#[test]
+fn assign_standbys_restores_lost_and_damaged_builds() {
+    let (cluster, hosts) = start_deployment(5);
+    let measurement = cluster.cluster().get_layout().arrays[0].members[0].certificate.measurement;
+    let relative_path = format!("builds/{measurement}/ramvault-enclave");
+    let get_host_path = |index: usize| hosts[index].directory().path().join(&relative_path);
+    let operator_path = cluster.directory().join(&relative_path);
+    let expected = fs::read(&operator_path).unwrap();
+    fs::remove_file(&operator_path).unwrap();
+    fs::write(&operator_path, "damaged").unwrap();
+    (0..4).for_each(|index| fs::remove_file(get_host_path(index)).unwrap());
+    assert_success(cluster.run(&["assign-standbys"]));
+    assert!((0..5).all(|index| fs::read(get_host_path(index)).is_ok_and(|content| content == expected)));
+}
+
+/// A library for `LD_PRELOAD` whose `fsync` blocks while the file `BLOCKER_PATH` exists.
+const BLOCKING_FSYNC_SOURCE: &str = r#"
+#[no_mangle]
+pub extern "C" fn fsync(_descriptor: i32) -> i32 {
+    while std::path::Path::new(env!("BLOCKER_PATH")).exists() {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    0
+}
+"#;
+
+#[test]
+fn a_drain_that_a_blocked_disk_cannot_save_ends() {
+    let (cluster, mut hosts) = start_deployment(5);
+    let [blocker_path, library_path] = ["blocker", "fsync.so"].map(|name| cluster.directory().join(name));
+    let mut command = Command::new("rustc");
+    command.args(["-", "--crate-type=cdylib", "-o"]).arg(&library_path).env("BLOCKER_PATH", &blocker_path);
+    assert_success(run_with_input(&mut command, BLOCKING_FSYNC_SOURCE.as_bytes()));
+    hosts[0].kill_daemon();
+    hosts[0].start_with_environment(&[("LD_PRELOAD", &library_path)]);
+    cluster.wait_for_reports();
+
+    fs::write(&blocker_path, "").unwrap();
+    let output = cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]);
+    let status = cluster.wait_for_status(|status| status.is_healthy() && !status.hosts[0].is_drained);
+    assert_refusal(output, "check the disk");
+    // `execve` would wait for the blocked thread, with no daemon left.
+    assert_refusal(cluster.run(&["restart-host", "h0"]), "check the disk");
+
+    // The late write of the drain's file must not drain the next daemon.
+    fs::remove_file(&blocker_path).unwrap();
+    wait_until("the daemon restarts", || cluster.run(&["restart-host", "h0"]).status.success());
+    let new_status = cluster.wait_for_reports();
+    assert!(!new_status.hosts[0].is_drained);
+    assert_eq!(crate::list_pids(&new_status), crate::list_pids(&status));
+}
