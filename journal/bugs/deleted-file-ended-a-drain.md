@@ -3,7 +3,7 @@
 A drain lasts until the machine reboots, and was recorded only in `hosts/NAME/drain.json`. An administrator who cleared that directory and restarted the daemon got the members back,
 after the command had said that a reboot was safe. The reboot then took them without their arrays' permission.
 
-The daemon now keeps a copy in `/dev/shm`, which also ends with the boot, and reads it when the first file is missing. An abstract socket would end with the daemon,
-and a record on the other hosts could outlast an `--undrain` that missed one of them.
+The daemon now keeps a copy in `/dev/shm`, which also ends with the boot, and reads it when the first file is missing. An abstract socket would end with the daemon.
+The other hosts [keep a record too](deleted-files-ended-a-drain.md).
 
 `a_drain_outlasts_the_deletion_of_the_hosts_state` is the test.

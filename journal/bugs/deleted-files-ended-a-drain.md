@@ -6,11 +6,13 @@
 
 **Cause.** The daemon wrote the files once.
 
-**Fix.** It writes a missing file again within 5 s, and before `restart-host`.
+**First fix.** It writes a missing file again within 5 s, and before `restart-host`. If both files went while no daemon ran, the next one still had no record.
 
-**Still open.** If both files go while no daemon runs, the next one has no record of the drain. A third copy only moves the problem, since a machine with every copy deleted looks reinstalled and must start its members.
-A record on the other hosts cannot be read when they are silent, and could outlast an `--undrain`.
+**Second fix.** The command first has other hosts with more than half of array 0's slots record the drain with the machine's boot id. A daemon that has neither a drain file, nor the file `undrained`, nor an enclave asks them, and starts no enclave until such a majority has answered.
+A host drops its record when the drained host reports that it is not drained. That needs nothing from the command or the daemon that ended the drain, so an earlier release's `--undrain` leaves no record.
+
+**Cost.** A drain needs that majority to answer. A host that is reinstalled without a reboot stays drained until `--undrain`. Hosts of earlier releases record nothing, and count toward the majority so that their upgrade can drain.
 
 **Failed attempt.** An empty System V message queue as a third record passed the test, and was removed. A model tester showed that an earlier release's `--undrain` leaves it, so the next new daemon drained a serving host and restarted no enclave. It also drained a host that was reinstalled in the same directory.
 
-**Test.** `a_running_daemon_restores_the_deleted_files_of_its_drain`. `a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs` is expected to fail.
+**Tests.** `a_running_daemon_restores_the_deleted_files_of_its_drain`, `a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs`, `a_drain_outlasts_all_files_of_its_host_and_the_restart_of_every_daemon`, `a_host_without_a_record_of_its_drain_waits_for_the_other_hosts` and `the_copy_of_a_drain_that_an_earlier_release_has_ended_drains_no_serving_host`.
