@@ -3,6 +3,6 @@
 A model tester of the library attached to a target whose cache array was active while one home still imported. The attach fenced the migrating signer, and failed as `InactiveVolume`, which means no effect. Nobody served until an operator ran `migrate`.
 
 The check before an attach left an importing array to the members, but only the leading array's members refuse before anybody is fenced.
-While a signer is connected and the leading array is active, an importing home now holds the attach back. An attach that meets one after it has fenced fails as `OutcomeUnknown`.
+While a signer is connected and the leading array is active, an importing home now holds the attach back. An attach that meets one after it has fenced fails as `OutcomeUnknown`, or with a cache array [serves the other homes](half-activated-target-served-nothing.md).
 
 Tests: `a_standby_does_not_fence_a_signer_that_is_still_activating_a_home` and `an_attach_that_meets_an_importing_home_after_fencing_reports_its_effect`.

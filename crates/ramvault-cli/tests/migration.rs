@@ -156,6 +156,7 @@ fn a_migration_refuses_bad_arguments_and_then_moves_every_sector() {
     assert_eq!(signer.read(CAPACITY).wait().unwrap().state(), SectorState::Unwritten);
     let expected = fill_volume(&signer, 2).unwrap();
     assert_success(run_forced(&source, &target));
+    assert_success(create_migration(&source, &target).output().unwrap());
     assert_eq!(read_sectors(&signer).unwrap(), expected, "a repetition changed or fenced the target");
 }
 

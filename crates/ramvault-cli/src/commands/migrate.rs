@@ -13,7 +13,7 @@ use ramvault::{
     Error, MigrationError, MigrationReport, MigrationSpec, MigrationStep, migrate_unused_volume,
     migrate_volume, replace_migration_target,
 };
-use ramvault_host::Cluster;
+use ramvault_host::{Cluster, LifecycleState};
 use ramvault_protocol::migration::Side;
 
 use self::sector_list::{load_discard_list, save_sector_list};
@@ -75,8 +75,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let mut attempt_count = 0;
     let result = loop {
-        arguments.source.check_signer(&source).context("cannot attach the source")?;
-        target_arguments.check_signer(&target).context("cannot attach the target")?;
+        if !is_migration_complete(failed_targets.iter().chain([&source]), &target) {
+            arguments.source.check_signer(&source).context("cannot attach the source")?;
+            target_arguments.check_signer(&target).context("cannot attach the target")?;
+        }
         attempt_count += 1;
         match run_migration(&MigrationSpec {
             source: (&source_credential, &source.get_addresses()),
@@ -96,6 +98,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .try_for_each(Cluster::record_finished_migration)
         .context("the migration has succeeded, but `down` will need --force")?;
     write_output(format_report(&report, &arguments).as_bytes()).map(drop)
+}
+
+/// A complete migration attaches nothing, so the target's signer may be connected. This also refreshes the addresses.
+fn is_migration_complete<'a>(mut predecessors: impl Iterator<Item = &'a Cluster>, target: &Cluster) -> bool {
+    let list_states = |cluster: &Cluster| {
+        Vec::from_iter(cluster.get_status().arrays.into_iter().map(|array| Some(array.lifecycle?.state)))
+    };
+    predecessors.all(|cluster| list_states(cluster).contains(&Some(LifecycleState::Retired)))
+        && list_states(target).iter().all(|state| *state == Some(LifecycleState::Active))
 }
 
 /// Without a terminal, it prints one line per step.
@@ -133,7 +144,8 @@ fn explain_error(
             step: MigrationStep::Probe(Side::Target) | MigrationStep::Activate,
             cause: Error::Lost { .. },
         } => anyhow!(
-            "{error}\nKeep both volumes, and migrate to another one. If the source is retired, add --failed-target {}",
+            "{error}\nKeep both volumes, and migrate to another one. If the source is retired, add --failed-target {}. \
+             A target that is active already cannot be replaced, and serves its other homes",
             target_directory.display()
         ),
         MigrationError::OutdatedProbe { .. } | MigrationError::Interrupted { .. } => {

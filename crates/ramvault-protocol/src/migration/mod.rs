@@ -37,6 +37,9 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How often the target's homes may be silent after the retirement, unless `lifecycle_attempt_count` is higher.
 const MIN_ACTIVATION_CHECK_COUNT: usize = 4;
 
+/// The signer's calls can overload the source of an online migration, so one failed read does not end it.
+const MAX_SOURCE_READ_COUNT: usize = 5;
+
 /// The public description of the source or the target.
 #[derive(Clone, Debug)]
 pub struct VolumeDescription {
@@ -145,6 +148,7 @@ impl Migration {
         let report = Comparison::new(self, environment, Some(reader), &target).run().await?;
 
         environment.report_progress(Step::Verify, 1, 1);
+        self.wait_for_source_homes(environment, &source).await?;
         self.check_target_homes::<E>(&target, Step::Verify).await?;
         self.switch_volumes(environment, &source, &target, failed_targets).await?;
         Ok(report)
@@ -162,6 +166,35 @@ impl Migration {
             .filter_map(|home| layout.find_sector(HomeLocation { home, index: SectorIndex(0) }));
         for read in Vec::from_iter(sectors.map(|sector| target.read(sector.into()))) {
             read.await.map_err(|cause| MigrationError::Interrupted { step, cause })?;
+        }
+        Ok(())
+    }
+
+    /// Without a cache array, a lost home would stop the retirement after the others have stopped serving.
+    async fn wait_for_source_homes<E: Environment>(
+        &self,
+        environment: &E,
+        source: &E::Attachment,
+    ) -> Result<(), E> {
+        let layout = &self.source.layout;
+        let find_copied_sector = |home| {
+            let sectors =
+                (0..).map_while(|index| layout.find_sector(HomeLocation { home, index: SectorIndex(index) }));
+            sectors.map(u64::from).find(|sector| !self.discarded_sectors.contains(sector))
+        };
+        let homes = (0..layout.home_count()).filter(|_| layout.cache_array().is_none());
+        for (sector, read) in
+            Vec::from_iter(homes.filter_map(find_copied_sector).map(|sector| (sector, source.read(sector))))
+        {
+            let mut result = read.await;
+            for _ in 1..MAX_SOURCE_READ_COUNT {
+                if result.as_ref().err().is_none_or(|cause| E::is_permanent(cause) || E::is_lost(cause)) {
+                    break;
+                }
+                environment.sleep(self.retry_delay).await;
+                result = source.read(sector).await;
+            }
+            result.map_err(|cause| MigrationError::Interrupted { step: Step::Verify, cause })?;
         }
         Ok(())
     }

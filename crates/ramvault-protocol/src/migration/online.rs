@@ -23,6 +23,8 @@ const MAX_STALLED_ROUNDS: usize = 16;
 const MAX_GROUP_SIZE: usize = 65_536;
 /// How often a cutover checks whether the open operations have finished.
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How often a copy that waits for its rate limit takes and finishes erasures.
+const ERASURE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A migration from an attachment that keeps serving.
 pub struct OnlineMigration {
@@ -149,12 +151,13 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         for _ in 0..MAX_CUTOVER_ATTEMPTS {
             self.catch_up().await?;
             self.environment.report_progress(Step::Verify, 0, 1);
+            self.settings.migration.wait_for_source_homes(self.environment, self.source).await?;
             self.settings.migration.check_target_homes::<E>(self.target, Step::Verify).await?;
             if self.try_cutover().await? {
                 return Ok(());
             }
             // The calls that waited are served before the next pause.
-            self.environment.sleep(self.settings.migration.retry_delay).await;
+            self.serve_erasures(Step::CatchUp, self.settings.migration.retry_delay).await?;
         }
         Err(MigrationError::CutoverTimeout { attempt_count: MAX_CUTOVER_ATTEMPTS, timeout: PAUSE_TIMEOUT })
     }
@@ -214,9 +217,20 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
             [target, source].map(|volume| volume.layout.locate_sector(sector).map(|location| location.home))
         });
         for batch in sectors.chunks(self.batch_size) {
-            self.environment.sleep(self.batch_delay).await;
+            self.serve_erasures(step, self.batch_delay).await?;
             self.copy_batch(step, batch.to_vec()).await?;
         }
+        Ok(())
+    }
+
+    /// Pauses the copy for `delay`. A caller's `WaitErased` has a timeout, so it must not wait for the rate limit.
+    async fn serve_erasures(&mut self, step: Step, mut delay: Duration) -> Result<(), E> {
+        while delay > ERASURE_POLL_INTERVAL {
+            self.environment.sleep(ERASURE_POLL_INTERVAL).await;
+            delay -= ERASURE_POLL_INTERVAL;
+            self.copy_batch(step, Vec::new()).await?;
+        }
+        self.environment.sleep(delay).await;
         Ok(())
     }
 
@@ -240,7 +254,7 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
     /// Returns the export's status once the target has verified the values that the source had after `TakeSectors`.
     async fn copy_batch(&mut self, step: Step, sectors: Vec<u64>) -> Result<ExportStatus, E> {
         let (migration, target) = (&self.settings.migration, self.target);
-        let command = ExportCommand::TakeSectors { sectors, max_erasure_count: self.batch_size };
+        let command = ExportCommand::TakeSectors { sectors, max_erasure_count: migration.window };
         let batch = self.run_command(step, command).await?;
         let source = Source {
             attachment: self.source,

@@ -45,6 +45,12 @@ impl<E> Survey<E> {
         AttachCondition { epoch, lifecycles: self.arrays.iter().map(get_lifecycle).collect() }
     }
 
+    fn check_complete(&mut self, side: Side) -> std::result::Result<(), MigrationError<E>> {
+        self.failure
+            .take()
+            .map_or(Ok(()), |cause| Err(MigrationError::Interrupted { step: Step::Probe(side), cause }))
+    }
+
     fn check_lifecycles(
         &self,
         side: Side,
@@ -78,11 +84,18 @@ impl Migration {
         let is_target_named =
             source.leading_lifecycle.is_retired() && self.check_failed_targets(failed_targets).await?;
         let source_epoch = source.get_max_epoch();
-        let (target, epoch) = self.probe_target(environment, source_epoch).await?;
+        let (mut target, epoch) = self.probe_target(environment, source_epoch).await?;
         // A signer that attaches to the source after its probe takes the same epoch, and so is not fenced.
         let (source_epoch, target_epoch) = (source_epoch + 1, epoch + 2);
 
         let importing = Lifecycle::Importing { source: self.source.id };
+        let is_partly_active = is_target_named
+            && target.leading_lifecycle == Lifecycle::Active
+            && target.iter_arrays().any(|array| array.lifecycle == importing);
+        // Such a target cannot be replaced, so a missing home must not keep the others from serving.
+        if !is_partly_active {
+            target.check_complete(Side::Target)?;
+        }
         // A name in a retired volume does not show that its import has ended. That volume may be a replaced target,
         // whose successor imports from another source, or the target may have been replaced itself.
         let is_foreign = |lifecycle: &Lifecycle| {
@@ -93,8 +106,7 @@ impl Migration {
             return Err(MigrationError::WrongLifecycle { side: Side::Target, lifecycle });
         }
         if is_target_named && target.leading_lifecycle != importing {
-            let has_importing_home = target.iter_arrays().any(|array| array.lifecycle == importing);
-            if !has_importing_home || target.leading_lifecycle != Lifecycle::Active {
+            if !is_partly_active {
                 return Ok(Plan::Complete);
             }
             self.check_signer(Side::Target, &target)?;
@@ -110,7 +122,7 @@ impl Migration {
         if !source.leading_lifecycle.is_retired() {
             self.check_source_versions(&source)?;
         }
-        self.check_source_homes(&mut source)?;
+        self.check_source_homes::<E>(&mut source)?;
         Ok(Plan::Copy {
             source: source.create_condition(source_epoch),
             target: target.create_condition(target_epoch),
@@ -129,7 +141,8 @@ impl Migration {
         environment: &E,
         source_epoch: Epoch,
     ) -> Result<AttachCondition, E> {
-        let (target, epoch) = self.probe_target(environment, source_epoch).await?;
+        let (mut target, epoch) = self.probe_target(environment, source_epoch).await?;
+        target.check_complete(Side::Target)?;
         self.check_target(&target)?;
         Ok(target.create_condition(epoch + 1))
     }
@@ -140,10 +153,7 @@ impl Migration {
         environment: &E,
         source_epoch: Epoch,
     ) -> Result<(Survey<E::Error>, Epoch), E> {
-        let mut target = probe_volume(environment, Side::Target, &self.target).await?;
-        if let Some(cause) = target.failure.take() {
-            return Err(MigrationError::Interrupted { step: Step::Probe(Side::Target), cause });
-        }
+        let target = probe_volume(environment, Side::Target, &self.target).await?;
         let epoch = target.iter_arrays().map(|array| array.epoch).fold(source_epoch, Epoch::max);
         // The source's reader, the importer and the target's first signer each need one.
         if epoch.checked_add(3).is_none() {
@@ -215,12 +225,26 @@ impl Migration {
         Ok(())
     }
 
-    /// A home may be missing only if a cache array can retire it. Its sectors that have a line are still readable,
-    /// so only the copy can tell which are not.
-    fn check_source_homes<E>(&self, source: &mut Survey<E>) -> std::result::Result<(), MigrationError<E>> {
-        match source.failure.take().filter(|_| self.source.layout.cache_array().is_none()) {
-            Some(cause) => Err(MigrationError::Interrupted { step: Step::Probe(Side::Source), cause }),
-            None => Ok(()),
+    /// With a cache array, a missing home need not retire, and only the copy can tell which of its sectors have no
+    /// line. Without one, it could still serve, so none of its sectors may be copied. Giving them up is offered only
+    /// if the other homes have stopped serving.
+    fn check_source_homes<E: Environment>(&self, source: &mut Survey<E::Error>) -> Result<(), E> {
+        let layout = &self.source.layout;
+        let Some(cause) = source.failure.take().filter(|_| layout.cache_array().is_none()) else {
+            return Ok(());
+        };
+        let is_missing = |sector: &u64| {
+            layout.locate_sector(*sector).is_some_and(|location| source.arrays[location.home].is_none())
+        };
+        let sectors = Vec::from_iter(
+            (0..layout.capacity())
+                .filter(is_missing)
+                .filter(|sector| !self.discarded_sectors.contains(sector)),
+        );
+        match source.leading_lifecycle.is_retired() {
+            true if sectors.is_empty() => Ok(()),
+            true if E::is_lost(&cause) => Err(MigrationError::UnreadableSectors { sectors, cause }),
+            _ => Err(MigrationError::Interrupted { step: Step::Probe(Side::Source), cause }),
         }
     }
 }
@@ -233,7 +257,7 @@ fn get_batch_limit(layout: &VolumeLayout) -> usize {
     layout.line_count().map_or(MAX_BATCH_SECTORS, |count| MAX_BATCH_SECTORS.min(count as usize))
 }
 
-/// Fails unless the leading array answers.
+/// Fails unless the leading array answers, or a home shows that the leading home of a source has retired.
 pub(super) async fn probe_volume<E: Environment>(
     environment: &E,
     side: Side,
@@ -243,7 +267,12 @@ pub(super) async fn probe_volume<E: Environment>(
     environment.report_progress(step, 0, 1);
     let create_error = |cause| MigrationError::Interrupted { step, cause };
     let mut survey = Survey { arrays: Vec::new(), leading_lifecycle: Lifecycle::Active, failure: None };
-    for (index, result) in environment.probe(side).await.map_err(create_error)?.into_iter().enumerate() {
+    let results = environment.probe(side).await.map_err(create_error)?;
+    let home_retirement = (results.iter().flatten().map(|array| array.lifecycle)).find(|lifecycle| {
+        lifecycle.is_retired() && side == Side::Source && volume.layout.cache_array().is_none()
+    });
+    survey.leading_lifecycle = home_retirement.unwrap_or_default();
+    for (index, result) in results.into_iter().enumerate() {
         survey.arrays.push(result.as_ref().ok().copied());
         let is_leading = index == volume.layout.get_leading_array();
         match result {
@@ -253,7 +282,7 @@ pub(super) async fn probe_volume<E: Environment>(
             }
             Ok(array) if is_leading => survey.leading_lifecycle = array.lifecycle,
             Ok(_) => {}
-            Err(cause) if is_leading => return Err(create_error(cause)),
+            Err(cause) if is_leading && home_retirement.is_none() => return Err(create_error(cause)),
             Err(cause) => survey.failure = survey.failure.or(Some(cause)),
         }
     }

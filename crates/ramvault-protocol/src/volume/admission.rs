@@ -288,7 +288,7 @@ impl<C> VolumeState<C> {
             || self.is_permanently_unavailable(array)
             || (!state.is_attached && self.now >= self.attach.deadline)
         {
-            return Err(VolumeError::Unavailable(self.explain_unavailability(array)));
+            return Err(self.create_refusal(array));
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use super::sectors::{EntryKey, WritePosition};
 use super::write_back::WriteBackOrder;
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
 pub(super) use crate::array_interface::ArrayWrites;
-use crate::{ArrayCommand, ArrayProbe, Cap, Epoch, MemberStates, Timestamp, Unavailability};
+use crate::{ArrayCommand, ArrayProbe, Cap, Epoch, Lifecycle, MemberStates, Timestamp, Unavailability};
 
 pub(super) enum WriteKind {
     /// A caller's write to a line.
@@ -33,6 +33,8 @@ pub(super) struct ArrayState {
     pub is_attached: bool,
     /// The epoch of the signer that keeps this home, which this one can then never attach.
     pub other_owner_epoch: Option<Epoch>,
+    /// The lifecycle of a home that a migration has yet to activate, which this signer can then never attach.
+    pub inactive_lifecycle: Option<Lifecycle>,
     /// The last report before the attach.
     pub probe: Option<ArrayProbe>,
     /// Whether the signer that this one would replace has said that it cannot use this home.

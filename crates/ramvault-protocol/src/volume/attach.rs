@@ -113,7 +113,9 @@ impl<C> VolumeState<C> {
     /// Whether this signer can never use `array` again.
     pub(super) fn is_permanently_unavailable(&self, array: usize) -> bool {
         let state = &self.arrays[array];
-        state.other_owner_epoch.is_some() || state.unavailability.is_some_and(|cause| cause.is_lost())
+        state.other_owner_epoch.is_some()
+            || state.inactive_lifecycle.is_some()
+            || state.unavailability.is_some_and(|cause| cause.is_lost())
     }
 
     fn read_next_label(&mut self, cache: usize) {
@@ -255,9 +257,17 @@ impl<C> VolumeState<C> {
         if self.is_permanently_unavailable(home) {
             for id in mem::take(&mut self.arrays[home].attach_waiters) {
                 if self.scheduler.is_open(id) {
-                    self.fail_operation(id, VolumeError::Unavailable(self.explain_unavailability(home)));
+                    self.fail_operation(id, self.create_refusal(home));
                 }
             }
+        }
+    }
+
+    /// Returns the error of an operation that `array` cannot take.
+    pub(super) fn create_refusal(&self, array: usize) -> VolumeError {
+        match self.arrays[array].inactive_lifecycle {
+            Some(lifecycle) => InvalidArgument::InactiveVolume { lifecycle }.into(),
+            None => VolumeError::Unavailable(self.explain_unavailability(array)),
         }
     }
 

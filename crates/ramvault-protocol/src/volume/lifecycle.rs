@@ -19,7 +19,7 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct AttachCondition {
     /// The only epoch that the writer asks for.
     pub epoch: Epoch,
-    /// The lifecycle that each array must have. The attach does not wait for an array that has none.
+    /// The lifecycle that each array must have. Neither the attach nor a retirement needs an array that has none.
     pub lifecycles: Vec<Option<Lifecycle>>,
 }
 
@@ -55,7 +55,8 @@ impl<C> LifecycleChange<C> {
 }
 
 impl<C> VolumeState<C> {
-    /// Starts an attach that always begins with the leading array, so that it orders all migrations.
+    /// Starts an attach that begins with the leading array, so that it orders all migrations. A condition may omit
+    /// that array only if the volume has begun to retire, which has decided its successor.
     ///
     /// Until it activates the volume, it writes directly and caches nothing, so that a read verifies the members.
     pub fn with_condition(
@@ -64,7 +65,9 @@ impl<C> VolumeState<C> {
         condition: AttachCondition,
         now: Timestamp,
     ) -> Self {
-        let array = layout.get_leading_array();
+        let mut arrays = [layout.get_leading_array()].into_iter().chain(0..layout.home_count());
+        let array =
+            arrays.find(|&array| condition.lifecycles[array].is_some()).expect("an array has answered");
         let mut state = Self::new(layout, config.clone(), now);
         state.apply_config(VolumeConfig {
             read_cache_sectors: 0,
@@ -206,7 +209,11 @@ impl<C> VolumeState<C> {
         let array = change.remaining_arrays.get(&first_array).or(change.remaining_arrays.first());
         let array = *array.expect("a change without remaining arrays has finished");
         // No signer attaches or confirms without the cache array, so a lost home need not retire.
-        if change.lifecycle.is_retired() && self.layout.cache_array().is_some_and(|cache| cache != array) {
+        let has_changed_cache = self.layout.cache_array().is_some_and(|cache| cache != array);
+        let has_changed_required_arrays = (self.attach.condition.as_ref()).is_some_and(|condition| {
+            change.remaining_arrays.iter().all(|&array| condition.lifecycles[array].is_none())
+        });
+        if change.lifecycle.is_retired() && (has_changed_cache || has_changed_required_arrays) {
             return self.finish_lifecycle_change();
         }
         let cause = self.get_reported_cause(array).unwrap_or_else(|| self.describe_timeout(array));

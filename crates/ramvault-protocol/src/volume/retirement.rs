@@ -11,6 +11,21 @@ use crate::{ArrayCommand, Lifecycle};
 impl<C> VolumeState<C> {
     /// Call when `array` has a `lifecycle` under which it refuses this attach.
     pub(super) fn handle_inactive_array(&mut self, array: usize, lifecycle: Lifecycle) {
+        // The survivors of a lost home still refuse, although the survey could not name their lifecycle.
+        if self.attach.condition.as_ref().is_some_and(|condition| condition.lifecycles[array].is_none()) {
+            return;
+        }
+        // The leading array activates first. The host can lose this home or hide it from the migration for good.
+        let is_leading_array_active =
+            self.attach.condition.is_none() && self.arrays[self.layout.get_leading_array()].is_attached;
+        // Without a cache array, a migrating signer could still activate the home, and would not be fenced there.
+        let can_omit_home = self.layout.cache_array().is_some() || self.is_permanently_unavailable(array);
+        if is_leading_array_active && can_omit_home && matches!(lifecycle, Lifecycle::Importing { .. }) {
+            self.arrays[array].inactive_lifecycle = Some(lifecycle);
+            self.fail_waiters_if_lost(array);
+            self.fail_lock_holders_if_unavailable(array);
+            return self.finish_attach_if_complete();
+        }
         if !lifecycle.is_retired() || self.layout.cache_array().is_some() || self.attach.condition.is_some() {
             return self.fail_volume(InvalidArgument::InactiveVolume { lifecycle }.into());
         }

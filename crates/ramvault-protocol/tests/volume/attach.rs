@@ -278,8 +278,16 @@ fn a_standby_does_not_fence_a_signer_that_is_still_activating_a_home() {
 
 #[test]
 fn an_attach_that_meets_an_importing_home_after_fencing_reports_its_effect() {
+    // With a cache array, the attach succeeds without that home.
     let mut world = create_world(WriteRouting::Automatic);
     let standby = start_label_reads(&mut world);
+    world.deliver_event(standby, 1, ArrayEvent::WrongLifecycle(IMPORTING));
+    assert_write_commits(&mut world, standby, 0, &[0, CACHE]);
+
+    let mut world = World::new(64, 2, None, VolumeConfig::default());
+    let (_, standby) = start_owner_and_standby(&mut world);
+    world.run_round_trip(standby, 1);
+    world.run_arrays(standby, &[0]);
     world.deliver_event(standby, 1, ArrayEvent::WrongLifecycle(IMPORTING));
     let status = world.signers[standby].state.get_status();
     assert!(matches!(status, VolumeStatus::Failed(VolumeError::OutcomeUnknown(_))), "{status:?}");

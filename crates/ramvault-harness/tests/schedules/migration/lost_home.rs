@@ -1,11 +1,44 @@
-//! A migration copies every sector of a lost home that a cache line still holds.
+//! A home that is lost at any step of a migration costs at most its own sectors.
 
-use ramvault_protocol::migration::{Attachment, MigrationError};
-use ramvault_protocol::volume::WriteRouting;
+use ramvault_harness::simulator::ClusterConfig;
+use ramvault_protocol::Lifecycle;
+use ramvault_protocol::migration::{Attachment, MigrationError, Step};
+use ramvault_protocol::volume::{InvalidArgument, SectorContent, VolumeError, WriteRouting};
 
 use super::refusals::list_members;
-use super::testbed::{CAPACITY, SOURCE};
+use super::testbed::{CAPACITY, SOURCE, Testbed};
+use super::world::VolumeShape;
 use super::{TARGET, start_testbed};
+use crate::script::SETTLING_TIME;
+
+/// Kills the fewest members that lose `home`, and lets blank ones take their addresses.
+fn lose_home(testbed: &mut Testbed, volume: usize, home: usize) {
+    let world = &mut *testbed.world.borrow_mut();
+    for slot in 0..2 {
+        world.cluster.restart_member(world.arrays[volume][home], slot);
+    }
+}
+
+fn list_home_sectors(testbed: &Testbed, volume: usize, home: usize) -> Vec<u64> {
+    let layout = &testbed.world.borrow().volumes[volume].layout;
+    (0..CAPACITY).filter(|&sector| layout.locate_sector(sector).unwrap().home == home).collect()
+}
+
+/// Requires that a new signer can spend from every sector but `lost_sectors`, also after it has tried those.
+#[track_caller]
+fn assert_other_sectors_serve(testbed: &mut Testbed, volume: usize, lost_sectors: Vec<u64>) {
+    let result = testbed.run_signer(volume, async move |signer| {
+        for &sector in &lost_sectors {
+            let value = signer.connection.read(sector).await.ok();
+            assert!(value.is_none_or(|value| value.content == SectorContent::Discarded), "sector {sector}");
+        }
+        for sector in (0..CAPACITY).filter(|sector| !lost_sectors.contains(sector)) {
+            signer.spend(sector).await?;
+        }
+        Ok(())
+    });
+    assert_eq!(result, Ok(()), "the intact homes do not serve");
+}
 
 #[test]
 fn only_the_unreadable_sectors_of_a_lost_home_are_given_up() {
@@ -35,4 +68,106 @@ fn only_the_unreadable_sectors_of_a_lost_home_are_given_up() {
     let migration = testbed.start_migration(TARGET, &sectors);
     testbed.wait_for_result(&migration.result).unwrap();
     assert_eq!(testbed.run_signer(TARGET, async |signer| signer.spend(0).await), Ok(()));
+}
+
+#[test]
+fn a_source_without_a_cache_array_that_loses_a_copied_home_is_not_retired() {
+    let mut testbed = start_testbed(false, 1, 0);
+    let migration =
+        super::online::start_with_caller(&mut testbed, super::online::SETTINGS, async |_, _| Vec::new());
+    testbed.wait_until("every sector is copied", |_| *migration.step.borrow() == Some(Step::Verify));
+    lose_home(&mut testbed, SOURCE, 1);
+    let _ = testbed.wait_for_result(&migration.result);
+    testbed.run_for(SETTLING_TIME);
+    let lost_sectors = list_home_sectors(&testbed, SOURCE, 1);
+    assert_other_sectors_serve(&mut testbed, SOURCE, lost_sectors);
+}
+
+#[test]
+fn a_source_that_loses_a_home_in_its_retirement_migrates_the_others() {
+    let cases = [
+        (false, 1, Step::Retire),
+        (false, 1, Step::Activate),
+        (false, 0, Step::Activate),
+        (true, 1, Step::Activate),
+    ];
+    for (has_cache, home, step) in cases {
+        let mut testbed = start_testbed(has_cache, 1, 0);
+        super::refusals::write_back(&mut testbed);
+        let migration = testbed.run_migration_until(TARGET, step);
+        if step == Step::Activate {
+            testbed.kill(migration.process);
+        }
+        lose_home(&mut testbed, SOURCE, home);
+        testbed.run_for(4 * SETTLING_TIME);
+        let expected = list_home_sectors(&testbed, SOURCE, home);
+        for discarded_sectors in [&[], &expected[1..]] {
+            let migration = testbed.start_migration(TARGET, discarded_sectors);
+            let result = testbed.wait_for_result(&migration.result);
+            let Err(MigrationError::UnreadableSectors { sectors, .. }) = result else { panic!("{result:?}") };
+            assert_eq!(sectors, expected[..expected.len() - discarded_sectors.len()]);
+        }
+        testbed.discarded_home = Some(home);
+        let migration = testbed.start_migration(TARGET, &expected);
+        testbed.wait_for_result(&migration.result).unwrap();
+        assert_other_sectors_serve(&mut testbed, TARGET, expected);
+        assert!(testbed.migrate(TARGET).unwrap().was_complete);
+    }
+}
+
+#[test]
+fn a_target_that_loses_a_home_in_its_activation_serves_the_others() {
+    for (has_cache, has_blank_members) in [(true, true), (true, false), (false, true)] {
+        let shapes = [2, 3].map(|home_count| VolumeShape { capacity: CAPACITY, home_count, has_cache });
+        let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
+        let migration = testbed.run_migration_until(TARGET, Step::Activate);
+        let members = [1, 2].map(|home| list_members(&testbed, TARGET, home)).concat();
+        let rule =
+            testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to));
+        testbed.wait_until("an array is active", |testbed| {
+            testbed.get_lifecycles(TARGET).contains(&Lifecycle::Active)
+        });
+        testbed.kill(migration.process);
+        testbed.world.borrow_mut().cluster.remove_rule(rule);
+        match has_blank_members {
+            true => lose_home(&mut testbed, TARGET, 1),
+            false => list_members(&testbed, TARGET, 1)[..2]
+                .iter()
+                .for_each(|&member| testbed.world.borrow_mut().cluster.kill(member)),
+        }
+        testbed.run_for(SETTLING_TIME);
+        // Success would permit the erasure of the source, although the host may only have faked the loss.
+        assert!(testbed.migrate(TARGET).is_err());
+        let lost_sectors = list_home_sectors(&testbed, TARGET, 1);
+        assert_other_sectors_serve(&mut testbed, TARGET, lost_sectors);
+    }
+}
+
+#[test]
+fn a_home_that_is_still_importing_fails_only_its_own_sectors() {
+    let shapes = [VolumeShape { capacity: CAPACITY, home_count: 2, has_cache: true }; 2];
+    let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
+    let migration = testbed.run_migration_until(TARGET, Step::Activate);
+    let members = list_members(&testbed, TARGET, 1);
+    let rule =
+        testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to));
+    testbed.wait_until("home 0 is active", |testbed| testbed.get_lifecycles(TARGET)[0] == Lifecycle::Active);
+    testbed.kill(migration.process);
+    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    testbed.run_for(SETTLING_TIME);
+    let sectors = list_home_sectors(&testbed, TARGET, 1);
+    let (sector, lifecycle) = (sectors[0], testbed.get_lifecycles(TARGET)[1]);
+    assert_other_sectors_serve(&mut testbed, TARGET, sectors);
+
+    let (_, errors) = testbed.start_signer(TARGET, async move |signer| {
+        let first_error = signer.connection.read(sector).await.err();
+        signer.sleep(4 * SETTLING_TIME).await;
+        Ok([first_error, signer.connection.read(sector).await.err()])
+    });
+    testbed.run_for(SETTLING_TIME);
+    testbed.migrate(TARGET).unwrap();
+    let [first_error, last_error] = testbed.wait_for_result(&errors).unwrap();
+    assert_eq!(first_error, Some(InvalidArgument::InactiveVolume { lifecycle }.into()));
+    assert!(matches!(last_error, Some(VolumeError::Fenced { .. })), "{last_error:?}");
+    testbed.assert_migrated(TARGET);
 }

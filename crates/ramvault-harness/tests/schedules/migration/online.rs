@@ -24,7 +24,7 @@ use crate::script::SETTLING_TIME;
 /// The migration's result, and the errors of the callers.
 pub type OnlineResult = Result<(Result<u64, MigrationError<VolumeError>>, Vec<VolumeError>), VolumeError>;
 
-const SETTINGS: OnlineSettings =
+pub const SETTINGS: OnlineSettings =
     OnlineSettings { target: TARGET, batch_size: 3, batch_delay: Duration::from_millis(20) };
 /// Leaves time for a test's calls between two batches.
 const SLOW_SETTINGS: OnlineSettings =
@@ -39,7 +39,7 @@ async fn join_futures(mut futures: Vec<Pin<Box<dyn Future<Output = ()> + '_>>>) 
 }
 
 /// Runs a migration, and `run_caller` beside it.
-fn start_with_caller(
+pub fn start_with_caller(
     testbed: &mut Testbed,
     settings: OnlineSettings,
     run_caller: impl AsyncFnOnce(&Signer, &Cell<bool>) -> Vec<VolumeError> + 'static,
@@ -300,6 +300,24 @@ fn wait_erased_covers_the_copy_in_the_target() {
     testbed.wait_for_result(&migration.result).unwrap().0.unwrap();
     let value = testbed.run_signer(TARGET, async |signer| signer.connection.read(0).await);
     assert_eq!(value.unwrap().content, SectorContent::Discarded);
+}
+
+#[test]
+fn wait_erased_does_not_wait_for_the_batches_of_a_throttled_copy() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let settings = OnlineSettings { batch_size: 1, batch_delay: Duration::from_secs(20), ..SETTINGS };
+    let migration = start_with_caller(&mut testbed, settings, async |signer, _| {
+        wait_for_copy(signer, 0).await;
+        let erasures =
+            Vec::from_iter((0..DISCARDED_SECTOR).map(|sector| signer.connection.wait_erased(sector)));
+        let mut errors = Vec::new();
+        for erasure in erasures {
+            errors.extend(erasure.await.err());
+        }
+        errors
+    });
+    let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
+    assert_eq!((result.err(), errors), (None, Vec::new()));
 }
 
 #[test]

@@ -337,7 +337,7 @@ fn assert_discard_is_explicit(testbed: &mut Testbed, expected_sectors: &[u64]) {
 }
 
 /// Leaves no line in the source's cache array, and no spare.
-fn write_back(testbed: &mut Testbed) {
+pub fn write_back(testbed: &mut Testbed) {
     testbed.write_routing = WriteRouting::AlwaysDirect;
     let result = testbed.run_signer(SOURCE, async |signer| {
         spend_all(signer).await?;

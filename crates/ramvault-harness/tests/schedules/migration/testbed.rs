@@ -40,6 +40,8 @@ pub struct Testbed {
     pub may_fence_signer: bool,
     /// For the offline migrations that start from now on.
     pub failed_targets: Vec<usize>,
+    /// A home of the source whose sectors are all given up, and which so need not retire.
+    pub discarded_home: Option<usize>,
     executor: Executor,
     ledger: Rc<RefCell<Ledger>>,
     /// The volumes that have retired while they were importing, with their successors.
@@ -148,6 +150,7 @@ impl Testbed {
             write_routing: WriteRouting::Automatic,
             may_fence_signer: true,
             failed_targets: Vec::new(),
+            discarded_home: None,
             ledger: Rc::default(),
             replaced_volumes: BTreeMap::new(),
             imported_arrays: BTreeSet::new(),
@@ -200,10 +203,12 @@ impl Testbed {
                         id = world.volumes[replaced].id;
                     }
                     let lifecycles = world.get_lifecycles(SOURCE);
-                    let guards = &lifecycles[world.volumes[SOURCE].layout.cache_array().unwrap_or(0)..];
+                    let mut guards = (world.volumes[SOURCE].layout.cache_array().unwrap_or(0)
+                        ..lifecycles.len())
+                        .filter(|&guard| Some(guard) != self.discarded_home);
                     let retired = Lifecycle::Retired { successor: Some(id) };
                     assert!(
-                        guards.iter().all(|&guard| guard == retired),
+                        guards.all(|guard| lifecycles[guard] == retired),
                         "exclusion: the source is {lifecycles:?}"
                     );
                 }
