@@ -40,6 +40,8 @@ pub enum ControlStatement {
     KeySet,
     /// A value that hosts pass on, such as a layout.
     Value,
+    /// The time and the host of a new control connection.
+    Ticket,
 }
 
 impl Statement {
@@ -53,6 +55,7 @@ impl Statement {
             Self::Control(ControlStatement::Request) => b"ramvault control request\0",
             Self::Control(ControlStatement::KeySet) => b"ramvault control key set\0",
             Self::Control(ControlStatement::Value) => b"ramvault control value\0",
+            Self::Control(ControlStatement::Ticket) => b"ramvault control ticket\0",
         };
         [prefix, &fields.concat()].concat()
     }

@@ -4,15 +4,17 @@
 //! a signature is valid on no other connection. The caller's also covers the [`Envelope`], and with it the
 //! host, the volume and the request. Both sides send the rotations that the other lacks.
 
+use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use ramvault_channel::{ControlStatement, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::channel::Protocol;
+use super::ticket::Ticket;
 use super::{
     Access, ChannelError, ControlChannel, Digest, Envelope, HANDSHAKE_TIMEOUT, KeySet, Keyring, PublicKey,
     REQUEST_TIMEOUT, Request,
@@ -23,6 +25,13 @@ pub(super) const MAX_HELLO_BYTES: usize = 256 << 10;
 /// Fits the layout of the largest volume, with its signature.
 const MAX_ENVELOPE_BYTES: usize = 64 << 20;
 const MAX_REQUESTER_CHARS: usize = 128;
+/// The errors of a connection that the other side has closed.
+pub(super) const CLOSE_KINDS: [ErrorKind; 4] = [
+    ErrorKind::UnexpectedEof,
+    ErrorKind::ConnectionReset,
+    ErrorKind::ConnectionAborted,
+    ErrorKind::BrokenPipe,
+];
 
 #[derive(Serialize, Deserialize)]
 struct HostHello {
@@ -40,6 +49,24 @@ struct CallerHello {
     key: PublicKey,
     envelope_digest: Digest,
     signature: Signature,
+}
+
+/// The listener's side of a connection, which it may evict until the caller has proved a key.
+pub(crate) trait Admission {
+    /// Called with the timestamp of a valid ticket.
+    fn record_ticket(&self, timestamp: u64);
+
+    /// Called once the caller has proved a key. Returns false if the connection was evicted.
+    fn admit_peer(&self) -> bool;
+}
+
+#[cfg(test)]
+impl<F: Fn() -> bool> Admission for F {
+    fn record_ticket(&self, _: u64) {}
+
+    fn admit_peer(&self) -> bool {
+        self()
+    }
 }
 
 /// The sender of a request.
@@ -86,13 +113,16 @@ impl HostConnection {
         address: SocketAddr,
         host_name: &str,
         keyring: &Keyring,
+        has_ticket: bool,
         timeout: Duration,
     ) -> Result<Self> {
+        let ticket_key = has_ticket.then(|| keyring.select_key(Access::Read)).transpose()?;
         let known_generation = keyring.get_current_keys().generation;
         let preshared_key = keyring.get_preshared_key();
         let (mut channel, protocol) = ControlChannel::connect(
             address,
             preshared_key.map(|key| key.expose_bytes()),
+            ticket_key.map(|key| Ticket::create(&key, host_name)),
             known_generation,
             timeout,
         )?;
@@ -118,54 +148,72 @@ impl HostConnection {
         let Self { mut channel, key_generation } = self;
         channel.reset_timeout(timeout);
         let bytes = serde_json::to_vec(envelope)?;
+        let mut result = Ok(());
         match key_generation {
             None => ensure!(envelope.request.is_in_protocol_1(), ChannelError::OldHost),
             Some(key_generation) => {
                 let key = keyring.select_key(access)?;
                 let (requester, envelope_digest) = (get_requester(), Digest::compute(&bytes));
                 let fields = encode_request_fields(channel.handshake_hash(), envelope_digest, &requester);
-                channel.send_json(&CallerHello {
+                result = channel.send_json(&CallerHello {
                     key_sets: keyring.get_key_sets_after(key_generation),
                     requester,
                     key: PublicKey::from_secret(&key),
                     envelope_digest,
                     signature: key.sign_bytes(ControlStatement::Request, &fields),
-                })?;
+                });
             }
         }
-        if let Err(error) = channel.send_bytes(&bytes) {
-            // A host that refuses the key answers without reading the envelope.
-            return Err(channel
-                .receive_json::<Result<(), String>>()
-                .ok()
-                .and_then(Result::err)
-                .map_or(error.into(), anyhow::Error::msg));
-        }
+        result
+            .and_then(|()| channel.send_bytes(&bytes))
+            .map_err(|error| find_refusal(&mut channel, error))?;
         Ok(channel)
     }
 }
 
-/// Reads one request, and returns it only if its signature grants the access that it needs. Calls `admit_peer`
-/// once the caller has proved a key, and fails if that returns false.
+pub(super) fn convert_refusal(message: String) -> anyhow::Error {
+    if message == ChannelError::Evicted.to_string() { ChannelError::Evicted.into() } else { anyhow!(message) }
+}
+
+/// Explains a failed send. A host that refuses the key, or evicts the connection, answers without reading on.
+pub(super) fn find_refusal(channel: &mut ControlChannel, error: ChannelError) -> anyhow::Error {
+    let is_closed = matches!(&error, ChannelError::Io(error) if CLOSE_KINDS.contains(&error.kind()));
+    let response = is_closed.then(|| channel.receive_json::<Result<(), String>>());
+    response.and_then(|response| response.ok()?.err()).map_or(error.into(), convert_refusal)
+}
+
+/// Reads one request, and returns it only if its signature grants the access that it needs.
 pub(crate) fn accept_request(
     stream: Arc<TcpStream>,
     host_name: &str,
     keyring: &Keyring,
-    admit_peer: &dyn Fn() -> bool,
+    admission: &dyn Admission,
 ) -> Result<(ControlChannel, Caller, Envelope), ChannelError> {
     let preshared_key = keyring.get_preshared_key().map(|key| key.expose_bytes());
-    let (mut channel, protocol) = ControlChannel::accept(stream, preshared_key, HANDSHAKE_TIMEOUT)?;
+    let handle_ticket = |ticket: Ticket| {
+        if let Some(timestamp) = ticket.verify_timestamp(host_name, keyring) {
+            admission.record_ticket(timestamp);
+        }
+    };
+    let (mut channel, protocol) =
+        ControlChannel::accept(stream, preshared_key, HANDSHAKE_TIMEOUT, handle_ticket)?;
     let result = match protocol {
-        Protocol::Preshared => receive_preshared_request(&mut channel, keyring, admit_peer),
+        Protocol::Preshared => receive_preshared_request(&mut channel, keyring, admission),
         Protocol::Signed { known_generation } => {
             send_host_hello(&mut channel, host_name, keyring, known_generation)?;
-            receive_signed_request(&mut channel, keyring, admit_peer)
+            receive_signed_request(&mut channel, keyring, admission)
         }
     };
     let result = result.and_then(|(caller, envelope)| {
         caller.check_access(keyring, &envelope.request).map(|()| (caller, envelope))
     });
-    if let Err(error @ (ChannelError::Unauthorized { .. } | ChannelError::Malformed(_))) = &result {
+    let refusal = match &result {
+        Err(error @ (ChannelError::Unauthorized { .. } | ChannelError::Malformed(_))) => Some(error),
+        // The caller may have sent its request, and can repeat it only if it knows that it had no effect.
+        Err(ChannelError::Io(_)) => Some(&ChannelError::Evicted),
+        _ => None,
+    };
+    if let Some(error) = refusal {
         channel.send_json(&Err::<(), _>(error.to_string())).ok();
     }
     result.map(|(caller, envelope)| (channel, caller, envelope))
@@ -193,10 +241,10 @@ pub(super) fn send_host_hello(
 fn finish_authentication(
     channel: &mut ControlChannel,
     access: Access,
-    admit_peer: &dyn Fn() -> bool,
+    admission: &dyn Admission,
 ) -> Result<usize, ChannelError> {
-    if !admit_peer() {
-        return Err(ChannelError::Io(std::io::ErrorKind::ConnectionAborted.into()));
+    if !admission.admit_peer() {
+        return Err(ChannelError::Io(ErrorKind::ConnectionAborted.into()));
     }
     if access != Access::Change {
         return Ok(MAX_HELLO_BYTES);
@@ -208,11 +256,11 @@ fn finish_authentication(
 fn receive_preshared_request(
     channel: &mut ControlChannel,
     keyring: &Keyring,
-    admit_peer: &dyn Fn() -> bool,
+    admission: &dyn Admission,
 ) -> Result<(Caller, Envelope), ChannelError> {
     // A replayed first handshake message gets this far, so only the first chunk proves the key.
     let first_chunk = channel.receive_chunk()?;
-    let max_bytes = finish_authentication(channel, Access::Change, admit_peer)?;
+    let max_bytes = finish_authentication(channel, Access::Change, admission)?;
     let envelope = serde_json::from_slice(&channel.complete_message(first_chunk, max_bytes)?)?;
     let key = PublicKey::from_secret(keyring.get_preshared_key().ok_or(ChannelError::Handshake)?);
     let requester = "unknown (control protocol 1)".to_owned();
@@ -222,7 +270,7 @@ fn receive_preshared_request(
 fn receive_signed_request(
     channel: &mut ControlChannel,
     keyring: &Keyring,
-    admit_peer: &dyn Fn() -> bool,
+    admission: &dyn Admission,
 ) -> Result<(Caller, Envelope), ChannelError> {
     let hello: CallerHello = channel.receive_json_up_to(MAX_HELLO_BYTES)?;
     keyring.append_key_sets(&hello.key_sets);
@@ -240,7 +288,7 @@ fn receive_signed_request(
     let access = keyring
         .get_access(hello.key)
         .ok_or_else(|| create_refusal("the two sides have different control keys"))?;
-    let max_bytes = finish_authentication(channel, access, admit_peer)?;
+    let max_bytes = finish_authentication(channel, access, admission)?;
     let bytes = channel.receive_bytes_up_to(max_bytes)?;
     if Digest::compute(&bytes) != hello.envelope_digest {
         return Err(create_refusal("the signature is for another request"));

@@ -1,8 +1,10 @@
 //! An encrypted connection to a host's control port.
 //!
-//! The caller always opens with the first message of protocol 1, Noise `NNpsk0` with a key that every host
+//! The caller opens with the first message of protocol 1, Noise `NNpsk0` with a key that every host
 //! holds, and marks it with a payload. A host of protocol 1 ignores the payload and completes that handshake.
 //! A newer host answers by starting Noise `NN`, and `authentication` then identifies both sides.
+//!
+//! A caller whose connection was evicted opens the next one with a `ticket`, and then continues in the same way.
 
 use std::io::{self, Cursor, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -10,8 +12,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_channel::generate_random_bytes;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::io::Errno;
+use rustix::net::SendFlags;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use super::ticket::Ticket;
 
 const PRESHARED_PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 const PRESHARED_PROLOGUE: &[u8] = b"ramvault host control 1";
@@ -34,6 +41,12 @@ pub(crate) enum ChannelError {
         "the control handshake failed; the two sides may have different platform keys (see keys/platform.key on the host), or different control keys if one runs release 0.1.0"
     )]
     Handshake,
+    /// The host closed the connection without an answer to the first frame.
+    #[error("{}", Self::Handshake)]
+    Closed,
+    /// A host sends this text as its response, and a caller recognizes it.
+    #[error("the host closed the connection before it had read the request")]
+    Evicted,
     #[error("a control frame failed authentication")]
     Authentication(#[from] snow::Error),
     #[error("a control message exceeds {max_bytes} bytes")]
@@ -106,9 +119,21 @@ impl Read for DeadlineStream {
 }
 
 impl Write for DeadlineStream {
+    /// It does not wait once the stream's input has ended, which is how the listener evicts a connection.
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.stream.set_write_timeout(self.get_timeout()?)?;
-        (&*self.stream).write(bytes)
+        loop {
+            let timeout =
+                self.get_timeout()?.map(Timespec::try_from).transpose().map_err(io::Error::other)?;
+            match rustix::net::send(&*self.stream, bytes, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
+                Err(Errno::AGAIN) => {}
+                result => return Ok(result?),
+            }
+            let mut descriptors = [PollFd::new(&*self.stream, PollFlags::OUT | PollFlags::RDHUP)];
+            rustix::event::poll(&mut descriptors, timeout.as_ref())?;
+            if descriptors[0].revents() == PollFlags::RDHUP {
+                return Err(io::ErrorKind::ConnectionAborted.into());
+            }
+        }
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -127,7 +152,7 @@ fn read_handshake(state: &mut snow::HandshakeState, frame: &[u8]) -> Result<Vec<
 pub(super) enum Protocol {
     /// Protocol 1. Both sides have proved the pre-shared key.
     Preshared,
-    /// Protocol 2. Neither side is authenticated yet. `known_generation` is that of the caller's key chain.
+    /// Protocol 2 or 3. Neither side is authenticated yet. `known_generation` is that of the caller's key chain.
     Signed { known_generation: u64 },
 }
 
@@ -141,6 +166,7 @@ impl ControlChannel {
     pub(super) fn connect(
         address: SocketAddr,
         preshared_key: Option<&[u8; 32]>,
+        ticket: Option<Ticket>,
         known_generation: u64,
         timeout: Duration,
     ) -> Result<(Self, Protocol), ChannelError> {
@@ -149,12 +175,15 @@ impl ControlChannel {
         // Nobody can complete the handshake of protocol 1 with a random key.
         let random_key = generate_random_bytes();
         let mut state = create_preshared_builder(preshared_key.unwrap_or(&random_key))?.build_initiator()?;
-        stream.write_handshake(&mut state, SIGNED_MARKER)?;
+        match &ticket {
+            Some(ticket) => stream.write_frame(&ticket.0)?,
+            None => stream.write_handshake(&mut state, SIGNED_MARKER)?,
+        }
         let frame = stream.read_frame().map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => ChannelError::Handshake,
+            io::ErrorKind::UnexpectedEof => ChannelError::Closed,
             _ => error.into(),
         })?;
-        if frame.len() == PRESHARED_MESSAGE_BYTES {
+        if frame.len() == PRESHARED_MESSAGE_BYTES && ticket.is_none() {
             read_handshake(&mut state, &frame)?;
             return Ok((Self::new(stream, state)?, Protocol::Preshared));
         }
@@ -164,15 +193,18 @@ impl ControlChannel {
         Ok((Self::new(stream, state)?, Protocol::Signed { known_generation }))
     }
 
-    /// Without `preshared_key`, it refuses callers of protocol 1.
+    /// Without `preshared_key`, it refuses callers of protocol 1. It calls `handle_ticket` before it answers.
     pub(super) fn accept(
         stream: impl Into<Arc<TcpStream>>,
         preshared_key: Option<&[u8; 32]>,
         timeout: Duration,
+        handle_ticket: impl FnOnce(Ticket),
     ) -> Result<(Self, Protocol), ChannelError> {
         let mut stream = DeadlineStream::new(stream, Instant::now() + timeout)?;
         let frame = stream.read_frame()?;
-        if frame.len() != PRESHARED_MESSAGE_BYTES + SIGNED_MARKER.len() {
+        if let Ok(bytes) = frame[..].try_into() {
+            handle_ticket(Ticket(bytes));
+        } else if frame.len() != PRESHARED_MESSAGE_BYTES + SIGNED_MARKER.len() {
             let key = preshared_key.ok_or(ChannelError::Handshake)?;
             let mut state = create_preshared_builder(key)?.build_responder()?;
             read_handshake(&mut state, &frame)?;
@@ -353,4 +385,14 @@ fn a_write_to_a_peer_that_does_not_read_ends_at_the_deadline() {
     std::thread::spawn(move || sender.send(io::copy(&mut io::repeat(0), &mut stream)));
     let error = receiver.recv_timeout(Duration::from_secs(60)).unwrap().unwrap_err();
     assert!(matches!(error.kind(), io::ErrorKind::TimedOut | io::ErrorKind::WouldBlock), "{error}");
+}
+
+#[test]
+fn a_write_to_a_peer_that_does_not_read_ends_at_an_eviction() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let socket = Arc::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+    let mut stream = DeadlineStream::new(socket.clone(), Instant::now() + Duration::from_secs(60)).unwrap();
+    let writer = std::thread::spawn(move || io::copy(&mut io::repeat(0), &mut stream));
+    socket.shutdown(std::net::Shutdown::Read).unwrap();
+    assert_eq!(writer.join().unwrap().unwrap_err().kind(), io::ErrorKind::ConnectionAborted);
 }

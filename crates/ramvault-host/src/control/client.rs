@@ -1,24 +1,26 @@
 //! Sends requests to hosts.
 
-use std::io::Read;
+use std::io::{Read, Seek};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use ramvault_channel::Measurement;
 use ramvault_protocol::ArrayId;
 use serde::de::DeserializeOwned;
 
-use super::authentication::HostConnection;
+use super::authentication::{CLOSE_KINDS, HostConnection, convert_refusal, find_refusal};
 use super::{ChannelError, ControlChannel, Envelope, HANDSHAKE_TIMEOUT, Keyring, REQUEST_TIMEOUT, Request};
 use crate::{ClusterDirectory, HostConfig};
 
 /// How long one address of a host name may stay silent before the next one is tried beside it.
 /// It leaves room for several addresses within the timeout of `status`.
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(100);
+/// A flood evicts a connection with a ticket only before the host has read that ticket.
+const MAX_TICKET_COUNT: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct HostClient {
@@ -32,9 +34,10 @@ impl HostClient {
         self.run_exchange(request, receive_response)
     }
 
-    pub fn upload_build(&self, executable: impl Read) -> Result<()> {
+    pub fn upload_build(&self, mut executable: impl Read + Seek) -> Result<()> {
         self.run_exchange(Request::InstallBuild, |channel| {
-            channel.send_stream(executable)?;
+            executable.rewind()?;
+            channel.send_stream(&mut executable).map_err(|error| find_refusal(channel, error))?;
             receive_response(channel)
         })
     }
@@ -49,26 +52,38 @@ impl HostClient {
         directory.commit_executable(staged)
     }
 
+    /// Repeats the request with a ticket, but only if the host has certainly not acted on it.
     fn run_exchange<T>(
         &self,
         request: Request,
-        finish: impl FnOnce(&mut ControlChannel) -> Result<T>,
+        mut finish: impl FnMut(&mut ControlChannel) -> Result<T>,
     ) -> Result<T> {
-        let exchange = || -> Result<T> {
-            let connection = self.connect_to_any(self.host.resolve_public_addresses()?)?;
-            let access = request.get_access();
-            let envelope = Envelope { host_name: self.host.name.clone(), volume_id: self.volume_id, request };
-            finish(&mut connection.send_envelope(&envelope, &self.keyring, access, REQUEST_TIMEOUT)?)
+        let access = request.get_access();
+        let envelope = Envelope { host_name: self.host.name.clone(), volume_id: self.volume_id, request };
+        let mut exchange = || -> Result<T> {
+            let (addresses, mut ticket_count) = (self.host.resolve_public_addresses()?, 0);
+            loop {
+                let connection = self.connect_to_any(addresses.clone(), ticket_count > 0)?;
+                let result = connection
+                    .send_envelope(&envelope, &self.keyring, access, REQUEST_TIMEOUT)
+                    .and_then(|mut channel| finish(&mut channel));
+                match result.as_ref().map_err(anyhow::Error::downcast_ref) {
+                    Err(Some(ChannelError::Evicted)) if ticket_count < MAX_TICKET_COUNT => ticket_count += 1,
+                    _ => return result,
+                }
+            }
         };
         exchange().with_context(|| self.describe_host())
     }
 
     /// Returns the first connection on which the host proves its identity. An open port is not enough,
     /// because a stale record may lead to another machine.
-    pub(super) fn connect_to_any(&self, addresses: Vec<SocketAddr>) -> Result<HostConnection> {
-        let connect = |client: &Self, address| {
-            HostConnection::connect(address, &client.host.name, &client.keyring, HANDSHAKE_TIMEOUT)
-        };
+    pub(super) fn connect_to_any(
+        &self,
+        addresses: Vec<SocketAddr>,
+        has_ticket: bool,
+    ) -> Result<HostConnection> {
+        let connect = move |client: &Self, address| client.connect_to_address(address, has_ticket);
         if let [address] = addresses[..] {
             return connect(self, address);
         }
@@ -91,13 +106,31 @@ impl HostClient {
         connection.with_context(|| format!("every address failed: {}", failures.join("; ")))
     }
 
+    /// It starts without a ticket, unless `has_ticket`, because older hosts count one as a refused connection.
+    fn connect_to_address(&self, address: SocketAddr, has_ticket: bool) -> Result<HostConnection> {
+        let connect = |has_ticket| {
+            HostConnection::connect(address, &self.host.name, &self.keyring, has_ticket, HANDSHAKE_TIMEOUT)
+        };
+        let is_closed = |error: &anyhow::Error| match error.downcast_ref() {
+            Some(ChannelError::Io(error)) => CLOSE_KINDS.contains(&error.kind()),
+            error => matches!(error, Some(ChannelError::Closed)),
+        };
+        let mut result = connect(has_ticket);
+        for _ in 0..MAX_TICKET_COUNT {
+            if result.as_ref().is_err_and(is_closed) {
+                result = connect(true);
+            }
+        }
+        result
+    }
+
     fn describe_host(&self) -> String {
         format!("host {} at {}", self.host.name, self.host.get_public_address())
     }
 }
 
 fn receive_response<T: DeserializeOwned>(channel: &mut ControlChannel) -> Result<T> {
-    channel.receive_json::<Result<T, String>>()?.map_err(|message| anyhow!(message))
+    channel.receive_json::<Result<T, String>>()?.map_err(convert_refusal)
 }
 
 /// Calls `task` for all hosts at once, and returns the results in their order.

@@ -108,15 +108,20 @@ impl Keyring {
         self.control_key.as_ref().filter(|key| PublicKey::from_secret(key) == current_key)
     }
 
-    /// Returns what a request that `key` has signed may do.
-    pub fn get_access(&self, key: PublicKey) -> Option<Access> {
+    /// Returns each valid key with its access, highest first.
+    pub(super) fn list_grants(&self) -> impl Iterator<Item = (PublicKey, Access)> {
         let current = self.get_current_keys();
         let grants = [
             (Some(current.control_key), Access::Change),
             (self.platform_keys.first().copied(), Access::Peer),
             (current.status_key, Access::Read),
         ];
-        grants.into_iter().find(|&(candidate, _)| candidate == Some(key)).map(|(_, access)| access)
+        grants.into_iter().filter_map(|(key, access)| Some((key?, access)))
+    }
+
+    /// Returns what a request that `key` has signed may do.
+    pub fn get_access(&self, key: PublicKey) -> Option<Access> {
+        self.list_grants().find(|&(candidate, _)| candidate == key).map(|(_, access)| access)
     }
 
     /// Returns a secret key that grants `access`.

@@ -9,13 +9,14 @@ mod key_chain;
 mod keyring;
 #[cfg(test)]
 mod tests;
+mod ticket;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use authentication::{Caller, accept_request, get_requester};
+pub(crate) use authentication::{Admission, Caller, accept_request, get_requester};
 pub(crate) use change::{ChangeRequest, DrainedHost, LEASE_DURATION, generate_random_id};
 pub(crate) use channel::{ChannelError, ControlChannel};
 pub(crate) use client::{HostClient, query_hosts};

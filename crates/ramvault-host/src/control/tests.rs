@@ -11,6 +11,7 @@ use tempfile::TempDir;
 
 use super::authentication::{HostConnection, MAX_HELLO_BYTES};
 use super::key_chain::MAX_KEY_SET_COUNT;
+use super::ticket::Ticket;
 use super::*;
 use crate::{ClusterDirectory, Deployment, KeyKind, LOCAL_HOST_NAME};
 
@@ -88,7 +89,7 @@ fn a_message_of_many_frames_arrives_intact_and_names_its_sender() {
     let fixture = Fixture::new();
     let (address, server) = fixture.start_server();
     let message: Vec<u8> = (0..200_000u32).map(|index| (index % 251) as u8).collect();
-    create_client(address, &fixture.operator).upload_build(&message[..]).unwrap();
+    create_client(address, &fixture.operator).upload_build(io::Cursor::new(&message)).unwrap();
     let (caller, _, payload) = server.join().unwrap().unwrap();
     assert_eq!(payload, message);
     assert_eq!(caller.requester, get_requester());
@@ -148,7 +149,7 @@ fn the_status_key_and_a_hosts_keys_read_but_change_nothing() {
 
         // This skips the caller's own check of its key.
         let (address, server) = fixture.start_server();
-        let connection = HostConnection::connect(address, LOCAL_HOST_NAME, keyring, TIMEOUT).unwrap();
+        let connection = HostConnection::connect(address, LOCAL_HOST_NAME, keyring, false, TIMEOUT).unwrap();
         let envelope =
             Envelope { host_name: LOCAL_HOST_NAME.into(), volume_id: None, request: Request::EraseVolume };
         let _channel = connection.send_envelope(&envelope, keyring, Access::Read, TIMEOUT).unwrap();
@@ -248,11 +249,11 @@ fn a_host_cannot_forward_a_signed_request() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let client = create_client(listener.local_addr().unwrap(), &fixture.operator);
     let operator = thread::spawn(move || client.send_request::<()>(Request::EraseVolume));
-    let (mut inbound, _) = ControlChannel::accept(listener.accept().unwrap().0, None, TIMEOUT).unwrap();
+    let (mut inbound, _) = ControlChannel::accept(listener.accept().unwrap().0, None, TIMEOUT, drop).unwrap();
     super::authentication::send_host_hello(&mut inbound, LOCAL_HOST_NAME, &fixture.host, 0).unwrap();
 
     let (address, server) = fixture.start_server();
-    let (mut outbound, _) = ControlChannel::connect(address, None, 0, TIMEOUT).unwrap();
+    let (mut outbound, _) = ControlChannel::connect(address, None, None, 0, TIMEOUT).unwrap();
     outbound.send_bytes(&inbound.receive_bytes().unwrap()).unwrap();
     outbound.send_bytes(&inbound.receive_bytes().unwrap()).ok();
     let result = server.join().unwrap();
@@ -268,7 +269,7 @@ fn a_host_cannot_forward_a_signed_request() {
 fn an_unauthenticated_message_is_bounded_and_fits_the_longest_key_chain() {
     let fixture = Fixture::new();
     let (address, server) = fixture.start_server();
-    let (mut channel, _) = ControlChannel::connect(address, None, 0, TIMEOUT).unwrap();
+    let (mut channel, _) = ControlChannel::connect(address, None, None, 0, TIMEOUT).unwrap();
     channel.send_bytes(&vec![b' '; MAX_HELLO_BYTES + 1]).ok();
     assert!(matches!(server.join().unwrap(), Err(ChannelError::TooLarge { max_bytes: MAX_HELLO_BYTES })));
 
@@ -289,9 +290,44 @@ fn an_unauthenticated_message_is_bounded_and_fits_the_longest_key_chain() {
 }
 
 #[test]
+fn a_ticket_needs_a_current_key_and_names_its_host_and_time() {
+    let fixture = Fixture::new();
+    let verify = |ticket: &Ticket| ticket.verify_timestamp(LOCAL_HOST_NAME, &fixture.host);
+    let key = fixture.get_control_key();
+    let ticket = Ticket::create(&key, LOCAL_HOST_NAME);
+    assert!(verify(&ticket).is_some());
+    assert!(
+        verify(&Ticket::create(&fixture.host.select_key(Access::Read).unwrap(), LOCAL_HOST_NAME)).is_some()
+    );
+    let mut later_ticket = Ticket(ticket.0);
+    later_ticket.0[0] ^= 0x80;
+    for invalid in [
+        later_ticket,
+        Ticket::create(&key, "other"),
+        Ticket::create(&ControlKey::generate(), LOCAL_HOST_NAME),
+    ] {
+        assert_eq!(verify(&invalid), None);
+    }
+    fixture.host.append_key_sets(&[fixture.create_key_set(&key).0]);
+    assert_eq!(verify(&ticket), None);
+}
+
+#[test]
+fn a_request_whose_response_is_lost_is_not_repeated() {
+    let (fixture, listener) = (Fixture::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let client = create_client(listener.local_addr().unwrap(), &fixture.operator);
+    let command = thread::spawn(move || client.send_request::<()>(Request::EraseVolume));
+    accept_request(listener.accept().unwrap().0.into(), LOCAL_HOST_NAME, &fixture.host, &|| true).unwrap();
+    command.join().unwrap().unwrap_err();
+    listener.set_nonblocking(true).unwrap();
+    assert_eq!(listener.accept().unwrap_err().kind(), io::ErrorKind::WouldBlock);
+}
+
+#[test]
 fn a_silent_host_times_out() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let result = ControlChannel::connect(listener.local_addr().unwrap(), None, 0, Duration::from_millis(50));
+    let result =
+        ControlChannel::connect(listener.local_addr().unwrap(), None, None, 0, Duration::from_millis(50));
     assert!(matches!(result, Err(ChannelError::Timeout)));
 }
 
@@ -304,9 +340,9 @@ fn silent_closed_and_foreign_addresses_do_not_hide_the_host() {
         (other.start_server(), fixture.start_server());
     let client = create_client(address, &fixture.operator);
     client
-        .connect_to_any(vec![silent.local_addr().unwrap(), closed.address(), foreign_address, address])
+        .connect_to_any(vec![silent.local_addr().unwrap(), closed.address(), foreign_address, address], false)
         .unwrap();
-    let error = client.connect_to_any(vec![closed.address(); 2]).err().unwrap();
+    let error = client.connect_to_any(vec![closed.address(); 2], false).err().unwrap();
     assert!(error.to_string().contains(&closed.address().to_string()), "{error}");
 }
 

@@ -96,8 +96,8 @@ impl Host {
                 &listener,
                 ("control", MAX_CONTROL_CONNECTIONS),
                 is_stopping,
-                move |stream, admit_peer| {
-                    service.serve_connection(stream, admit_peer);
+                move |stream, admission| {
+                    service.serve_connection(stream, admission);
                 },
             );
         })?;

@@ -31,8 +31,8 @@ use serde_json::{Value, to_value};
 use crate::agreement::Acceptor;
 use crate::builds::StagedExecutable;
 use crate::control::{
-    Access, Caller, ChangeRequest, ChannelError, Envelope, Keyring, REQUEST_TIMEOUT, Request, accept_request,
-    generate_random_id,
+    Access, Admission, Caller, ChangeRequest, ChannelError, Envelope, Keyring, REQUEST_TIMEOUT, Request,
+    accept_request, generate_random_id,
 };
 use crate::files::{load_json, remove_path};
 use crate::probe::{CHECK_TIMEOUT, run_probes};
@@ -116,9 +116,9 @@ impl Service {
         self.exit_request.wait();
     }
 
-    pub fn serve_connection(&self, stream: Arc<TcpStream>, admit_peer: &dyn Fn() -> bool) {
+    pub fn serve_connection(&self, stream: Arc<TcpStream>, admission: &dyn Admission) {
         let peer = stream.peer_addr().map(|address| address.to_string()).unwrap_or_default();
-        match self.answer_request(stream, &peer, admit_peer) {
+        match self.answer_request(stream, &peer, admission) {
             // A port probe, or a command that gave up waiting.
             Ok(()) | Err(ChannelError::Io(_)) => {}
             Err(error) => {
@@ -132,10 +132,10 @@ impl Service {
         &self,
         stream: Arc<TcpStream>,
         peer: &str,
-        admit_peer: &dyn Fn() -> bool,
+        admission: &dyn Admission,
     ) -> Result<(), ChannelError> {
         let (mut channel, caller, envelope) =
-            accept_request(stream, &self.config.name, &self.keyring, admit_peer)?;
+            accept_request(stream, &self.config.name, &self.keyring, admission)?;
         let (requester, key) = (caller.requester.as_str(), caller.key.get_fingerprint());
         if envelope.request.get_access() == Access::Change {
             tracing::info!(request = envelope.request.get_name(), requester, key, peer, "control request");

@@ -86,9 +86,9 @@ impl Service {
             listener,
             ("relay", MAX_RELAY_CONNECTIONS),
             is_stopping,
-            move |stream, admit_peer| {
+            move |stream, admission| {
                 let find_member = |port| service.find_relayed_member(port);
-                if let Err(error) = serve_relay_connection(&stream, find_member, admit_peer) {
+                if let Err(error) = serve_relay_connection(&stream, find_member, || admission.admit_peer()) {
                     tracing::info!(%error, "a relay connection failed");
                 }
             },

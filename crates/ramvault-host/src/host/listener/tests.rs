@@ -1,0 +1,129 @@
+use std::io::{self, Cursor, Read, Write};
+use std::net::SocketAddr;
+use std::sync::atomic::AtomicUsize;
+use std::sync::mpsc;
+
+use super::*;
+use crate::control::{HostClient, Keyring, Request, accept_request};
+use crate::system::shut_down_listener;
+use crate::{ClusterDirectory, Deployment, KeyKind, LOCAL_HOST_NAME};
+
+const LIMIT: usize = 64;
+
+fn create_connection(host_number: u8, is_evictable: bool, ticket_timestamp: Option<u64>) -> Connection {
+    let ticket_timestamp = ticket_timestamp.map_or_else(OnceLock::new, OnceLock::from);
+    Connection {
+        peer_ip: [127, 0, 0, host_number].into(),
+        stream: Weak::new(),
+        state: Arc::new(AdmissionState { is_evictable: is_evictable.into(), ticket_timestamp }),
+        thread: thread::spawn(|| {}),
+    }
+}
+
+fn list_thread_ids(connections: &[Connection]) -> Vec<thread::ThreadId> {
+    connections.iter().map(|connection| connection.thread.thread().id()).collect()
+}
+
+#[test]
+fn eviction_takes_the_busiest_address_first_and_no_authenticated_connection() {
+    let peers = [(2, false), (1, true), (2, true), (2, true)];
+    let mut connections =
+        Vec::from(peers.map(|(number, is_evictable)| create_connection(number, is_evictable, None)));
+    let ids = list_thread_ids(&connections);
+    for index in [2, 1, 3] {
+        assert!(evict_connection(&mut connections));
+        assert!(!list_thread_ids(&connections).contains(&ids[index]));
+    }
+    assert!(!evict_connection(&mut connections));
+}
+
+#[test]
+fn replayed_tickets_displace_no_newer_one_and_leave_half_of_the_connections() {
+    let mut connections = vec![create_connection(1, true, Some(1000))];
+    let operator_id = list_thread_ids(&connections)[0];
+    for timestamp in (0..200).chain([1000; 200]) {
+        assert!(connections.len() < LIMIT || evict_connection(&mut connections));
+        connections.push(create_connection(1, true, Some(timestamp)));
+    }
+    while evict_connection(&mut connections) {}
+    assert_eq!((list_thread_ids(&connections)[0], connections.len()), (operator_id, LIMIT / 2));
+}
+
+/// Returns once the listener has accepted `LIMIT` further connections.
+fn flood_listener(address: SocketAddr) {
+    let streams = Vec::from_iter((0..=LIMIT).map(|_| TcpStream::connect(address).unwrap()));
+    io::copy(&mut &streams[0], &mut io::sink()).ok();
+}
+
+/// Forwards one connection. Before the caller's frame `flood_index`, it floods the host from the same address.
+fn forward_connection(inbound: TcpStream, address: SocketAddr, flood_index: usize) {
+    let outbound = TcpStream::connect(address).unwrap();
+    let forward_frames = || -> io::Result<()> {
+        for index in 0.. {
+            let mut length = [0; 2];
+            (&inbound).read_exact(&mut length)?;
+            if index == flood_index {
+                flood_listener(address);
+            }
+            let mut body = vec![0; u16::from_be_bytes(length).into()];
+            (&inbound).read_exact(&mut body)?;
+            (&outbound).write_all(&[&length, &body[..]].concat())?;
+        }
+        Ok(())
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            io::copy(&mut &outbound, &mut &inbound).ok();
+            inbound.shutdown(Shutdown::Write).ok();
+        });
+        forward_frames().ok();
+    });
+}
+
+/// The floods fall into each of the handshake's two round trips.
+#[test]
+fn a_handshake_outlasts_a_flood_from_its_own_address() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory::new(root.path());
+    KeyKind::ALL.iter().for_each(|&kind| assert!(directory.generate_key(kind).unwrap()));
+    let build = Vec::from_iter((0..16u32 << 20).map(|index| (index % 251) as u8));
+    for (flood_index, is_upload) in [(1, false), (2, false), (2, true)] {
+        let [listener, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [address, proxy_address] = [&listener, &proxy].map(|listener| listener.local_addr().unwrap());
+        let host_keyring = Keyring::load_for_host(&directory, LOCAL_HOST_NAME).unwrap();
+        let (sender, receiver) = mpsc::channel();
+        let serve_connection = move |stream, admission: &dyn Admission| {
+            if let Ok((mut channel, ..)) = accept_request(stream, LOCAL_HOST_NAME, &host_keyring, admission) {
+                sender.send(is_upload.then(|| channel.receive_bytes().unwrap())).unwrap();
+                channel.send_json(&Ok::<(), String>(())).unwrap();
+            }
+        };
+        let host = Deployment::new_local(proxy_address, proxy_address).hosts.remove(0);
+        let client =
+            HostClient { host, keyring: Keyring::load_for_operator(&directory).unwrap(), volume_id: None };
+        let (is_stopping, connection_count) = (AtomicBool::new(false), AtomicUsize::new(0));
+        let result = thread::scope(|scope| {
+            scope.spawn(|| accept_connections(&listener, ("control", LIMIT), &is_stopping, serve_connection));
+            scope.spawn(|| {
+                for inbound in proxy.incoming().map_while(Result::ok) {
+                    connection_count.fetch_add(1, Ordering::Relaxed);
+                    forward_connection(inbound, address, flood_index);
+                }
+            });
+            let result = match is_upload {
+                true => client.upload_build(Cursor::new(&build)),
+                false => client.send_request(Request::EraseVolume),
+            };
+            is_stopping.store(true, Ordering::Relaxed);
+            [&listener, &proxy].into_iter().for_each(shut_down_listener);
+            result
+        });
+        result.unwrap_or_else(|error| panic!("the operator's handshake was evicted: {error:#}"));
+        assert!(receiver.try_iter().eq([is_upload.then(|| build.clone())]), "expected one whole request");
+        assert_eq!(
+            connection_count.into_inner(),
+            2,
+            "expected one connection without a ticket, and one with it"
+        );
+    }
+}
