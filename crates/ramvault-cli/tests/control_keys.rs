@@ -412,3 +412,26 @@ fn an_isolated_host_that_missed_a_rotation_refuses_the_old_key() {
     run_command(copy.path(), &["down", "--yes", "--force"]);
     assert!(!hosts[0].directory().find_enclaves("h0").unwrap().is_empty(), "a retired key erased the host");
 }
+
+#[test]
+fn a_rotation_names_a_host_of_the_layout_that_hosts_toml_lacks() {
+    let (cluster, mut hosts) = start_cluster();
+    hosts[4].kill_daemon();
+    retain_hosts(cluster.directory(), 0..4);
+    let output = cluster.run(&["rotate-key"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("host h4"), "{output:?}");
+    assert_success(output);
+}
+
+#[test]
+fn a_rotation_names_a_host_whose_restart_would_restore_the_old_key() {
+    let (cluster, hosts) = start_cluster();
+    let path = hosts[0].directory().get_host_path("h0").join("keys.json");
+    // No file can be renamed to the path of a directory.
+    fs::create_dir(&path).unwrap();
+    let output = cluster.run(&["rotate-key"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("host h0"), "{output:?}");
+    assert_success(output);
+    fs::remove_dir(path).unwrap();
+    wait_until("the host saves the keys", || get_key_generation(&hosts[0]) == 1);
+}

@@ -64,7 +64,8 @@ impl Cluster {
             digests.truncate(MAX_ENDORSED_DIGEST_COUNT);
             replaced_keys = hosts.complete_rotation(hosts.begin_rotation(&kinds, digests)?)?;
         }
-        let host_errors = hosts.query_claims()?.1;
+        let mut host_errors = hosts.query_claims()?.1;
+        host_errors.extend(hosts.describe_unlisted_hosts());
         let KeySet { generation, control_key, .. } = hosts.keyring.get_current_keys();
         let control_key_fingerprint = control_key.get_fingerprint();
         Ok(RotationReport { generation, control_key_fingerprint, replaced_keys, host_errors })
@@ -96,6 +97,19 @@ impl HostSet {
         let errors = describe_errors(&errors);
         ensure!(!claims.is_empty(), "no host answers: {}", errors.join("; "));
         Ok((claims.iter().flatten().map(|claim| claim.ballot).max().unwrap_or(0), errors))
+    }
+
+    /// Returns an error text for each host of the layout that this command cannot ask.
+    fn describe_unlisted_hosts(&self) -> Vec<String> {
+        match self.find_running_layout() {
+            Ok(layout) => (layout.iter().flat_map(list_layout_hosts))
+                .filter(|name| self.deployment.get_host(name).is_err())
+                .map(|name| format!("host {name} is in the layout, but not in hosts.toml"))
+                .collect(),
+            Err(error) => {
+                vec![format!("any host that hosts.toml lacks, because the layout is unknown: {error:#}")]
+            }
+        }
     }
 
     /// Returns false only for a rotation that no host has committed or ever can.

@@ -249,7 +249,7 @@ impl Service {
                 Ok(Value::Null)
             }
             Request::EraseVolume => to_value(self.erase_volume(volume_id, volume_id.as_slice())?),
-            Request::GetRotationClaim => to_value(self.keyring.get_claim()),
+            Request::GetRotationClaim => to_value(self.keyring.get_claim()?),
             Request::ClaimRotation { key_set, ballot } => {
                 to_value(self.keyring.claim_rotation(&key_set, ballot)?)
             }

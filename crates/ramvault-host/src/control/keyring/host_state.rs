@@ -102,10 +102,17 @@ impl Keyring {
         }))
     }
 
-    /// Returns the claim on the next generation.
-    pub fn get_claim(&self) -> Option<Claim> {
-        let state = self.state.lock();
-        state.host.as_ref()?.claim.filter(|claim| claim.generation > state.chain.get_current().generation)
+    /// Returns the claim on the next generation. It fails while the keys are unsaved, because `rotate-key` takes an
+    /// answer as proof that the retired keys have ended on this host.
+    pub fn get_claim(&self) -> Result<Option<Claim>> {
+        let State { chain, host } = &*self.state.lock();
+        let host = host.as_ref().context("only a host stores rotations")?;
+        ensure!(
+            !host.has_unsaved_chain,
+            "cannot save {}, so a restart restores the old keys",
+            host.path.display()
+        );
+        Ok(host.claim.filter(|claim| claim.generation > chain.get_current().generation))
     }
 
     pub fn claim_rotation(&self, key_set: &KeySet, ballot: u64) -> Result<Claim> {
