@@ -278,7 +278,8 @@ fn split_range(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<u
     })
 }
 
-/// Runs up to `MAX_REQUEST_SECTORS` operations at a time, and stops at the first error.
+/// Runs up to `MAX_REQUEST_SECTORS` operations at a time, and starts none after the first error. It waits for the
+/// open ones, because the volume would still run an abandoned write, also after a later read of its sector.
 async fn run_concurrently(
     mut operations: impl Iterator<Item = impl Future<Output = Result<(), ErrorCode>>>,
 ) -> Result<(), ErrorCode> {
@@ -287,9 +288,12 @@ async fn run_concurrently(
     let Some(second) = operations.next() else { return first.await };
     let mut operations = [first, second].into_iter().chain(operations);
     let mut open: FuturesUnordered<_> = operations.by_ref().take(MAX_REQUEST_SECTORS).collect();
+    let mut first_error = None;
     while let Some(result) = open.next().await {
-        result?;
-        open.extend(operations.next());
+        first_error = first_error.or(result.err());
+        if first_error.is_none() {
+            open.extend(operations.next());
+        }
     }
-    Ok(())
+    first_error.map_or(Ok(()), Err)
 }

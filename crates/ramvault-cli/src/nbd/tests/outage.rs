@@ -87,6 +87,23 @@ async fn a_permanent_error_is_not_retried() {
     assert_eq!(server.store.started_count.load(Ordering::SeqCst), 3);
 }
 
+/// A volume still runs a write whose future was dropped, and a read can pass one that is not sent yet.
+#[tokio::test]
+async fn a_failed_write_is_answered_only_when_none_of_its_sectors_is_open() {
+    let length = 4 * ramvault::SECTOR_BYTES;
+    for (command, payload) in [(command::WRITE, vec![1; length]), (command::TRIM, Vec::new())] {
+        let server = TestServer::start();
+        let mut client = server.connect().await;
+        server.store.refuse_next([Error::Lost { cause: create_cause() }]);
+        let stall = server.store.pause_operations().await;
+        client.send_request(command, 0, 0, length as u32, &payload).await;
+        wait_for_attempts(&server, 4).await;
+        drop(stall);
+        assert_eq!(client.receive_reply().await.0, ErrorCode::Io as u32);
+        assert_eq!(server.store.finished_count.load(Ordering::SeqCst), 4, "an open write was abandoned");
+    }
+}
+
 #[tokio::test]
 async fn a_retried_write_does_not_overwrite_a_later_one() {
     let server = TestServer::start();

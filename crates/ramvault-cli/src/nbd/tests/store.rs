@@ -14,6 +14,7 @@ pub const SIZE: u64 = 64 << 20;
 #[derive(Default)]
 pub struct MemoryStore {
     pub started_count: AtomicUsize,
+    pub finished_count: AtomicUsize,
     sectors: Mutex<HashMap<u64, Vec<u8>>>,
     refusals: Mutex<VecDeque<Error>>,
     /// The error of every operation.
@@ -39,6 +40,7 @@ impl MemoryStore {
     async fn start_operation(&self) -> Result<(), Error> {
         self.started_count.fetch_add(1, Ordering::SeqCst);
         drop(self.stall.read().await);
+        self.finished_count.fetch_add(1, Ordering::SeqCst);
         let refusal = self.refusals.lock().unwrap().pop_front();
         refusal.or_else(|| self.outage.lock().unwrap().clone()).map_or(Ok(()), Err)
     }
