@@ -13,5 +13,8 @@ Argued by a model's reading of the documents. Each is reproduced by a test that 
 Each needs a secret key. A host that only drops, delays, replays and reorders messages and restarts processes has none of these attacks, and none reaches a sector's secrecy or freshness.
 
 - **Another's name.** A host is installed from the same files as every other, so whoever has one disk can compute everything that another host can. Only a secret per host, whose public half reaches the operator outside the network, changes that. No existing deployment has one, and a key that is pinned at first use comes over the attacker's network.
-- **A missed rotation.** The isolated host has the same input as in a run without a rotation in which the other machines have failed. There it must obey the same key, or the operator could neither erase nor drain it. So this is a trade-off and no impossibility: a host could refuse every change until enough peers to overlap each majority have confirmed its keys. That is left to try. An expiry of keys would need a trusted clock, and still leaves its lifetime.
+- **A missed rotation.** Take two runs. In one, the other hosts rotate the key while this host is cut off, and the old key then sends `down`. In the other, they die, and the operator sends `down` with the same key. This host has the same input in both.
+  So no design has all three of: a rotation while a host is down, a `down` that erases the surviving hosts, and a refusal of the old key. The first two are released behavior, and both are needed in an emergency.
+  Giving up the second, by a majority's confirmation before each change, would close the gap, and was not built: after the loss of most machines, no command could erase or reuse the rest. An expiry of keys would need a trusted clock, and still leaves its lifetime.
+  What remains is that the operator knows each such host, which had [two gaps](rotation-named-too-few-hosts.md).
 - **The shared key.** The operator's only secret is one that every host has, so any host can produce whatever the operator can. No check can tell their values apart. A new secret is the only remedy, and that is `rotate-key`.

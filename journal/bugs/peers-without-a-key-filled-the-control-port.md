@@ -12,12 +12,22 @@ At the limit, a new connection replaces the oldest unauthenticated one of the ad
 
 The replies before authentication do not amplify: a connection gets one handshake message, one hello of at most 256 KiB and one refusal.
 
-A flood from the operator's own address, or from 64 addresses, still wins if it opens 64 connections within one handshake.
-No eviction rule prevents that. Until the caller has answered the host's fresh challenge, a replay of its bytes from its address looks the same, so with bounded connections enough replays displace it. Whoever can send from that address on the path can also drop the connection.
-A new handshake could: the caller would sign a stateless, single-use challenge from an earlier connection, and send that as its first bytes. That is left to try.
+## A flood from the caller's own address
+
+That rule alone lost to a flood from the operator's address, or from 64 addresses. With about 2,200 connections per second and a round trip of 50 ms, 25 of 30 runs of `status` failed. Now none does.
+
+Until the caller has answered the host's challenge, it looks like any other peer, so its first bytes must show the key. In control protocol 3 they are a ticket: a timestamp and the host's name, signed. The rest is protocol 2.
+A ticket can be replayed, so it grants nothing. The listener only spares the first connection of each of the 32 newest tickets, and a replay is older than a new ticket or a copy of it. That needs no table of used tickets, and no clock on the host.
+
+A caller starts with protocol 2, because older hosts count any other first frame as a refused connection, which raises an alert. It sends a ticket only after a close.
+A close after the request was sent is ambiguous, so an eviction now ends only the connection's input, and the host answers inside the session that it has not read the request. Only that answer permits a repeat.
+
+Cost: during a flood, a request takes two connections.
+
+No design helps against a peer that saturates the link or the accept queue, or that is on the path and drops the connection. A peer that records tickets from a machine whose clock is ahead can use them against other callers for that long.
 
 ## Test
 
-`connections_without_a_key_do_not_lock_out_an_operator` and `eviction_takes_the_busiest_address_first_and_no_authenticated_connection`. The write timeout has no test.
+`connections_without_a_key_do_not_lock_out_an_operator`, `eviction_takes_the_busiest_address_first_and_no_authenticated_connection`, `replayed_tickets_displace_no_newer_one_and_leave_half_of_the_connections` and `a_request_whose_response_is_lost_is_not_repeated`.
 
-`a_handshake_outlasts_a_flood_from_its_own_address` is expected to fail.
+`a_handshake_outlasts_a_flood_from_its_own_address` asserted that the oldest of 64 identical connections survives, which no rule can ensure. It now floods a real listener in each round trip of every connection of a real caller, and requires that the request runs exactly once.

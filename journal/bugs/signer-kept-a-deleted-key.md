@@ -14,4 +14,7 @@ Cost: 256 KiB of zeroing per request.
 
 ## Test
 
-`a_deleted_key_leaves_no_copy_in_the_signers_memory` searches the writable memory of the process. The tester's script deleted a wallet without fetching its transfer's result, which now gets `retry`, so a copy of it repeats the payment first.
+`a_deleted_key_leaves_no_copy_in_the_signers_memory` searches the writable memory of the process.
+
+The tester's script deletes a wallet without acknowledging its transfer's result. That [now gets `retry`](unknown-outcome-dropped-a-transfers-result.md), as documented, so the script times out in its setup.
+A copy of it first repeats the payment, checks the signature's presence and sends `acknowledge`. Its search and its verdict are unchanged, and it finds no copy of either key.

@@ -35,7 +35,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 /// ```
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// How long attach may take. The default is 8 s.
+    /// How long attach may take. The default is 8 s. The attaches of a migration take longer while labels arrive.
     pub attach_timeout: Duration,
     /// How long an operation may stay open. The default is 5 s.
     pub operation_timeout: Duration,
