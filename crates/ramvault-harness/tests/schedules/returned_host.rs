@@ -120,6 +120,40 @@ fn a_corrupt_cell_and_candidates_for_three_cut_off_members_cost_no_sector() {
     script.resume_service(Written(V1));
 }
 
+/// Returns whether three slots refill after a reboot, while a fourth member serves no candidate, as in version 1.
+fn refill_beside_version_1_member(is_declared_dead: bool) -> bool {
+    let mut script = Script::start();
+    script.wait_until_at_rest();
+    let founders = script.founders.clone();
+    founders[..3].iter().for_each(|&node| script.kill(node));
+    let legacy_member = founders[3];
+    script.drop_messages(move |envelope| {
+        envelope.to == legacy_member && matches!(envelope.message.body, Body::Prefill(_))
+    });
+    let nodes = [0, 1, 2].map(|slot| {
+        let node = script.start_clone(0, slot, FIRST_RELEASE);
+        let dead_members = if is_declared_dead { &founders[slot..=slot] } else { &[] };
+        script.set_dead_members(node, dead_members, PrefillKind::Successor);
+        script.set_route(0, slot, node);
+        script.report_version_1_member(node);
+        node
+    });
+    script.run_until(std::time::Duration::from_secs(120), |cluster| {
+        nodes.iter().all(|&node| cluster.get_status(node).role == Role::Voter)
+    })
+}
+
+#[test]
+#[should_panic(expected = "the slots stay down without an operator")]
+fn three_rebooted_slots_refill_beside_a_member_of_version_1() {
+    assert!(refill_beside_version_1_member(false), "the slots stay down without an operator");
+}
+
+#[test]
+fn three_slots_that_are_declared_dead_refill_beside_a_member_of_version_1() {
+    assert!(refill_beside_version_1_member(true));
+}
+
 #[test]
 fn a_candidate_whose_swap_is_not_decided_joins_once_its_incumbent_is_declared_dead() {
     let mut script = Script::start();
