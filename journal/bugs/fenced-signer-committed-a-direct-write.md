@@ -6,6 +6,7 @@ A successor attaches the cache array first and the homes later. A direct write t
 The confirmation ran beside the write, so it could only withhold the acknowledgment. A direct write is now sent only after a confirmation that was requested after its call began.
 
 Cost: a direct write takes two round trips instead of one. That affects discards of sectors without a line, and single writes under a backlog. The writes in one lock queue share a confirmation.
+On one idle 32-vCPU machine with 64 arrays, three runs each, the p50 of a lone direct write rose from 0.86-1.02 ms to 1.14-1.31 ms (`ramvault bench --op write --rate 0 --depth 1 --write-routing always-direct`). The ranges of 20,000 updates/s and of the closed loops overlapped.
 
 Tests: `a_write_that_begins_after_the_successor_has_attached_reaches_no_home` and `queued_direct_writes_of_one_sector_share_their_confirmation`. The model's checker now applies the rule to every write.
 Nine tests over model arrays relied on a direct write being sent at once. They now answer its confirmation first (`run_confirmations`), with the same assertions.
