@@ -21,3 +21,5 @@ Test: `a_predecessor_whose_home_was_silent_does_not_fence_the_only_signer`.
 The first version of the fix left that error retryable, so a caller would have repeated it for ever. The NBD server and the example signer now exit on it, as they did on `Fenced`.
 
 The NBD server exits on `OtherOwner`: `a_server_whose_home_has_another_owner_answers_with_an_error_and_exits`.
+
+The tester's script now stops at its setup, because such an attach [needs every home that is not lost](predecessor-serves-an-unreached-home.md). Only a faked loss still leads to this state.

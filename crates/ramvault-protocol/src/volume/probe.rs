@@ -64,6 +64,10 @@ impl<C> VolumeState<C> {
 
     /// The owner's side. An idle signer would not notice a silent home, so each query also tests the homes.
     pub(super) fn answer_standby(&mut self, array: usize, slot: Slot, query: OwnerQuery) {
+        // A successor could not finish the activation or the retirement, which outlasts a home's outage.
+        if self.lifecycle_change.is_some() {
+            return;
+        }
         let mut unavailable_arrays = Vec::new();
         for home in 0..self.layout.home_count() {
             if self.check_availability(home).is_err() {
@@ -132,9 +136,9 @@ impl<C> VolumeState<C> {
     /// Returns true if the members' answers or the owner's show that no other signer can use `array` either.
     pub(super) fn is_out_of_service(&self, array: usize) -> bool {
         let state = &self.arrays[array];
+        let is_cut_off = state.probe.is_some_and(|probe| probe.is_partitioned) || state.is_missed_by_owner;
         state.unavailability.is_some_and(|cause| cause.is_lost())
-            || state.probe.is_some_and(|probe| probe.is_partitioned)
-            || state.is_missed_by_owner
+            || (is_cut_off && !self.is_activation_pending(array))
     }
 
     /// Returns the array that decides the epoch: the cache array, or else the first home that is not lost.

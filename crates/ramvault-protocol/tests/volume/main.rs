@@ -11,5 +11,6 @@ mod preload;
 mod random_schedules;
 mod routing;
 mod scenarios;
+mod takeover;
 mod update_many;
 mod world;

@@ -56,6 +56,22 @@ fn a_standby_that_reaches_a_partitioned_home_does_not_fence_a_signer_that_uses_i
     assert_owner_of_partitioned_home_is_not_fenced(SLOT_COUNT);
 }
 
+/// Open: such members report no partition while the owner uses them
+/// (`journal/bugs/standby-fenced-the-user-of-a-partitioned-home.md`).
+#[test]
+#[should_panic(expected = "the owner was fenced")]
+fn a_standby_does_not_fence_the_user_of_a_partitioned_home_of_version_4() {
+    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    let (members, home_writer) = (cluster.get_members(0), standby.get_writers()[0]);
+    cluster.drop_messages(move |envelope| members.contains(&envelope.from) && members.contains(&envelope.to));
+    cluster.hold_messages(move |envelope| envelope.to == home_writer);
+    for _ in 0..2_000 {
+        run_signers(&mut cluster, [&mut owner, &mut standby], STEP);
+        deliver_held_in_version(&mut cluster, 4, |_| true);
+    }
+    assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 1, "the owner was fenced");
+}
+
 #[test]
 fn a_home_that_answers_no_signer_does_not_hold_a_standby_back() {
     let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
