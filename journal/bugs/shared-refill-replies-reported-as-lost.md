@@ -13,3 +13,5 @@ The check relies on the order of a session's frames, which a hostile host can ch
 
 Tests: `an_array_that_delayed_refill_replies_restore_is_not_reported_as_lost` and `a_joiner_is_not_lost_while_a_decoder_has_a_session_with_a_dead_member`. With `a_loss_at_the_first_or_last_range_of_a_refill_is_reported`, they replace `a_joiner_counts_as_lost_only_if_delayed_replies_cannot_complete_its_refill`, which asserted the wrong rule.
 The sweep did not run the check at first; [it does now](oracle-excused-the-protocols-own-losses.md).
+
+An earlier tester's script of a reboot during a refill expects `Lost` from the signer's reads, and gets the right data: all its sectors [have cache lines](lines-of-a-lost-home-were-unreadable.md). It passes with fewer lines than sectors, and with a write in place of the reads.
