@@ -24,8 +24,18 @@ Cost: one more read per home in the cutover. A target without a home used to ser
 If the target loses its leading array and a home, nothing can prove that it never served: the host could show blank enclaves while the real ones serve, and a second copy would then bring old counters back.
 The same holds for a home that is lost between its last read and the activation, which looks like one that served a write and was lost then.
 
-If it loses only its cache array, retiring every home from `Importing` would be a proof. But the cache array alone is one too, and the two share no array, so two replacements with different targets could both activate.
-Only the source could decide between them, with a new transition that changes a retired record's successor once. That fix, which also needs an attach without the leading array, is left to try.
+## A failed attempt: a target that loses only its cache array
+
+Retiring every home from `Importing` is a proof too, because a signer writes no sector of a home that it has not attached. But the cache array alone is one as well, and the two share no array, so something else must decide between two replacements.
+
+The attempt let the source decide. A replacement attached the failed target without its cache array, retired its homes, and then changed the successor in the source's record before it activated. In the simulator, that replaced such a target, and refused a second replacement.
+
+It was dropped because it brings old sectors back. The released `--failed-target` leaves no trace in the source, nor in homes that the host hides from it. With the first replacement made that way, a second one succeeded after the first had served, and two copies served.
+No check can refuse only that history. The source's members and the failed target's homes get the same messages from a released replacement that succeeds and from one that is killed before it retires the cache array, and the source's epoch also rises with every repeated `migrate`.
+Released members and signers also reject a record that changes a retired lifecycle.
+
+The gain would have been small. The fault exceeds the three losses that the promises cover, and just after the activation the same fault loses the volume in any design.
+`a_replaced_target_whose_home_is_still_importing_is_not_replaced_again` is the schedule that failed.
 
 ## Tests
 

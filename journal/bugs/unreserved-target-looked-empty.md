@@ -8,6 +8,12 @@ So the signer must choose its volume by proof, and the documented rule was too w
 `a_signer_that_follows_the_named_successor_never_reads_an_empty_target` crashes a migration at every message. It finds the empty target, and never once the source names it.
 
 Reconsidered: a target that is created as importing would never serve. But `create` would have to name the source in a new genesis format, and migrations refuse every other target. A signer with the credential of an ordinary new volume would still find it empty, so that moves the window and keeps it.
+
+## A failed attempt
+
+`migrate --reserve` made the target importing before its credential was delivered. In the simulator and on real processes, a target that was reserved that way refused signers.
+But the failing test could pass only by gaining that step. The operator has to choose it, as the signer has to follow the named successor today, and requiring it would break every program that calls `migrate_to` on a new volume. So it was an option and no fix, and was dropped.
+
 `a_target_refuses_signers_before_its_reservation` is expected to fail.
 
 ## Proof that a target cannot be told from a new volume
