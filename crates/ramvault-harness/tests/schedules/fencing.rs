@@ -132,3 +132,28 @@ fn a_write_that_is_one_ack_short_is_never_both_acknowledged_and_rolled_back() {
         script.resume_service(expected);
     }
 }
+
+/// Only the proposer learns the successor's record, so the other members are sealed and still in the old segment.
+#[test]
+fn sealed_members_answer_no_read_after_the_successors_record_is_decided() {
+    let mut script = Script::start();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let proposer = founders[12];
+    let old_segment = script.get_record(0).segment;
+    let uninformed = [&founders[..12], &[writer]].concat();
+    script.drop_messages(move |envelope| match envelope.get_kind() {
+        MessageKind::Attach => envelope.to != proposer,
+        MessageKind::Record | MessageKind::Accepted => uninformed.contains(&envelope.to),
+        MessageKind::Prepare => envelope.from != proposer,
+        _ => false,
+    });
+    let successor = script.begin_attach(0);
+    script.wait_until("the successor's record is decided", |cluster| {
+        cluster.get_record(0).segment > old_segment
+    });
+    assert!(founders[..12].iter().all(|&member| script.get_status(member).is_sealed));
+    assert_eq!(script.read(writer, SECTOR), Unavailable);
+    script.heal();
+    script.wait_until("the successor attaches", |cluster| cluster.is_attached(successor));
+    script.resume_service(Written(V1));
+}
