@@ -63,14 +63,15 @@ impl PortReservation {
     }
 }
 
-/// Keeps other daemons from choosing a standby's port, which a [`PortReservation`] does not.
+/// Keeps other daemons from choosing a port at which no enclave listens, which a [`PortReservation`] does not.
 pub(crate) struct PortLock {
     _socket: UnixDatagram,
+    pub address: SocketAddr,
 }
 
 impl PortLock {
     pub fn acquire(address: SocketAddr) -> io::Result<Self> {
-        Ok(Self { _socket: UnixDatagram::bind_addr(&Self::get_name(address)?)? })
+        Ok(Self { _socket: UnixDatagram::bind_addr(&Self::get_name(address)?)?, address })
     }
 
     pub fn is_held(address: SocketAddr) -> bool {

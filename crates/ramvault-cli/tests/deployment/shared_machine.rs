@@ -8,8 +8,8 @@ use std::process::{Command, Output};
 use ramvault_harness::fleet::{check_isolation, create_isolated_command, run_program};
 
 use crate::support::deployment::{TestDeployment, allocate_loopback_ip};
-use crate::support::get_ramvault_path;
 use crate::support::privileges::{run_in_namespaces, skip_test};
+use crate::support::{assert_success, get_ramvault_path};
 
 /// Each volume needs 220 MiB, half of it for spares that are not resident.
 const SPARE_VOLUME: [&str; 4] = ["--sectors", "10000", "--spare-limit", "10000"];
@@ -150,4 +150,18 @@ fn two_volumes_with_one_port_range_share_no_port() {
             assert!(addresses.insert(address), "both volumes have {address}");
         }
     }
+}
+
+#[test]
+fn a_second_volume_leaves_a_drained_host_the_ports_of_its_members() {
+    let ips = [(); 7].map(|()| allocate_loopback_ip());
+    let [(first, _first_hosts), (second, _second_hosts)] = [(); 2].map(|()| {
+        let configure_host = |index: usize| (ips[index], "ports = [9000, 9099]".to_owned());
+        let deployment = TestDeployment::start_with(&["a", "b", "c", "d", "e", "f", "g"], configure_host);
+        deployment.create_volume(&["--arrays=1", "--no-cache", "--sectors=64", "--standbys=0"])
+    });
+    assert_success(first.run(&["restart-host", "h0", "--drain", "--margin=1"]));
+    assert_success(second.run(&["move", "--from=h6", "--to=h0", "--margin=2"]));
+    assert_success(first.run(&["restart-host", "h0", "--undrain"]));
+    first.wait_for_status(|status| status.is_healthy());
 }

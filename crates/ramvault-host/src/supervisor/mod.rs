@@ -144,6 +144,7 @@ impl Supervisor {
             let address = self.advertise_address(id, reservation.address())?;
             let mut slot = SlotState::new(id, reservation.address(), address);
             slot.reservation = Some(reservation);
+            slot.update_port_lock();
             table.slots.insert(id, slot);
         }
         self.get_slot(table, id)

@@ -13,6 +13,7 @@ use super::discovery::EnclaveLabel;
 use super::enclave::Enclave;
 use super::leave::LeaveCause;
 use super::successor::ReplacementMethod;
+use crate::system::PortLock;
 use crate::{ArrayLayout, ArrayRole, PortReservation, SlotId};
 
 /// An enclave that fails sooner than this after its start has crashed.
@@ -91,6 +92,8 @@ pub(super) struct SlotState {
     pub listen_address: SocketAddr,
     /// A port cannot be reserved while an adopted enclave listens on it.
     pub reservation: Option<PortReservation>,
+    /// Held while no enclave listens, as during a drain.
+    port_lock: Option<PortLock>,
     pub intent: Intent,
     /// More than one while a successor fills, or if an enclave was adopted after another had started.
     pub enclaves: Vec<Arc<Enclave>>,
@@ -118,6 +121,7 @@ impl SlotState {
             advertised_address,
             listen_address,
             reservation: None,
+            port_lock: None,
             intent: Intent::Keep,
             enclaves: Vec::new(),
             replacement_method: ReplacementMethod::default(),
@@ -162,6 +166,15 @@ impl SlotState {
     pub fn reserve_port(&mut self) {
         if self.reservation.as_ref().is_none_or(|reservation| reservation.address() != self.listen_address) {
             self.reservation = PortReservation::reserve_address(self.listen_address).ok();
+        }
+    }
+
+    /// It fails for the port of a standby, which has its own lock.
+    pub fn update_port_lock(&mut self) {
+        let previous = self.port_lock.take();
+        if self.enclaves.is_empty() {
+            let current = previous.filter(|lock| lock.address == self.listen_address);
+            self.port_lock = current.or_else(|| PortLock::acquire(self.listen_address).ok());
         }
     }
 

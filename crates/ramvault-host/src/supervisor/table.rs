@@ -117,6 +117,7 @@ impl SlotTable {
     /// Sends every enclave what it lacks, and repeats the requests to leave.
     pub fn update_enclaves(&mut self) {
         self.slots.retain(|_, slot| !(matches!(slot.intent, Intent::Vacate) && slot.enclaves.is_empty()));
+        self.slots.values_mut().for_each(SlotState::update_port_lock);
         self.choose_replacement_methods();
         self.slots.values().for_each(|slot| self.update_slot(slot));
     }
@@ -169,6 +170,7 @@ impl SlotTable {
         let Some(index) = slot.enclaves.iter().position(|other| Arc::ptr_eq(other, enclave)) else { return };
         slot.enclaves.remove(index);
         slot.reserve_port();
+        slot.update_port_lock();
         if !is_planned {
             slot.handle_failure(enclave, status);
         }
