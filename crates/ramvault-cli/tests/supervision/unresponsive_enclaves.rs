@@ -7,7 +7,7 @@ use crate::silent_members::{
     limit_memory, list_pids, list_slots, start_deployment, start_deployment_without,
 };
 use crate::support::deployment::TestHost;
-use crate::support::{Signal, TestCluster, send_signal, wait_until, wait_with_timeout};
+use crate::support::{Signal, TestCluster, assert_success, send_signal, wait_until, wait_with_timeout};
 
 /// With a grace period of 1 s, a successor starts after 12 s, and its slot would return 2 s after it has filled.
 const RETURN_TIME: Duration = Duration::from_secs(20);
@@ -112,6 +112,30 @@ fn the_slot_of_a_hung_member_returns_under_a_signer() {
 #[test]
 fn the_slot_of_an_adopted_hung_member_returns_under_a_signer() {
     assert_return_under_a_signer(true);
+}
+
+fn assert_move_of_a_hung_member(is_daemon_restarted: bool) {
+    let (cluster, mut hosts) = start_deployment(7, &["--standbys=0", "--grace-seconds=1"]);
+    let pid = list_pids(&cluster, "h6")[0];
+    send_signal(pid, Signal::STOP);
+    if is_daemon_restarted {
+        hosts[6].kill_daemon();
+        hosts[6].start();
+    }
+    cluster.wait_for_status(|status| status.hosts.iter().all(|host| host.error.is_none()));
+    assert_success(cluster.run(&["move", "--from=h6", "--margin=1", "--timeout-seconds=100"]));
+    assert!(!is_running(pid));
+    cluster.assert_marker();
+}
+
+#[test]
+fn a_move_ends_a_hung_member_once_its_target_votes() {
+    assert_move_of_a_hung_member(false);
+}
+
+#[test]
+fn a_move_ends_an_adopted_hung_member_once_its_target_votes() {
+    assert_move_of_a_hung_member(true);
 }
 
 #[test]

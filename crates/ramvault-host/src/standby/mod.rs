@@ -92,6 +92,9 @@ pub(crate) struct SlotActivity {
     /// The occupancy, if the enclave has reported that it is a member.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub join_segment: Option<u64>,
+    /// A recent status shows an unsealed voter that cannot have missed its replacement.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_current_voter: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stall_report: Option<StallReport>,
     /// Set while the slot's enclave lacks ranges.
@@ -106,6 +109,15 @@ pub(crate) struct SlotActivity {
     /// That of the enclave's record.
     #[serde(default)]
     pub min_release: ramvault_protocol::Release,
+}
+
+/// What a host knows of the membership of an enclave that does not answer.
+#[derive(Clone, Copy)]
+pub(crate) enum HungOccupancy {
+    /// The join segment of its last status.
+    Known(u64),
+    /// It may have joined since its last status. Any member that it replaced has lost its sessions by now.
+    Unknown,
 }
 
 /// How far a slot's enclave has come, by its last status.

@@ -1,17 +1,19 @@
 //! Kills enclaves that a decided record has replaced, and that cannot learn it. Each keeps its slot's port.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ramvault_protocol::{ArrayId, PrefillStage, Release, Role};
+use ramvault_protocol::{ArrayId, Release, Role};
 
 use super::leave_rule::create_cancellation;
 use super::slot::SlotState;
 use super::{Enclave, Supervisor};
 use crate::SlotId;
+use crate::standby::HungOccupancy;
 
 /// Exceeds the interval at which the table is updated.
-const MAX_STATUS_AGE: Duration = Duration::from_secs(2);
+pub(super) const MAX_STATUS_AGE: Duration = Duration::from_secs(2);
 /// Exceeds the time after which an idle enclave closes a session whose packets are dropped.
 const IDLE_SESSION_TIMEOUT: Duration = Duration::from_secs(25);
 
@@ -34,26 +36,27 @@ pub(super) fn may_kill_after_swap(enclave: &Enclave, successor: &Enclave) -> boo
         }
 }
 
-/// Returns the occupancy that `successor` would replace, if it has filled and another process has its port.
-fn find_blocked_occupancy(successor: &Enclave) -> Option<u64> {
-    successor.read_last_status(|status| {
-        status.member.prefill.filter(|prefill| prefill.stage >= PrefillStage::Ready)?;
-        let occupancy = status.member.record.slots.get(status.slot.index())?;
-        (status.is_port_blocked && occupancy.member?.key != status.key).then_some(occupancy.join_segment.0)
-    })?
+/// An unresponsive enclave that is asked to leave, or that keeps its port from a successor.
+pub(crate) struct HungEnclave {
+    pub id: SlotId,
+    pub array_id: ArrayId,
+    pub occupancy: HungOccupancy,
+    enclave: Arc<Enclave>,
+}
+
+impl HungEnclave {
+    /// Call it once another host's voter has shown that this enclave is no member.
+    pub fn kill_if_unresponsive(&self) {
+        if self.enclave.is_unresponsive() {
+            kill_replaced_enclave(
+                &self.enclave,
+                "it does not answer, and another host runs the slot's voter",
+            );
+        }
+    }
 }
 
 impl SlotState {
-    /// Returns each unresponsive enclave that keeps the port from a filled successor, with the slot's join segment.
-    fn iter_port_blockers(&self) -> impl Iterator<Item = (&Enclave, u64)> {
-        self.enclaves.iter().filter_map(|enclave| {
-            let responsive = self.enclaves.iter().filter(|other| !other.is_unresponsive());
-            let mut successors = responsive.filter(|other| may_kill_after_swap(enclave, other));
-            let join_segment = successors.find_map(|successor| find_blocked_occupancy(successor))?;
-            (enclave.get_join_segment() < Some(join_segment)).then_some((&**enclave, join_segment))
-        })
-    }
-
     /// Ends the enclaves that the slot's voter on this host has made unnecessary.
     pub fn remove_surplus_enclaves(&self) {
         let is_voter =
@@ -98,23 +101,20 @@ impl Supervisor {
         table.slots.values().filter(is_outdated).map(|slot| slot.id.array).collect()
     }
 
-    /// Returns the arrays in which `kill_port_blockers` has an enclave to decide on.
-    pub(crate) fn list_blocked_arrays(&self) -> BTreeSet<usize> {
+    pub(crate) fn list_hung_enclaves(&self) -> Vec<HungEnclave> {
         let table = self.shared.table.lock();
-        let slots = table.slots.values().filter(|slot| slot.iter_port_blockers().next().is_some());
-        slots.map(|slot| slot.id.array).collect()
-    }
-
-    /// A signer must reach a successor before a handover, so the port must be free before that one votes.
-    /// `votes_elsewhere` tells whether another host runs the voter of a slot and join segment.
-    pub(crate) fn kill_port_blockers(&self, votes_elsewhere: impl Fn(SlotId, u64) -> bool) {
-        for slot in self.shared.table.lock().slots.values() {
-            for (enclave, _) in
-                slot.iter_port_blockers().filter(|&(_, segment)| votes_elsewhere(slot.id, segment))
-            {
-                kill_replaced_enclave(enclave, "it does not answer, and another host runs the slot's voter");
-            }
-        }
+        let describe_enclave = |slot: &SlotState, enclave: &Arc<Enclave>| {
+            let is_obstacle = || slot.enclaves.len() > 1 || table.get_pending_leave(slot, enclave).is_some();
+            let array_id = enclave.get_array_id().filter(|_| enclave.is_unresponsive() && is_obstacle())?;
+            let occupancy = match enclave.get_join_segment() {
+                Some(segment) => HungOccupancy::Known(segment),
+                None => enclave.has_overdue_status(IDLE_SESSION_TIMEOUT).then_some(HungOccupancy::Unknown)?,
+            };
+            Some(HungEnclave { id: slot.id, array_id, occupancy, enclave: enclave.clone() })
+        };
+        let enclaves =
+            table.slots.values().flat_map(|slot| slot.enclaves.iter().map(move |enclave| (slot, enclave)));
+        enclaves.filter_map(|(slot, enclave)| describe_enclave(slot, enclave)).collect()
     }
 
     /// A record with `min_release` lists no member of an older release, and its members refuse their sessions.

@@ -144,7 +144,9 @@ impl Service {
         watch.expect_reboot(std::mem::take(&mut *self.standbys.rebooting_slots.lock()));
         // Read before the heartbeats, which then show whether these members still run anywhere.
         let awaited = self.supervisor.list_awaited_members();
-        let (mut heartbeats, is_complete) = self.collect_heartbeats(layout, &awaited);
+        let hung_enclaves = self.supervisor.list_hung_enclaves();
+        let (mut heartbeats, is_complete) =
+            self.collect_heartbeats(layout, &awaited, !hung_enclaves.is_empty());
         let host_name = self.config.name.as_str();
         let round = Round { layout, host_name, heartbeats: &heartbeats };
         let is_missing = |member: &&AwaitedMember| {
@@ -156,7 +158,15 @@ impl Service {
                 self.supervisor.kill_retired_enclaves(layout.arrays[array].genesis.compute_id(), min_release);
             }
         }
-        self.supervisor.kill_port_blockers(|id, join_segment| round.has_remote_voter(id, join_segment));
+        for hung in hung_enclaves.iter().filter(|hung| round.has_remote_voter(hung.id, hung.occupancy)) {
+            if layout
+                .arrays
+                .get(hung.id.array)
+                .is_some_and(|array| array.genesis.compute_id() == hung.array_id)
+            {
+                hung.kill_if_unresponsive();
+            }
+        }
         heartbeats.values_mut().for_each(Heartbeat::exclude_unresponsive_enclaves);
         let stalled_members = StalledMembers::new(layout, &heartbeats);
         stalled_members.mark_activities(&mut heartbeats);
@@ -208,22 +218,22 @@ impl Service {
     }
 
     /// Asks the hosts of the arrays in which this host has a standby or an outdated enclave, and those that may run
-    /// one of `awaited`, or the voter of a slot whose port is blocked here.
+    /// one of `awaited`. With `has_hung_enclave` it asks all, because any may run that slot's voter.
     /// Also returns whether all have answered.
     fn collect_heartbeats(
         &self,
         layout: &Layout,
         awaited: &[AwaitedMember],
+        has_hung_enclave: bool,
     ) -> (BTreeMap<String, Heartbeat>, bool) {
         let own_standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
         let indexes =
             own_standbys.map(|(array, _)| array).chain(awaited.iter().map(|member| member.id.array));
-        let blocked_arrays = self.supervisor.list_blocked_arrays();
-        let needs_all_hosts = !blocked_arrays.is_empty() || awaited.iter().any(|member| member.is_named);
-        let indexes = indexes.chain(self.supervisor.list_outdated_arrays()).chain(blocked_arrays);
+        let needs_all_hosts = has_hung_enclave || awaited.iter().any(|member| member.is_named);
+        let indexes = indexes.chain(self.supervisor.list_outdated_arrays());
         let arrays = indexes.filter_map(|index| layout.arrays.get(index));
         let names: BTreeSet<_> = arrays.flat_map(|array| array.iter_hosts()).collect();
-        if names.is_empty() {
+        if names.is_empty() && !needs_all_hosts {
             return Default::default();
         }
         let mut clients = self.create_peer_clients();

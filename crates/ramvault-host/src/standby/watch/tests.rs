@@ -28,6 +28,7 @@ fn create_activity(id: SlotId, port: u16, stage: Stage) -> SlotActivity {
         stage,
         responsive_stage: None,
         join_segment: None,
+        is_current_voter: false,
         stall_report: None,
         fill_progress: None,
         has_signer: None,
@@ -332,18 +333,21 @@ fn only_a_majority_of_the_slots_hosts_can_report_a_retired_release() {
 }
 
 #[test]
-fn only_another_hosts_voter_of_the_same_occupancy_is_remote() {
-    let has_remote_voter = |host: u8, stage, join_segment| {
+fn only_a_later_or_current_voter_of_another_host_excludes_a_hung_enclave() {
+    let list_results = |host: u8, stage, join_segment, is_current_voter| {
         let mut simulation = Simulation::new();
         simulation.set_stage(host, 0, stage);
-        let activities = &mut simulation.heartbeats.get_mut(&host.to_string()).unwrap().slots;
-        activities.last_mut().unwrap().join_segment = join_segment;
+        let activity = simulation.heartbeats.get_mut(&host.to_string()).unwrap().slots.last_mut().unwrap();
+        (activity.join_segment, activity.is_current_voter) = (join_segment, is_current_voter);
         let round = Round { layout: &simulation.layout, host_name: "0", heartbeats: &simulation.heartbeats };
-        round.has_remote_voter(get_id(0), 5)
+        [HungOccupancy::Known(4), HungOccupancy::Unknown]
+            .map(|occupancy| round.has_remote_voter(get_id(0), occupancy))
     };
-    assert!(has_remote_voter(3, Stage::Voter, Some(5)));
-    assert!(!has_remote_voter(0, Stage::Voter, Some(5)));
-    assert!(!has_remote_voter(3, Stage::Refilling, Some(5)));
+    assert_eq!(list_results(3, Stage::Voter, Some(5), true), [true, true]);
+    assert_eq!(list_results(3, Stage::Voter, Some(5), false), [true, false]);
+    assert_eq!(list_results(0, Stage::Voter, Some(5), true), [false; 2]);
+    assert_eq!(list_results(3, Stage::Refilling, Some(5), false), [false; 2]);
     // A replaced member that is cut off, and an adopted enclave that has not answered.
-    assert!(!has_remote_voter(3, Stage::Voter, Some(4)) && !has_remote_voter(3, Stage::Voter, None));
+    assert_eq!(list_results(3, Stage::Voter, Some(3), false), [false; 2]);
+    assert_eq!(list_results(3, Stage::Voter, None, false), [false; 2]);
 }
