@@ -149,6 +149,9 @@ pub struct MemberReport {
     /// It has proven that its refill cannot finish.
     pub is_refill_blocked: bool,
     pub is_signer_connected: bool,
+    /// A signer is connected, and it or the member is too old to test a successor's address. A slot on a standby
+    /// then stays there.
+    pub lacks_dial_test: bool,
     /// The signer's session ended in silence, so it may be paused or cut off.
     pub has_signer_timed_out: bool,
     /// The signer has said that it closed the volume, or none has attached.
@@ -214,6 +217,7 @@ impl From<EnclaveStatus> for MemberReport {
             refill_progress: compute_refill_progress(member),
             is_refill_blocked: member.is_refill_blocked,
             is_signer_connected: status.is_owner_connected,
+            lacks_dial_test: status.is_owner_connected && !status.can_test_successor,
             has_signer_timed_out: status.has_owner_timed_out,
             has_signer_detached: member.has_owner_detached || record.owner.is_none(),
             is_migration_source: member.is_migration_source,

@@ -9,9 +9,9 @@ use ramvault_harness::fleet::{Fleet, Machine, OPERATOR_ADDRESS, run_program};
 use ramvault_host::{Cluster, ClusterStatus, SlotStatus};
 
 use crate::fixture::create_distinct_build;
-use crate::silent_members::start_deployment;
+use crate::silent_members::{list_slots, start_deployment, start_deployment_without};
 use crate::support::privileges::{create_fleet, run_expected_failure_in_namespaces, run_in_namespaces};
-use crate::support::{Signal, TIMEOUT, send_signal, wait_until};
+use crate::support::{Signal, TIMEOUT, assert_success, send_signal, wait_until};
 
 fn create_volume() -> (Fleet, Cluster) {
     let fleet = create_fleet(&["a", "b", "c", "d", "e", "f", "g"]);
@@ -287,4 +287,23 @@ fn a_reinstalled_host_downloads_the_layout_over_a_slow_link() {
         hosts[0].directory().get_host_path("h0").join("state.json").exists()
     });
     cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_move_includes_the_healed_slots_that_an_older_release_keeps_from_returning() {
+    let (cluster, mut hosts) =
+        start_deployment_without(b"can_test", 7, &["--sectors=64", "--grace-seconds=1"]);
+    let volume = cluster.attach();
+    hosts[6].kill();
+    let slot = list_slots(&cluster, "h6")[0];
+    let status = cluster.wait_for_status(|status| {
+        volume.write(1, b"value").wait().ok();
+        let member = &status.arrays[0].members[slot];
+        status.is_healthy() && member.host != "h6" && member.report.is_signer_connected
+    });
+    hosts[6].start();
+    cluster.wait_for_status(|status| status.hosts[6].error.is_none());
+    let source = &status.arrays[0].members[slot].host;
+    assert_success(cluster.run(&["move", "--from", source, "--margin=1", "--timeout-seconds=60"]));
+    assert!(cluster.wait_until_healthy().iter_members().all(|member| member.host != *source));
 }

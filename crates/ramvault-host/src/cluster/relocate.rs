@@ -164,6 +164,7 @@ impl Cluster {
         }
         let is_moved = |&(id, member): &(SlotId, &MemberLayout)| {
             let is_blocked = unreachable_addresses.contains(&member.address)
+                || status.arrays[id.array].members[usize::from(id.slot)].report.lacks_dial_test
                 || status.arrays[id.array].standbys.iter().any(|standby| {
                     standby.slot == Some(id.slot) && standby.layout_host_crash_loop_cause.is_some()
                 });

@@ -106,6 +106,9 @@ pub(crate) struct SlotActivity {
     /// Whether the member hands over only to a successor that the owner can reach.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub can_test_successor: bool,
+    /// The layout describes another enclave than the member, as during an upgrade. Only its own host needs this.
+    #[serde(skip)]
+    pub is_outdated: bool,
     /// That of the enclave's record.
     #[serde(default)]
     pub min_release: ramvault_protocol::Release,

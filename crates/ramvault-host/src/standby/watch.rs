@@ -123,12 +123,17 @@ impl Round<'_> {
     }
 
     /// A member and a signer below protocol version 5 cannot test the path to a successor. The slot then stays
-    /// while that signer is connected, unless it has dialed the successor by itself.
+    /// while that signer is connected, unless it has dialed the successor by itself, or a `move` has named the
+    /// member. An `upgrade` names it too, but replaces it on the standby.
     fn may_return(&self, id: SlotId) -> bool {
         let find_activity = |host: &str| self.heartbeats.get(host)?.find_slot(id);
         let has_signer = |host: &str| find_activity(host).is_some_and(|slot| slot.has_signer == Some(true));
+        let named_segment = self.layout.get_member(id).abandoned_join_segment;
+        let is_moved = |slot: &SlotActivity| {
+            named_segment.is_some() && slot.join_segment == named_segment && !slot.is_outdated
+        };
         !has_signer(self.host_name)
-            || find_activity(self.host_name).is_some_and(|slot| slot.can_test_successor)
+            || find_activity(self.host_name).is_some_and(|slot| slot.can_test_successor || is_moved(slot))
             || has_signer(&self.layout.get_member(id).host)
     }
 

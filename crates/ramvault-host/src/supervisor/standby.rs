@@ -159,6 +159,7 @@ impl Supervisor {
                 can_test_successor: member.is_some_and(|enclave| {
                     enclave.read_last_status(|status| status.can_test_successor) == Some(true)
                 }),
+                is_outdated: member.is_some_and(|enclave| slot.get_leave_cause(enclave).is_some()),
                 stall_report: member
                     .and_then(|enclave| enclave.read_last_status(StallReport::from_status)?),
             })
