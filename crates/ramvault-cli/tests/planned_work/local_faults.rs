@@ -1,9 +1,11 @@
 //! Commands and drains beside an output, a directory or a disk that takes no writes.
 
 use std::fs::{self, File};
+use std::path::PathBuf;
 use std::process::Command;
 
-use crate::support::{assert_refusal, assert_success, run_with_input, wait_until};
+use crate::support::deployment::TestHost;
+use crate::support::{TestCluster, assert_refusal, assert_success, run_with_input, wait_until};
 use crate::{assert_drained, start_deployment};
 
 #[test]
@@ -51,29 +53,50 @@ fn assign_standbys_restores_lost_and_damaged_builds() {
     assert!((0..5).all(|index| fs::read(get_host_path(index)).is_ok_and(|content| content == expected)));
 }
 
-/// A library for `LD_PRELOAD` whose `fsync` blocks while the file `BLOCKER_PATH` exists.
-const BLOCKING_FSYNC_SOURCE: &str = r#"
+/// A library for `LD_PRELOAD`. Its `fsync` blocks or fails while the file `FAULT_PATH` says so.
+const FAULTY_FSYNC_SOURCE: &str = r#"
 #[no_mangle]
 pub extern "C" fn fsync(_descriptor: i32) -> i32 {
-    while std::path::Path::new(env!("BLOCKER_PATH")).exists() {
-        std::thread::sleep(std::time::Duration::from_millis(20));
+    loop {
+        match std::fs::read_to_string(env!("FAULT_PATH")).as_deref() {
+            Ok("block") => std::thread::sleep(std::time::Duration::from_millis(20)),
+            Ok("fail") => return -1,
+            _ => return 0,
+        }
     }
-    0
 }
 "#;
 
-#[test]
-fn a_drain_that_a_blocked_disk_cannot_save_ends() {
+/// Also returns the path of the file that selects the fault of h0's disk.
+fn start_with_faulty_disk() -> (TestCluster, Vec<TestHost>, PathBuf) {
     let (cluster, mut hosts) = start_deployment(5);
-    let [blocker_path, library_path] = ["blocker", "fsync.so"].map(|name| cluster.directory().join(name));
+    let [fault_path, library_path] = ["fault", "fsync.so"].map(|name| cluster.directory().join(name));
     let mut command = Command::new("rustc");
-    command.args(["-", "--crate-type=cdylib", "-o"]).arg(&library_path).env("BLOCKER_PATH", &blocker_path);
-    assert_success(run_with_input(&mut command, BLOCKING_FSYNC_SOURCE.as_bytes()));
+    command.args(["-", "--crate-type=cdylib", "-o"]).arg(&library_path).env("FAULT_PATH", &fault_path);
+    assert_success(run_with_input(&mut command, FAULTY_FSYNC_SOURCE.as_bytes()));
     hosts[0].kill_daemon();
     hosts[0].start_with_environment(&[("LD_PRELOAD", &library_path)]);
     cluster.wait_for_reports();
+    (cluster, hosts, fault_path)
+}
 
-    fs::write(&blocker_path, "").unwrap();
+#[test]
+fn the_other_hosts_records_of_a_failed_drain_do_not_drain_the_next_daemon() {
+    let (cluster, mut hosts, fault_path) = start_with_faulty_disk();
+    fs::write(&fault_path, "fail").unwrap();
+    assert_refusal(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]), "drain.json");
+    // With no enclave left, only the files tell that the drain has failed.
+    hosts[0].kill();
+    hosts[0].start();
+    let status = cluster.wait_for_status(|status| status.hosts[0].error.is_none());
+    assert!(!status.hosts[0].is_drained, "the failed drain has become permanent");
+    cluster.wait_until_healthy();
+}
+
+#[test]
+fn a_drain_that_a_blocked_disk_cannot_save_ends() {
+    let (cluster, _hosts, fault_path) = start_with_faulty_disk();
+    fs::write(&fault_path, "block").unwrap();
     let output = cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]);
     let status = cluster.wait_for_status(|status| status.is_healthy() && !status.hosts[0].is_drained);
     assert_refusal(output, "check the disk");
@@ -81,7 +104,7 @@ fn a_drain_that_a_blocked_disk_cannot_save_ends() {
     assert_refusal(cluster.run(&["restart-host", "h0"]), "check the disk");
 
     // The late write of the drain's file must not drain the next daemon.
-    fs::remove_file(&blocker_path).unwrap();
+    fs::remove_file(&fault_path).unwrap();
     wait_until("the daemon restarts", || cluster.run(&["restart-host", "h0"]).status.success());
     let new_status = cluster.wait_for_reports();
     assert!(!new_status.hosts[0].is_drained);

@@ -81,7 +81,10 @@ impl Cluster {
                 if running_count == 0 {
                     if self.announce_reboot(client, &status)? {
                         // Last, because the drain outlasts an interruption from here on.
-                        return send_change(client, ChangeRequest::HoldDrain);
+                        return send_change(client, ChangeRequest::HoldDrain).inspect_err(|_| {
+                            // The lease ends the drain if this request is lost.
+                            send_change::<()>(client, ChangeRequest::CancelDrain).ok();
+                        });
                     }
                     shortage = Some(DRAIN_QUORUM_MESSAGE.to_owned());
                 }

@@ -195,10 +195,11 @@ impl Service {
         let enclave_count = self.supervisor.count_running_enclaves()?;
         ensure!(enclave_count == 0, "{enclave_count} enclaves still run");
         self.check_slot_ports()?;
-        remove_path(&self.get_undrained_path())?;
         let file = DrainFile { boot_id: self.boot_id.clone(), margins };
         let result =
             self.get_drain_paths()?.iter().try_for_each(|path| save_json_with_checksum(path, &file, 0o600));
+        // Last, because the other hosts already have a record, which a daemon without any file would believe.
+        let result = result.and_then(|()| remove_path(&self.get_undrained_path()));
         // One copy alone would drain the next daemon, although the command has failed.
         result.inspect_err(|_| drop(self.remove_drain_files()))?;
         self.supervisor.drain(file.margins.into_iter().collect());
@@ -249,7 +250,9 @@ impl Service {
         // No enclave runs, so none needs a margin.
         let file = DrainFile { boot_id: self.boot_id.clone(), margins: Vec::new() };
         let mut missing_paths = self.get_drain_paths()?.into_iter().rev().filter(|path| !path.exists());
-        missing_paths.try_for_each(|path| save_json_with_checksum(&path, &file, 0o600))
+        missing_paths.try_for_each(|path| save_json_with_checksum(&path, &file, 0o600))?;
+        // The previous daemon may have ended before it removed this one.
+        Some(self.get_undrained_path()).filter(|path| path.exists()).map_or(Ok(()), |path| remove_path(&path))
     }
 
     pub(super) fn undrain_host(&self) -> Result<()> {
