@@ -22,4 +22,4 @@ The first version of the fix left that error retryable, so a caller would have r
 
 The NBD server exits on `OtherOwner`: `a_server_whose_home_has_another_owner_answers_with_an_error_and_exits`.
 
-The tester's script now stops at its setup, because such an attach [needs every home that is not lost](predecessor-serves-an-unreached-home.md). Only a faked loss still leads to this state.
+The tester's script now stops at its setup, because such an attach [needs every home that is not lost](predecessor-serves-an-unreached-home.md). A copy that expects this refusal passes. Only a faked loss still leads to this state.

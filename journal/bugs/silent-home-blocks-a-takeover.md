@@ -17,6 +17,6 @@ The first replaces a test of the same name over model arrays, which pass no mess
 
 ## Cost
 
-Such a takeover waits about 5 s for the owner's report. It needs protocol version 5 in both signers and a member.
+Such a takeover waits until the owner has found the home unavailable, which takes some seconds. It needs protocol version 5 in both signers and a member.
 An owner that hangs with open sessions sends no report. The standby cannot tell that from a delayed report of a healthy owner, so it still refuses until that process is stopped.
 `a_silent_home_does_not_block_the_successor_of_a_hung_signer` is expected to fail.

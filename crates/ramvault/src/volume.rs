@@ -89,6 +89,7 @@ impl Volume {
     }
 
     /// Like [`attach_with_options`](Self::attach_with_options), but times out instead of fencing a connected writer.
+    /// Members of release 0.1.0 do not report that writer, so with only those it fences as `attach` does.
     pub async fn attach_if_unused(
         credential: &Credential,
         addresses: &Addresses,
