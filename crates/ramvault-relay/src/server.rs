@@ -101,7 +101,10 @@ pub fn serve_relay_connection(
             return Ok(());
         }
         match session.run_iteration(&mut events, &mut buffer) {
-            Err(error) if CLIENT_CLOSE_KINDS.contains(&error.kind()) => return Ok(()),
+            Err(error) if CLIENT_CLOSE_KINDS.contains(&error.kind()) => {
+                session.members.into_values().for_each(|member| member.socket.close_gracefully());
+                return Ok(());
+            }
             Err(error) if error.kind() != ErrorKind::Interrupted => {
                 if session.is_authenticated {
                     connection.shutdown(Shutdown::Both).ok();
@@ -222,7 +225,12 @@ impl<F: Fn(u16) -> Option<SocketAddr>> Session<F> {
         if self.members.len() >= MAX_STREAMS || self.members.contains_key(&id) {
             return Err(io::Error::other(format!("stream {id} is open, or {MAX_STREAMS} streams are")));
         }
-        let connect = |address| BufferedSocket::connect(address, self.poll.registry(), Token(id as usize));
+        let connect = |address| -> io::Result<_> {
+            let socket = BufferedSocket::connect(address, self.poll.registry(), Token(id as usize))?;
+            // A member must not take this relay's exit for the client's.
+            socket.enable_reset_on_close()?;
+            Ok(socket)
+        };
         self.opened_stream_count += 1;
         let is_allowed = self.is_authenticated || self.opened_stream_count <= MAX_UNAUTHENTICATED_STREAMS;
         match is_allowed.then_some(port).and_then(&self.find_member).map(connect) {
@@ -238,6 +246,7 @@ impl<F: Fn(u16) -> Option<SocketAddr>> Session<F> {
     fn close_stream(&mut self, id: u32) {
         if let Some(member) = self.members.remove(&id) {
             self.member_backlog_bytes -= member.socket.get_backlog_bytes();
+            member.socket.close_gracefully();
             self.awaited_ids.retain(|other| *other != id);
             append_header(&mut self.output, id, 0, 0);
         }

@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read};
-use std::net::SocketAddr;
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mio::event::Event;
 use mio::unix::SourceFd;
@@ -44,6 +45,17 @@ impl BufferedSocket {
     /// Starts to connect. The first read or write reports a later failure.
     pub(crate) fn connect(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Self> {
         Self::register(ramvault_transport::connect_socket(&address.into())?, registry, token)
+    }
+
+    /// Makes every end but [`Self::close_gracefully`] a reset, including the exit of this process.
+    pub(crate) fn enable_reset_on_close(&self) -> io::Result<()> {
+        self.socket.set_linger(Some(Duration::ZERO))
+    }
+
+    pub(crate) fn close_gracefully(self) {
+        self.socket.set_linger(None).ok();
+        // With unread input, closing alone would send only a reset.
+        self.socket.shutdown(Shutdown::Write).ok();
     }
 
     pub(crate) fn get_backlog_bytes(&self) -> usize {

@@ -1,5 +1,6 @@
 //! Opens, reads, writes and closes an endpoint's sockets.
 
+use std::cmp::Reverse;
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use crate::sender::{MAX_WRITE_BYTES, SendHalf};
 use crate::socket::Carrier;
 use crate::{Address, FrameReader, ReadError, ReadOutcome};
 
-/// Beyond this many accepted connections without a session, the oldest is closed.
+/// Beyond this many accepted connections without a session, one of them is closed.
 const MAX_UNAUTHENTICATED_LINKS: usize = 32;
 /// Beyond this many connections, new ones are closed at once. Dials are not limited by it.
 const MAX_LINKS: usize = 256;
@@ -40,6 +41,9 @@ pub(super) struct Link {
     /// When a read last ended inside a frame.
     pub(super) partial_frame_time: Option<Timestamp>,
     pub(super) reader: FrameReader,
+    /// The client has said that a relay carries this link.
+    is_relayed: bool,
+    has_been_read: bool,
     is_read_scheduled: bool,
     is_write_scheduled: bool,
     /// The socket's buffer is full, and `Interest::WRITABLE` is registered. It is not registered
@@ -109,6 +113,8 @@ impl Endpoint {
             carrier,
             partial_frame_time: None,
             reader: FrameReader::default(),
+            is_relayed: false,
+            has_been_read: false,
             is_read_scheduled: false,
             is_write_scheduled: false,
             is_blocked: false,
@@ -136,13 +142,31 @@ impl Endpoint {
         {
             self.dialers[slot.index()].record_refused_connection();
         }
+        // A relay closes a stream in order when its client has, and resets it when the relay itself ends.
+        if error.kind() == io::ErrorKind::ConnectionReset && self.get_link(index).is_relayed {
+            self.record_silent_client(index);
+        }
         self.close_link(now, index);
+    }
+
+    /// Call before a link closes that its peer has not closed.
+    fn record_silent_client(&mut self, index: usize) {
+        let client = self.get_link(index).connection.get_remote().filter(|remote| remote.slot.is_none());
+        let key = client.map(|client| client.get_key());
+        self.timed_out_clients.extend(key);
+        self.timed_out_clients.drain(..self.timed_out_clients.len().saturating_sub(MAX_LINKS));
     }
 
     pub(super) fn accept_links(&mut self, now: Timestamp) {
         for _ in 0..MAX_ACCEPTS_PER_ITERATION {
+            let evicted_index = self.find_evictable_link();
+            // Accepts outpace reads, so a flood could otherwise displace every link before its `Hello` is seen.
+            if let Some(index) = evicted_index.filter(|&index| !self.get_link(index).has_been_read) {
+                return self.schedule_read(index);
+            }
             let Some(listener) = &self.listener else { return };
-            let result = listener.accept_socket().and_then(|socket| self.admit_socket(now, socket));
+            let result =
+                listener.accept_socket().and_then(|socket| self.admit_socket(now, socket, evicted_index));
             match result.map_err(|error| error.kind()) {
                 Ok(()) | Err(io::ErrorKind::ConnectionAborted) => {}
                 Err(io::ErrorKind::WouldBlock) => return self.accept_at = None,
@@ -151,16 +175,35 @@ impl Endpoint {
         }
     }
 
-    fn admit_socket(&mut self, now: Timestamp, socket: Socket) -> io::Result<()> {
+    /// Returns the link that a new one replaces: the oldest of the key with the most, so that a flood replaces only
+    /// its own. Those without a valid `Hello` count as one key.
+    fn find_evictable_link(&self) -> Option<usize> {
         let unauthenticated = self.links.iter().enumerate().filter_map(|(index, link)| {
             let link = link.as_ref()?;
-            (link.dial_target.is_none() && link.connection.get_remote().is_none())
-                .then_some((link.connection.created_at, index))
+            (link.dial_target.is_none() && link.connection.get_remote().is_none()).then_some((
+                link.connection.get_claimed_key(),
+                link.connection.created_at,
+                index,
+            ))
         });
-        if unauthenticated.clone().count() >= MAX_UNAUTHENTICATED_LINKS
-            && let Some((_, oldest_index)) = unauthenticated.min()
-        {
-            self.close_link(now, oldest_index);
+        let links = Vec::from_iter(unauthenticated);
+        if links.len() < MAX_UNAUTHENTICATED_LINKS {
+            return None;
+        }
+        let count_links = |key| links.iter().filter(|(other_key, ..)| *other_key == key).count();
+        let ranks =
+            links.iter().map(|&(key, created_at, index)| (Reverse(count_links(key)), created_at, index));
+        ranks.min().map(|(.., index)| index)
+    }
+
+    fn admit_socket(
+        &mut self,
+        now: Timestamp,
+        socket: Socket,
+        evicted_index: Option<usize>,
+    ) -> io::Result<()> {
+        if let Some(index) = evicted_index {
+            self.close_link(now, index);
         }
         if self.links.iter().flatten().count() < MAX_LINKS {
             self.add_link(now, Carrier::Socket(socket), None)?;
@@ -177,9 +220,7 @@ impl Endpoint {
             if link.connection.handle_timeout(now) {
                 self.schedule_write(index);
             } else {
-                let client = link.connection.get_remote().filter(|remote| remote.slot.is_none());
-                self.timed_out_clients.extend(client.map(|client| client.get_key()));
-                self.timed_out_clients.drain(..self.timed_out_clients.len().saturating_sub(MAX_LINKS));
+                self.record_silent_client(index);
                 self.close_link(now, index);
             }
         }
@@ -232,7 +273,7 @@ impl Endpoint {
 
     pub(super) fn read_link(&mut self, now: Timestamp, index: usize) {
         let Some(link) = &mut self.links[index] else { return };
-        link.is_read_scheduled = false;
+        (link.is_read_scheduled, link.has_been_read) = (false, true);
         let (mut effects, mut read_bytes) = (Effects::default(), 0);
         let result = link.reader.read_frames(
             CountingReader(&link.carrier, &mut read_bytes),
@@ -272,8 +313,13 @@ impl Endpoint {
         if effects.must_close {
             return self.close_link(now, index);
         }
+        let link = self.get_link(index);
+        link.is_relayed |= effects.is_relayed;
         if effects.is_newly_established {
-            match self.get_link(index).dial_test.take() {
+            if link.carrier.as_socket().is_none() {
+                link.connection.queue_relay_notice();
+            }
+            match link.dial_test.take() {
                 Some(test) => return self.finish_dial_test(now, index, test),
                 None => self.add_route(now, index),
             }

@@ -1,6 +1,6 @@
 //! Each test overflows one cap of an endpoint, and checks that it still serves.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::TcpStream;
 
 use ramvault_channel::{ArrayPolicy, Initiator, LocalNode};
@@ -55,6 +55,42 @@ fn closes_connections_beyond_the_limit_and_accepts_one_when_another_ends() {
     network.deliver_message(clients[0], Destination::Address(Slot(0)), 0, 1);
     network.kill_node(clients[0]);
     network.deliver_message(excess_client, Destination::Address(Slot(0)), 0, 2);
+}
+
+/// The whole flood is in the accept queue before the member has read the client's `Hello`.
+#[test]
+fn a_handshake_outlasts_a_flood_of_junk_and_of_another_nodes_hellos() {
+    const MAX_UNAUTHENTICATED_LINKS: usize = 32;
+    let mut network = Network::start();
+    (1..SLOT_COUNT).for_each(|index| network.kill_node(index));
+    network.wait_until(|network| network.get_node(0).endpoint.get_status().connection_count == 0);
+    let [own_hello, recorded_hello] = [(); 2].map(|()| {
+        let node = LocalNode::client(&network.keys.credential_key);
+        let initiator = Initiator::new(&node, &ArrayPolicy::new(&network.genesis), &[]);
+        [&(initiator.get_hello().len() as u32).to_le_bytes(), initiator.get_hello()].concat()
+    });
+    let address = network.get_tcp_address(0);
+    let open_stream = |bytes: &[u8]| {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(bytes).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        stream
+    };
+    let is_open = |mut stream: &TcpStream| {
+        io::copy(&mut stream, &mut io::sink()).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+    };
+    let client = open_stream(&own_hello);
+    let flood = Vec::from_iter(
+        [&[][..], &[40], &recorded_hello]
+            .iter()
+            .flat_map(|bytes| [bytes; 50])
+            .map(|bytes| open_stream(bytes)),
+    );
+    // A fixed time keeps the handshakes from timing out.
+    network.freeze_time();
+    network
+        .wait_until(|_| flood.iter().filter(|stream| is_open(stream)).count() <= MAX_UNAUTHENTICATED_LINKS);
+    assert!(is_open(&client), "the flood evicted the client's handshake");
 }
 
 #[test]

@@ -35,6 +35,7 @@ pub struct Network {
     poll: Poll,
     origin: Instant,
     skipped_time: Duration,
+    frozen_time: Option<Timestamp>,
 }
 
 pub fn bind_loopback() -> Listener {
@@ -72,6 +73,7 @@ impl Network {
             poll: Poll::new().unwrap(),
             origin: Instant::now(),
             skipped_time: Duration::ZERO,
+            frozen_time: None,
         };
         for ((founder, listener), address) in founders.into_iter().zip(listeners).zip(&addresses) {
             network.add_node(founder, Some((listener, address.clone().unwrap())), addresses.clone());
@@ -133,7 +135,11 @@ impl Network {
     }
 
     pub fn get_time(&self) -> Timestamp {
-        self.origin.elapsed() + self.skipped_time
+        self.frozen_time.unwrap_or_else(|| self.origin.elapsed() + self.skipped_time)
+    }
+
+    pub fn freeze_time(&mut self) {
+        self.frozen_time = Some(self.get_time());
     }
 
     pub fn count_connected(&mut self, index: usize) -> usize {
