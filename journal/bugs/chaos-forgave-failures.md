@@ -26,6 +26,9 @@ Each ran once, in a patched build.
 | A third of the joiners abort when they would vote | `UnexpectedExit`: 4 exits, expected 2 |
 | A restarted host kills the enclaves that it adopts | `UnexpectedExit` in the operations run |
 | Two members of a large array are killed from outside, in an unchanged build | `NoProgress`: two slots refill at once |
+| The library fails one call as `Lost`, or as `Corrupt` | `ReportedLost`, `ReportedCorrupt` |
+| The library refuses all writes after its 500th call | `NoProgress`: the signer still refuses |
+| A host kills an upgrade's successor once it votes | `UnexpectedExit` in the operations run |
 
 CI runs `a_second_exit_in_a_killed_slot_is_a_violation` and `an_exit_of_a_voter_without_a_cause_fails_an_operations_run`, and `history/tests.rs` has the `Corrupt` case.
 The two `NoProgress` checks take 90 s to fail, so CI has no test of them.

@@ -182,6 +182,9 @@ impl Watch {
                 (timer.down_since, timer.is_rebooting) = (None, false);
             } else if round.iter_holders(id).any(|(_, heartbeat, _)| heartbeat.is_drained) {
                 (timer.down_since, timer.is_rebooting) = (None, true);
+            } else if timer.is_rebooting && round.iter_holders(id).next().is_some() {
+                // The drain has ended, and the enclave gets a grace period to start.
+                (timer.down_since, timer.is_rebooting) = (Some(start_time), false);
             } else {
                 timer.down_since.get_or_insert(start_time);
             }

@@ -182,6 +182,23 @@ fn a_drained_host_is_dead_only_after_the_time_of_a_reboot() {
 }
 
 #[test]
+fn a_slot_that_cannot_start_after_a_drain_has_one_grace_period() {
+    for reboot_seconds in [0, 2 * GRACE_SECONDS] {
+        let mut simulation = Simulation::new();
+        simulation.set_stage(0, 0, Stage::Stalled);
+        simulation.heartbeats.get_mut("0").unwrap().is_drained = true;
+        simulation.run_seconds(1);
+        simulation.kill_host(0);
+        simulation.run_seconds(reboot_seconds);
+        simulation.set_stage(0, 0, Stage::Stalled);
+        simulation.run_seconds(GRACE_SECONDS);
+        assert_eq!(simulation.list_activations(), []);
+        simulation.run_seconds(1);
+        assert_eq!(simulation.list_activations(), [(3, 0, Active)]);
+    }
+}
+
+#[test]
 fn a_host_that_sees_no_majority_starts_nothing() {
     let mut simulation = Simulation::new();
     (6..13).for_each(|host| simulation.kill_host(host));
