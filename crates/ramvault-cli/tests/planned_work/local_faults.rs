@@ -94,6 +94,17 @@ fn the_other_hosts_records_of_a_failed_drain_do_not_drain_the_next_daemon() {
 }
 
 #[test]
+fn a_drain_that_the_other_hosts_cannot_save_ends_with_their_errors() {
+    let (cluster, hosts) = start_deployment(5);
+    for host in &hosts[1..4] {
+        fs::create_dir(crate::get_drained_peers_path(host)).unwrap();
+    }
+    let output = cluster.run(&["restart-host", "h0", "--drain", "--margin", "0", "--timeout-seconds", "100"]);
+    assert_refusal(output, "drained_peers.json");
+    cluster.wait_until_healthy();
+}
+
+#[test]
 fn a_drain_that_a_blocked_disk_cannot_save_ends() {
     let (cluster, _hosts, fault_path) = start_with_faulty_disk();
     fs::write(&fault_path, "block").unwrap();

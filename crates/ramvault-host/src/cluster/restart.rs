@@ -7,13 +7,17 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 
 use super::commit::{draw_backoff, is_legacy_host};
-use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_reachable};
-use crate::control::{ChangeRequest, DrainedHost, HostClient, HostReport, Request, query_hosts};
+use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
+use crate::control::{
+    ChangeRequest, DrainedHost, HostClient, HostReport, LEASE_DURATION, Request, query_hosts,
+};
 use crate::status::Presence;
 use crate::{ClusterStatus, SlotId, SlotStatus};
 
 /// Two drains that have blocked each other both cancel, and each waits a random time up to this.
 const MAX_DRAIN_BACKOFF: Duration = Duration::from_secs(3);
+/// Each host writes a file. The drain's lease must outlast that.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(LEASE_DURATION.as_secs() - 3);
 const DRAIN_QUORUM_MESSAGE: &str =
     "other hosts with more than half of array 0's slots must record the drain; see `ramvault status`";
 
@@ -63,7 +67,7 @@ impl Cluster {
             // Only the members' permission is binding. This check keeps a drain that cannot finish from holding
             // members out of other arrays.
             let can_record = |host: &str| host != name && is_reachable(&status, host);
-            let mut shortage = match self.get_layout().has_drain_quorum(status.iter_members(), can_record) {
+            let shortage = match self.get_layout().has_drain_quorum(status.iter_members(), can_record) {
                 true => find_shortage(&status, name, &margins),
                 false => Some(DRAIN_QUORUM_MESSAGE.to_owned()),
             };
@@ -79,14 +83,14 @@ impl Cluster {
                 is_requested = true;
                 let running_count: usize = send_change(client, ChangeRequest::RenewDrain { margins })?;
                 if running_count == 0 {
-                    if self.announce_reboot(client, &status)? {
-                        // Last, because the drain outlasts an interruption from here on.
-                        return send_change(client, ChangeRequest::HoldDrain).inspect_err(|_| {
+                    // The hold comes last, because the drain outlasts an interruption from then on.
+                    let result = self.announce_reboot(client, &status);
+                    return result.and_then(|()| send_change(client, ChangeRequest::HoldDrain)).inspect_err(
+                        |_| {
                             // The lease ends the drain if this request is lost.
                             send_change::<()>(client, ChangeRequest::CancelDrain).ok();
-                        });
-                    }
-                    shortage = Some(DRAIN_QUORUM_MESSAGE.to_owned());
+                        },
+                    );
                 }
                 let slot_count = self.get_layout().get_host_slots(name).len();
                 progress("draining", slot_count.saturating_sub(running_count) as u64, slot_count as u64);
@@ -107,8 +111,8 @@ impl Cluster {
     }
 
     /// The machine may be off before the others' next heartbeat, and may lose its own files of the drain.
-    /// Returns whether enough hosts have recorded it.
-    fn announce_reboot(&self, client: &HostClient, status: &ClusterStatus) -> Result<bool> {
+    /// Fails unless enough hosts have recorded it.
+    fn announce_reboot(&self, client: &HostClient, status: &ClusterStatus) -> Result<()> {
         let name = &client.host.name;
         let report: HostReport = client.send_request(Request::GetStatus { known_generation: u64::MAX })?;
         let drained_host = report.boot_id.map(|boot_id| DrainedHost { name: name.clone(), boot_id });
@@ -116,14 +120,20 @@ impl Cluster {
         let request =
             ChangeRequest::AnnounceReboot { slots: members.map(SlotStatus::get_id).collect(), drained_host };
         let clients = self.hosts.create_clients(|host| is_reachable(status, &host.name));
-        let results = query_hosts(clients, STATUS_TIMEOUT, move |client| {
+        let results = query_hosts(clients, ANNOUNCEMENT_TIMEOUT, move |client| {
             send_change(client, request.clone()).map(|()| client.host.name.clone())
         });
+        let errors = results.iter().filter_map(|result| Some(format!("{:#}", result.as_ref().err()?)));
+        let cause = Vec::from_iter(errors).join("; ");
         let names = BTreeSet::from_iter(results.into_iter().flatten());
         // Earlier releases record nothing, and must not block the drains of their upgrade.
         let has_recorded =
             |host: &str| host != name && (names.contains(host) || is_legacy_host(status, host));
-        Ok(self.get_layout().has_drain_quorum(status.iter_members(), has_recorded))
+        ensure!(
+            self.get_layout().has_drain_quorum(status.iter_members(), has_recorded),
+            "host {name} is not drained, so do not reboot it: too few other hosts have recorded the drain: {cause}"
+        );
+        Ok(())
     }
 
     pub fn undrain_host(&self, name: &str) -> Result<()> {
