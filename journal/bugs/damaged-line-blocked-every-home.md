@@ -37,11 +37,11 @@ A cache array that release 0.1.0 created has no labels, so any lost line is such
 
 ### Members of releases 0.1.0 and 0.2.0
 
-They tell no signer but the owner about their cells, so a standby gets the same messages from them with and without the damage. It can only refuse every takeover from a connected signer, or none.
+They tell no signer but the owner about their cells, so if all members are that old, a standby gets the same messages with and without the damage. It can only refuse every takeover from a connected signer, or none.
 Refusing all saves nothing: the refusal would say nothing about the line, so every failover would have to stop the old signer first, which destroys the same copy. Members of 0.1.0 do not even report the session, so no signer could attach again.
-Newer members could fetch those cells for the standby, but only while an upgrade is half done. The upgrade steps replace the signer after the enclaves, so that was not built.
+That proof does not cover an array with 1 to 6 newer members, which could fetch the older ones' cells for the standby. That fix was not built: the state lasts for part of an upgrade, whose steps replace the signer only afterwards.
 
-`an_attach_finds_damage_that_only_members_of_version_2_have` is expected to fail.
+`an_attach_finds_damage_that_only_members_of_version_2_have` has 6 newer members, and is expected to fail.
 
 ## The testers' scripts
 

@@ -22,3 +22,5 @@ Tests: `a_standby_that_reaches_a_partitioned_home_does_not_fence_a_signer_that_u
 
 Released members never confirm that their peers answer, so with fewer than 4 members of protocol version 5 the check is skipped. Requiring it would refuse every takeover from a connected signer.
 `a_standby_does_not_fence_the_user_of_a_partitioned_home_of_version_4` is expected to fail.
+
+A tester noted that a home's answer counts for the rest of the attach, at most `attach_timeout`. It stays so: links can as well fail just after a fresh answer.

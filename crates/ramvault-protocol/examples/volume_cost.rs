@@ -79,6 +79,7 @@ impl Driver {
                 | ArrayCommand::AnnounceExport
                 | ArrayCommand::CheckLabels
                 | ArrayCommand::CheckPeers
+                | ArrayCommand::CheckLifecycle
                 | ArrayCommand::QueryOwner
                 | ArrayCommand::ReportToStandby { .. }
                 | ArrayCommand::Stop => continue,

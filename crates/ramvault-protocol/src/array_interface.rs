@@ -29,6 +29,8 @@ pub enum ArrayCommand {
     CheckLabels,
     /// Makes the probe also check that the members reach each other, without which no attach finishes.
     CheckPeers,
+    /// Makes the probe end with [`ArrayEvent::WrongLifecycle`] once the members prove that the array is not active.
+    CheckLifecycle,
     /// Makes the probe also ask the owner which arrays it cannot use.
     QueryOwner,
     /// The owner's answer to [`ArrayEvent::OwnerQuery`].

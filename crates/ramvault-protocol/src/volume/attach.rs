@@ -312,8 +312,8 @@ impl<C> VolumeState<C> {
             }
             _ => error.clone(),
         };
-        let open: Vec<_> = self.scheduler.iter().map(|(id, operation)| (id, operation.is_sent)).collect();
-        for (id, is_sent) in open {
+        for id in self.scheduler.list_oldest_first() {
+            let is_sent = self.scheduler[id].is_sent;
             self.fail_operation(id, if is_sent { &error_after_send } else { &error }.clone());
         }
         self.complete_lifecycle_call(Err(error_after_send));

@@ -40,13 +40,13 @@ impl<C> VolumeState<C> {
     /// An operation that waits for `home` would otherwise lock its sectors of other homes until its timeout.
     pub(super) fn fail_lock_holders_if_unavailable(&mut self, home: usize) {
         let Err(error) = self.check_cross_home_availability(home) else { return };
-        let holders = self.scheduler.iter().filter(|&(id, operation)| {
+        let holders = self.scheduler.list_oldest_first().into_iter().filter(|&id| {
             let iter_homes = || self.iter_locked_entries(id).map(|key| self.sectors[key].location.home);
-            operation.has_locks
+            self.scheduler[id].has_locks
                 && iter_homes().any(|other| other == home)
                 && iter_homes().any(|other| other != home)
         });
-        for id in Vec::from_iter(holders.map(|(id, _)| id)) {
+        for id in Vec::from_iter(holders) {
             self.fail_operation(id, error.clone());
         }
     }

@@ -122,12 +122,9 @@ impl<C> VolumeState<C> {
                 }
             }
         }
-        let mut operations = Vec::from_iter(self.scheduler.iter().filter_map(|(id, _)| {
+        Vec::from_iter(self.scheduler.list_oldest_first().into_iter().filter_map(|id| {
             let mask = blocked_homes[id.key as usize];
             (mask != 0).then(|| (id, homes[mask.trailing_zeros() as usize]))
-        }));
-        // Each is then near the front of its queues when it leaves them.
-        operations.sort_by_key(|(id, _)| id.generation);
-        operations
+        }))
     }
 }

@@ -126,11 +126,14 @@ impl<C> VolumeState<C> {
 
     /// A home that still imports refuses the attach, and the connected signer may be the one that is activating it.
     fn is_activation_pending(&self, array: usize) -> bool {
-        let get_lifecycle = |array: usize| self.arrays[array].probe.map(|probe| probe.lifecycle);
+        self.is_importing(array) && self.is_signer_connected()
+    }
+
+    fn is_importing(&self, array: usize) -> bool {
         self.attach.purpose == Purpose::Attach
-            && matches!(get_lifecycle(array), Some(Lifecycle::Importing { .. }))
-            && get_lifecycle(self.layout.get_leading_array()) == Some(Lifecycle::Active)
-            && self.is_signer_connected()
+            && self.arrays[array]
+                .probe
+                .is_some_and(|probe| matches!(probe.lifecycle, Lifecycle::Importing { .. }))
     }
 
     /// Returns true if the members' answers or the owner's show that no other signer can use `array` either.
@@ -165,7 +168,10 @@ impl<C> VolumeState<C> {
         let first_array = self.find_first_array();
         let is_in_use =
             self.iter_probes().any(|probe| probe.is_owner_connected && !probe.is_owner_unreported);
-        if !self.is_reachable(first_array) || (is_in_use && !self.config.may_fence_signer) {
+        if !self.is_reachable(first_array)
+            || self.is_importing(first_array)
+            || (is_in_use && !self.config.may_fence_signer)
+        {
             return Some(first_array);
         }
         let mut arrays = 0..self.arrays.len();
@@ -181,6 +187,10 @@ impl<C> VolumeState<C> {
         let is_probing = self.status == VolumeStatus::Attaching
             && self.attach.first_array.is_none()
             && self.attach.purpose != Purpose::Survey;
+        // A request for ownership could arrive just after the activation of this array, and before that of the homes.
+        if is_probing && self.is_importing(self.find_first_array()) {
+            self.commands.push_back((self.find_first_array(), ArrayCommand::CheckLifecycle));
+        }
         if !is_probing || self.find_unreachable_array().is_some() {
             return;
         }

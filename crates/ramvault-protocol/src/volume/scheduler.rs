@@ -168,6 +168,13 @@ impl<C> Scheduler<C> {
         self.runnable.pop_front()
     }
 
+    /// Operations that fail in this order are each near the front of their lock queues.
+    pub fn list_oldest_first(&self) -> Vec<OperationId> {
+        let mut ids = Vec::from_iter(self.iter().map(|(id, _)| id));
+        ids.sort_by_key(|id| std::cmp::Reverse(self.generation.wrapping_sub(id.generation)));
+        ids
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (OperationId, &OpenOperation<C>)> {
         self.operations
             .iter()

@@ -45,11 +45,20 @@ impl ArrayWriter {
         }
     }
 
+    /// A check of the lifecycle asks for an epoch that is already taken, so the members can only refuse it.
+    pub(super) fn get_request(&self) -> Option<Request> {
+        match self.state {
+            State::Attaching(request) => Some(request),
+            State::Probing if self.is_checking_lifecycle && self.record.lifecycle != Lifecycle::Active => {
+                Some(Request { fixed_epoch: Some(self.record.get_epoch()), ..Request::default() })
+            }
+            _ => None,
+        }
+    }
+
     /// Returns `None` while this writer could not use the array, so that it fences nobody in vain.
     fn create_attach_request(&self) -> Option<Attach> {
-        let State::Attaching(Request { fixed_epoch, min_epoch, lifecycle }) = self.state else {
-            return None;
-        };
+        let Request { fixed_epoch, min_epoch, lifecycle } = self.get_request()?;
         let epoch = fixed_epoch.unwrap_or(self.record.get_epoch().saturating_add(1).max(min_epoch));
         let spares_version_1_owner = self.spares_version_1_owner;
         self.has_read_quorum().then_some(Attach { epoch, challenge: None, spares_version_1_owner, lifecycle })

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use super::ArrayWriter;
-use super::attach::State;
 use crate::backoff::{compute_backoff, find_earliest};
 use crate::message::{Body, ChangeLifecycle};
 use crate::{ArrayEvent, Lifecycle, Slot, SlotSet, Timestamp};
@@ -105,7 +104,7 @@ impl ArrayWriter {
     /// Only `Retired` is permanent. Any other lifecycle may be that of an old record, until a confirm
     /// quorum of unsealed voters proves that there is no later one.
     pub(super) fn check_lifecycle(&mut self) {
-        let (State::Attaching(request), lifecycle) = (self.state, self.record.lifecycle) else { return };
+        let (Some(request), lifecycle) = (self.get_request(), self.record.lifecycle) else { return };
         let refusal_count = self.select_slots(|link| link.tally.has_refused_attach).len();
         let is_current = lifecycle.is_retired() || refusal_count >= self.geometry.confirm_quorum();
         if lifecycle != request.lifecycle && is_current {

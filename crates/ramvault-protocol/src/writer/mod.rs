@@ -75,6 +75,7 @@ pub struct ArrayWriter {
     label_check: Option<labels::LabelCheck>,
     /// `None` before `CheckPeers`.
     has_peer_quorum: Option<bool>,
+    is_checking_lifecycle: bool,
     /// `None` before `QueryOwner`.
     owner_reports: Option<owner_query::OwnerReports>,
     lifecycle_request: Option<lifecycle::LifecycleRequest>,
@@ -122,6 +123,7 @@ impl ArrayWriter {
             reported_probe: None,
             label_check: None,
             has_peer_quorum: None,
+            is_checking_lifecycle: false,
             owner_reports: None,
             lifecycle_request: None,
             log: log::Log::default(),
@@ -157,6 +159,7 @@ impl ArrayWriter {
             ArrayCommand::Probe => self.start_probe(),
             ArrayCommand::CheckLabels => _ = self.label_check.get_or_insert_default(),
             ArrayCommand::CheckPeers => self.start_peer_check(),
+            ArrayCommand::CheckLifecycle => self.is_checking_lifecycle = true,
             ArrayCommand::QueryOwner => _ = self.owner_reports.get_or_insert_default(),
             ArrayCommand::ReportToStandby { slot, query, unavailable_arrays } => {
                 self.send_to_slot(slot, Body::OwnerReport { query, unavailable_arrays })

@@ -318,6 +318,7 @@ fn start_label_reads(world: &mut World) -> usize {
 }
 
 /// Without a cache array, home 1 gives the successor only `event`, before or after it has answered the probe.
+/// A host that fakes this loss also fakes that of home 0 to the predecessor.
 fn assert_only_one_signer_serves(event: ArrayEvent) {
     for has_answered_probe in [false, true] {
         let mut world = World::new(64, 2, None, VolumeConfig::default());
@@ -326,6 +327,9 @@ fn assert_only_one_signer_serves(event: ArrayEvent) {
             world.run_round_trip(successor, 1);
         }
         world.deliver_event(successor, 1, event.clone());
+        if matches!(event, ArrayEvent::Availability(Err(cause)) if cause.is_lost()) {
+            world.deliver_event(predecessor, 0, event.clone());
+        }
         world.run_arrays(successor, &[0]);
         world.advance_time(successor, 9 * SECOND);
         let write = world.write(predecessor, world.find_sectors(1)[0]);

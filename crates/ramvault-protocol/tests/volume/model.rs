@@ -74,7 +74,7 @@ impl ModelArray {
         }
         let is_owner = match command {
             ArrayCommand::RetryNow | ArrayCommand::FinishQueuedWrites => true,
-            ArrayCommand::CheckPeers | ArrayCommand::QueryOwner => true,
+            ArrayCommand::CheckPeers | ArrayCommand::CheckLifecycle | ArrayCommand::QueryOwner => true,
             ArrayCommand::CheckLabels | ArrayCommand::Stop | ArrayCommand::AnnounceExport => true,
             ArrayCommand::Attach { epoch } => epoch.is_none_or(|epoch| epoch > self.owner_epoch),
             ArrayCommand::Probe | ArrayCommand::SpareVersion1Owner | ArrayCommand::AttachFirst { .. } => true,
@@ -86,7 +86,10 @@ impl ModelArray {
             ArrayCommand::AnnounceExport | ArrayCommand::RetryNow | ArrayCommand::FinishQueuedWrites => {
                 return;
             }
-            ArrayCommand::CheckPeers | ArrayCommand::QueryOwner | ArrayCommand::ReportToStandby { .. } => {
+            ArrayCommand::CheckPeers
+            | ArrayCommand::CheckLifecycle
+            | ArrayCommand::QueryOwner
+            | ArrayCommand::ReportToStandby { .. } => {
                 return;
             }
             ArrayCommand::Stop => return connection.is_fenced = true,

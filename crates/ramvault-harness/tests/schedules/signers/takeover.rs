@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use ramvault_harness::simulator::Cluster;
-use ramvault_protocol::volume::{VolumeConfig, VolumeStatus, WriteRouting};
+use ramvault_harness::simulator::{Cluster, MessageKind};
+use ramvault_protocol::volume::{Operation, VolumeConfig, VolumeStatus, WriteRouting};
+use ramvault_protocol::{ArrayId, Lifecycle, VolumeId};
 
 use crate::old_sessions::deliver_held_in_version;
-use crate::script::{SETTLING_TIME, SLOT_COUNT};
+use crate::script::{SETTLING_TIME, SLOT_COUNT, match_kind};
 use crate::scripted_signer::{CACHE_ARRAY, Signer, start_volume_cluster};
 
 const STEP: Duration = Duration::from_millis(1);
@@ -144,4 +145,33 @@ fn an_attach_that_may_not_fence_spares_a_signer_beside_a_member_of_version_1() {
         deliver_held_in_version(&mut cluster, 1, |_| true);
     }
     owner.update_counter(&mut cluster, 2);
+}
+
+#[test]
+fn a_standby_that_found_the_volume_importing_does_not_fence_a_signer_that_activates_it() {
+    let mut cluster = start_volume_cluster();
+    let mut owner = Signer::attach(&mut cluster);
+    let importing = Lifecycle::Importing { source: VolumeId(ArrayId([1; 32])) };
+    let import = owner.submit(Operation::ChangeLifecycle(importing));
+    assert!(matches!(owner.wait_for_result(&mut cluster, import, SETTLING_TIME), Some(Ok(_))));
+    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    let requests = cluster.hold_messages(match_kind(MessageKind::Attach));
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_millis(500));
+
+    let outage = cluster.isolate(&owner.get_writers()[..1]);
+    let activation = owner.submit(Operation::ChangeLifecycle(Lifecycle::Active));
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_millis(500));
+    assert_eq!(cluster.get_record(CACHE_ARRAY).lifecycle, Lifecycle::Active);
+    let held_requests = cluster.remove_rule(requests);
+    assert!(!held_requests.is_empty());
+    held_requests.into_iter().for_each(|envelope| cluster.deliver(envelope));
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_millis(500));
+    assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 1, "the signer was fenced");
+
+    cluster.remove_rule(outage);
+    // A scripted signer has no timer, and this one renews the request.
+    owner.volume.handle_timeout(Duration::from_secs(1));
+    assert!(matches!(owner.wait_for_result(&mut cluster, activation, SETTLING_TIME), Some(Ok(_))));
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(2));
+    assert_eq!(standby.volume.get_status(), &VolumeStatus::Serving { epoch: 2 });
 }
