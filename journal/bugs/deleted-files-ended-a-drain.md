@@ -11,6 +11,8 @@
 **Second fix.** The command first has other hosts with more than half of array 0's slots record the drain with the machine's boot id. A daemon that has neither a drain file, nor the file `undrained`, nor an enclave asks them, and starts no enclave until such a majority has answered.
 A host drops its record when the drained host reports that it is not drained. That needs nothing from the command or the daemon that ended the drain, so an earlier release's `--undrain` leaves no record.
 
+An earlier release's command announces only the slots, which a model tester showed to leave no record. The receivers now ask those slots' hosts: `the_other_hosts_record_the_drain_of_an_earlier_releases_command`. That command still checks no majority.
+
 **Cost.** A drain needs that majority to answer. A host that is reinstalled without a reboot stays drained until `--undrain`. Hosts of earlier releases record nothing, and count toward the majority so that their upgrade can drain.
 
 **Failed attempt.** An empty System V message queue as a third record passed the test, and was removed. A model tester showed that an earlier release's `--undrain` leaves it, so the next new daemon drained a serving host and restarted no enclave. It also drained a host that was reinstalled in the same directory.

@@ -10,6 +10,7 @@ mod voter_locations;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use ramvault_host::{Build, Cluster, ClusterStatus, MemberState, UpgradeOptions};
@@ -343,6 +344,28 @@ fn a_running_daemon_restores_the_deleted_files_of_its_drain() {
 fn a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs() {
     let (cluster, mut hosts) = start_deployment(5);
     assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
+    hosts[0].kill_daemon();
+    delete_drain_files(&hosts[0]);
+    hosts[0].start();
+    assert_drained(&cluster);
+}
+
+#[test]
+fn the_other_hosts_record_the_drain_of_an_earlier_releases_command() {
+    let (cluster, mut hosts) = start_deployment(5);
+    // Without this field's name, the announcement has only the slots.
+    let mut binary = std::fs::read(support::get_ramvault_path()).unwrap();
+    let offsets =
+        Vec::from_iter((0..binary.len()).filter(|&offset| binary[offset..].starts_with(b"drained_h")));
+    assert!(!offsets.is_empty());
+    offsets.into_iter().for_each(|offset| binary[offset] = b'X');
+    // A child writes the file, because a concurrent test's fork could keep a descriptor open for writing.
+    let (path, mut installer) = (cluster.directory().join("previous"), Command::new("sh"));
+    installer.args(["-c", r#"cat >"$0" && chmod u+x "$0""#]).arg(&path);
+    assert_success(support::run_with_input(&mut installer, &binary));
+    let mut command = Command::new(path);
+    command.args(["restart-host", "h0", "--drain", "--margin", "0", "--dir"]).arg(cluster.directory());
+    assert_success(command.output().unwrap());
     hosts[0].kill_daemon();
     delete_drain_files(&hosts[0]);
     hosts[0].start();

@@ -274,8 +274,9 @@ impl Service {
                 return Ok(self.supervisor.declare_dead_member(slot, join_segment).into());
             }
             ChangeRequest::AnnounceReboot { slots, drained_host } => {
-                self.record_reboot(slots);
-                drained_host.map_or(Ok(()), |host| self.record_drained_peer(host))?;
+                self.record_reboot(slots.clone());
+                let hosts = drained_host.map_or_else(|| self.find_drained_peers(&slots), |host| vec![host]);
+                hosts.into_iter().try_for_each(|host| self.record_drained_peer(host))?;
             }
             ChangeRequest::EraseArrays { array_ids, max_epoch } => {
                 max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(epoch))?;

@@ -10,7 +10,7 @@ use super::Service;
 use crate::control::{DrainedHost, HostClient, HostReport, Request, query_hosts};
 use crate::files::{load_json, remove_path, save_json_with_checksum};
 use crate::status::STATUS_TIMEOUT;
-use crate::{Layout, SlotStatus};
+use crate::{Layout, SlotId, SlotStatus};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct DrainedPeers {
@@ -51,6 +51,15 @@ impl Service {
 
     pub(super) fn get_drained_peers(&self) -> BTreeMap<String, String> {
         self.drained_peers.lock().boot_ids.clone()
+    }
+
+    /// An earlier release's command announces only the slots, so this asks their hosts.
+    pub(super) fn find_drained_peers(&self, slots: &[SlotId]) -> Vec<DrainedHost> {
+        let Some(layout) = self.get_layout() else { return Vec::new() };
+        let mut clients = self.create_peer_clients();
+        clients.retain(|client| layout.get_host_slots(&client.host.name).iter().any(|id| slots.contains(id)));
+        let drained = collect_reports(clients).into_iter().filter(|(_, report)| report.is_drained);
+        drained.filter_map(|(name, report)| Some(DrainedHost { name, boot_id: report.boot_id? })).collect()
     }
 
     pub(super) fn record_drained_peer(&self, host: DrainedHost) -> Result<()> {
