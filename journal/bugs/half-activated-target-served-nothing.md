@@ -15,6 +15,9 @@ Once the leading array is active, `migrate` activates every home that answers. I
 For a signer that has attached the cache array, an importing home fails only its own sectors. The `migrate` that activates it fences that signer.
 Without a cache array, only a lost home is left out. Any other still refuses the attach, because the migrating signer could activate it and serve there.
 
+A model tester of this fix let the first migration, which was only cut off, activate the home later. Nothing fenced the signer then, and it refused that home for good. It now keeps asking to attach the home (`a_signer_serves_a_home_that_the_fenced_migration_activates_later`).
+The simulator's rule that a refused writer reports nothing more so exempts a refusal as importing.
+
 Cost: the lost home's sectors stay in the retired source, and no command reads them. The target may have served, so that home could have had newer values.
 
 The tests are `a_target_that_loses_a_home_in_its_activation_serves_the_others` and `a_home_that_is_still_importing_fails_only_its_own_sectors`.

@@ -88,7 +88,8 @@ pub enum ArrayEvent {
     Fenced {
         epoch: Epoch,
     },
-    /// The attach is refused, because the array has this lifecycle. No event follows.
+    /// The attach is refused, because the array has this lifecycle. No event follows, except that an attach with a
+    /// fixed epoch waits for the end of an import.
     WrongLifecycle(Lifecycle),
     LifecycleChanged,
     Committed {

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::batches::BatchCheck;
-use super::{Attachment, Environment, Migration, MigrationError, MigrationReport, Result, Step};
+use super::{
+    Attachment, Environment, Migration, MigrationError, MigrationReport, Result, Step, record_failure,
+};
 use crate::Epoch;
 use crate::volume::{SectorContent, SectorValue, VolumeVersion};
 
@@ -164,7 +166,7 @@ impl<'a, E: Environment> Comparison<'a, E> {
         })
     }
 
-    /// Returns `None` after an error that a later pass may not get, and keeps the first in `failure`.
+    /// Returns `None` after an error that a later pass may not get, and keeps one in `failure`.
     fn check_result<T>(
         &self,
         result: std::result::Result<T, E::Error>,
@@ -176,7 +178,7 @@ impl<'a, E: Environment> Comparison<'a, E> {
                 Err(MigrationError::Interrupted { step: self.step, cause })
             }
             Err(cause) => {
-                failure.get_or_insert(cause);
+                record_failure::<E>(failure, cause);
                 Ok(None)
             }
         }

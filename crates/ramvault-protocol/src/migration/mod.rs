@@ -292,6 +292,14 @@ impl Migration {
     }
 }
 
+/// Keeps the first cause that is no loss, if there is one. An operator gives sectors up because of a loss, so one
+/// array's loss must not stand for another's silence.
+fn record_failure<E: Environment>(failure: &mut Option<E::Error>, cause: E::Error) {
+    if failure.as_ref().is_none_or(|first| E::is_lost(first) && !E::is_lost(&cause)) {
+        *failure = Some(cause);
+    }
+}
+
 async fn yield_once() {
     let mut has_yielded = false;
     std::future::poll_fn(|context| {

@@ -4,7 +4,10 @@
 //! fails instead of fencing a later migration or the target's signer.
 
 use super::batches::BatchCheck;
-use super::{Environment, FailedTarget, Migration, MigrationError, Result, Side, Step, VolumeDescription};
+use super::{
+    Environment, FailedTarget, Migration, MigrationError, Result, Side, Step, VolumeDescription,
+    record_failure,
+};
 use crate::volume::{ArraySurvey, AttachCondition, ExportStatus, MAX_BATCH_SECTORS, VolumeLayout};
 use crate::{Epoch, Lifecycle};
 
@@ -27,7 +30,7 @@ pub(super) enum Plan {
 pub(super) struct Survey<E> {
     arrays: Vec<Option<ArraySurvey>>,
     pub leading_lifecycle: Lifecycle,
-    /// Why the first of the other arrays did not.
+    /// Why one of the other arrays did not. It is a loss only if all of them are lost.
     failure: Option<E>,
 }
 
@@ -283,7 +286,7 @@ pub(super) async fn probe_volume<E: Environment>(
             Ok(array) if is_leading => survey.leading_lifecycle = array.lifecycle,
             Ok(_) => {}
             Err(cause) if is_leading && home_retirement.is_none() => return Err(create_error(cause)),
-            Err(cause) => survey.failure = survey.failure.or(Some(cause)),
+            Err(cause) => record_failure::<E>(&mut survey.failure, cause),
         }
     }
     Ok(survey)

@@ -33,7 +33,7 @@ pub(super) struct ArrayState {
     pub is_attached: bool,
     /// The epoch of the signer that keeps this home, which this one can then never attach.
     pub other_owner_epoch: Option<Epoch>,
-    /// The lifecycle of a home that a migration has yet to activate, which this signer can then never attach.
+    /// The lifecycle of a home that a migration has yet to activate. Its writer keeps asking to attach.
     pub inactive_lifecycle: Option<Lifecycle>,
     /// The last report before the attach.
     pub probe: Option<ArrayProbe>,

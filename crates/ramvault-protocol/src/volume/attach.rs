@@ -70,6 +70,7 @@ impl<C> VolumeState<C> {
         if mem::replace(&mut self.arrays[array].is_attached, true) {
             return;
         }
+        self.arrays[array].inactive_lifecycle = None;
         if Some(array) == self.attach.first_array {
             self.next_version.epoch = epoch;
             // With the decided epoch, never the home's own next one: a stale signer could
@@ -110,7 +111,7 @@ impl<C> VolumeState<C> {
         self.finish_attach_if_complete();
     }
 
-    /// Whether this signer can never use `array` again.
+    /// Whether waiting for `array` is futile: this signer can never use it again, or only after its activation.
     pub(super) fn is_permanently_unavailable(&self, array: usize) -> bool {
         let state = &self.arrays[array];
         state.other_owner_epoch.is_some()

@@ -21,9 +21,10 @@ impl<C> VolumeState<C> {
         // Without a cache array, a migrating signer could still activate the home, and would not be fenced there.
         let can_omit_home = self.layout.cache_array().is_some() || self.is_permanently_unavailable(array);
         if is_leading_array_active && can_omit_home && matches!(lifecycle, Lifecycle::Importing { .. }) {
-            self.arrays[array].inactive_lifecycle = Some(lifecycle);
-            self.fail_waiters_if_lost(array);
-            self.fail_lock_holders_if_unavailable(array);
+            if self.arrays[array].inactive_lifecycle.replace(lifecycle).is_none() {
+                self.fail_waiters_if_lost(array);
+                self.fail_lock_holders_if_unavailable(array);
+            }
             return self.finish_attach_if_complete();
         }
         if !lifecycle.is_retired() || self.layout.cache_array().is_some() || self.attach.condition.is_some() {

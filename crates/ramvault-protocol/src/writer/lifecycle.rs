@@ -108,7 +108,13 @@ impl ArrayWriter {
         let refusal_count = self.select_slots(|link| link.tally.has_refused_attach).len();
         let is_current = lifecycle.is_retired() || refusal_count >= self.geometry.confirm_quorum();
         if lifecycle != request.lifecycle && is_current {
-            self.stop(ArrayEvent::WrongLifecycle(lifecycle));
+            // A signer's home is activated after the array that gave the epoch, so that refusal can end.
+            let is_temporary = request.fixed_epoch.is_some()
+                && matches!((request.lifecycle, lifecycle), (Lifecycle::Active, Lifecycle::Importing { .. }));
+            match is_temporary {
+                true => self.events.push_back(ArrayEvent::WrongLifecycle(lifecycle)),
+                false => self.stop(ArrayEvent::WrongLifecycle(lifecycle)),
+            }
         }
     }
 }

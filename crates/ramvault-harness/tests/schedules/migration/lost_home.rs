@@ -1,11 +1,17 @@
 //! A home that is lost at any step of a migration costs at most its own sectors.
 
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
 use ramvault_harness::simulator::ClusterConfig;
 use ramvault_protocol::Lifecycle;
+use ramvault_protocol::message::Body;
 use ramvault_protocol::migration::{Attachment, MigrationError, Step};
 use ramvault_protocol::volume::{InvalidArgument, SectorContent, VolumeError, WriteRouting};
 
 use super::refusals::list_members;
+use super::signer::spend_all;
 use super::testbed::{CAPACITY, SOURCE, Testbed};
 use super::world::VolumeShape;
 use super::{TARGET, start_testbed};
@@ -170,4 +176,53 @@ fn a_home_that_is_still_importing_fails_only_its_own_sectors() {
     assert_eq!(first_error, Some(InvalidArgument::InactiveVolume { lifecycle }.into()));
     assert!(matches!(last_error, Some(VolumeError::Fenced { .. })), "{last_error:?}");
     testbed.assert_migrated(TARGET);
+}
+
+#[test]
+fn a_silent_home_is_not_reported_as_lost_beside_a_lost_one() {
+    for (has_cache, lost_home, silent_home) in [(false, 1, 2), (false, 2, 1), (true, 1, 2), (true, 2, 1)] {
+        let shapes = [VolumeShape { capacity: CAPACITY, home_count: 3, has_cache }; 2];
+        let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
+        super::refusals::write_back(&mut testbed);
+        let migration = testbed.run_migration_until(TARGET, Step::Activate);
+        testbed.kill(migration.process);
+        lose_home(&mut testbed, SOURCE, lost_home);
+        let members = list_members(&testbed, SOURCE, silent_home);
+        testbed.world.borrow_mut().cluster.isolate(&members);
+        testbed.run_for(SETTLING_TIME);
+        // With a cache array, the list also offers the sectors of a home that never answers again.
+        let cause = match testbed.migrate(TARGET) {
+            Err(MigrationError::UnreadableSectors { cause, .. }) if has_cache => cause,
+            Err(MigrationError::Interrupted { cause, .. }) if !has_cache => cause,
+            result => panic!("{result:?}"),
+        };
+        assert!(matches!(&cause, VolumeError::Unavailable(cause) if !cause.is_lost()), "{cause:?}");
+    }
+}
+
+#[test]
+fn a_signer_serves_a_home_that_the_fenced_migration_activates_later() {
+    let shapes = [VolumeShape { capacity: CAPACITY, home_count: 2, has_cache: true }; 2];
+    let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
+    let migration = testbed.run_migration_until(TARGET, Step::Activate);
+    let members = list_members(&testbed, TARGET, 1);
+    let rule = testbed.world.borrow_mut().cluster.hold_messages(move |envelope| {
+        members.contains(&envelope.to) && matches!(envelope.message.body, Body::ChangeLifecycle(_))
+    });
+    testbed.wait_until("home 0 is active", |testbed| testbed.get_lifecycles(TARGET)[0] == Lifecycle::Active);
+    testbed.run_for(Duration::from_millis(100));
+    testbed.kill(migration.process);
+    let (sector, is_refused) = (list_home_sectors(&testbed, TARGET, 1)[0], Rc::new(Cell::new(false)));
+    let is_signer_refused = is_refused.clone();
+    let (_, result) = testbed.start_signer(TARGET, async move |signer| {
+        assert!(signer.connection.read(sector).await.is_err());
+        is_signer_refused.set(true);
+        signer.sleep(SETTLING_TIME).await;
+        spend_all(signer).await
+    });
+    testbed.wait_until("the home refuses the signer", |_| is_refused.get());
+    testbed.world.borrow_mut().cluster.release(rule);
+    let result = testbed.wait_for_result(&result);
+    assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 3]);
+    assert_eq!(result, Ok(()));
 }
