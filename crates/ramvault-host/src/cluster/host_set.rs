@@ -97,15 +97,19 @@ impl HostSet {
         ReportedLayouts(results.into_iter().flatten().collect())
     }
 
-    /// Downloads a build that the cluster directory lacks, or has damaged, from the first selected host that has it.
+    /// Downloads a build that the cluster directory lacks from the first selected host that has it.
     pub fn restore_build(
         &self,
         measurement: Measurement,
         filter: impl Fn(&HostConfig) -> bool,
     ) -> Result<()> {
-        if self.directory.has_executable(measurement) {
+        if self.directory.get_executable_path(measurement).exists() {
             return Ok(());
         }
+        self.download_build(measurement, filter)
+    }
+
+    fn download_build(&self, measurement: Measurement, filter: impl Fn(&HostConfig) -> bool) -> Result<()> {
         let clients = self.create_clients(filter);
         let download_build = |client: &HostClient| client.download_build(measurement, &self.directory);
         let mut result = Err(anyhow!("no host answers"));
@@ -115,19 +119,25 @@ impl HostSet {
         result.with_context(|| format!("no reachable host has build {measurement}"))
     }
 
-    /// Uploads a build from the cluster directory to the selected hosts that lack it.
+    /// Uploads a build from the cluster directory to the selected hosts that lack it. For that, it first replaces
+    /// a damaged copy in the directory with another host's.
     pub fn distribute_build(
         &self,
         measurement: Measurement,
         filter: impl Fn(&HostConfig) -> bool,
     ) -> Result<()> {
+        let answers = self.run_on_hosts(filter, move |client| {
+            Ok((client.host.name.clone(), client.send_request(Request::HasBuild { measurement })?))
+        })?;
+        let lacks_build = |host: &HostConfig| answers.contains(&(host.name.clone(), false));
+        if self.deployment.hosts.iter().any(lacks_build) && !self.directory.has_executable(measurement) {
+            self.download_build(measurement, |host| !lacks_build(host))?;
+        }
         let directory = self.directory.clone();
-        let upload_build =
-            move |client: &HostClient| match client.send_request(Request::HasBuild { measurement })? {
-                true => Ok(()),
-                false => client.upload_build(directory.open_executable(measurement)?),
-            };
-        self.run_on_hosts(filter, upload_build).map(drop)
+        self.run_on_hosts(lacks_build, move |client| {
+            client.upload_build(directory.open_executable(measurement)?)
+        })
+        .map(drop)
     }
 
     pub fn get_domain_limit(&self, geometry: Geometry) -> usize {
