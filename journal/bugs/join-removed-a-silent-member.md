@@ -38,6 +38,7 @@ After a reboot during the upgrade from 0.1.0, the slots so need `declare-dead`. 
 
 `three_rebooted_slots_refill_despite_a_corrupt_cell`, which has no operator, is expected to fail, and no safe rule passes it. Take a second history in which the three members are cut off, and the enclaves run on clones of their machines.
 Every running node gets the same messages in both. In the second, only one slot is down and the sector has 12 shards, so it must survive; but the three swaps leave it 9.
+Letting a candidate with every range swap despite its pending sector was tried. It passes that test, and fails the second history, `a_corrupt_cell_and_candidates_for_three_cut_off_members_cost_no_sector`, at the first swap.
 Swapping only two would keep 10, and then a single crash loses a sector that had only two faults.
 One design would be safe: swap with the sector still pending, and let each replaced member keep its shards of that sector until it has passed them on. It was examined and not built.
 A member of any released version wipes itself on that record, so it would need all members upgraded. It also needs a new record format, fetches from unlisted members, hosts that let such a member run, and an exception to erasure. And in the first history the sector would stay pending for ever, so the array would still have no margin for planned work.

@@ -1,13 +1,13 @@
 # A read timed out behind a member's backoff
 
-**Found by** the simulator, with seed 1300004086.
+**Found by** the simulator, with seeds 1300004086 and 1400031471.
 
 **How it showed.** With 3 slots down and no other fault left, a read with a timeout of 500 ms failed.
 
-**Cause.** It needed a lagging member, whose requests for catch-up had been dropped earlier. The next one was 1 s away.
+**Cause.** It needed a lagging member, whose requests for catch-up had been dropped earlier. The next one was 1 s away. In the second seed a seal needed that member.
 
-**Fix.** A read that the member must defer shortens that backoff to 250 ms, or to four times the latency of its last request. Large replies still postpone the retry.
+**Fix.** A read that the member must defer, or a `Level`, shortens that backoff to 250 ms, or to four times the latency of its last request. Large replies still postpone the retry.
 
-**Test.** `a_waiting_read_shortens_the_backoff_of_a_catch_up`.
+**Tests.** `a_waiting_read_shortens_the_backoff_of_a_catch_up` and `a_level_shortens_the_backoff_of_a_catch_up`.
 
 **Cost.** Up to four requests per second from a member that reads wait for, instead of one.

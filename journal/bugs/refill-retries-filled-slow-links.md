@@ -16,8 +16,33 @@ Longer timeouts without that evidence were not built, because they would slow ev
 | 10 Mbit/s per host | no home slot after 85 s | all in 20 s, with 15 to 21 MB per host |
 | 100 Mbit/s, 61 joiners outside the repair budget | 1 after 90 s | all in 7 s |
 | 10 Mbit/s shared by all hosts | no attach after 90 s | refilled in 59 s, but calls and a drain still time out while a refill fills the link |
-| 2 Mbit/s on only the joiners' host | none after 150 s | the same; the cause is not traced |
+| 2 Mbit/s on only the joiners' host | none after 150 s | the same; see below |
 
 **Cost.** A peer whose machine dies inside a frame delays that request's retry by up to 5 s. A decoder of an earlier release sends no notice.
 
 **Test.** `a_refill_repeats_no_request_whose_reply_is_arriving_on_a_slow_link`.
+
+## The collapse at 2 Mbit/s
+
+Packet captures and message counts showed four loads that each grew or stayed as the link slowed. 17 enclaves of one of 7 hosts were killed, and a caller made up to 2 calls per second.
+
+| load | fix | test |
+|---|---|---|
+| Handshakes. The link dropped half its packets, TCP took over 3 s to deliver, and each timeout replaced a connection. Hardly a shard arrived. | An enclave's timeouts follow the delay with which its peers have answered (`peer_delay.rs`) | `late_answers_extend_the_timeout_of_sessions_between_enclaves_for_a_while` |
+| Repeated ranges: the decoders sent five times what the link carried. No part of a frame had arrived, so the first fix did not apply. | An empty `Fetch` tells a lost reply from a queued one | `a_decoder_waits_for_queued_shards` (2,130 replies before), `a_joiner_waits_for_queued_ranges` (80 for 16 ranges) |
+| Every joiner counted as stalled after 1 s, so the repair budget opened all arrays | That time doubles with each stalled joiner | `the_stall_timeout_doubles_with_each_stalled_joiner` |
+| A host with a stalled joiner collected the cluster's status again and again, with port probes and 500 survey replies per second | It pauses for 8 times as long as the last status took | none; only the runs below |
+
+| one run each, without standbys | 2 Mbit/s on that host, 16,384 sectors | 10 Mbit/s shared, 8,192 sectors, a queue of 50 ms | the same with 400 ms |
+|---|---|---|---|
+| before | 2 of 17 slots after 530 s | | |
+| timeouts and budget | all in 431 s | 2 slots after 80 s; 10 of 30 calls failed | 2 after 80 s; 3 of 31 failed |
+| and the empty `Fetch` | 1 after 70 s | 2 after 70 s; 9 of 33 failed | 6 after 70 s; 2 of 44 failed |
+| all four | all in 130 s; no call failed | all in 101 s; 4 of 83 failed | all in 90 s; 1 of 84 failed |
+
+Before, on the shared link with 16,384 sectors, 213 of 220 calls failed in 150 s, and the refill did not finish.
+
+**Cost.** A refill's lost `Fetch` takes one more round trip. Three dead decoders in a row delay a range by 8 s. For up to 30 s after a late answer, an enclave keeps a dead enclave's session for up to 20 s. Beside a dead machine, a host logs `array lost` up to 16 s later.
+
+**Open.** The remaining failures are in the first 20 s. Every voter probes for every join, and repeats that after 20 ms: 35,000 probes in 10 s. A longer stagger would delay every seal after an outage, and was not tried.
+`a_join_on_a_slow_link_costs_each_voter_at_most_two_probes_per_peer` is expected to fail.

@@ -13,6 +13,7 @@ use ramvault_protocol::{Message, NodeKey, Peer, Slot, Timestamp};
 
 use crate::dialer::AddressHint;
 use crate::format_check::FormatCheck;
+use crate::peer_delay::PeerDelay;
 use crate::sender::SendHalf;
 use crate::{Address, EndpointEvent, TransportCounters};
 
@@ -31,7 +32,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const LISTENER_KEEPALIVE_INTERVAL: Duration = KEEPALIVE_INTERVAL.saturating_add(Duration::from_secs(4));
 /// About 3 s. Probes are counted, not timed, so a process that was paused keeps its connections.
 const MAX_UNANSWERED_PROBES: u32 = 11;
-/// A session with a peer that has vanished ends within this time.
+/// A session with a peer that has vanished ends within this time, unless other peers answer late.
 pub const MAX_SESSION_SILENCE: Duration =
     LISTENER_KEEPALIVE_INTERVAL.saturating_add(MAX_RETRY_INTERVAL.saturating_mul(MAX_UNANSWERED_PROBES));
 /// Each corrupt frame before a session gets an answer, so their number is limited.
@@ -63,6 +64,7 @@ pub(crate) struct Context {
     pub(crate) advertised_address: String,
     pub(crate) counters: TransportCounters,
     pub(crate) events: VecDeque<EndpointEvent>,
+    pub(crate) peer_delay: PeerDelay,
 }
 
 /// What frames asked of the endpoint during one read.
@@ -118,10 +120,14 @@ pub(crate) struct Connection {
     format_check: Option<FormatCheck>,
     keepalive_interval: Duration,
     handshake_deadline: Timestamp,
+    /// Whether another dial of its slot waits for this handshake to end.
+    is_superseded: bool,
     /// Copies of the `Hello` or `Welcome`, corrupt frames before a `Hello`, or unanswered probes, depending on `phase`.
     retry_count: u32,
     /// When to send the next `Hello` or probe.
     retry_at: Timestamp,
+    /// When the handshake began, or the first unanswered probe was sent.
+    awaiting_since: Option<Timestamp>,
     last_message_at: Timestamp,
     last_received_at: Timestamp,
     last_progress_report_at: Timestamp,
@@ -139,8 +145,10 @@ impl Connection {
             format_check: None,
             keepalive_interval: LISTENER_KEEPALIVE_INTERVAL,
             handshake_deadline: now + HANDSHAKE_TIMEOUT,
+            is_superseded: false,
             retry_count: 0,
             retry_at: Timestamp::MAX,
+            awaiting_since: Some(now),
             last_message_at: now,
             last_received_at: now,
             last_progress_report_at: now,
@@ -155,7 +163,7 @@ impl Connection {
             keepalive_interval: KEEPALIVE_INTERVAL,
             ..Self::accept(sender, now)
         };
-        connection.send_retry(now);
+        connection.send_retry(now, context);
         connection
     }
 
@@ -175,6 +183,7 @@ impl Connection {
 
     pub(crate) fn shorten_handshake(&mut self, timeout: Duration) {
         self.handshake_deadline = self.handshake_deadline.min(self.created_at + timeout);
+        self.is_superseded = true;
     }
 
     /// Returns what [`SendHalf::queue_sealed`] does.
@@ -240,21 +249,49 @@ impl Connection {
     }
 
     /// Returns false if the connection is dead.
-    pub(crate) fn handle_timeout(&mut self, now: Timestamp) -> bool {
-        let is_dead = match self.phase {
+    pub(crate) fn handle_timeout(&mut self, now: Timestamp, context: &Context) -> bool {
+        let is_expired = match self.phase {
             Phase::Established => now >= self.retry_at && self.retry_count >= MAX_UNANSWERED_PROBES,
             _ => now >= self.handshake_deadline,
         };
         if now >= self.last_message_at + BUFFER_RELEASE_DELAY {
             self.sender.release_unused_buffers();
         }
-        if !is_dead && now >= self.retry_at {
-            self.send_retry(now);
+        if is_expired {
+            return self.extend_deadline(now, context);
         }
-        !is_dead
+        if now >= self.retry_at {
+            self.send_retry(now, context);
+        }
+        true
     }
 
-    fn send_retry(&mut self, now: Timestamp) {
+    /// A signer's connections keep their fixed timers, which bound its failover.
+    fn is_between_enclaves(&self, context: &Context) -> bool {
+        let is_peer_enclave = match &self.session {
+            Some((remote, _)) => remote.slot.is_some(),
+            None => matches!(self.phase, Phase::AwaitingWelcome(_)),
+        };
+        is_peer_enclave && context.node.get_slot().is_some()
+    }
+
+    /// Waits without further copies while other enclaves answer late. Returns false if that time has passed too.
+    fn extend_deadline(&mut self, now: Timestamp, context: &Context) -> bool {
+        let may_wait =
+            self.is_between_enclaves(context) && (self.get_remote().is_some() || !self.is_superseded);
+        let deadline = self.awaiting_since.unwrap_or_default() + context.peer_delay.get_timeout(now);
+        (self.retry_at, self.handshake_deadline) = (deadline, deadline);
+        may_wait && now < deadline
+    }
+
+    fn record_answer(&mut self, now: Timestamp, context: &mut Context) {
+        if let Some(since) = self.awaiting_since.take().filter(|_| self.is_between_enclaves(context)) {
+            context.peer_delay.record_sample(now, now.saturating_sub(since));
+        }
+    }
+
+    fn send_retry(&mut self, now: Timestamp, context: &Context) {
+        self.awaiting_since.get_or_insert(now);
         // Bytes that are still queued will do the same job when they leave.
         let is_queue_empty = self.sender.get_queued_bytes() == 0;
         match &self.phase {
@@ -269,7 +306,10 @@ impl Connection {
             }
             _ => {}
         }
-        self.retry_at = now + (MIN_RETRY_INTERVAL * (1 << self.retry_count.min(8))).min(MAX_RETRY_INTERVAL);
+        // Each copy is answered with a `Welcome` or with hints, so copies must not outpace the answers.
+        let delay = self.is_between_enclaves(context).then(|| context.peer_delay.get_delay(now));
+        let first_interval = delay.unwrap_or_default().clamp(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL);
+        self.retry_at = now + (first_interval * (1 << self.retry_count.min(8))).min(MAX_RETRY_INTERVAL);
         self.retry_count += 1;
     }
 
@@ -301,8 +341,9 @@ impl Connection {
                         self.install_session(session, context);
                         (self.phase, self.retry_count) = (Phase::Established, 0);
                         effects.is_newly_established = self.format_check.is_none();
+                        self.record_answer(now, context);
                         // The probe confirms the session to the listener.
-                        self.send_retry(now);
+                        self.send_retry(now, context);
                     }
                     Err(HandshakeError::Corrupt) => context.counters.junk_count += 1,
                     Err(HandshakeError::Refused(refusal)) => self.refuse_peer(refusal, effects),
@@ -401,6 +442,12 @@ impl Connection {
         }
         (self.retry_count, self.retry_at) = (0, now + self.keepalive_interval);
         self.last_received_at = now;
+        if let Some(since) = self.awaiting_since.take()
+            && remote.slot.is_some()
+            && context.node.get_slot().is_some()
+        {
+            context.peer_delay.record_sample(now, now.saturating_sub(since));
+        }
         match &*payload {
             [CONTENT_MESSAGE, bytes @ ..] => match Message::decode_version(remote.version, bytes) {
                 Ok(message) => {

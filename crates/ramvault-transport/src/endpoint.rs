@@ -116,6 +116,7 @@ impl Endpoint {
                 advertised_address: advertised_address.map(String::from).unwrap_or_default(),
                 counters: TransportCounters::default(),
                 events: VecDeque::new(),
+                peer_delay: Default::default(),
             },
             registry: setup.registry,
             endpoint_index: setup.endpoint_index,

@@ -8,6 +8,7 @@ mod connection;
 mod dialer;
 mod endpoint;
 mod format_check;
+mod peer_delay;
 mod reader;
 mod sender;
 mod socket;

@@ -144,3 +144,20 @@ fn a_laggard_catches_up_although_no_peer_knows_the_version_of_a_lost_sector() {
     script.run_for(SETTLING_TIME);
     assert_eq!(script.get_status(laggard).last, script.get_commit(0), "the laggard has not caught up");
 }
+
+/// It can wait for its margin for hours, and its handover checks no cell.
+#[test]
+fn a_filled_successor_finds_and_repairs_its_corrupt_cell() {
+    let scrub_period = Duration::from_secs(4);
+    let mut script = Script::start_with(|config| config.member.scrub_period = scrub_period);
+    let successor = script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Successor);
+    script.wait_until("the successor is ready", |cluster| {
+        cluster.get_prefill_status(successor).unwrap().stage == PrefillStage::Ready
+    });
+    script.corrupt(successor, SECTOR, Corruption::FlipBit(SHARD_BIT));
+    script.run_for(2 * scrub_period);
+    assert_eq!(script.get_status(successor).counters.repairs, 1);
+    finish_handover(&mut script, 0, successor);
+    script.founders.clone()[1..4].iter().for_each(|&member| script.kill(member));
+    script.resume_service(Written(V1));
+}

@@ -28,5 +28,6 @@ mod script;
 mod scripted_signer;
 mod signers;
 mod slow_links;
+mod slow_refill;
 mod slow_sources;
 mod vacancy;

@@ -220,7 +220,7 @@ fn an_array_that_the_open_gathers_of_a_silent_decoder_restore_is_not_reported_as
             && (envelope.to != decoder || envelope.from != joiner)
     });
     let requests = script.hold_messages(move |envelope| {
-        matches!(&envelope.message.body, Body::Fetch(fetch) if fetch.sectors[0].0 >= 128 * first_range)
+        matches!(&envelope.message.body, Body::Fetch(fetch) if fetch.sectors.first().is_some_and(|sector| sector.0 >= 128 * first_range))
             && !founders[10..].contains(&envelope.to)
     });
     script.wait_until("only those ranges are missing", |cluster| {
@@ -254,7 +254,7 @@ fn run_with_silent_decoder(has_shards: bool) -> (Vec<(NodeId, NodeId, Message)>,
     );
     let restarted = founders[10..].to_vec();
     let requests = script.hold_messages(move |envelope| {
-        matches!(&envelope.message.body, Body::Fetch(fetch) if fetch.sectors[0].0 >= 128 * last_range)
+        matches!(&envelope.message.body, Body::Fetch(fetch) if fetch.sectors.first().is_some_and(|sector| sector.0 >= 128 * last_range))
             && !founders[10..].contains(&envelope.to)
     });
     script.wait_until("only that range is missing", |cluster| {

@@ -216,3 +216,20 @@ fn a_candidate_adopts_no_proof_of_loss_for_an_overwritten_sector() {
     script.kill(node);
     script.resume_service(Written(V2));
 }
+
+/// A voter that has no hold for the filled standby would end each segment without its swap.
+#[test]
+fn a_filled_standby_displaces_a_waiting_one_at_the_limit_of_candidates() {
+    let mut script = Script::start_with(|config| {
+        (config.member.limits.candidates, config.member.proposal_stagger) = (1, std::time::Duration::ZERO)
+    });
+    let (founders, voter) = (script.founders.clone(), script.founders[2]);
+    founders[..2].iter().for_each(|&member| script.kill(member));
+    let waiting = script.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Standby);
+    script.drop_messages(move |envelope| envelope.from == waiting && envelope.to != voter);
+    script.run_for(SETTLING_TIME);
+    let standby = script.start_candidate(0, 1, FIRST_RELEASE, PrefillKind::Standby);
+    let segment = script.get_record(0).segment;
+    script.wait_until_role(standby, Role::Voter);
+    assert_eq!(script.get_record(0).segment, segment.next());
+}

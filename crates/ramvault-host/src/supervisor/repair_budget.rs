@@ -31,6 +31,8 @@ const MIN_WAITING_INTERVAL: Duration = Duration::from_millis(25);
 /// A joiner that receives no range for this long no longer makes another one wait. It is longer than a
 /// retransmission and a retry, because starting more refills behind a slow peer would only slow it further.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// `STALL_TIMEOUT` doubles with each stalled joiner up to this, because many stalls suggest a full link.
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(16);
 
 /// Hosts that refill the same arrays share their ranges. The standbys of a dead machine refill different ones, and
 /// a whole budget on each host would multiply the queues (`journal/bugs/standbys-multiplied-the-repair-budget.md`).
@@ -95,7 +97,8 @@ struct Candidate {
     /// How many more members the array can lose.
     margin: isize,
     is_home: bool,
-    is_stalled: bool,
+    /// The time for which it has had a limit above 0 and received no range.
+    idle_time: Duration,
 }
 
 /// Returns the joiners that may refill: those of the first `array_count` arrays that make progress, and the
@@ -103,10 +106,15 @@ struct Candidate {
 fn select_joiners(mut candidates: Vec<Candidate>, array_count: usize) -> BTreeSet<SlotId> {
     candidates.sort_by_key(|candidate| (candidate.margin, candidate.is_home, candidate.id));
     let (mut selected, mut served_arrays) = (BTreeSet::new(), BTreeSet::new());
+    let mut stall_timeout = STALL_TIMEOUT;
     for candidate in candidates {
         if served_arrays.len() < array_count && !served_arrays.contains(&candidate.id.array) {
             selected.insert(candidate.id);
-            served_arrays.extend((!candidate.is_stalled).then_some(candidate.id.array));
+            if candidate.idle_time < stall_timeout {
+                served_arrays.insert(candidate.id.array);
+            } else {
+                stall_timeout = (stall_timeout * 2).min(MAX_STALL_TIMEOUT);
+            }
         }
     }
     selected
@@ -153,7 +161,7 @@ impl RepairBudget {
                 id,
                 margin: geometry.loss_tolerance() as isize - down_count as isize,
                 is_home: array.role == ArrayRole::Home,
-                is_stalled: is_active && grant.progress_time + STALL_TIMEOUT <= now,
+                idle_time: if is_active { now - grant.progress_time } else { Duration::ZERO },
             })
         });
         let mut candidates: Vec<_> = candidates.collect();
@@ -201,7 +209,7 @@ mod tests {
             id: SlotId { array, slot },
             margin,
             is_home: array != CACHE,
-            is_stalled,
+            idle_time: if is_stalled { STALL_TIMEOUT } else { Duration::ZERO },
         });
         select_joiners(candidates.collect(), 2).into_iter().map(|id| (id.array, id.slot)).collect()
     }
@@ -232,6 +240,17 @@ mod tests {
     fn one_joiner_requests_the_ranges_of_its_array() {
         let joiners = [(0, 4, 0, false), (0, 5, 0, false), (1, 4, 0, false), (2, 4, 0, false)];
         assert_eq!(select(&joiners), [(0, 4), (1, 4)]);
+    }
+
+    #[test]
+    fn the_stall_timeout_doubles_with_each_stalled_joiner() {
+        let count_selected = |idle_seconds| {
+            let idle_time = Duration::from_secs(idle_seconds);
+            let create_candidate =
+                |array| Candidate { id: SlotId { array, slot: 0 }, margin: 1, is_home: true, idle_time };
+            select_joiners((0..32).map(create_candidate).collect(), 2).len()
+        };
+        assert_eq!([0, 1, 2, 4, 8, 16].map(count_selected), [2, 3, 4, 5, 6, 32]);
     }
 
     #[test]

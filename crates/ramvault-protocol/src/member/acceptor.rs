@@ -67,6 +67,7 @@ impl Member {
             self.acceptor.level_request = Some(LevelRequest { ballot, start, is_forced });
             self.acceptor.leveling.get_or_insert((ballot, self.now));
             self.expedite_catch_up();
+            self.shorten_catch_up_backoff();
         }
     }
 

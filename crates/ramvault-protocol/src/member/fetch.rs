@@ -41,6 +41,8 @@ pub(super) struct GatherTask {
     pub restarted_slots: SlotSet,
     start_time: Timestamp,
     attempt_count: u32,
+    /// The sources that were sent a loss probe after their last request.
+    probed_slots: SlotSet,
 }
 
 impl GatherTask {
@@ -163,6 +165,7 @@ impl Member {
             restarted_slots: self.list_restarted_slots(),
             start_time: self.now,
             attempt_count: 0,
+            probed_slots: SlotSet::default(),
         };
         self.ask_sources(&mut task, sources);
         self.gathers.push(task);
@@ -198,6 +201,9 @@ impl Member {
     }
 
     pub(super) fn handle_fetch_reply(&mut self, from: Slot, request_id: u64, mut shards: ShardBatch) {
+        if shards.is_empty() {
+            return self.handle_loss_probe_reply(from, request_id);
+        }
         let Some(task_index) = self.find_gather(request_id) else { return };
         let GatherTask { gather, own_versions, .. } = &mut self.gathers[task_index];
         // The reply may have been delayed past a write that this member has applied since.
@@ -225,10 +231,37 @@ impl Member {
                 self.now + self.get_fetch_timeout(task.attempt_count).max(Duration::from_nanos(1));
             task.gather.asked = task.gather.get_answered_slots();
             if task.attempt_count <= MAX_ATTEMPTS {
+                if let Purpose::Refill { range } = task.purpose {
+                    self.send_refill_pending(range, task.gather.request.position);
+                    (task.gather.asked, task.probed_slots) = (task.gather.asked.union(awaited), awaited);
+                    self.send_loss_probe(awaited, task.gather.request.request_id);
+                }
                 self.ask_remaining_sources(&mut task);
                 self.advance_gather(task);
             }
         }
+    }
+
+    /// Sends a `Fetch` without sectors. Its small answer follows a reply that is queued on a slow link, so it
+    /// arrives first only if the request or the reply was lost.
+    pub(super) fn send_loss_probe(&mut self, slots: SlotSet, request_id: u64) {
+        self.send_request(
+            slots,
+            &Body::Fetch(Fetch { request_id, position: Version(0), sectors: Arc::default() }),
+        );
+    }
+
+    fn handle_loss_probe_reply(&mut self, from: Slot, request_id: u64) {
+        let Some(task_index) = self.find_gather(request_id) else {
+            return self.handle_lost_range(request_id);
+        };
+        let mut task = self.gathers.swap_remove(task_index);
+        if task.probed_slots.difference(task.gather.get_answered_slots()).contains(from) {
+            let source = SlotSet::from_iter([from]);
+            task.probed_slots = task.probed_slots.difference(source);
+            self.ask_sources(&mut task, source.into());
+        }
+        self.gathers.push(task);
     }
 
     /// Still asks the sources that have not been asked, so that one slow source does not set the rate.

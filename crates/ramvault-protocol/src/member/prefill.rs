@@ -235,7 +235,12 @@ impl Member {
     }
 
     pub(super) fn get_prefill_deadline(&self) -> Option<Timestamp> {
-        find_earliest([Some(self.prefill.as_ref()?.request_time), self.get_recovery_deadline()])
+        let scrub_deadline = self.refill.as_ref().and(self.scrub.deadline);
+        find_earliest([
+            Some(self.prefill.as_ref()?.request_time),
+            self.get_recovery_deadline(),
+            scrub_deadline,
+        ])
     }
 
     pub(super) fn handle_prefill_timeout(&mut self) {
@@ -243,6 +248,7 @@ impl Member {
         self.send_prefill_request();
         if self.refill.is_some() {
             self.handle_recovery_timeouts();
+            self.handle_scrub_timeout();
         }
     }
 

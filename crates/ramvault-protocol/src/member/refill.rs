@@ -21,6 +21,9 @@ const HOST_LIMIT_LIFETIME: Duration = Duration::from_secs(3);
 /// A decoder repeats `RefillPending` at least every second, on a link that is congested.
 const PENDING_LIFETIME: Duration = Duration::from_secs(5);
 
+/// The longest that a joiner waits for a decoder that answers nothing, whose reply may be queued.
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(8);
+
 /// The share of the host's repair budget that this joiner has.
 #[derive(Clone, Copy)]
 pub(super) struct HostLimit {
@@ -39,6 +42,10 @@ struct OpenRange {
     open_time: Timestamp,
     /// When the last `RefillPending` expires.
     pending_until: Timestamp,
+    /// The `request_id` of the loss probes to `decoder`, until it has answered one.
+    probe_id: Option<u64>,
+    /// The decoders in a row that have answered nothing.
+    silence_count: u32,
 }
 
 impl OpenRange {
@@ -51,6 +58,8 @@ impl OpenRange {
             asked: SlotSet::default(),
             open_time: now,
             pending_until: now,
+            probe_id: None,
+            silence_count: 0,
         }
     }
 }
@@ -167,21 +176,33 @@ impl Member {
             refill.next_range += 1;
         }
         let first_needed_range = refill.open_ranges.first_key_value().map_or(0, |(&range, _)| range);
+        let now = self.now;
         // After the window has shrunk, the ranges beyond it are not requested again yet.
-        for (&range, open_range) in refill.open_ranges.iter_mut().take(refill.window.size()) {
-            if open_range.deadline <= self.now && self.should_postpone_range_retry(open_range, refill.latency)
-            {
-                open_range.deadline = self.now + self.get_fetch_timeout(0);
-            } else if open_range.deadline <= self.now {
-                let decoder = self.choose_decoder(range, open_range.attempt_count);
-                open_range.decoder = self.ask_targets(decoder, &Body::Refill { range, first_needed_range });
-                open_range.asked = open_range.asked.union(open_range.decoder);
-                // Longer than the decoder's own first timeout, after which it replaces a dead source.
-                open_range.deadline =
-                    self.now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(2));
-                open_range.request_time = self.now;
-                open_range.attempt_count = open_range.attempt_count.saturating_add(1);
+        let open_ranges = refill.open_ranges.iter_mut().take(refill.window.size());
+        for (&range, open_range) in open_ranges.filter(|(_, open_range)| open_range.deadline <= now) {
+            if self.should_postpone_range_retry(open_range, refill.latency) {
+                open_range.deadline = now + self.get_fetch_timeout(0);
+                continue;
             }
+            let silence_timeout = self.get_silence_timeout(open_range.silence_count, refill.latency);
+            match open_range.probe_id {
+                Some(probe_id) if now < open_range.request_time + silence_timeout => {
+                    self.send_loss_probe(open_range.decoder, probe_id);
+                    let probe_time = now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(1));
+                    open_range.deadline = probe_time.min(open_range.request_time + silence_timeout);
+                    continue;
+                }
+                Some(_) => open_range.silence_count = open_range.silence_count.saturating_add(1),
+                None => open_range.silence_count = 0,
+            }
+            let decoder = self.choose_decoder(range, open_range.attempt_count);
+            open_range.decoder = self.ask_targets(decoder, &Body::Refill { range, first_needed_range });
+            open_range.asked = open_range.asked.union(open_range.decoder);
+            open_range.probe_id = Some(self.create_request_id());
+            // Longer than the decoder's own first timeout, after which it replaces a dead source.
+            open_range.deadline = now + self.get_fetch_timeout(open_range.attempt_count.saturating_add(2));
+            open_range.request_time = now;
+            open_range.attempt_count = open_range.attempt_count.saturating_add(1);
         }
         self.refill = Some(refill);
     }
@@ -192,6 +213,20 @@ impl Member {
         let delay = delay.saturating_mul(2_u32.saturating_pow(open_range.attempt_count)).min(MAX_RETRY_DELAY);
         (self.now < open_range.pending_until || self.guess_is_any_sending(open_range.asked))
             && self.now < open_range.request_time + delay
+    }
+
+    /// Starts at the first retry's timeout, or at twice the other ranges' `latency`, and grows fourfold with each silence.
+    fn get_silence_timeout(&self, silence_count: u32, latency: Option<Duration>) -> Duration {
+        let timeout = self.get_fetch_timeout(2).max(latency.unwrap_or_default() * 2);
+        timeout.saturating_mul(4_u32.saturating_pow(silence_count)).min(MAX_SILENCE_TIMEOUT)
+    }
+
+    /// The decoder has answered a loss probe, so it has no reply on its way.
+    pub(super) fn handle_lost_range(&mut self, probe_id: u64) {
+        let mut open_ranges = self.refill.iter_mut().flat_map(|refill| refill.open_ranges.values_mut());
+        if let Some(open_range) = open_ranges.find(|open_range| open_range.probe_id == Some(probe_id)) {
+            (open_range.probe_id, open_range.deadline) = (None, self.now);
+        }
     }
 
     pub(super) fn handle_refill_pending(&mut self, range: u32) {
@@ -206,7 +241,7 @@ impl Member {
         for open_range in open_ranges.filter(|open_range| open_range.decoder.contains(slot)) {
             // Later attempts ask any member, and would repeat without a pause if no voter answers.
             if open_range.attempt_count <= MAX_VOTER_ATTEMPTS {
-                open_range.deadline = self.now;
+                (open_range.probe_id, open_range.deadline) = (None, self.now);
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Checks tags, versions and parity in the background.
 //!
-//! Each member checks all its own tags. It decodes every `slot_count`-th range, and those that follow such a range
+//! Each member and candidate checks all its own tags. A voter decodes every `slot_count`-th range, and those that follow such a range
 //! and belong to slots that do not answer.
 
 use std::time::Duration;
@@ -55,11 +55,10 @@ impl Member {
             return;
         }
         self.scrub.deadline = Some(self.now + self.scrub.interval);
-        if !self.is_voter() {
-            return;
+        if self.is_voter() || self.has_copied_all_ranges() {
+            self.check_local_tags();
         }
-        self.check_local_tags();
-        if self.scrub.own_position_count > 0 && !self.has_gather(Purpose::Scrub) {
+        if self.is_voter() && self.scrub.own_position_count > 0 && !self.has_gather(Purpose::Scrub) {
             self.send_record_to_silent_slots();
             self.start_scrub_gather();
         }

@@ -217,7 +217,7 @@ impl Endpoint {
             else {
                 continue;
             };
-            if link.connection.handle_timeout(now) {
+            if link.connection.handle_timeout(now, &self.context) {
                 self.schedule_write(index);
             } else {
                 self.record_silent_client(index);

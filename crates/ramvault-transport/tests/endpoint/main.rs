@@ -5,6 +5,7 @@ mod network;
 mod next_release;
 mod reachability;
 mod relay;
+mod slow_peers;
 mod version_1;
 
 use std::io::{Read, Write};

@@ -30,6 +30,9 @@ const MAX_CONCURRENT_CHECKS: usize = 4;
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(600);
 const SURVEY_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const ENCLAVE_TIMEOUT: Duration = Duration::from_millis(100);
+/// The search for a loss pauses for this multiple of the time that its last status took. A slow status suggests a
+/// full link, which its reports and probes would keep full.
+const LOSS_CHECK_PAUSE_FACTOR: u32 = 8;
 
 /// When each address was last probed, and whether it answered.
 #[derive(Default)]
@@ -67,6 +70,7 @@ pub(super) struct Health {
     progress: Mutex<BTreeMap<SlotId, (u32, Role, u32)>>,
     /// The arrays whose loss has been logged.
     lost_arrays: Mutex<BTreeSet<usize>>,
+    next_loss_check: Mutex<Option<Instant>>,
 }
 
 impl OwnHost for Service {
@@ -272,8 +276,10 @@ impl Service {
             }
             is_stalled |= progress.insert(id, current) == Some(current) && !lost_arrays.contains(&id.array);
         }
-        if is_stalled {
+        let (mut next_check, start_time) = (self.health.next_loss_check.lock(), Instant::now());
+        if is_stalled && next_check.is_none_or(|time| time <= start_time) {
             self.get_cluster_status(&layout);
+            *next_check = Some(Instant::now() + start_time.elapsed() * LOSS_CHECK_PAUSE_FACTOR);
         }
     }
 
