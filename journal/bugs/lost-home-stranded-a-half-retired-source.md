@@ -15,3 +15,9 @@ Only the target's homes were checked before the retirement. And a source without
 Cost: one more read per home without a cache array. A home that is given up is never retired, so a host that faked its loss, and fakes that of the others, can show it to a signer with the old credential.
 
 The tests are `a_source_without_a_cache_array_that_loses_a_copied_home_is_not_retired` and `a_source_that_loses_a_home_in_its_retirement_migrates_the_others`.
+
+## The only retired home
+
+A model tester of this fix lost home 0 when no other home had retired. The probe takes a lifecycle only from a quorum, so it saw no retirement, and `migrate` offered no list.
+An attach believes a single member, because a retirement is final, and retires the other homes. `migrate` now makes that attach when `status` shows a partly retired source. A program that calls `migrate_volume` must try an attach itself.
+The test is `a_source_that_loses_its_only_retired_home_lists_that_homes_sectors`.

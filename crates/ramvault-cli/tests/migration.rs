@@ -285,6 +285,40 @@ fn crash_before_activation(signer: Volume, target: &TestCluster) {
 }
 
 #[test]
+fn a_source_that_loses_its_only_retired_home_lists_that_homes_sectors() {
+    let source = TestCluster::start_with(&["--arrays", "2", "--sectors", "64", "--no-cache"]);
+    let target = TestCluster::start(1, 64);
+    let members = [0, 1, 2, 3].map(|slot| source.get_pid(1, slot));
+    let operation_timeout = Duration::from_secs(10);
+    let options = Options { attach_timeout: TIMEOUT, operation_timeout, ..Options::default() };
+    let signer = source.attach_with_options(options).unwrap();
+    let (credential, addresses) =
+        (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let report_progress = |step, _, _| {
+                if step == ramvault::MigrationStep::Retire {
+                    members.iter().for_each(|&pid| stop_process(pid));
+                }
+            };
+            let spec = OnlineMigrationSpec::new(&credential, &addresses);
+            signer
+                .migrate_to(&OnlineMigrationSpec { report_progress: &report_progress, ..spec })
+                .unwrap_err();
+        });
+        source.wait_for_status(|status| {
+            status.arrays[0].lifecycle.as_ref().is_some_and(|lifecycle| lifecycle.has_successor)
+        });
+        let _ = block_on(signer.close());
+    });
+    source.kill_members(&[(0, 0), (0, 1), (0, 2), (0, 3)]);
+    source.wait_for_status(|status| status.arrays[0].state == ramvault_host::ArrayState::Lost);
+    members.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    source.wait_for_status(|status| status.arrays[1].state == ramvault_host::ArrayState::Healthy);
+    assert_refusal(create_migration(&source, &target).arg("--force").output().unwrap(), "and 12 more: lost");
+}
+
+#[test]
 fn the_source_of_a_later_migration_does_not_pass_for_a_failed_target() {
     let [first, second, third] = [(); 3].map(|()| TestCluster::start(1, 64));
     assert_success(create_migration(&first, &second).arg("--force").output().unwrap());

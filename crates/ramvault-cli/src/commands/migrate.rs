@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use indicatif::HumanCount;
 use ramvault::{
-    Error, MigrationError, MigrationReport, MigrationSpec, MigrationStep, migrate_unused_volume,
-    migrate_volume, replace_migration_target,
+    Error, MigrationError, MigrationReport, MigrationSpec, MigrationStep, Options, Volume, block_on,
+    migrate_unused_volume, migrate_volume, replace_migration_target,
 };
 use ramvault_host::{Cluster, LifecycleState};
 use ramvault_protocol::migration::Side;
@@ -89,6 +89,19 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }) {
             Err(MigrationError::OutdatedProbe { .. } | MigrationError::SignerConnected { .. })
                 if attempt_count < MAX_ATTEMPTS => {}
+            Err(MigrationError::Interrupted {
+                step: MigrationStep::Probe(Side::Source),
+                cause: Error::Lost { .. },
+            }) if attempt_count < MAX_ATTEMPTS && is_partly_retired(&source) => {
+                // A probe needs a quorum, but an attach believes the lost home's survivors. It retires the other
+                // homes and then fails.
+                let options = Options { attach_timeout: ATTACH_TIMEOUT, ..Options::default() };
+                drop(block_on(Volume::attach_if_unused(
+                    &source_credential,
+                    &source.get_addresses(),
+                    options,
+                )));
+            }
             result => break result,
         }
     };
@@ -100,11 +113,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     write_output(format_report(&report, &arguments).as_bytes()).map(drop)
 }
 
+fn list_states(cluster: &Cluster) -> Vec<Option<LifecycleState>> {
+    cluster.get_status().arrays.into_iter().map(|array| Some(array.lifecycle?.state)).collect()
+}
+
+fn is_partly_retired(cluster: &Cluster) -> bool {
+    let states = list_states(cluster);
+    [LifecycleState::Retired, LifecycleState::Active].iter().all(|&state| states.contains(&Some(state)))
+}
+
 /// A complete migration attaches nothing, so the target's signer may be connected. This also refreshes the addresses.
 fn is_migration_complete<'a>(mut predecessors: impl Iterator<Item = &'a Cluster>, target: &Cluster) -> bool {
-    let list_states = |cluster: &Cluster| {
-        Vec::from_iter(cluster.get_status().arrays.into_iter().map(|array| Some(array.lifecycle?.state)))
-    };
     predecessors.all(|cluster| list_states(cluster).contains(&Some(LifecycleState::Retired)))
         && list_states(target).iter().all(|state| *state == Some(LifecycleState::Active))
 }
@@ -145,7 +164,7 @@ fn explain_error(
             cause: Error::Lost { .. },
         } => anyhow!(
             "{error}\nKeep both volumes, and migrate to another one. If the source is retired, add --failed-target {}. \
-             A target that is active already cannot be replaced, and serves its other homes",
+             A target that is active already cannot be replaced",
             target_directory.display()
         ),
         MigrationError::OutdatedProbe { .. } | MigrationError::Interrupted { .. } => {

@@ -226,3 +226,22 @@ fn a_signer_serves_a_home_that_the_fenced_migration_activates_later() {
     assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 3]);
     assert_eq!(result, Ok(()));
 }
+
+/// Open: no quorum shows that home 0 was activated (`journal/bugs/half-activated-target-served-nothing.md`).
+#[test]
+#[should_panic(expected = "the intact homes do not serve")]
+fn a_target_that_loses_home_0_in_its_activation_serves_the_others() {
+    let mut testbed = start_testbed(false, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Activate);
+    let members = [1, 2].map(|home| list_members(&testbed, TARGET, home)).concat();
+    let rule =
+        testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to));
+    testbed.wait_until("home 0 is active", |testbed| testbed.get_lifecycles(TARGET)[0] == Lifecycle::Active);
+    testbed.kill(migration.process);
+    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    lose_home(&mut testbed, TARGET, 0);
+    testbed.run_for(SETTLING_TIME);
+    let _ = testbed.migrate(TARGET);
+    let lost_sectors = list_home_sectors(&testbed, TARGET, 0);
+    assert_other_sectors_serve(&mut testbed, TARGET, lost_sectors);
+}
