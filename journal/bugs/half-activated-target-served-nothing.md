@@ -21,7 +21,7 @@ The simulator's rule that a refused writer reports nothing more so exempts a ref
 Cost: the lost home's sectors stay in the retired source, and no command reads them. The target may have served, so that home could have had newer values.
 
 The tests are `a_target_that_loses_a_home_in_its_activation_serves_the_others` and `a_home_that_is_still_importing_fails_only_its_own_sectors`.
-`an_attach_that_meets_an_importing_home_after_fencing_reports_its_effect` required `OutcomeUnknown` with a cache array. It now requires that this signer serves, and `OutcomeUnknown` without one.
+`an_attach_that_meets_an_importing_home_after_fencing_reports_its_effect` required `OutcomeUnknown` with a cache array. It now requires that this signer serves, and `OutcomeUnknown` without one. The old assertion required the very failure that this fix removes. Both forms still exclude what it guarded against: an attach that fences the signer and then reports no effect.
 
 ## Still open
 

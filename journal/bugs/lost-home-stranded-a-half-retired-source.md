@@ -16,6 +16,9 @@ Cost: one more read per home without a cache array. A home that is given up is n
 
 The tests are `a_source_without_a_cache_array_that_loses_a_copied_home_is_not_retired` and `a_source_that_loses_a_home_in_its_retirement_migrates_the_others`.
 
+The schedules' oracle requires that every home of a source without a cache array is retired before the target activates. The second test exempts its lost home, which can never retire, and requires that the target returns no data for that home's sectors. No other test has the exemption.
+That is the promise's new exception. Keeping the old rule loses every sector of the intact homes. `a_home_that_is_hidden_from_the_retirement_keeps_the_target_inactive` is unchanged, and fails if a missing home may keep its sectors.
+
 ## The only retired home
 
 A model tester of this fix lost home 0 when no other home had retired. The probe takes a lifecycle only from a quorum, so it saw no retirement, and `migrate` offered no list.
