@@ -11,4 +11,4 @@ So members need not tell each other which sectors are damaged, as was first assu
 
 **Not covered.** Enclaves of earlier releases report every damaged sector, so an upgrade from them still needs the sector written first.
 
-**Tests.** `an_undecodable_sector_blocks_no_upgrade` and `a_lost_sector_blocks_no_leave_and_hides_no_other_damage`. The first had the short timeout of an expected refusal, and now has the usual one and reads every sector afterwards.
+**Tests.** `an_undecodable_sector_blocks_no_upgrade` and `a_lost_sector_blocks_no_leave_and_hides_no_other_damage`. The first keeps the timeout of 3 s for each step with which it failed, and also reads every sector afterwards.

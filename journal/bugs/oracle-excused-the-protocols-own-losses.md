@@ -27,4 +27,5 @@ A blank enclave and a request to leave still count as faults, because the protoc
 The first 60,000 new seeds then found [a joiner whose repair cost the array](waiting-repair-lost-the-array.md) three times, and [a read behind a backoff](read-waited-for-a-catch-up-backoff.md) once.
 
 Still excused: an outage starts only after the rest if a sector is beyond the limit, because of [an open bug](undecodable-write-blocks-seals.md). A call to a volume may time out during that outage, because writes can pause at the spare limit.
+So may the read of a sector that is beyond the limit: a dead member could be a slow one with the missing shard, so `Corrupt` would have no proof. Such runs had no outage before. The 60% without one still require `Corrupt`.
 The history checker of chaos runs reports `Lost` and `Corrupt`, but `Unavailable` only after the faults, because a loaded machine causes it too.

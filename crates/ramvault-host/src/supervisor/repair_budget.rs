@@ -112,7 +112,8 @@ fn select_joiners(mut candidates: Vec<Candidate>, array_count: usize) -> BTreeSe
             selected.insert(candidate.id);
             if candidate.idle_time < stall_timeout {
                 served_arrays.insert(candidate.id.array);
-            } else {
+            } else if candidate.margin >= 0 {
+                // With a negative margin, the lack of sources explains the stall.
                 stall_timeout = (stall_timeout * 2).min(MAX_STALL_TIMEOUT);
             }
         }
