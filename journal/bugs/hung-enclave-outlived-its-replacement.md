@@ -14,5 +14,9 @@ A candidate, or a process that has not answered since its adoption, has no known
 
 **Cost.** While it has such an enclave, a host asks every host for heartbeats.
 
+**Open.** A daemon of an earlier release does not report whether its voter is current. A hung enclave of unknown occupancy therefore stays until that daemon is upgraded, as a model tester of keys showed.
+
+`the_successor_of_a_replaced_member_copies_from_the_standby` waited for a successor beside a paused, replaced member, which the host now often kills first. A firewall now keeps that member from learning the record instead.
+
 **Tests.** `the_slot_of_a_hung_member_returns_under_a_signer`, `the_slot_of_an_adopted_hung_member_returns_under_a_signer` and `a_move_ends_a_hung_member_once_its_target_votes`, which failed before,
 `a_move_ends_an_adopted_hung_member_once_its_target_votes` and `only_a_later_or_current_voter_of_another_host_excludes_a_hung_enclave`.

@@ -81,10 +81,16 @@ fn the_successor_of_a_replaced_member_copies_from_the_standby() {
             .unwrap();
         replace_member_behind_partition(&fleet, &cluster);
         run_upgrade(&fleet, &["--keep-min-release"]);
+        // The host gets the layout before the member learns the record. A member that stayed paused would be killed.
         send_signal(pid, Signal::STOP);
         fleet.machines[6].remove_input_rules().unwrap();
-        wait_until("its successor starts", || fleet.machines[6].count_enclaves().unwrap() == 2);
+        for field in ["sport", "dport"] {
+            let rule = format!("tcp {field} 27401-27500 reject with tcp reset");
+            fleet.machines[6].add_input_rule(&rule).unwrap();
+        }
         send_signal(pid, Signal::CONT);
+        wait_until("its successor starts", || fleet.machines[6].count_enclaves().unwrap() == 2);
+        fleet.machines[6].remove_input_rules().unwrap();
         wait_for_healthy_array(&cluster, true);
     });
 }
