@@ -44,8 +44,11 @@ impl Endpoint {
             .rfind(|route| route.key == client && route.remote.version >= DIAL_TEST_VERSION)
             .map(|route| route.link_index)
         else {
+            // An older client could never pass the test.
+            let has_older_client = self.has_session(client);
             let route = self.routes.iter_mut().find(|route| route.key == key);
             return route.is_some_and(|route| {
+                route.dial_test.has_failed &= !has_older_client;
                 route.dial_test.first_request_time = None;
                 route.dial_test.has_failed
             });

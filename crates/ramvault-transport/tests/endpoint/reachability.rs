@@ -86,6 +86,9 @@ fn a_dial_test_needs_a_connected_client_of_version_5_and_another_address() {
     let older_client = network.add_node(node, None, network.addresses.clone());
     network.wait_until(|network| network.get_node(0).endpoint.get_status().client_count == 2);
     assert!(!is_unreachable(&mut network, older_client, successor));
+    // It could never pass the test that its predecessor has failed.
+    assert_stays_unreachable(&mut network, client, successor);
+    assert!(!is_unreachable(&mut network, older_client, successor));
     let absent_client = network.add_node(LocalNode::client(&network.keys.credential_key), None, vec![]);
     assert!(!is_unreachable(&mut network, absent_client, successor));
 }
