@@ -36,7 +36,7 @@ The two `NoProgress` checks take 90 s to fail, so CI has no test of them.
 ## What the checks still forgive
 
 - Any exit in the slot of a `clone` fault, because the clone competes with the slot's processes.
-- In the operations run, a clean exit on a host that lost power or was named by a `move` or a drain in that round, or of a release that was upgraded in it. At first that excused the whole slot, its successors and crashes; `operations/exits/tests.rs` has these cases.
+- In the operations run, a clean exit on a standby of a host that a `move` named, on a host that lost power or was named by a `move` or a drain in that round, or of a release that was upgraded in it. At first that excused the whole slot, its successors and crashes; `operations/exits/tests.rs` has these cases.
 - An exit on a partitioned host or on a standby, if a swap and no refill replaces the voter.
 
 The operations run now also restarts daemons with old and damaged state files, and has `--large-domains` for 3 members per domain. Each round also damages a host's builds and other files, crashes or forks the signer, and tries `down` under it. These steps have a generator of their own, so each seed keeps its other steps.

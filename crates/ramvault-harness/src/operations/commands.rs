@@ -49,7 +49,9 @@ impl OperationsTestbed {
         let (layout, host) = (self.cluster().get_layout(), &self.fleet.machines[step.host_index].name);
         let crowded_host = find_crowded_host(&layout);
         let expect_exits = |host: &String| {
-            self.exit_causes.lock().emptied_hosts.insert(host.clone());
+            let mut causes = self.exit_causes.lock();
+            causes.emptied_hosts.insert(host.clone());
+            causes.moved_hosts.extend((step.kind != StepKind::Drain).then(|| host.clone()));
             host.clone()
         };
         let mut command_line = match step.kind {

@@ -16,6 +16,8 @@ use super::OperationsTestbed;
 pub(super) struct ExitCauses {
     /// They lost their power, or a `move` or a drain named them.
     pub emptied_hosts: BTreeSet<String>,
+    /// Those of them that a `move` named.
+    pub moved_hosts: BTreeSet<String>,
     pub partitioned_hosts: BTreeSet<String>,
     /// Their logs lack lines.
     pub full_hosts: BTreeSet<String>,
@@ -146,7 +148,8 @@ fn find_unexpected_refill<'a>(
         return None;
     }
     // A `move` of the slot's own host also names its voter on a standby.
-    let may_exit = |host: &str| is_emptied(host) || (is_emptied(layout_host) && host != new.host);
+    let may_exit =
+        |host: &str| is_emptied(host) || (causes.moved_hosts.contains(layout_host) && host != new.host);
     let (mut may_voter_exit, mut voter_release) = (may_exit(&old.host), old.release);
     // By pid, the start of each enclave that is not known to have voted. Nothing is logged while its daemon is stopped.
     let mut starts = BTreeMap::new();
@@ -160,7 +163,9 @@ fn find_unexpected_refill<'a>(
         } else if let Some(segment) =
             event.get_refill_segment().filter(|&segment| segment > old.report.segment)
             && !may_voter_exit
-            && starts.values().all(|start| !is_emptied(&start.host) && start.release == voter_release)
+            && starts.values().all(|start| {
+                !is_emptied(&start.host) && (start.release == voter_release || new.release == voter_release)
+            })
         {
             return Some(format!("the slot refilled in segment {segment}"));
         }

@@ -35,12 +35,12 @@ fn list_start_events(voter: &SlotStatus, first_role: &str) -> [LogEvent; 3] {
 }
 
 /// The slot first votes on host `a` with release 1. Each of `successors` has a host, a release and a first role.
-fn check_successors(emptied_hosts: &[&str], successors: &[(&str, u32, &str)]) -> Option<String> {
+fn check_successors(moved_hosts: &[&str], successors: &[(&str, u32, &str)]) -> Option<String> {
     let voters =
         (2..).zip(successors).map(|(pid, &(host, release, role))| (create_voter(host, pid, release), role));
     let events = Vec::from_iter(voters.clone().flat_map(|(voter, role)| list_start_events(&voter, role)));
-    let emptied_hosts = emptied_hosts.iter().map(|&host| host.to_owned()).collect();
-    let causes = ExitCauses { emptied_hosts, ..ExitCauses::default() };
+    let moved_hosts: BTreeSet<_> = moved_hosts.iter().map(|&host| host.to_owned()).collect();
+    let causes = ExitCauses { emptied_hosts: moved_hosts.clone(), moved_hosts, ..ExitCauses::default() };
     find_unexpected_exit(&create_voter("a", 1, 1), &voters.last().unwrap().0, "a", &events, &causes)
 }
 
