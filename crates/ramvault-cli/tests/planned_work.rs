@@ -136,8 +136,9 @@ fn a_host_that_learns_a_layout_late_does_not_cause_a_fourth_loss() {
     volume.write(1, b"after the crash").wait().unwrap();
 
     send_signal(hosts[0].pid(), Signal::CONT);
+    // The standbys gave way in a generation of their own.
     wait_until("h0 has the layout", || {
-        cluster.get_status().hosts[0].layout_generation == Some(CREATED_GENERATION + 1)
+        cluster.get_status().hosts[0].layout_generation == Some(CREATED_GENERATION + 2)
     });
     assert_refusal(cluster.run(&["move", "--from", "h0", "--timeout-seconds", "5"]), "cannot leave host h0");
     assert!(pids.iter().all(|pid| Path::new(&format!("/proc/{pid}")).exists()));

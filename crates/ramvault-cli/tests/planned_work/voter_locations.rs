@@ -5,6 +5,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::num::NonZeroU32;
 use std::path::Path;
+use std::time::Duration;
 
 use ramvault_harness::fleet::run_ip;
 use ramvault_host::{Build, Cluster, ClusterDirectory, MoveOptions, SlotId, StandbyPolicy, VolumeOptions};
@@ -363,4 +364,35 @@ fn a_move_includes_a_healed_slot_whose_own_host_is_behind_a_firewall() {
         let arguments = ["--from", "h6", "--to", "h0", "--timeout-seconds", "1"];
         assert_refusal(run_command("move", &arguments), "already holds 3 members");
     });
+}
+
+#[test]
+fn a_slot_that_heals_during_a_move_overfills_no_domain() {
+    // Domain b has two members, and the only standby on h13.
+    let (cluster, mut hosts) = start_with_spare_host(&[&RACKS[..13], &["b"]].concat(), None);
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "1", "--grace-seconds", "1"]));
+    assert_eq!(cluster.get_status().arrays[0].standbys[0].host, "h13");
+    let options = MoveOptions {
+        source: "h0".to_owned(),
+        targets: vec!["h13".to_owned()],
+        is_dead: false,
+        margin: Some(1),
+        timeout: Duration::from_secs(1),
+    };
+    let failing_host = Cell::new(Some(&mut hosts[12]));
+    // The first report of progress follows the status on which the first step rests.
+    let fail_host = |_: &str, _, _| {
+        let Some(host) = failing_host.take() else { return };
+        host.kill();
+        wait_until("its slot has healed", || {
+            let array = &cluster.get_status().arrays[0];
+            array.members.iter().any(|member| member.is_voter() && member.host == "h13")
+        });
+    };
+    let result = Cluster::open(cluster.directory()).unwrap().move_slots(&options, &fail_host);
+    let status = cluster
+        .wait_for_status(|status| status.hosts.iter().filter(|host| host.error.is_some()).count() == 1);
+    assert_eq!(status.find_deployment_fault(), None);
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains("failure domain b has no room"), "{error:#}");
 }

@@ -56,6 +56,7 @@ impl Cluster {
     }
 
     /// Makes `layout`, an edited copy of `base`, the next generation, unless another command's was chosen.
+    /// It takes a further generation if standbys give way to a member.
     pub(super) fn commit_layout(
         &self,
         base: &Arc<Layout>,
@@ -65,6 +66,9 @@ impl Cluster {
         self.check_placement_hosts(base, &layout, status)?;
         self.check_domain_limit(base, &layout, status)?;
         self.remove_excess_standbys(base, &mut layout, status);
+        if let Some((base, status)) = self.release_standbys(base, &mut layout, status)? {
+            return self.commit_layout(&base, layout, &status);
+        }
         let mut addresses = BTreeSet::new();
         // Another command's generation makes a host drop the ports that it had reserved for this one.
         ensure!(layout.iter_members().all(|(_, member)| addresses.insert(member.address)), CONFLICT_MESSAGE);

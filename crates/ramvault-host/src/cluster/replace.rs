@@ -211,7 +211,7 @@ impl Cluster {
                     pending.remove(&id);
                 }
                 self.commit_layout(&base, layout, &status)?;
-                (generation, last_change) = (generation + 1, Instant::now());
+                (generation, last_change) = (self.get_layout().generation, Instant::now());
                 continue;
             }
 
@@ -285,7 +285,9 @@ impl Cluster {
             _ if let Some(cause) = member.find_start_failure() => &format!("does not start: {cause}"),
             _ if !is_reachable(status, &member.host) => "is not a voter that its host reports",
             _ if !member.is_voter() => "is not a voter",
-            _ if !member.counts_toward_margin() => "has damaged sectors, or its peers do not reach it",
+            _ if !member.counts_toward_margin() => {
+                "has damaged sectors, or its peers do not reach it; write any sector that reads as corrupt"
+            }
             _ if let Some(successor) = member.get_successor() => &format!(
                 "has not left for its successor, which has {:.0}%",
                 successor.refill_progress * 100.0

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use ramvault_protocol::MemoryPlan;
 
 use super::capacity::{compute_member_bytes, describe_target};
+use super::commit::CONFLICT_MESSAGE;
 use super::{Cluster, is_drained, is_reachable};
 use crate::control::{ChangeRequest, Request};
 use crate::placement::{Candidate, Planner};
@@ -184,6 +185,49 @@ impl Cluster {
             },
         );
         Ok(reserved?.into_iter().collect())
+    }
+
+    /// A slot can occupy a free standby at any time after `status`. So if `layout` moves a member, this first commits
+    /// `base` without the free standbys that `layout` lacks. Returns that generation, and a status that shows any
+    /// occupant. `layout` then follows from that generation.
+    pub(super) fn release_standbys(
+        &self,
+        base: &Arc<Layout>,
+        layout: &mut Layout,
+        status: &ClusterStatus,
+    ) -> Result<Option<(Arc<Layout>, ClusterStatus)>> {
+        let moved = layout.iter_members().filter(|(id, member)| member.host != base.get_member(*id).host);
+        let moved_ids = Vec::from_iter(moved.map(|(id, _)| id));
+        let released = Vec::from_iter(base.iter_standbys().filter(|&(array, standby)| {
+            !layout.arrays[array].standbys.contains(standby)
+                && status.arrays[array].find_occupant(standby).is_none()
+        }));
+        if moved_ids.is_empty() || released.is_empty() {
+            return Ok(None);
+        }
+        let mut reduced = Layout::clone(base);
+        for &(array, standby) in &released {
+            reduced.arrays[array].standbys.retain(|other| other != standby);
+        }
+        self.commit_layout(base, reduced, status)?;
+        let (next_status, next_base) = (self.get_status(), self.get_layout());
+        ensure!(next_base.generation == base.generation + 1, CONFLICT_MESSAGE);
+        for (_, StandbyLayout { host: name, .. }) in released {
+            let has_layout = (next_status.hosts.iter())
+                .any(|host| host.name == *name && host.layout_generation == Some(next_base.generation));
+            ensure!(
+                has_layout || !is_reachable(status, name),
+                "host {name} has not confirmed that it gave up a standby; run the command again"
+            );
+        }
+        layout.generation = next_base.generation;
+        // A new generation ends a host's reservations.
+        for slot in moved_ids {
+            let member = layout.get_member_mut(slot);
+            let target = self.hosts.create_client(self.deployment().get_host(&member.host)?);
+            member.address = target.send_request(Request::ReserveSlot { slot })?;
+        }
+        Ok(Some((next_base, next_status)))
     }
 
     /// Removes the standbys whose domain, memory or port the members of `layout` need. Placement leaves room for
