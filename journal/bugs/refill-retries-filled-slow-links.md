@@ -33,12 +33,12 @@ Packet captures and message counts showed four loads that each grew or stayed as
 | Every joiner counted as stalled after 1 s, so the repair budget opened all arrays | That time doubles with each stalled joiner | `the_stall_timeout_doubles_with_each_stalled_joiner` |
 | A host with a stalled joiner collected the cluster's status again and again, with port probes and 500 survey replies per second | It pauses for 8 times as long as the last status took | none; only the runs below |
 
-| one run each, without standbys | 2 Mbit/s on that host, 16,384 sectors | 10 Mbit/s shared, 8,192 sectors, a queue of 50 ms | the same with 400 ms |
+| without standbys | 2 Mbit/s on that host, 16,384 sectors | 10 Mbit/s shared, 8,192 sectors, a queue of 50 ms | the same with 400 ms |
 |---|---|---|---|
-| before | 2 of 17 slots after 530 s | | |
+| before | 2 of 17 slots after 600 s | | |
 | timeouts and budget | all in 431 s | 2 slots after 80 s; 10 of 30 calls failed | 2 after 80 s; 3 of 31 failed |
 | and the empty `Fetch` | 1 after 70 s | 2 after 70 s; 9 of 33 failed | 6 after 70 s; 2 of 44 failed |
-| all four | all in 130 s; no call failed | all in 101 s; 4 of 83 failed | all in 90 s; 1 of 84 failed |
+| all four, two runs | all in 130 s; no call failed | all in 101 and 90 s; 4 of 83 and 5 of 77 failed | all in 90 s; 1 of 84 and 0 of 83 failed |
 
 Before, on the shared link with 16,384 sectors, 213 of 220 calls failed in 150 s, and the refill did not finish.
 
