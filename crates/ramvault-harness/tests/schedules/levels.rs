@@ -1,4 +1,4 @@
-//! An unforced level counts a member only for the shards that it really holds.
+//! An unforced level counts a member only for the shards that it really holds, and waits for no old backoff.
 
 use std::time::Duration;
 
@@ -238,4 +238,46 @@ fn a_seal_that_waits_for_three_silent_members_keeps_the_value_that_only_they_can
         script.run_for(SETTLING_TIME);
         script.resume_service(Written(if is_acknowledged { V2 } else { V1 }));
     }
+}
+
+/// Returns just after `member` has repeated its request for catch-up with the longest backoff.
+fn wait_until_backoff_starts(script: &mut Script, member: NodeId) {
+    script.run_for(SETTLING_TIME);
+    let requests = script.copy_messages(move |envelope| {
+        envelope.from == member && envelope.get_kind() == MessageKind::CatchUp
+    });
+    script.wait_until_held("the member repeats its request", match_kind(MessageKind::CatchUp));
+    script.remove_rule(requests);
+    script.run_for(Duration::from_millis(10));
+}
+
+/// Kills the writer and 3 members, and requires an attach in half of the longest backoff.
+fn attach_with_read_quorum(script: &mut Script) {
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.kill(writer);
+    founders[..3].iter().for_each(|&member| script.kill(member));
+    let successor = script.begin_attach(0);
+    script.run_for(Duration::from_millis(500));
+    assert!(script.is_attached(successor), "the level waits for the backoff of a catch-up");
+    assert_eq!(script.read(successor, SECTOR), Written(V2));
+}
+
+/// No message between members is lost. 8 members ask for the spares of an entry that the others get only later.
+#[test]
+fn a_level_shortens_the_backoff_that_an_undecodable_entry_has_left() {
+    let mut script = Script::start_with(omit_spares);
+    let (writer, version, founders) = (script.writer, script.get_next_version(), script.founders.clone());
+    let entry = script.hold_messages(move |envelope| carries_entry(envelope, version));
+    script.begin_write(writer, SECTOR, V2);
+    script.run_for(Duration::from_millis(1));
+    let (early_primaries, late_primaries): (Vec<_>, Vec<_>) =
+        script.remove_rule(entry).into_iter().partition(|envelope| founders[5..].contains(&envelope.to));
+    early_primaries.into_iter().for_each(|envelope| script.deliver(envelope));
+    script.restrict_writer(writer, &founders[5..]);
+    script.drop_messages(move |envelope| carries_entry(envelope, version));
+    wait_until_backoff_starts(&mut script, founders[12]);
+    assert_eq!(script.count_holders(version), 8);
+    late_primaries.into_iter().for_each(|envelope| script.deliver(envelope));
+    assert_eq!(script.count_holders(version), SLOT_COUNT);
+    attach_with_read_quorum(&mut script);
 }
