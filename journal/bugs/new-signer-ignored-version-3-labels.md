@@ -8,6 +8,7 @@
 
 **The upgrade.** It stops with a margin error, as that of be016f3 itself does, and the volume serves meanwhile. A member of version 3 hands over only on the promises of 10 undamaged voters, and its peers of that version report a lost line as damage.
 Forcing the swap would be worse: they send the unverified bytes only to signers, so no successor can get them, and the last label would go with them. After a write of the lost sector, the same command finishes.
+`a_member_of_version_3_hands_over_beside_a_lost_line` is expected to fail.
 
 **The same mistake elsewhere.** A new member that has refilled beside them has no label, yet counted toward margins because it had proven the line lost. After four restarts, an upgrade could so replace the last holders of the label. Such a member now counts as down in a margin.
 

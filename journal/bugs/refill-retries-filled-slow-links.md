@@ -44,5 +44,7 @@ Before, on the shared link with 16,384 sectors, 213 of 220 calls failed in 150 s
 
 **Cost.** A refill's lost `Fetch` takes one more round trip. Three dead decoders in a row delay a range by 8 s. For up to 30 s after a late answer, an enclave keeps a dead enclave's session for up to 20 s. Beside a dead machine, a host logs `array lost` up to 16 s later.
 
-**Open.** The remaining failures are in the first 20 s. Every voter probes for every join, and repeats that after 20 ms: 35,000 probes in 10 s. A longer stagger would delay every seal after an outage, and was not tried.
+**A first version** doubled that time also for arrays without a read quorum, which come first. A model tester of the refill showed that they then held back all others on a fast link. They keep 1 s: `a_stalled_joiner_makes_no_other_wait`.
+
+**Open.** The remaining failures are in the first 30 s. Every voter probes for every join, and repeats that after 20 ms: 35,000 probes in 10 s. A longer stagger would delay every seal after an outage, and was not tried.
 `a_join_on_a_slow_link_costs_each_voter_at_most_two_probes_per_peer` is expected to fail.

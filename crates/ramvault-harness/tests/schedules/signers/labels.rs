@@ -243,3 +243,35 @@ fn a_voter_without_the_label_of_a_lost_line_adds_no_margin() {
     cluster.remove_rule(repair_block);
     assert!(try_leave(&mut cluster), "the member stays although the joiner can restore the label");
 }
+
+/// Open bug: journal/bugs/new-signer-ignored-version-3-labels.md.
+#[test]
+#[should_panic(expected = "the upgrade waits for a write of the lost line")]
+fn a_member_of_version_3_hands_over_beside_a_lost_line() {
+    let (mut cluster, _) = start_with_damaged_line(Geometry::CACHE, [BODY_BIT; DAMAGED_COUNT]);
+    let incumbent = cluster.get_members(CACHE_ARRAY)[0];
+    // Version 3 reports a sector that is proven lost as damage too.
+    cluster.hold_messages(|envelope| {
+        matches!(envelope.message.body, Body::ProbeReply { .. } | Body::Promise { .. })
+    });
+    let release = cluster.get_record(CACHE_ARRAY).min_release;
+    let successor =
+        cluster.start_candidate(CACHE_ARRAY, 0, release, ramvault_protocol::PrefillKind::Successor);
+    for _ in 0..2_000 {
+        cluster.request_handover(incumbent, 0);
+        cluster.run_for(Duration::from_millis(5));
+        for mut envelope in cluster.take_held(|_| true) {
+            if let Body::ProbeReply { is_damaged, .. } | Body::Promise { is_damaged, .. } =
+                &mut envelope.message.body
+            {
+                *is_damaged = cluster.get_member(envelope.from).is_damaged();
+            }
+            cluster.deliver(envelope);
+        }
+    }
+    assert_eq!(
+        cluster.get_status(successor).role,
+        Role::Voter,
+        "the upgrade waits for a write of the lost line"
+    );
+}
