@@ -13,7 +13,7 @@ A host drops its record when the drained host reports that it is not drained. Th
 
 An earlier release's command announces only the slots, which a model tester showed to leave no record. The receivers now ask those slots' hosts: `the_other_hosts_record_the_drain_of_an_earlier_releases_command`. That command still checks no majority.
 
-**Cost.** A drain needs that majority to answer. A host that is reinstalled without a reboot stays drained until `--undrain`. Hosts of earlier releases record nothing, and count toward the majority so that their upgrade can drain.
+**Cost.** A drain needs that majority to answer. A host that is reinstalled without a reboot stays drained until `--undrain`. Hosts of earlier releases record nothing, and count toward the majority so that their upgrade can drain. Beside them the bug stays open: `a_drain_outlasts_the_deletion_of_both_files_beside_hosts_that_keep_no_record` is expected to fail.
 
 **Failed attempt.** An empty System V message queue as a third record passed the test, and was removed. A model tester showed that an earlier release's `--undrain` leaves it, so the next new daemon drained a serving host and restarted no enclave. It also drained a host that was reinstalled in the same directory.
 

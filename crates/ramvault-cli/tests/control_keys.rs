@@ -159,6 +159,20 @@ fn a_majority_of_a_stale_hosts_file_cannot_fork_the_keys() {
 }
 
 #[test]
+#[should_panic(expected = "both rotations succeeded")]
+fn a_stale_hosts_file_cannot_fork_the_keys_of_hosts_without_a_volume() {
+    let TestDeployment { directory, mut hosts } = TestDeployment::start(&DOMAINS, "");
+    let stale = copy_directory(directory.path(), "control.key");
+    retain_hosts(stale.path(), 0..3);
+    hosts[2..].iter_mut().for_each(TestHost::kill_daemon);
+    let stale_output = run_command(stale.path(), &["rotate-key"]);
+    hosts[..2].iter_mut().for_each(TestHost::kill_daemon);
+    hosts[2..].iter_mut().for_each(TestHost::start);
+    assert_success(run_command(directory.path(), &["rotate-key"]));
+    assert!(!stale_output.status.success(), "both rotations succeeded");
+}
+
+#[test]
 fn a_contested_rotation_needs_the_hosts_that_a_stale_hosts_file_lacks() {
     let (cluster, mut hosts) = start_cluster();
     let stale = copy_directory(cluster.directory(), "control.key");

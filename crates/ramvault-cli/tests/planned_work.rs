@@ -352,6 +352,29 @@ fn a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs() {
 }
 
 #[test]
+#[should_panic(expected = "the drain has ended without a reboot")]
+fn a_drain_outlasts_the_deletion_of_both_files_beside_hosts_that_keep_no_record() {
+    let (cluster, mut hosts) = start_deployment(5);
+    assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
+    hosts.iter_mut().for_each(TestHost::kill_daemon);
+    delete_drain_files(&hosts[0]);
+    // Hosts of earlier releases never write this file.
+    for host in &mut hosts[1..] {
+        std::fs::remove_file(get_drained_peers_path(host)).ok();
+        host.start();
+    }
+    hosts[0].start();
+    let host_path = hosts[0].directory().get_host_path("h0");
+    wait_until("h0 has resolved its drain", || {
+        ["undrained", "drain.json"].iter().any(|name| host_path.join(name).exists())
+    });
+    // The daemon writes `undrained` just before it changes its state.
+    hosts[0].kill_daemon();
+    hosts[0].start();
+    assert_drained(&cluster);
+}
+
+#[test]
 fn the_other_hosts_record_the_drain_of_an_earlier_releases_command() {
     let (cluster, mut hosts) = start_deployment(5);
     // Without this field's name, the announcement has only the slots.
