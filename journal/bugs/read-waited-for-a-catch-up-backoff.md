@@ -11,4 +11,7 @@ In the third, no request was dropped: members had asked for the spares of an ent
 
 **Tests.** `a_waiting_read_shortens_the_backoff_of_a_catch_up`, `a_level_shortens_the_backoff_of_a_catch_up` and `a_level_shortens_the_backoff_that_an_undecodable_entry_has_left`.
 
+Later commits changed the schedules of those seeds. So the last two were rerun on 09f6b11, where they fail, with only the rule for a `Level` added. Both pass.
+The third is identical up to its `Level`, which 8 members then answer after 250 ms instead of waiting about 950 ms. Without that rule, both tests of a level fail.
+
 **Cost.** Up to four requests per second from a member that reads or a seal wait for, instead of one.

@@ -1,6 +1,9 @@
-//! Keeps a silent home from delaying, through the lock queues, operations that do not need it.
+//! Keeps a silent or paused home from delaying operations that do not need it.
 //!
 //! Letting the later operation pass would reorder the calls, so the earlier one fails. It has had no effect.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::sectors::EntryKey;
 use super::{OperationId, VolumeError, VolumeState};
@@ -63,9 +66,11 @@ impl<C> VolumeState<C> {
             return;
         }
         let timeout = self.config.operation_timeout / SILENCE_DIVISOR;
+        self.limit_paused_writes(timeout);
         let silent_homes = Vec::from_iter((0..self.layout.home_count()).filter(|&home| {
             let state = &self.arrays[home];
             state.is_refusing
+                || self.has_long_pause(home)
                 || state.silent_since.is_some_and(|since| since.saturating_add(timeout) <= self.now)
         }));
         for homes in silent_homes.chunks(HomeMask::BITS as usize) {
@@ -73,6 +78,8 @@ impl<C> VolumeState<C> {
                 let cause = self
                     .get_reported_cause(home)
                     .unwrap_or_else(|| self.describe_timeout_after(home, timeout));
+                // It may be in `paused_writes`, which only the end of the pause would clear.
+                self.scheduler.has_expired_waiters = true;
                 self.fail_operation(id, VolumeError::Unavailable(cause));
             }
         }
@@ -96,16 +103,73 @@ impl<C> VolumeState<C> {
             || (entry.last_write.array == entry.location.home && !self.is_committed(entry.last_write))
     }
 
+    /// Whether `array` has paused at the spare limit for as long as a home may be silent.
+    fn has_long_pause(&self, array: usize) -> bool {
+        let timeout = self.config.operation_timeout / SILENCE_DIVISOR;
+        self.arrays[array]
+            .recovery
+            .paused_since
+            .is_some_and(|since| since.saturating_add(timeout) <= self.now)
+    }
+
+    /// Returns the writes that have their locks, and wait for a line or for the end of a pause.
+    fn list_blocked_writes(&self) -> BTreeSet<OperationId> {
+        self.arrays
+            .iter()
+            .flat_map(|state| &state.paused_writes)
+            .chain(&self.lines.waiters)
+            .copied()
+            .collect()
+    }
+
+    /// Whether a long pause of the sector's home delays its next write, because that gets no line either.
+    fn is_waiting_for_pause(&self, key: EntryKey, blocked_writes: &BTreeSet<OperationId>) -> bool {
+        let entry = &self.sectors[key];
+        let dirty_count = self.arrays[entry.location.home].dirty_count;
+        self.has_long_pause(entry.location.home)
+            && self.needs_line(key)
+            && (dirty_count >= self.lines.quota
+                || (dirty_count >= self.lines.reserved_count && self.lines.get_shared_count() == 0)
+                || entry.lock_owner.is_some_and(|owner| blocked_writes.contains(&owner)))
+    }
+
+    /// Fails the newest writes that wait for a long pause, so that half of `max_open_operations` remain for others.
+    fn limit_paused_writes(&mut self, timeout: Duration) {
+        let max_count = self.config.max_open_operations.div_ceil(2);
+        if self.scheduler.get_open_count() <= max_count
+            || !(0..self.arrays.len()).any(|array| self.has_long_pause(array))
+        {
+            return;
+        }
+        let blocked_writes = self.list_blocked_writes();
+        let paused_cache = self.layout.cache_array().filter(|&cache| self.has_long_pause(cache));
+        let find_paused_array = |id: OperationId| {
+            let key =
+                self.iter_locked_entries(id).find(|&key| self.is_waiting_for_pause(key, &blocked_writes));
+            Some((id, key.map(|key| self.sectors[key].location.home).or(paused_cache)?))
+        };
+        let unsent_writes =
+            self.scheduler.list_oldest_first().into_iter().filter(|&id| self.scheduler[id].has_locks);
+        for (id, array) in Vec::from_iter(unsent_writes.filter_map(find_paused_array).skip(max_count)) {
+            let cause =
+                self.get_reported_cause(array).unwrap_or_else(|| self.describe_timeout_after(array, timeout));
+            self.expire_operation(id, VolumeError::Unavailable(cause));
+        }
+    }
+
     /// Returns the operations that wait for one of `homes`, and precede one that does not in the queue of another
     /// home's sector, each with that home and oldest first. It visits each queue position twice.
     fn find_blocking_operations(&self, homes: &[usize]) -> Vec<(OperationId, usize)> {
         let get_mask = |key: EntryKey| -> HomeMask {
             homes.binary_search(&self.sectors[key].location.home).map_or(0, |index| 1 << index)
         };
+        let blocked_writes = self.list_blocked_writes();
         // By the key of the operation.
         let mut awaited_homes: Vec<HomeMask> = Vec::new();
         for (id, _) in self.scheduler.iter() {
-            let keys = self.iter_locked_entries(id).filter(|&key| self.is_waiting_for_home(key));
+            let keys = self.iter_locked_entries(id).filter(|&key| {
+                self.is_waiting_for_home(key) || self.is_waiting_for_pause(key, &blocked_writes)
+            });
             awaited_homes.resize(id.key as usize, 0);
             awaited_homes.push(keys.fold(0, |mask, key| mask | get_mask(key)));
         }

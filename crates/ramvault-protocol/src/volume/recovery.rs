@@ -19,6 +19,8 @@ pub(super) struct Recovery {
     /// Ascending by deadline.
     waiters: VecDeque<(Timestamp, OperationId)>,
     next_retry_time: Timestamp,
+    /// Since when the array's writes have paused at the spare limit.
+    pub paused_since: Option<Timestamp>,
 }
 
 impl<C> VolumeState<C> {

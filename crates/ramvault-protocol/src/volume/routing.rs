@@ -14,6 +14,7 @@ impl<C> VolumeState<C> {
         if let Some(array) = array.filter(|&array| self.arrays[array].members.is_spare_memory_full) {
             self.scheduler.block(id);
             self.arrays[array].paused_writes.push(id);
+            self.schedule_lock_scan();
             return Ok(None);
         }
         Ok(array)
@@ -24,8 +25,10 @@ impl<C> VolumeState<C> {
         let state = &mut self.arrays[array];
         let was_paused = mem::replace(&mut state.members, members).is_spare_memory_full;
         if !members.is_spare_memory_full {
+            state.recovery.paused_since = None;
             state.paused_writes.drain(..).for_each(|id| self.scheduler.wake(id));
         } else if !was_paused {
+            state.recovery.paused_since = Some(self.now);
             self.commands.push_back((array, ArrayCommand::FinishQueuedWrites));
         }
     }
@@ -64,6 +67,7 @@ impl<C> VolumeState<C> {
         }
         if Cap::CacheLines.mark_if(!self.has_lines_for(id)) {
             self.wait_for_lines(id);
+            self.schedule_lock_scan();
             return Ok(None);
         }
         Ok(Some(cache))

@@ -38,7 +38,7 @@ pub(super) struct Availability {
     loss_check: Option<LossCheck>,
     inquiry_time: Timestamp,
     reported: Option<Unavailability>,
-    reported_members: MemberStates,
+    pub reported_members: MemberStates,
     pub deadline: Option<Timestamp>,
 }
 

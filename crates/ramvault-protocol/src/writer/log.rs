@@ -183,7 +183,9 @@ impl ArrayWriter {
         let is_blocking = |link: &Link| {
             link.is_spare_memory_full && !link.is_silent(self.now, self.config.unreachable_timeout)
         };
+        // Without a read quorum, silence does not show that the pause has ended.
         !self.select_slots(is_blocking).is_empty()
+            || (self.availability.reported_members.is_spare_memory_full && !self.has_read_quorum())
     }
 
     fn create_entry(&mut self, write_limit: usize) -> EncodeJob {

@@ -274,3 +274,61 @@ fn a_call_that_is_queued_behind_a_recovery_fails_only_its_own_predecessors() {
     assert!(world.get_update_input(update).is_some());
     assert_eq!(batches.map(|batch| world.get_result(batch).is_some()), [true, true, false]);
 }
+
+fn set_array_paused(world: &mut World, signer: usize, array: usize, is_spare_memory_full: bool) {
+    let members = MemberStates { is_spare_memory_full, ..MemberStates::default() };
+    world.deliver_event(signer, array, ArrayEvent::Members(members));
+}
+
+#[test]
+fn a_paused_home_locks_no_sector_of_another_home() {
+    // The batches wait for lines, or behind direct writes.
+    for (write_routing, first_index) in [(WriteRouting::Automatic, 8), (WriteRouting::AlwaysDirect, 0)] {
+        let mut world =
+            World::new(64, 2, Some(16), VolumeConfig { write_routing, ..VolumeConfig::default() });
+        let signer = world.attach_signer();
+        let (healthy_sector, paused_sectors) = (world.find_sectors(0)[0], world.find_sectors(1));
+        set_array_paused(&mut world, signer, 1, true);
+        paused_sectors[..8].iter().for_each(|&sector| _ = world.write(signer, sector));
+        let batches = [0, 1, 2]
+            .map(|index| world.write_batch(signer, &[healthy_sector, paused_sectors[first_index + index]]));
+        let write = world.write(signer, healthy_sector);
+        world.advance_time(signer, Duration::from_millis(500));
+        world.run_arrays(signer, &[0, CACHE]);
+        assert!(
+            batches.iter().all(|&batch| world.get_result(batch).is_none()),
+            "a short pause fails a batch"
+        );
+        world.advance_time(signer, Duration::from_millis(500));
+        world.run_arrays(signer, &[0, CACHE]);
+        assert!(matches!(world.get_result(write), Some(Ok(_))), "the write waits for another home");
+        for batch in batches {
+            assert!(matches!(world.get_result(batch), Some(Err(VolumeError::Unavailable(_)))));
+        }
+    }
+}
+
+#[test]
+fn the_writes_of_a_paused_array_keep_at_most_half_of_the_open_operations() {
+    for (line_count, array, sector_count) in [(None, 1, 8), (None, 1, 1), (Some(16), CACHE, 8)] {
+        let config = VolumeConfig { max_open_operations: 8, ..VolumeConfig::default() };
+        let mut world = World::new(64, 2, line_count, config);
+        let (signer, sectors) = (world.attach_signer(), world.find_sectors(1));
+        set_array_paused(&mut world, signer, array, true);
+        let writes = Vec::from_iter((0..8).map(|index| world.write(signer, sectors[index % sector_count])));
+        world.advance_time(signer, Duration::from_millis(500));
+        assert!(writes.iter().all(|&write| world.get_result(write).is_none()), "a short pause fails a write");
+        world.advance_time(signer, Duration::from_millis(500));
+        let read = world.read(signer, world.find_sectors(0)[0]);
+        world.run_all_arrays(signer);
+        assert!(matches!(world.get_result(read), Some(Ok(_))), "{:?}", world.get_result(read));
+
+        set_array_paused(&mut world, signer, array, false);
+        world.run_all_arrays(signer);
+        writes[..4].iter().for_each(|&write| _ = world.get_written_version(write));
+        for &write in &writes[4..] {
+            assert!(matches!(world.get_result(write), Some(Err(VolumeError::Unavailable(_)))));
+            world.checker.check_failed_write(&world.records[write]);
+        }
+    }
+}

@@ -1,0 +1,11 @@
+# A home that paused at its spare limit made the calls of other homes fail
+
+**Found by** a model tester of the core. With one member of home 0 paused, transfers into a sector of home 1 made 1,395 of 1,501 writes of that sector time out. With 5,000 writes/s to home 0, a third of the calls of home 1 were `Overloaded`.
+
+**Cause.** A paused home still answers reads, so it counted neither as silent nor as unavailable. Its writes kept their locks, and their share of `max_open_operations`, until they timed out.
+
+**Fix.** After a fifth of `operation_timeout`, the scan of the lock queues treats a paused home as silent for the sectors that can get no line. It also fails the newest waiting writes beyond half of `max_open_operations`, for a paused cache array too.
+
+**Tests.** `a_paused_home_locks_no_sector_of_another_home` and `the_writes_of_a_paused_array_keep_at_most_half_of_the_open_operations`. In both of the tester's cases, all 3,002 calls of home 1 succeed, within 266 ms.
+
+**Cost.** Those writes fail as `Unavailable` before their timeout, although the pause might have ended in time. Above about 16,000 writes/s, the first second of a pause can still take all open operations.
