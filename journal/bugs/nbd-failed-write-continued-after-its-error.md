@@ -10,6 +10,6 @@ At the first failed sector of a request, the server answered `EIO` and dropped t
 
 After an error the server starts no further sector, and answers when the open ones have finished. Each has then committed, been refused, or been sent, and a read is ordered behind a sent write.
 
-Cost: a request with one lost and one unavailable sector is held like one with only the second.
+Cost: a write with one lost and one unavailable sector [waits for one attempt](nbd-held-a-request-that-had-failed.md) of the second.
 
 Test: `a_failed_write_is_answered_only_when_none_of_its_sectors_is_open`, on a store in memory. It was not reproduced on real processes.

@@ -153,17 +153,23 @@ impl<S: SectorStore> Device<S> {
         offset: u64,
         mut output: &mut [u8],
     ) -> Result<(), ErrorCode> {
-        run_concurrently(split_range(offset, output.len()).map(|(sector, range)| {
+        let failure = &SetOnce::new();
+        let reads = split_range(offset, output.len()).map(|(sector, range)| {
             let output = output.split_off_mut(..range.len()).expect("the ranges add up to the length");
             async move {
-                match self.run_operation(origin, || self.store.read_sector(sector)).await? {
+                match self.run_operation(origin, failure, || self.store.read_sector(sector)).await? {
                     Some(data) => output.copy_from_slice(&data.as_ref()[range]),
                     None => output.fill(0),
                 }
                 Ok(())
             }
-        }))
-        .await
+        });
+        // An abandoned read has no effect, so the first error need not wait for the open ones.
+        tokio::select! {
+            biased;
+            result = run_concurrently(failure, reads) => result,
+            error = failure.wait() => Err(*error),
+        }
     }
 
     pub async fn write_range(
@@ -172,42 +178,58 @@ impl<S: SectorStore> Device<S> {
         offset: u64,
         mut data: &[u8],
     ) -> Result<(), ErrorCode> {
-        run_concurrently(split_range(offset, data.len()).map(|(sector, range)| {
-            let data = data.split_off(..range.len()).expect("the ranges add up to the length");
-            self.run_operation(origin, move || self.store.write_sector(sector, range.start, data))
-        }))
+        let failure = &SetOnce::new();
+        run_concurrently(
+            failure,
+            split_range(offset, data.len()).map(|(sector, range)| {
+                let data = data.split_off(..range.len()).expect("the ranges add up to the length");
+                self.run_operation(origin, failure, move || {
+                    self.store.write_sector(sector, range.start, data)
+                })
+            }),
+        )
         .await
     }
 
     /// Discards the whole sectors in a range, and writes zeros to its partial ones.
     pub async fn zero_range(&self, origin: Origin<'_>, offset: u64, length: usize) -> Result<(), ErrorCode> {
         static ZEROS: [u8; SECTOR_BYTES] = [0; SECTOR_BYTES];
-        run_concurrently(split_range(offset, length).map(|(sector, range)| async move {
-            if range.len() == SECTOR_BYTES {
-                self.run_operation(origin, || self.store.discard_sector(sector)).await
-            } else {
-                self.run_operation(origin, || {
-                    self.store.write_sector(sector, range.start, &ZEROS[range.clone()])
-                })
-                .await
-            }
-        }))
+        let failure = &SetOnce::new();
+        run_concurrently(
+            failure,
+            split_range(offset, length).map(|(sector, range)| async move {
+                if range.len() == SECTOR_BYTES {
+                    self.run_operation(origin, failure, || self.store.discard_sector(sector)).await
+                } else {
+                    self.run_operation(origin, failure, || {
+                        self.store.write_sector(sector, range.start, &ZEROS[range.clone()])
+                    })
+                    .await
+                }
+            }),
+        )
         .await
     }
 
-    /// Runs one sector operation, and repeats it while the volume is overloaded or unavailable.
+    /// Runs one sector operation, and repeats it while the volume is overloaded or unavailable. It starts no
+    /// attempt once `failure` has the error of its request.
     ///
     /// A write with an unknown outcome is repeated too. The volume orders the repetition behind the first
     /// attempt, and `write_order` keeps other writes to these bytes from coming between them.
     async fn run_operation<T, F>(
         &self,
         origin: Origin<'_>,
+        failure: &SetOnce<ErrorCode>,
         start_operation: impl Fn() -> F,
     ) -> Result<T, ErrorCode>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let _permit = self.open_sectors.acquire().await.expect("the semaphore is never closed");
+        let _permit = tokio::select! {
+            biased;
+            permit = self.open_sectors.acquire() => permit.expect("the semaphore is never closed"),
+            error = failure.wait() => return Err(*error),
+        };
         // Its timeout has passed behind a request that has failed since. Each attempt would delay all that follow.
         let expiry_time = *self.expiry_time.lock().expect("no holder panics");
         if expiry_time
@@ -217,6 +239,9 @@ impl<S: SectorStore> Device<S> {
         }
         let mut retry_delay = MIN_RETRY_DELAY;
         while self.may_start_operation() && !origin.peer.has_hung_up() {
+            if let Some(&error) = failure.get() {
+                return Err(error);
+            }
             let error = match start_operation().await {
                 Ok(value) => return Ok(value),
                 Err(error) => error,
@@ -278,9 +303,10 @@ fn split_range(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<u
     })
 }
 
-/// Runs up to `MAX_REQUEST_SECTORS` operations at a time, and starts none after the first error. It waits for the
-/// open ones, because the volume would still run an abandoned write, also after a later read of its sector.
+/// Runs up to `MAX_REQUEST_SECTORS` operations at a time, and starts none after the first error, which sets `failure`.
+/// It waits for the open ones, because the volume would still run an abandoned write, also after a later read.
 async fn run_concurrently(
+    failure: &SetOnce<ErrorCode>,
     mut operations: impl Iterator<Item = impl Future<Output = Result<(), ErrorCode>>>,
 ) -> Result<(), ErrorCode> {
     let Some(first) = operations.next() else { return Ok(()) };
@@ -288,12 +314,12 @@ async fn run_concurrently(
     let Some(second) = operations.next() else { return first.await };
     let mut operations = [first, second].into_iter().chain(operations);
     let mut open: FuturesUnordered<_> = operations.by_ref().take(MAX_REQUEST_SECTORS).collect();
-    let mut first_error = None;
     while let Some(result) = open.next().await {
-        first_error = first_error.or(result.err());
-        if first_error.is_none() {
-            open.extend(operations.next());
+        match result {
+            Err(error) => _ = failure.set(error),
+            Ok(()) if failure.initialized() => {}
+            Ok(()) => open.extend(operations.next()),
         }
     }
-    first_error.map_or(Ok(()), Err)
+    failure.get().copied().map_or(Ok(()), Err)
 }

@@ -10,8 +10,12 @@ use tokio::time::{sleep, timeout};
 use super::client::TestServer;
 use super::store::SIZE;
 use super::{OBSERVATION_PERIOD, wait_until};
+use crate::nbd::device::{MAX_OPEN_SECTORS, MAX_REQUEST_SECTORS};
 use crate::nbd::transmission::SHUTDOWN_GRACE_PERIOD;
 use crate::nbd::wire::{ErrorCode, MAX_PAYLOAD_BYTES, command};
+
+/// Far below the outage timeout of a test that uses it.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
 fn create_cause() -> UnavailableCause {
     let (timeout, members) = (Duration::from_secs(5), MemberStates::default());
@@ -102,6 +106,58 @@ async fn a_failed_write_is_answered_only_when_none_of_its_sectors_is_open() {
         assert_eq!(client.receive_reply().await.0, ErrorCode::Io as u32);
         assert_eq!(server.store.finished_count.load(Ordering::SeqCst), 4, "an open write was abandoned");
     }
+}
+
+#[tokio::test]
+async fn a_permanent_error_ends_the_retries_of_the_other_sectors_of_its_request() {
+    let length = 2 * ramvault::SECTOR_BYTES;
+    for command in [command::WRITE, command::TRIM, command::WRITE_ZEROES, command::READ] {
+        let server = TestServer::start_with(Duration::from_secs(3600));
+        let mut client = server.connect().await;
+        server.store.set_outage(Some(create_unavailable()));
+        server.store.refuse_next([create_unavailable(), Error::Lost { cause: create_cause() }]);
+        let payload = vec![1; if command == command::WRITE { length } else { 0 }];
+        client.send_request(command, 0, 0, length as u32, &payload).await;
+        let reply = timeout(REPLY_TIMEOUT, client.receive_reply()).await;
+        assert_eq!(reply, Ok((ErrorCode::Io as u32, 1)), "command {command} is still held");
+    }
+}
+
+#[tokio::test]
+async fn a_failed_read_does_not_wait_for_an_open_attempt_of_another_sector() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    server.store.silence_sectors(0..1);
+    server.store.refuse_next([Error::Lost { cause: create_cause() }]);
+    let reply = timeout(REPLY_TIMEOUT, client.read(0, 2 * ramvault::SECTOR_BYTES as u32)).await;
+    assert_eq!(reply, Ok(Err(ErrorCode::Io as u32)));
+}
+
+#[tokio::test]
+async fn a_failed_write_does_not_wait_for_the_permits_of_held_requests() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    let (sector_bytes, request_sectors) = (ramvault::SECTOR_BYTES as u64, MAX_REQUEST_SECTORS as u64);
+    let held_count = MAX_OPEN_SECTORS as u64 - 1;
+    server.store.silence_sectors(0..held_count);
+    for first in (0..held_count).step_by(MAX_REQUEST_SECTORS) {
+        let length = request_sectors.min(held_count - first) * sector_bytes;
+        client.send_request(command::READ, 0, first * sector_bytes, length as u32, &[]).await;
+    }
+    wait_for_attempts(&server, MAX_OPEN_SECTORS - 1).await;
+
+    // The trim's first sector gets the last permit, and its last sector queues behind another held read.
+    let mut writer = server.connect().await;
+    let stall = server.store.pause_operations().await;
+    let length = (request_sectors + 1) * sector_bytes;
+    writer.send_request(command::TRIM, 0, held_count * sector_bytes, length as u32, &[]).await;
+    wait_for_attempts(&server, MAX_OPEN_SECTORS).await;
+    sleep(OBSERVATION_PERIOD).await;
+    writer.send_request(command::READ, 0, 0, 1, &[]).await;
+    sleep(OBSERVATION_PERIOD).await;
+    server.store.fail_sector(held_count + 1, Error::Lost { cause: create_cause() });
+    drop(stall);
+    assert_eq!(timeout(REPLY_TIMEOUT, writer.receive_reply()).await, Ok((ErrorCode::Io as u32, 1)));
 }
 
 #[tokio::test]
