@@ -9,22 +9,36 @@ Cost: one silent or partitioned home blocks every attach of such a volume. A vol
 
 Test: `a_predecessor_gets_no_commit_from_a_home_that_its_successor_has_not_reached`. Two tests that attached beside a silent home now report that home as lost.
 
-## A faked loss has no fix
+## A faked loss
 
-A host can fake a loss with blank enclaves. Divide the homes into two sets, called home 0 and home 1 below. Take signer A, and its successor B, to which the host shows home 1 as lost. It shows home 0 as lost to A.
+A host can fake a loss with blank enclaves. The successor then skipped that home, and both signers committed.
 
-1. B gets the same messages as when home 1 is really lost and A has crashed. If it refuses, the intact home 0 is unreadable for ever, because no signer can attach and a migration needs every home.
-2. A gets the same messages as when home 0 is really lost and there is no successor. If it refuses, the intact home 1 is unreadable.
+Each call now also waits for confirmations from a quorum of homes: more than half, or half with home 0. A write waits before it is sent. A signer that has attached less than a quorum is read-only.
+So a successor that can commit has fenced its predecessor on every home. A predecessor of an earlier release still confirms on one home only.
+
+Tests: `a_predecessor_gets_no_commit_from_a_home_whose_loss_the_host_fakes`, `exactly_one_signer_commits_however_the_host_divides_the_homes`, and on real processes `without_a_cache_array_a_minority_of_the_homes_is_read_only`.
+
+### Cost
+
+Only volumes with several homes and no cache array pay it. Calls stall while no quorum answers, and a real loss of the quorum makes the volume read-only for good. With two homes, that is the loss of home 0.
+
+Median latency of `ramvault bench --seconds 4 --polling false`, one run each on an overloaded machine. The old signer was a release build and the new one a development build, so the figures are rough.
+
+| homes | calls/s | before | after |
+|---|---|---|---|
+| 3 | 200 | 2.4 ms | 5.1 ms |
+| 3 | 5,000 | 5.2 ms | 8.8 ms |
+| 32 | 200 | 2.5 ms | 19.5 ms |
+| 32 | 5,000 | 12.3 ms | 21.7 ms |
+
+## What stays open, and why
+
+A read-only attach does not fence a predecessor that keeps a quorum. Take signer A, and its successor B, to which the host shows a quorum of homes as lost. It shows the other homes as lost to A.
+
+1. B gets the same messages as when that quorum is really lost and A has crashed. If it refuses, the intact homes are unreadable for ever, because no signer can attach and a migration needs every home.
+2. A gets the same messages as when the other homes are really lost and there is no successor. If it refuses, the intact quorum is unreadable.
 3. The host delivers nothing between the two sides, and controls both clocks, so neither a message nor a lease can separate the cases.
 
-So either both serve, or the real loss of one set destroys the other's data, which breaks promise 1 for those arrays. Every rule that fences here picks the second for some loss:
+So either both serve, or a real loss destroys intact data, as it [once did](lost-home-blocked-the-others.md). Only A commits, and no old value is returned: each home has one owner, and B gets `Lost` for A's sectors.
 
-| each call confirms on | intact homes become unreadable after the loss of |
-|---|---|
-| home 0, as in release 0.1.0, where [it was a bug](lost-home-blocked-the-others.md) | home 0 |
-| a majority of the homes, which is 33 arrays by default and was not built | half of the homes, so one of two |
-| every home that it does not see lost | none, but the host then fakes the second loss too |
-
-Letting both serve loses nothing and returns no old value. Each home has one owner, B gets `Lost` for A's sectors, and whoever attaches them later sees A's writes (`a_signer_that_keeps_home_0_gets_no_result_from_the_homes_of_its_successor`).
-
-`a_predecessor_gets_no_commit_from_a_home_whose_loss_the_host_fakes` fakes both losses, and is expected to fail.
+`a_read_only_attach_fences_a_predecessor_that_keeps_a_quorum_of_homes` is expected to fail.

@@ -56,7 +56,22 @@ fn a_home_without_a_quorum_does_not_block_a_takeover() {
 
 #[test]
 fn without_a_cache_array_the_other_homes_outlive_home_0() {
-    let cluster = TestCluster::start_with(&["--arrays", "2", "--sectors", "64", "--no-cache"]);
+    assert_homes_outlive_home_0(3, |result| assert!(result.is_ok(), "{result:?}"));
+}
+
+#[test]
+fn without_a_cache_array_a_minority_of_the_homes_is_read_only() {
+    assert_homes_outlive_home_0(2, |result| {
+        assert!(
+            matches!(result, Err(Error::Lost { cause: ramvault::UnavailableCause::ReadOnly { .. } })),
+            "{result:?}"
+        )
+    });
+}
+
+fn assert_homes_outlive_home_0(home_count: u64, check_write: fn(Result<(), Error>)) {
+    let cluster =
+        TestCluster::start_with(&["--arrays", &home_count.to_string(), "--sectors", "64", "--no-cache"]);
     let signer = cluster.attach();
     write_all_sectors(&signer);
     cluster.kill_members(&[(0, 0), (0, 1), (0, 2), (0, 3)]);
@@ -66,12 +81,13 @@ fn without_a_cache_array_the_other_homes_outlive_home_0() {
         match successor.read(sector).wait() {
             Ok(value) => {
                 assert_eq!(value.data().unwrap()[0], sector as u8);
-                successor.write_if(sector, value.version(), b"new").wait().unwrap();
+                check_write(successor.write_if(sector, value.version(), b"new").wait().map(drop));
                 served_count += 1;
             }
             Err(error) => assert!(matches!(error, Error::Lost { .. }), "{error}"),
         }
     }
-    assert_eq!(served_count, SECTOR_COUNT / 2);
+    let lost_counts = SECTOR_COUNT / home_count..=SECTOR_COUNT.div_ceil(home_count);
+    assert!(lost_counts.contains(&(SECTOR_COUNT - served_count)), "served_count {served_count}");
     wait_until("the first signer is fenced", || signer.read(0).wait().is_err_and(|error| error.is_fenced()));
 }

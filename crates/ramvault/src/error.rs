@@ -103,7 +103,8 @@ impl Error {
         }
     }
 
-    /// Returns whether the sector's home belongs to another signer, which need not be a successor.
+    /// Returns whether the sector's home belongs to another signer, which need not be a successor, or this signer
+    /// has lost its quorum of homes.
     ///
     /// ```
     /// use ramvault::{ArrayName, Error, UnavailableCause};
@@ -113,7 +114,13 @@ impl Error {
     /// assert!(error.needs_new_attach() && !error.is_retryable() && !error.is_fenced());
     /// ```
     pub fn needs_new_attach(&self) -> bool {
-        matches!(self, Self::Unavailable { cause: UnavailableCause::OtherOwner { .. }, .. })
+        matches!(
+            self,
+            Self::Unavailable {
+                cause: UnavailableCause::OtherOwner { .. } | UnavailableCause::HomeQuorumLost { .. },
+                ..
+            }
+        )
     }
 }
 

@@ -182,6 +182,7 @@ impl<C> VolumeState<C> {
             self.acquire_locks(id);
         }
         self.scheduler[id].first_confirmation_token = self.get_next_confirmation_token(id);
+        self.request_home_quorum(id);
         self.scheduler[id].write_count = write_count;
         self.awaited_write_count += write_count;
         for index in 0..self.scheduler[id].targets.len() {
@@ -266,6 +267,7 @@ impl<C> VolumeState<C> {
         if !self.can_await_recovery(deciding) {
             self.check_availability(deciding)?;
         }
+        self.check_home_quorum(locations[0].home)?;
         // A load outlives a cancelled operation, so those that no open operation can account for count too.
         let open_count = self.scheduler.get_open_count();
         let orphaned_count = self.open_load_count.saturating_sub(open_count + self.awaited_write_count);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::barrier::Barrier;
+use super::home_quorum::QuorumProgress;
 use super::recovery::Recovery;
 use super::sectors::{EntryKey, WritePosition};
 use super::write_back::WriteBackOrder;
@@ -55,6 +56,7 @@ pub(super) struct ArrayState {
     pub commits: Barrier,
     pub stable_waits: Barrier,
     pub confirmations: Barrier,
+    pub quorum: QuorumProgress,
     pub open_load_count: usize,
     /// For a home: how many of its sectors have a dirty line.
     pub dirty_count: usize,

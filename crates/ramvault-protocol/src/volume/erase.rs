@@ -49,6 +49,7 @@ impl<C> VolumeState<C> {
         if deciding != home {
             self.send_stable_wait(deciding, id);
         }
+        self.wait_for_home_quorum(id);
         self.wait_for_target_erasure(id, self.sectors[key].sector);
         self.scheduler[id].step = Step::Complete(Ok(Outcome::Erased));
         Ok(())

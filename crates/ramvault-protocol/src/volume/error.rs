@@ -47,6 +47,16 @@ pub enum UnavailableCause {
         "line {index} of the cache array is unreadable, and the connected signer may have its only copy; keep that signer running"
     )]
     UnreadableLine { index: u32 },
+    /// Only without a cache array. The sector's own home is not lost.
+    #[error(
+        "{array} is lost, which leaves a volume without a cache array no quorum of homes; attach again to read the other homes"
+    )]
+    HomeQuorumLost { array: ArrayName },
+    /// Only from a write without a cache array. The sector stays readable.
+    #[error(
+        "{array} is lost, which leaves a volume without a cache array no quorum of homes, so it is read-only"
+    )]
+    ReadOnly { array: ArrayName },
 }
 
 impl UnavailableCause {
@@ -55,6 +65,8 @@ impl UnavailableCause {
             Self::Array { array, .. }
             | Self::AttachTimeout { array, .. }
             | Self::Timeout { array, .. }
+            | Self::HomeQuorumLost { array }
+            | Self::ReadOnly { array }
             | Self::OtherOwner { array, .. } => array,
             Self::UnreadableLine { .. } => ArrayName::Cache,
         }
@@ -62,7 +74,7 @@ impl UnavailableCause {
 
     /// See [`Unavailability::is_lost`].
     pub fn is_lost(&self) -> bool {
-        matches!(self, Self::Array { cause, .. } if cause.is_lost())
+        matches!(self, Self::Array { cause, .. } if cause.is_lost()) || matches!(self, Self::ReadOnly { .. })
     }
 }
 

@@ -20,6 +20,7 @@ mod erase;
 mod error;
 mod export;
 mod header;
+mod home_quorum;
 mod layout;
 mod lifecycle;
 mod lines;

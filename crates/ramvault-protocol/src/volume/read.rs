@@ -38,6 +38,7 @@ impl<C> VolumeState<C> {
     ) {
         self.wait_for_commit(self.sectors[key].last_write, id);
         self.wait_for_confirmation(id);
+        self.wait_for_home_quorum(id);
         self.release_locks(id);
         self.scheduler[id].step = Step::Complete(result);
     }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::array::ArrayState;
 use super::attach::{AttachProgress, Purpose};
 use super::export::Export;
+use super::home_quorum::HomeQuorum;
 use super::lifecycle::LifecycleChange;
 use super::lines::LinePool;
 use super::prefetch::PREFETCH_DISTANCE;
@@ -84,6 +85,7 @@ pub struct VolumeState<C> {
     pub(super) update_errors: BTreeMap<OperationId, VolumeError>,
     /// The arrays from which an operation needs a confirmation that has not been sent.
     pub(super) requested_confirmations: Vec<usize>,
+    pub(super) home_quorum: HomeQuorum,
     /// The loads that operations have started. The background load and eviction have their own limits.
     pub(super) open_load_count: usize,
     /// The sectors that read as `Corrupt`. Their next write goes to the home at once, which ends its damage.
@@ -131,6 +133,7 @@ impl<C> VolumeState<C> {
             scheduler: Scheduler::new(),
             update_errors: BTreeMap::new(),
             requested_confirmations: Vec::new(),
+            home_quorum: HomeQuorum::default(),
             open_load_count: 0,
             corrupt_sectors: SectorSet::default(),
             awaited_write_count: 0,
@@ -218,7 +221,8 @@ impl<C> VolumeState<C> {
             ArrayEvent::Committed { .. } => {}
             ArrayEvent::Acknowledged { token } => self.handle_commit(array, token),
             ArrayEvent::Confirmed { token } => {
-                self.arrays[array].confirmations.advance_to(token, &mut self.scheduler)
+                self.arrays[array].confirmations.advance_to(token, &mut self.scheduler);
+                self.handle_quorum_confirmation(array, token);
             }
             ArrayEvent::Stable { token } => {
                 self.arrays[array].stable_waits.advance_to(token, &mut self.scheduler)
@@ -240,6 +244,7 @@ impl<C> VolumeState<C> {
                 self.fail_lock_holders_if_unavailable(array);
                 self.finish_probe_if_complete();
                 self.finish_attach_if_complete();
+                self.fail_operations_without_home_quorum();
             }
         }
         if is_answer {
@@ -251,6 +256,7 @@ impl<C> VolumeState<C> {
 
     pub fn poll_command(&mut self) -> Option<(usize, ArrayCommand)> {
         self.wake_line_waiters();
+        self.start_quorum_round();
         self.commands.pop_front().or_else(|| self.poll_confirmation())
     }
 

@@ -80,6 +80,7 @@ impl<C> VolumeState<C> {
     fn remove_closed_waiters(&mut self) {
         let scheduler = &self.scheduler;
         self.lines.waiters.retain(|&id| scheduler.is_open(id));
+        self.home_quorum.rounds.remove_closed_waiters(scheduler);
         for array in &mut self.arrays {
             array.commits.remove_closed_waiters(scheduler);
             array.confirmations.remove_closed_waiters(scheduler);
@@ -101,7 +102,7 @@ impl<C> VolumeState<C> {
             .chain(owner_targets)
             .map(|target| self.sectors[target.entry].location.home);
         let deciding = self.layout.get_deciding_array(self.sectors[operation.targets[0].entry].location.home);
-        let arrays = [deciding].into_iter().chain(homes);
+        let arrays = [deciding].into_iter().chain(homes).chain(self.list_unconfirmed_homes(operation));
         let cause = arrays.clone().find_map(|array| {
             self.get_reported_cause(array).or_else(|| {
                 (!self.arrays[array].is_attached).then(|| self.describe_attach_timeout(array, timeout))

@@ -26,6 +26,11 @@ impl<C> VolumeState<C> {
                     return Ok(());
                 }
             }
+            self.check_writable(id)?;
+            self.wait_for_home_quorum(id);
+            if self.scheduler.is_blocked(id) {
+                return Ok(());
+            }
             self.send_operation(id, array, self.next_version);
             self.next_version.counter += 1;
         }

@@ -8,7 +8,7 @@ use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayProbe, Lifecycle, Slot, U
 use crate::model::UNAVAILABILITY;
 use crate::world::{CACHE, SECOND, World, create_world};
 
-fn create_loss_event() -> ArrayEvent {
+pub fn create_loss_event() -> ArrayEvent {
     ArrayEvent::Availability(Err(Unavailability {
         lost_slots: (0..4).map(Slot).collect(),
         ..*UNAVAILABILITY
@@ -111,7 +111,7 @@ fn a_signer_that_keeps_home_0_gets_no_result_from_the_homes_of_its_successor() {
     let mut world = World::new(64, 3, None, VolumeConfig::default());
     let (stale, successor) = start_owner_and_standby(&mut world);
     let sector = world.find_sectors(2)[0];
-    assert_write_commits(&mut world, stale, 2, &[2]);
+    assert_write_commits(&mut world, stale, 2, &[1, 2]);
 
     // The host only pretends that home 0 is lost.
     world.deliver_event(successor, 0, create_loss_event());
@@ -120,11 +120,11 @@ fn a_signer_that_keeps_home_0_gets_no_result_from_the_homes_of_its_successor() {
         world.signers[successor].connections[1..].iter().all(|connection| connection.spares_version_1_owner)
     );
     let read = world.read(successor, sector);
-    world.run_arrays(successor, &[2]);
+    world.run_arrays(successor, &[1, 2]);
     assert!(matches!(world.get_result(read), Some(Ok(Outcome::Read(value))) if value.version.epoch == 2));
 
     let read = world.read(stale, sector);
-    world.run_arrays(stale, &[0, 1]);
+    world.run_arrays(stale, &[0]);
     assert_eq!(world.get_result(read), None);
     world.run_all_arrays(stale);
     assert_eq!(world.get_result(read), Some(&Err(VolumeError::Fenced { epoch: 2 })));
@@ -145,7 +145,7 @@ fn an_attach_without_a_cache_array_ends_only_after_it_has_fenced_every_home_that
     let (read, write) = (world.read(stale, sectors[0]), world.write(stale, sectors[1]));
     world.run_all_arrays(stale);
     assert_eq!(world.get_result(read), Some(&Err(VolumeError::Fenced { epoch: 2 })));
-    assert!(matches!(world.get_result(write), Some(Err(VolumeError::OutcomeUnknown(_)))));
+    assert_eq!(world.get_result(write), Some(&Err(VolumeError::Fenced { epoch: 2 })));
 }
 
 #[test]
@@ -201,14 +201,14 @@ fn a_predecessor_whose_home_was_silent_does_not_fence_the_only_signer() {
         world.run_all_arrays(signer);
 
         assert_eq!(world.signers[signer].state.get_status(), &VolumeStatus::Serving { epoch: 2 });
-        assert_write_commits(&mut world, signer, 1, &[1]);
+        assert_write_commits(&mut world, signer, 1, &[1, 2]);
         let write = world.write(signer, world.find_sectors(0)[0]);
         let Some(Err(VolumeError::Unavailable(cause))) = world.get_result(write) else {
             panic!("expected a refusal")
         };
         assert!(cause.to_string().contains("attach again"), "{cause}");
         let successor = world.attach_signer();
-        assert_write_commits(&mut world, successor, 0, &[0]);
+        assert_write_commits(&mut world, successor, 0, &[0, 1]);
     }
 }
 
@@ -347,9 +347,7 @@ fn a_predecessor_gets_no_commit_from_a_home_that_its_successor_has_not_reached()
     assert_only_one_signer_serves(ArrayEvent::Availability(Err(*UNAVAILABILITY)));
 }
 
-/// Open: `journal/bugs/predecessor-serves-an-unreached-home.md`.
 #[test]
-#[should_panic(expected = "the predecessor got a commit")]
 fn a_predecessor_gets_no_commit_from_a_home_whose_loss_the_host_fakes() {
     assert_only_one_signer_serves(create_loss_event());
 }

@@ -3,6 +3,7 @@
 mod attach;
 mod checker;
 mod eviction;
+mod home_quorum;
 mod limits;
 mod model;
 mod ordering;

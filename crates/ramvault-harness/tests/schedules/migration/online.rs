@@ -401,7 +401,7 @@ fn writes_that_outpace_the_copy_leave_the_source_serving() {
     let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
     assert_eq!(
         (result, errors),
-        (Err(MigrationError::WritesOutpaceCopy { pending_count: 5, limit: 2 }), Vec::new())
+        (Err(MigrationError::WritesOutpaceCopy { pending_count: 4, limit: 2 }), Vec::new())
     );
 }
 
