@@ -12,7 +12,7 @@
 It needs protocol version 5 on both. Below that, the host lets a slot return only while no signer is connected, or if the signer has dialed the successor by itself, as a new one does.
 
 **Third fix.** A model tester of operations paused the signer for 8 s. Without its session nothing was tested, and all waiting slots returned; a restart of the signer did the same.
-A test that has failed for 5 s now counts until a signer passes it. At first it also counted under an older signer, which cannot, so a model tester's `move` never finished after a rollback. `status` also names the voters that have no session with the connected signer, for which it had shown nothing.
+A test that has failed for 5 s now counts until a signer passes it. At first it also counted under an older signer, which cannot, so a model tester's `move` never finished after a rollback. It now [expires](signer-rollback-returned-slots-to-firewalled-hosts.md) under such a signer. `status` also names the voters that have no session with the connected signer, for which it had shown nothing.
 
 **Open.** While the member is silent, its peers list the filled successor without a test, so a pause of 2 s returns that slot. Four such pauses stop the signer's calls until the firewall is corrected; no data is lost.
 Peers could test too, but must list the successor in the end: if the member is dead, refusing leaves the array without that shard, and blocks `wait_erased`. A timeout would only lengthen the pause that it takes.

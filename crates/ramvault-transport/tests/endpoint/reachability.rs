@@ -22,6 +22,15 @@ fn add_successor(network: &mut Network, address_index: Option<usize>) -> usize {
     successor
 }
 
+/// Adds a second client, below `DIAL_TEST_VERSION`.
+fn connect_older_client(network: &mut Network) -> usize {
+    let versions = VersionRange { min: 1, max: DIAL_TEST_VERSION - 1 };
+    let node = LocalNode::client(&network.keys.credential_key).with_versions(versions);
+    let older_client = network.add_node(node, None, network.addresses.clone());
+    network.wait_until(|network| network.get_node(0).endpoint.get_status().client_count == 2);
+    older_client
+}
+
 fn is_unreachable(network: &mut Network, client: usize, successor: usize) -> bool {
     let (now, client, key) =
         (network.get_time(), network.get_node(client).key, network.get_node(successor).key);
@@ -81,14 +90,31 @@ fn a_dial_test_needs_a_connected_client_of_version_5_and_another_address() {
     assert!(!is_unreachable(&mut network, client, successor));
 
     let successor = add_successor(&mut network, Some(1));
-    let versions = VersionRange { min: 1, max: DIAL_TEST_VERSION - 1 };
-    let node = LocalNode::client(&network.keys.credential_key).with_versions(versions);
-    let older_client = network.add_node(node, None, network.addresses.clone());
-    network.wait_until(|network| network.get_node(0).endpoint.get_status().client_count == 2);
-    assert!(!is_unreachable(&mut network, older_client, successor));
-    // It could never pass the test that its predecessor has failed.
-    assert_stays_unreachable(&mut network, client, successor);
+    let older_client = connect_older_client(&mut network);
     assert!(!is_unreachable(&mut network, older_client, successor));
     let absent_client = network.add_node(LocalNode::client(&network.keys.credential_key), None, vec![]);
+    assert!(!is_unreachable(&mut network, absent_client, successor));
+}
+
+#[test]
+fn a_failed_dial_test_expires_only_after_30_s_under_an_older_client() {
+    let mut network = Network::start();
+    let (client, successor) = (network.connect_client(), add_successor(&mut network, Some(1)));
+    let older_client = connect_older_client(&mut network);
+    let absent_client = network.add_node(LocalNode::client(&network.keys.credential_key), None, vec![]);
+    // Each of these owners restarts the 30 s.
+    for previous_client in [client, absent_client, client] {
+        assert_stays_unreachable(&mut network, previous_client, successor);
+        for elapsed_seconds in 0..20 {
+            assert!(
+                is_unreachable(&mut network, older_client, successor),
+                "expired after {elapsed_seconds} s"
+            );
+            network.advance_time(Duration::from_secs(1));
+        }
+    }
+    // It could never pass the test that its predecessor has failed.
+    network.advance_time(Duration::from_secs(10));
+    assert!(!is_unreachable(&mut network, older_client, successor));
     assert!(!is_unreachable(&mut network, absent_client, successor));
 }
