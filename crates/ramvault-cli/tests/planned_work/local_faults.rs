@@ -1,6 +1,7 @@
 //! Commands and drains beside an output, a directory or a disk that takes no writes.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -51,6 +52,25 @@ fn assign_standbys_restores_lost_and_damaged_builds() {
     (0..4).for_each(|index| fs::remove_file(get_host_path(index)).unwrap());
     assert_success(cluster.run(&["assign-standbys"]));
     assert!((0..5).all(|index| fs::read(get_host_path(index)).is_ok_and(|content| content == expected)));
+}
+
+#[test]
+fn upgrade_replaces_a_damaged_copy_of_the_running_build_and_does_not_execute_it() {
+    let (cluster, _hosts) = start_deployment(5);
+    let measurement = cluster.cluster().get_layout().arrays[0].members[0].certificate.measurement;
+    let operator_path = cluster.directory().join(format!("builds/{measurement}/ramvault-enclave"));
+    let expected = fs::read(&operator_path).unwrap();
+    fs::set_permissions(&operator_path, Permissions::from_mode(0o700)).unwrap();
+    fs::write(&operator_path, "#!/bin/sh\n: >\"$0.executed\"\nexit 1\n").unwrap();
+    let build_path = cluster.directory().join("release-2");
+    fs::write(&build_path, [&expected[..], b"2"].concat()).unwrap();
+    let build_path = build_path.to_str().unwrap();
+    assert_success(cluster.run(&["sign", build_path, "--release=2"]));
+
+    let output = cluster.run(&["upgrade", build_path, "--margin=2"]);
+    assert!(!operator_path.with_extension("executed").exists(), "upgrade executed the damaged build");
+    assert_success(output);
+    assert!(fs::read(&operator_path).unwrap() == expected);
 }
 
 /// A library for `LD_PRELOAD`. Its `fsync` blocks or fails while the file `FAULT_PATH` says so.

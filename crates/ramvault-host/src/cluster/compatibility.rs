@@ -45,7 +45,9 @@ impl Cluster {
             .map(|((_, member), _)| (member.certificate.release, member.certificate.measurement))
             .collect();
         for (release, measurement) in builds {
-            self.hosts.restore_build(measurement, |host| is_reachable(status, &host.name))?;
+            if !self.directory().has_executable(measurement) {
+                self.hosts.download_build(measurement, |host| is_reachable(status, &host.name))?;
+            }
             let running_versions = self.read_protocol_versions(release, measurement)?;
             ensure!(
                 versions.negotiate_version(running_versions).is_some(),
@@ -57,6 +59,7 @@ impl Cluster {
         Ok(())
     }
 
+    /// Executes the directory's copy of `measurement`, which the caller has verified.
     fn read_protocol_versions(&self, release: Release, measurement: Measurement) -> Result<VersionRange> {
         let path = self.directory().get_executable_path(measurement);
         let output = query_program(&path, &[VERSIONS_OPTION])

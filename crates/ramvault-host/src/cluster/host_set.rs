@@ -98,6 +98,7 @@ impl HostSet {
     }
 
     /// Downloads a build that the cluster directory lacks from the first selected host that has it.
+    /// It keeps a damaged copy, so the caller must not execute the file.
     pub fn restore_build(
         &self,
         measurement: Measurement,
@@ -109,7 +110,11 @@ impl HostSet {
         self.download_build(measurement, filter)
     }
 
-    fn download_build(&self, measurement: Measurement, filter: impl Fn(&HostConfig) -> bool) -> Result<()> {
+    pub fn download_build(
+        &self,
+        measurement: Measurement,
+        filter: impl Fn(&HostConfig) -> bool,
+    ) -> Result<()> {
         let clients = self.create_clients(filter);
         let download_build = |client: &HostClient| client.download_build(measurement, &self.directory);
         let mut result = Err(anyhow!("no host answers"));
