@@ -23,7 +23,4 @@ Cost: the lost home's sectors stay in the retired source, and no command reads t
 The tests are `a_target_that_loses_a_home_in_its_activation_serves_the_others` and `a_home_that_is_still_importing_fails_only_its_own_sectors`.
 `an_attach_that_meets_an_importing_home_after_fencing_reports_its_effect` required `OutcomeUnknown` with a cache array. It now requires that this signer serves, and `OutcomeUnknown` without one. The old assertion required the very failure that this fix removes. Both forms still exclude what it guarded against: an attach that fences the signer and then reports no effect.
 
-## Still open
-
-A model tester lost home 0 of a target without a cache array after its activation, and before that of the other homes. No quorum then shows that the target was activated and not replaced, so its other homes stay importing.
-The survivors' active record is no proof as it is, because the host can show members that missed the import. No fix has been tried. `a_target_that_loses_home_0_in_its_activation_serves_the_others` is expected to fail.
+The loss of home 0 was [fixed later](target-lost-its-leading-array.md).

@@ -21,7 +21,7 @@ Cost: one more read per home in the cutover. A target without a home used to ser
 
 ## Still open
 
-If the target loses its leading array and a home, nothing can prove that it never served: the host could show blank enclaves while the real ones serve, and a second copy would then bring old counters back.
+If the target loses its leading array and a home, nothing can prove that this home never served: the host could show blank enclaves while the real ones serve, and a second copy would then bring old counters back.
 The same holds for a home that is lost between its last read and the activation, which looks like one that served a write and was lost then.
 
 ## A failed attempt: a target that loses only its cache array
@@ -35,11 +35,10 @@ No check can refuse only that history. The source's members and the failed targe
 Released members and signers also reject a record that changes a retired lifecycle.
 
 The gain would have been small. The fault exceeds the three losses that the promises cover, and just after the activation the same fault loses the volume in any design.
-`a_replaced_target_whose_home_is_still_importing_is_not_replaced_again` is the schedule that failed.
+`a_replaced_target_whose_home_is_still_importing_is_not_replaced_again` is the schedule that failed. A [second attempt](target-lost-its-leading-array.md) succeeded, by refusing both histories.
 
 ## Tests
 
 `a_target_that_loses_a_home_just_before_the_retirement_is_replaced` requires that exactly one volume serves every sector after the replacement.
 `a_target_that_is_lost_just_before_the_retirement_leaves_the_source_active` has the same fault, and requires that without one. By the argument under Cause it cannot pass, and it is expected to fail.
 The other tests of `migration/replacement.rs` race the two targets, and `a_target_that_loses_a_home_after_the_retirement_is_replaced` uses real processes.
-Expected to fail: `a_target_that_loses_its_cache_array_just_before_the_retirement_is_replaced`.

@@ -28,7 +28,7 @@ pub use identifiers::{
     ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,
     Timestamp, Version,
 };
-pub use lifecycle::{Lifecycle, VolumeId};
+pub use lifecycle::{Lifecycle, LifecycleHistory, VolumeId};
 pub use limits::{Cap, Limits};
 pub use member::{
     CellLayout, Counters, LeaveRefusal, Member, MemberConfig, MemberSetup, MemberStatus, MemoryPlan,

@@ -35,13 +35,29 @@ pub enum Lifecycle {
     },
 }
 
+/// What a record proves about the earlier ones. A node of protocol version 4 or below turns it into `Unknown`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LifecycleHistory {
+    #[default]
+    Unknown,
+    /// The array became active by the end of an import from `source`.
+    ImportFinished { source: VolumeId },
+    /// The array retired while it was importing.
+    ImportAborted,
+    /// Every owner since the retirement has set `allows_successor_change`, so none has activated another volume.
+    MutableSuccessor,
+}
+
 impl Lifecycle {
     pub(crate) fn is_retired(self) -> bool {
         matches!(self, Self::Retired { .. })
     }
 
     /// Returns whether the next record may have the lifecycle `next`.
-    pub(crate) fn can_change_to(self, next: Self) -> bool {
+    pub(crate) fn can_change_to(self, next: Self, history: LifecycleHistory) -> bool {
+        if let (Self::Retired { successor: Some(_) }, Self::Retired { successor: Some(_) }) = (self, next) {
+            return self != next && history == LifecycleHistory::MutableSuccessor;
+        }
         matches!(
             (self, next),
             (Self::Active, Self::Importing { .. } | Self::Retired { .. })

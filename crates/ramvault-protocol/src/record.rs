@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::{MAX_MESSAGE_BYTES, estimate_largest_message_bytes};
 use crate::{
-    ArrayId, Destination, Epoch, Identity, Lifecycle, NodeKey, Release, Segment, Slot, SlotSet, Version,
+    ArrayId, Destination, Epoch, Identity, Lifecycle, LifecycleHistory, NodeKey, Release, Segment, Slot,
+    SlotSet, Version,
 };
 
 /// No array reaches this. It leaves a writer 2^63 sequence numbers, so that a peer's record cannot overflow them.
@@ -85,6 +86,7 @@ impl Genesis {
             min_release: self.min_release,
             lifecycle: Lifecycle::Active,
             swapped_slot: None,
+            history: LifecycleHistory::Unknown,
         }
     }
 }
@@ -123,6 +125,9 @@ pub struct Record {
     /// The slot that this record gives to a candidate. A member of protocol version 1 drops it.
     #[serde(default)]
     pub swapped_slot: Option<Slot>,
+    /// Protocol version 5 has it, after the rest of the message.
+    #[serde(skip)]
+    pub history: LifecycleHistory,
 }
 
 impl Record {
@@ -165,7 +170,7 @@ impl Record {
             && self.slots.len() == earlier.slots.len()
             && self.min_release >= earlier.min_release
             && self.get_epoch() >= earlier.get_epoch()
-            && (self.lifecycle == earlier.lifecycle || !earlier.lifecycle.is_retired())
+            && (self.lifecycle.is_retired() || !earlier.lifecycle.is_retired())
             && self.slots.iter().all(|occupancy| occupancy.join_start <= self.start)
     }
 }

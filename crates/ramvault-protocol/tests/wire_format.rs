@@ -11,8 +11,9 @@ use ramvault_protocol::message::{
     Progress, Write,
 };
 use ramvault_protocol::{
-    ArrayId, Content, Identity, Lifecycle, Message, MessageError, NodeKey, Occupancy, Owner, PrefillStage,
-    Record, SectorIndex, SectorShards, Segment, ShardBatch, Slot, SlotSet, Version, VolumeId,
+    ArrayId, Content, Identity, Lifecycle, LifecycleHistory, Message, MessageError, NodeKey, Occupancy,
+    Owner, PrefillStage, Record, SectorIndex, SectorShards, Segment, ShardBatch, Slot, SlotSet, Version,
+    VolumeId,
 };
 
 /// One line per message, in variant order: the variant's name and the hexadecimal encoding.
@@ -53,6 +54,7 @@ fn create_record() -> Arc<Record> {
         min_release: 10,
         lifecycle: Lifecycle::Active,
         swapped_slot: None,
+        history: LifecycleHistory::Unknown,
     })
 }
 
@@ -80,6 +82,7 @@ fn create_version_1_messages() -> Vec<Message> {
             epoch: 2,
             challenge: None,
             spares_version_1_owner: false,
+            allows_successor_change: false,
             lifecycle: Lifecycle::Active,
         }),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 0 },
@@ -155,12 +158,14 @@ fn create_version_2_messages() -> Vec<Message> {
             epoch: 2,
             challenge: Some(challenge),
             spares_version_1_owner: true,
+            allows_successor_change: false,
             lifecycle: Lifecycle::Importing { source: volume_id },
         }),
         Body::WrongLifecycle,
         Body::ChangeLifecycle(ChangeLifecycle {
             lifecycle: Lifecycle::Retired { successor: None },
             challenge: None,
+            allows_successor_change: false,
         }),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2 },
         Body::Ack(Ack { stamp: 51, progress, gap: None, is_spare_memory_full: false, counts_shards: true }),
@@ -234,8 +239,17 @@ fn create_version_4_messages() -> Vec<Message> {
 fn create_version_5_messages() -> Vec<Message> {
     let mut messages = create_version_4_messages();
     for message in &mut messages {
-        if let Body::Presence(presence) = &mut message.body {
-            presence.has_peer_quorum = Some(true);
+        match &mut message.body {
+            Body::Presence(presence) => presence.has_peer_quorum = Some(true),
+            Body::Attach(request) => request.allows_successor_change = true,
+            Body::ChangeLifecycle(request) => request.allows_successor_change = true,
+            Body::Record(record) => Arc::make_mut(record).history = LifecycleHistory::MutableSuccessor,
+            Body::Accept { record, .. } => Arc::make_mut(record).history = LifecycleHistory::ImportAborted,
+            Body::Promise { accepted: Some((_, record)), .. } => {
+                let source = VolumeId(ArrayId([0x33; 32]));
+                Arc::make_mut(record).history = LifecycleHistory::ImportFinished { source };
+            }
+            _ => {}
         }
     }
     let query = ramvault_protocol::message::OwnerQuery { standby: NodeKey([0x44; 32]), stamp: 85 };

@@ -1,9 +1,11 @@
 //! The bytes of a message in each protocol version.
 
+use std::sync::Arc;
+
 use ramvault_codec::SecretBytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Body, MAX_MESSAGE_BYTES, Message, version1};
+use super::{Attach, Body, ChangeLifecycle, MAX_MESSAGE_BYTES, Message, version1};
 
 /// The version of [`Message`].
 pub const PROTOCOL_VERSION: u16 = 5;
@@ -24,6 +26,23 @@ macro_rules! reply_with {
         Body::FetchReply { shards: $shards, .. }
             | Body::CatchUpReply { shards: $shards, .. }
             | Body::RefillReply { shards: $shards, .. }
+    };
+}
+
+/// Matches the variants that have a record.
+macro_rules! body_with_record {
+    ($record:pat) => {
+        Body::Record($record)
+            | Body::Accept { record: $record, .. }
+            | Body::Promise { accepted: Some((_, $record)), .. }
+    };
+}
+
+/// Matches the variants that have `allows_successor_change`.
+macro_rules! request_with_flag {
+    ($flag:pat) => {
+        Body::Attach(Attach { allows_successor_change: $flag, .. })
+            | Body::ChangeLifecycle(ChangeLifecycle { allows_successor_change: $flag, .. })
     };
 }
 
@@ -56,6 +75,12 @@ impl Message {
         if let (5.., Body::Presence(presence)) = (version, &self.body) {
             append_value(&(presence.has_peer_quorum, presence.is_spare_memory_full), output);
         }
+        if let (5.., body_with_record!(record)) = (version, &self.body) {
+            append_value(&record.history, output);
+        }
+        if let (5.., request_with_flag!(flag)) = (version, &self.body) {
+            append_value(flag, output);
+        }
         Some(match &self.body {
             reply_with!(shards) => shards.get_shard_bytes(),
             _ => &[],
@@ -83,6 +108,12 @@ impl Message {
         }
         if let (5.., Body::Presence(presence)) = (version, &mut message.body) {
             ((presence.has_peer_quorum, presence.is_spare_memory_full), tail) = take_value(tail)?;
+        }
+        if let (5.., body_with_record!(record)) = (version, &mut message.body) {
+            (Arc::make_mut(record).history, tail) = take_value(tail)?;
+        }
+        if let (5.., request_with_flag!(flag)) = (version, &mut message.body) {
+            (*flag, tail) = take_value(tail)?;
         }
         if let Body::FetchReply { shards, .. } = &mut message.body {
             shards.lacks_recurrence_count = version < 3;

@@ -153,8 +153,16 @@ type CurrentBody = super::Body;
 impl Record {
     /// Returns `None` if version 1 cannot express `record`.
     fn downgrade(record: &crate::Record) -> Option<Self> {
-        let crate::Record { segment, start, slots, owner, min_release, lifecycle, swapped_slot: _ } =
-            record.clone();
+        let crate::Record {
+            segment,
+            start,
+            slots,
+            owner,
+            min_release,
+            lifecycle,
+            swapped_slot: _,
+            history: _,
+        } = record.clone();
         // Without `is_version_2` the owner looks like one of version 1, which only restricts its successor.
         let owner = owner.map(|owner| (owner.key, owner.epoch));
         (lifecycle == Lifecycle::Active).then_some(Self { segment, start, slots, owner, min_release })
@@ -171,6 +179,7 @@ impl Record {
             min_release,
             lifecycle: Lifecycle::Active,
             swapped_slot: None,
+            history: crate::LifecycleHistory::Unknown,
         })
     }
 }
@@ -237,7 +246,7 @@ impl Message {
             }
             Body::Attach { epoch } => {
                 let lifecycle = Lifecycle::Active;
-                CurrentBody::Attach(super::Attach { epoch, challenge: None, spares_version_1_owner: false, lifecycle })
+                CurrentBody::Attach(super::Attach { epoch, challenge: None, spares_version_1_owner: false, lifecycle, allows_successor_change: false })
             }
         );
         super::Message { segment: self.segment, body }

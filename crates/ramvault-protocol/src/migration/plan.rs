@@ -4,20 +4,22 @@
 //! fails instead of fencing a later migration or the target's signer.
 
 use super::batches::BatchCheck;
+use super::replacement::Replacement;
 use super::{
     Environment, FailedTarget, Migration, MigrationError, Result, Side, Step, VolumeDescription,
     record_failure,
 };
 use crate::volume::{ArraySurvey, AttachCondition, ExportStatus, MAX_BATCH_SECTORS, VolumeLayout};
-use crate::{Epoch, Lifecycle};
+use crate::{Epoch, Lifecycle, LifecycleHistory};
 
-pub(super) enum Plan {
+pub(super) enum Plan<'a, E> {
     Copy {
         source: AttachCondition,
         target: AttachCondition,
         /// The target's own next epoch, for a reservation that must not outbid a signer.
         reservation_epoch: Option<Epoch>,
         batch_check: BatchCheck,
+        replacement: Replacement<'a, E>,
     },
     /// The target's leading array is active, so a signer may have written, and nothing may be copied.
     ActivateHomes {
@@ -28,14 +30,16 @@ pub(super) enum Plan {
 
 /// The arrays that answered, by index.
 pub(super) struct Survey<E> {
-    arrays: Vec<Option<ArraySurvey>>,
+    pub arrays: Vec<Option<ArraySurvey>>,
     pub leading_lifecycle: Lifecycle,
+    /// Why `leading_lifecycle` is unknown.
+    pub leading_failure: Option<E>,
     /// Why one of the other arrays did not. It is a loss only if all of them are lost.
-    failure: Option<E>,
+    pub failure: Option<E>,
 }
 
 impl<E> Survey<E> {
-    fn iter_arrays(&self) -> impl Iterator<Item = &ArraySurvey> {
+    pub fn iter_arrays(&self) -> impl Iterator<Item = &ArraySurvey> {
         self.arrays.iter().flatten()
     }
 
@@ -45,10 +49,14 @@ impl<E> Survey<E> {
 
     pub fn create_condition(&self, epoch: Epoch) -> AttachCondition {
         let get_lifecycle = |array: &Option<ArraySurvey>| array.map(|array| array.lifecycle);
-        AttachCondition { epoch, lifecycles: self.arrays.iter().map(get_lifecycle).collect() }
+        AttachCondition {
+            epoch,
+            lifecycles: self.arrays.iter().map(get_lifecycle).collect(),
+            allows_successor_change: true,
+        }
     }
 
-    fn check_complete(&mut self, side: Side) -> std::result::Result<(), MigrationError<E>> {
+    pub fn check_complete(&mut self, side: Side) -> std::result::Result<(), MigrationError<E>> {
         self.failure
             .take()
             .map_or(Ok(()), |cause| Err(MigrationError::Interrupted { step: Step::Probe(side), cause }))
@@ -58,8 +66,12 @@ impl<E> Survey<E> {
         &self,
         side: Side,
         expected: Lifecycle,
+        superseded: &[Lifecycle],
     ) -> std::result::Result<(), MigrationError<E>> {
-        let mut lifecycles = self.iter_arrays().map(|array| array.lifecycle);
+        let mut lifecycles = self
+            .iter_arrays()
+            .map(|array| array.lifecycle)
+            .filter(|lifecycle| !superseded.contains(lifecycle));
         match lifecycles.find(|lifecycle| ![Lifecycle::Active, expected].contains(lifecycle)) {
             Some(lifecycle) => Err(MigrationError::WrongLifecycle { side, lifecycle }),
             None => Ok(()),
@@ -68,24 +80,28 @@ impl<E> Survey<E> {
 }
 
 impl Migration {
-    pub(super) async fn create_plan<E: Environment>(
+    pub(super) async fn create_plan<'a, E: Environment>(
         &self,
         environment: &E,
-        failed_targets: &[FailedTarget<E>],
-    ) -> Result<Plan, E> {
+        failed_targets: &'a [FailedTarget<E>],
+    ) -> Result<Plan<'a, E>, E> {
         self.check_arguments()?;
         // In this order, a retired source proves that the target's probe sees the import or its end.
         let mut source = probe_volume(environment, Side::Source, &self.source).await?;
+        let (aborted_targets, failed_targets) = self.split_failed_targets(&source, failed_targets).await?;
+        let superseded = Vec::from_iter(
+            aborted_targets.iter().map(|aborted| Lifecycle::Retired { successor: Some(aborted.volume.id) }),
+        );
         let successor = Some(self.get_source_successor(failed_targets));
-        source.check_lifecycles(Side::Source, Lifecycle::Retired { successor })?;
+        source.check_lifecycles(Side::Source, Lifecycle::Retired { successor }, &superseded)?;
         if !failed_targets.is_empty() && !source.leading_lifecycle.is_retired() {
             return Err(MigrationError::WrongLifecycle {
                 side: Side::Source,
                 lifecycle: source.leading_lifecycle,
             });
         }
-        let is_target_named =
-            source.leading_lifecycle.is_retired() && self.check_failed_targets(failed_targets).await?;
+        let replacement = self.check_failed_targets(&mut source, failed_targets).await?;
+        let is_target_named = source.leading_lifecycle.is_retired() && replacement.is_decided();
         let source_epoch = source.get_max_epoch();
         let (mut target, epoch) = self.probe_target(environment, source_epoch).await?;
         // A signer that attaches to the source after its probe takes the same epoch, and so is not fenced.
@@ -127,7 +143,10 @@ impl Migration {
         }
         self.check_source_homes::<E>(&mut source)?;
         Ok(Plan::Copy {
-            source: source.create_condition(source_epoch),
+            source: AttachCondition {
+                allows_successor_change: replacement.get_chain().is_empty(),
+                ..source.create_condition(source_epoch)
+            },
             target: target.create_condition(target_epoch),
             reservation_epoch: target
                 .iter_arrays()
@@ -135,6 +154,7 @@ impl Migration {
                 .max()
                 .filter(|_| !self.may_fence_signer),
             batch_check: BatchCheck::new(!is_target_named && !can_batch_any_sectors(&self.target.layout)),
+            replacement,
         })
     }
 
@@ -173,7 +193,7 @@ impl Migration {
     }
 
     fn check_target<E>(&self, target: &Survey<E>) -> std::result::Result<(), MigrationError<E>> {
-        target.check_lifecycles(Side::Target, Lifecycle::Importing { source: self.source.id })?;
+        target.check_lifecycles(Side::Target, Lifecycle::Importing { source: self.source.id }, &[])?;
         if target.iter_arrays().any(|array| array.lifecycle == Lifecycle::Active && array.has_committed_entry)
         {
             return Err(MigrationError::TargetNotEmpty);
@@ -260,8 +280,30 @@ fn get_batch_limit(layout: &VolumeLayout) -> usize {
     layout.line_count().map_or(MAX_BATCH_SECTORS, |count| MAX_BATCH_SECTORS.min(count as usize))
 }
 
-/// Fails unless the leading array answers, or a home shows that the leading home of a source has retired.
+/// Fails unless the leading array answers, or is a home that has provably retired in a source or activated in a target.
 pub(super) async fn probe_volume<E: Environment>(
+    environment: &E,
+    side: Side,
+    volume: &VolumeDescription,
+) -> Result<Survey<E::Error>, E> {
+    let mut survey = probe_arrays(environment, side, volume).await?;
+    match survey.leading_failure.take() {
+        Some(cause) => Err(MigrationError::Interrupted { step: Step::Probe(side), cause }),
+        None => Ok(survey),
+    }
+}
+
+/// The leading array activates first, so any array that has finished the import of `homes` is proof.
+fn is_leading_import_finished<'a>(homes: impl Iterator<Item = &'a ArraySurvey> + Clone) -> bool {
+    homes.clone().flat_map(|home| [home.history, home.leading_history]).any(|history| {
+        let LifecycleHistory::ImportFinished { source } = history else { return false };
+        homes
+            .clone()
+            .all(|home| [Lifecycle::Importing { source }, Lifecycle::Active].contains(&home.lifecycle))
+    })
+}
+
+pub(super) async fn probe_arrays<E: Environment>(
     environment: &E,
     side: Side,
     volume: &VolumeDescription,
@@ -269,12 +311,20 @@ pub(super) async fn probe_volume<E: Environment>(
     let step = Step::Probe(side);
     environment.report_progress(step, 0, 1);
     let create_error = |cause| MigrationError::Interrupted { step, cause };
-    let mut survey = Survey { arrays: Vec::new(), leading_lifecycle: Lifecycle::Active, failure: None };
+    let mut survey = Survey {
+        arrays: Vec::new(),
+        leading_lifecycle: Lifecycle::Active,
+        leading_failure: None,
+        failure: None,
+    };
     let results = environment.probe(side).await.map_err(create_error)?;
     let home_retirement = (results.iter().flatten().map(|array| array.lifecycle)).find(|lifecycle| {
         lifecycle.is_retired() && side == Side::Source && volume.layout.cache_array().is_none()
     });
     survey.leading_lifecycle = home_retirement.unwrap_or_default();
+    let is_activated = side == Side::Target
+        && volume.layout.cache_array().is_none()
+        && is_leading_import_finished(results.iter().flatten());
     for (index, result) in results.into_iter().enumerate() {
         survey.arrays.push(result.as_ref().ok().copied());
         let is_leading = index == volume.layout.get_leading_array();
@@ -285,7 +335,9 @@ pub(super) async fn probe_volume<E: Environment>(
             }
             Ok(array) if is_leading => survey.leading_lifecycle = array.lifecycle,
             Ok(_) => {}
-            Err(cause) if is_leading && home_retirement.is_none() => return Err(create_error(cause)),
+            Err(cause) if is_leading && home_retirement.is_none() && !is_activated => {
+                survey.leading_failure = Some(cause)
+            }
             Err(cause) => record_failure::<E>(&mut survey.failure, cause),
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::attach::Purpose;
 use super::{UnavailableCause, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus};
-use crate::{Epoch, Lifecycle, SlotSet, Timestamp};
+use crate::{Epoch, Lifecycle, LifecycleHistory, SlotSet, Timestamp};
 
 /// How long the members beyond a read quorum get to answer, and so to show their protocol version.
 /// An array that seems out of service gets as long to prove otherwise.
@@ -15,6 +15,9 @@ const GRACE_PERIOD: Duration = Duration::from_secs(2);
 pub struct ArraySurvey {
     pub epoch: Epoch,
     pub lifecycle: Lifecycle,
+    pub history: LifecycleHistory,
+    /// That of the volume's leading array, which has no survey of its own once it is lost.
+    pub leading_history: LifecycleHistory,
     pub has_committed_entry: bool,
     pub is_owner_connected: bool,
     /// The members that speak only protocol version 1, which has no lifecycle.
@@ -40,6 +43,8 @@ impl<C> VolumeState<C> {
         Ok(ArraySurvey {
             epoch: probe.epoch,
             lifecycle: probe.lifecycle,
+            history: probe.history,
+            leading_history: self.arrays[self.layout.get_leading_array()].probe.unwrap_or_default().history,
             has_committed_entry: probe.has_committed_entry,
             is_owner_connected: probe.is_owner_connected,
             version_1_slots: state.members.version_1,

@@ -2,7 +2,7 @@
 
 use super::ArrayWriter;
 use super::link::Link;
-use crate::{ArrayEvent, ArrayProbe, Version};
+use crate::{ArrayEvent, ArrayProbe, LifecycleHistory, Version};
 
 impl ArrayWriter {
     pub(super) fn start_peer_check(&mut self) {
@@ -16,6 +16,18 @@ impl ArrayWriter {
             let answers =
                 Vec::from_iter(self.iter_links().filter_map(|(_, link)| link.presence?.has_peer_quorum));
             self.has_peer_quorum = Some(answers.contains(&true) || answers.len() < veto_count);
+        }
+    }
+
+    /// A member of protocol version 4 or below would reject the record that changes the successor.
+    fn get_usable_history(&self) -> LifecycleHistory {
+        let is_outdated =
+            |link: &Link| link.presence.is_some_and(|presence| presence.has_peer_quorum.is_none());
+        match self.record.history {
+            LifecycleHistory::MutableSuccessor if !self.select_slots(is_outdated).is_empty() => {
+                LifecycleHistory::Unknown
+            }
+            history => history,
         }
     }
 
@@ -39,13 +51,17 @@ impl ArrayWriter {
                 && count_links(|link| link.presence.is_some_and(|presence| presence.is_owner_connected)) == 0,
             has_peer_quorum: self.has_peer_quorum,
             lifecycle: self.record.lifecycle,
+            history: self.get_usable_history(),
             label_check: self.describe_label_check(),
             has_committed_entry: self.record.start > Version(0)
                 || count_links(|link| {
                     link.presence.is_some_and(|presence| presence.progress.commit > Version(0))
                 }) > 0,
         };
-        let has_result = probe.is_reachable || probe.is_partitioned || self.reported_probe.is_some();
+        let has_import_proof = matches!(probe.history, LifecycleHistory::ImportFinished { .. })
+            && self.describe_unavailability().is_lost();
+        let has_result =
+            probe.is_reachable || has_import_proof || probe.is_partitioned || self.reported_probe.is_some();
         if has_result && self.reported_probe.replace(probe) != Some(probe) {
             self.events.push_back(ArrayEvent::Probed(probe));
         }

@@ -18,21 +18,21 @@ use super::{TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
 
 /// Kills the fewest members that lose `home`, and lets blank ones take their addresses.
-fn lose_home(testbed: &mut Testbed, volume: usize, home: usize) {
+pub fn lose_home(testbed: &mut Testbed, volume: usize, home: usize) {
     let world = &mut *testbed.world.borrow_mut();
     for slot in 0..2 {
         world.cluster.restart_member(world.arrays[volume][home], slot);
     }
 }
 
-fn list_home_sectors(testbed: &Testbed, volume: usize, home: usize) -> Vec<u64> {
+pub fn list_home_sectors(testbed: &Testbed, volume: usize, home: usize) -> Vec<u64> {
     let layout = &testbed.world.borrow().volumes[volume].layout;
     (0..CAPACITY).filter(|&sector| layout.locate_sector(sector).unwrap().home == home).collect()
 }
 
 /// Requires that a new signer can spend from every sector but `lost_sectors`, also after it has tried those.
 #[track_caller]
-fn assert_other_sectors_serve(testbed: &mut Testbed, volume: usize, lost_sectors: Vec<u64>) {
+pub fn assert_other_sectors_serve(testbed: &mut Testbed, volume: usize, lost_sectors: Vec<u64>) {
     let result = testbed.run_signer(volume, async move |signer| {
         for &sector in &lost_sectors {
             let value = signer.connection.read(sector).await.ok();
@@ -227,9 +227,7 @@ fn a_signer_serves_a_home_that_the_fenced_migration_activates_later() {
     assert_eq!(result, Ok(()));
 }
 
-/// Open: no quorum shows that home 0 was activated (`journal/bugs/half-activated-target-served-nothing.md`).
 #[test]
-#[should_panic(expected = "the intact homes do not serve")]
 fn a_target_that_loses_home_0_in_its_activation_serves_the_others() {
     let mut testbed = start_testbed(false, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Activate);

@@ -2,6 +2,7 @@
 
 mod interruptions;
 mod lost_home;
+mod lost_leading_array;
 mod online;
 mod refusals;
 mod replacement;
