@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::Output;
 
 use ramvault::{Volume, block_on};
-use ramvault_host::{ClusterDirectory, LOCAL_HOST_NAME};
+use ramvault_host::{ArrayState, ClusterDirectory, LOCAL_HOST_NAME};
 use support::deployment::TestDeployment;
 use support::{Signal, TestCluster, assert_refusal, assert_success, create_command, send_signal, wait_until};
 
@@ -367,6 +367,17 @@ fn down_refuses_behind_relays_until_a_signer_has_closed_the_volume() {
     assert_refusal(run_down(cluster.directory()), "may be paused or cut off");
     assert_success(cluster.read_sector(7));
     assert_success(run_down(cluster.directory()));
+}
+
+/// The hosts would report the same on machines that replace two cut-off ones, whose members still run.
+#[test]
+fn down_refuses_after_a_killed_signer_while_hosts_only_assume_a_loss() {
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    start_and_kill_signer(&cluster);
+    hosts[..2].iter_mut().for_each(|host| host.kill());
+    hosts[..2].iter_mut().for_each(|host| host.start());
+    cluster.wait_for_status(|status| status.arrays.iter().all(|array| array.state == ArrayState::Lost));
+    assert_refusal(run_down(cluster.directory()), "may be paused or cut off");
 }
 
 #[test]

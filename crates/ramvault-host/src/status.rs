@@ -176,6 +176,8 @@ pub struct MemberReport {
     pub connected_members: Vec<u8>,
     /// It is blank, and its host knows that the listed member may still run elsewhere.
     pub may_have_incumbent: bool,
+    /// It is blank, and the listed member's exit was observed or declared. A candidate's host only assumes that.
+    pub is_incumbent_dead: bool,
     /// Its build can fill on a standby.
     pub supports_standbys: bool,
     /// Protocol and transport events since the enclave started. Zero counts are omitted.
@@ -201,6 +203,7 @@ impl From<EnclaveStatus> for MemberReport {
             disconnected_slots: links.filter(|(_, link)| !link.is_connected).map(|(slot, _)| slot).collect(),
             connected_members: connected_members.iter().map(|slot| slot.0).collect(),
             may_have_incumbent: status.may_have_incumbent,
+            is_incumbent_dead: member.role == Role::Blank && !status.may_have_incumbent,
             supports_standbys: status.supports_standbys,
             state: match member.role {
                 Role::Voter if status.is_port_blocked => MemberState::Unreachable,

@@ -13,8 +13,8 @@ use crate::status::MemberReport;
 use crate::supervisor::OrphanedEnclave;
 use crate::volume_identity::VolumeIdentity;
 use crate::{
-    ArrayState, ArrayStatus, ClusterDirectory, ClusterStatus, LOCAL_HOST_NAME, LifecycleState,
-    LifecycleStatus, MemberState, SlotStatus,
+    ArrayStatus, ClusterDirectory, ClusterStatus, LOCAL_HOST_NAME, LifecycleState, LifecycleStatus,
+    MemberState, SlotStatus,
 };
 
 /// How long members get to notice that a signer's connections have closed.
@@ -46,11 +46,13 @@ impl Usage {
         };
         let has_silent_host = status.hosts.iter().any(|host| host.error.is_some());
         let list_reports = |array: &ArrayStatus| {
-            // A blank enclave cannot answer for a member that may run elsewhere.
+            let has_shards = array.members.iter().any(|member| !is_erased(member) && !member.report.is_blank);
+            // A blank enclave cannot answer for a member that may run elsewhere, even if the array seems lost.
             let may_hide_member = |report: &MemberReport| {
                 report.is_blank
-                    && array.state != ArrayState::Lost
-                    && (report.may_have_incumbent || has_silent_host)
+                    && (report.may_have_incumbent
+                        || has_silent_host
+                        || (has_shards && !report.is_incumbent_dead))
             };
             let get_report = |member: &SlotStatus| {
                 (member.has_answered() && !may_hide_member(&member.report)).then(|| member.report.clone())
@@ -221,7 +223,7 @@ mod tests {
                 .is_none()
         };
         assert!(!is_permitted("unavailable", false), "four blank standbys ruled out a signer");
-        assert!(is_permitted("unavailable", true) && is_permitted("lost", false));
+        assert!(is_permitted("unavailable", true) && !is_permitted("lost", false));
     }
 
     #[test]
