@@ -179,6 +179,10 @@ impl Environment for Volumes<'_> {
         matches!(error, Error::Lost { .. })
     }
 
+    fn is_corrupt(error: &Error) -> bool {
+        matches!(error, Error::Corrupt { .. })
+    }
+
     fn is_permanent(error: &Error) -> bool {
         match error {
             Error::OutcomeUnknown { cause: UnknownCause::Timeout(cause) } => cause.is_lost(),

@@ -33,6 +33,8 @@ pub trait Environment {
     /// Returns whether a read failed because its array is lost.
     fn is_lost(error: &Self::Error) -> bool;
 
+    fn is_corrupt(error: &Self::Error) -> bool;
+
     /// Returns whether the attachment was fenced or refused, or sent to a lost array, so that a repetition fails too.
     fn is_permanent(error: &Self::Error) -> bool;
 }

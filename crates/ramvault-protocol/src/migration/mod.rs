@@ -298,10 +298,11 @@ impl Migration {
     }
 }
 
-/// Keeps the first cause that is no loss, if there is one. An operator gives sectors up because of a loss, so one
-/// array's loss must not stand for another's silence.
+/// Keeps the least final cause. An operator gives sectors up because of corruption or a loss, so neither may stand
+/// for another array's silence.
 fn record_failure<E: Environment>(failure: &mut Option<E::Error>, cause: E::Error) {
-    if failure.as_ref().is_none_or(|first| E::is_lost(first) && !E::is_lost(&cause)) {
+    let get_finality = |cause: &E::Error| (E::is_corrupt(cause), E::is_lost(cause));
+    if failure.as_ref().is_none_or(|first| get_finality(&cause) < get_finality(first)) {
         *failure = Some(cause);
     }
 }

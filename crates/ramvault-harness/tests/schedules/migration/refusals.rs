@@ -368,6 +368,24 @@ fn a_corrupt_sector_is_named_and_stops_the_migration_until_it_is_given_up() {
 }
 
 #[test]
+fn a_silent_home_is_not_reported_as_corrupt_beside_a_corrupt_sector() {
+    let mut testbed = start_testbed(true, 1, 0);
+    write_back(&mut testbed);
+    let location = testbed.world.borrow().volumes[SOURCE].layout.locate_sector(0).unwrap();
+    testbed.world.borrow_mut().cluster.declare_sector_lost(location.home, location.index.0);
+    for &member in &list_members(&testbed, SOURCE, location.home)[..2] {
+        testbed.world.borrow_mut().cluster.corrupt(member, location.index.0, Corruption::FlipBit(300));
+    }
+    let members = list_members(&testbed, SOURCE, 1 - location.home);
+    testbed.world.borrow_mut().cluster.isolate(&members);
+    let result = testbed.migrate(TARGET);
+    assert!(
+        matches!(result, Err(MigrationError::UnreadableSectors { cause: VolumeError::Unavailable(_), .. })),
+        "{result:?}"
+    );
+}
+
+#[test]
 fn the_sectors_of_a_lost_home_are_named_and_stop_the_migration_until_they_are_given_up() {
     let mut testbed = start_testbed(true, 1, 0);
     write_back(&mut testbed);

@@ -112,6 +112,10 @@ impl Environment for SimulatedEnvironment {
         matches!(error, VolumeError::Unavailable(cause) if cause.is_lost())
     }
 
+    fn is_corrupt(error: &VolumeError) -> bool {
+        matches!(error, VolumeError::Corrupt(_))
+    }
+
     fn is_permanent(error: &VolumeError) -> bool {
         matches!(
             error,
