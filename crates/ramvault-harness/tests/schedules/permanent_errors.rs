@@ -293,3 +293,30 @@ fn a_loss_at_the_last_range_of_a_refill_is_reported_once_the_silent_member_answe
     assert!(!lost.0.is_empty() && recovered.0 == lost.0, "the two histories differ for a node that answers");
     assert_eq!((recovered.1, lost.1), (false, true));
 }
+
+/// A blocked joiner does not repeat its check when a further member dies.
+#[test]
+fn a_loss_is_reported_if_two_joiners_check_before_and_after_a_further_restart() {
+    let mut script = Script::start();
+    let joiners = [0, 1, 2].map(|slot| script.pause_refill(slot, 0).0);
+    // The second joiner learns only that its own refill needs a gather.
+    let proofs = script.drop_messages(move |envelope| {
+        envelope.to == joiners[1]
+            && matches!(envelope.message.body, Body::RefillCheckReply { needs_gather: true, .. })
+    });
+    let restart_slots = |script: &mut Script, slots: &[u8]| {
+        script.restart_member(0, slots[0].into());
+        for member in script.get_members(0) {
+            script.set_disconnected_slots(member, slots.iter().copied().map(Slot).collect());
+        }
+    };
+    restart_slots(&mut script, &[12]);
+    script.run_for(SETTLING_TIME);
+    assert_eq!(joiners.map(|joiner| script.get_status(joiner).is_refill_blocked), [true, false, true]);
+    restart_slots(&mut script, &[2, 12]);
+    script.run_for(SETTLING_TIME);
+    script.remove_rule(proofs);
+    let standby = start_probe(&mut script);
+    script.run_for(2 * SETTLING_TIME);
+    assert!(has_reported_loss(&script, standby), "the loss is not reported");
+}

@@ -77,9 +77,12 @@ impl Member {
                 && !task.gather.get_answered_slots().intersection(restarted_slots).is_empty()
         });
         if connected_slots.is_empty() && !has_their_shards {
-            let needs_gather = self
-                .get_answered_refill_check()
-                .is_some_and(|check| check.restarted_slots == restarted_slots);
+            let needs_gather = self.get_answered_refill_check().is_some_and(|check| {
+                // A blocked joiner repeats no check, and further restarts cannot unblock it.
+                check.restarted_slots == restarted_slots
+                    || (check.restarted_slots.difference(restarted_slots).is_empty()
+                        && self.is_refill_blocked())
+            });
             self.send_to_slot(from, Body::RefillCheckReply { request_id, needs_gather });
         }
     }
