@@ -8,6 +8,9 @@ use super::{Adversary, Expiry, count_down_slots_with, list_live_nodes};
 use crate::simulator::cluster::NetworkFaults;
 use crate::simulator::{Cluster, NodeId};
 
+/// A blank clone at a live member's address takes the messages for it. That fault outlasts the others by at most this.
+const MAX_MISROUTING_TIME: Duration = Duration::from_secs(10);
+
 impl Adversary {
     /// Ends the faults that have expired, and repairs the slots that are not in an outage.
     pub fn supervise(&mut self, cluster: &mut Cluster) {
@@ -47,8 +50,9 @@ impl Adversary {
     fn repair_slot(&mut self, cluster: &mut Cluster, array: usize, slot: usize) {
         let routed = cluster.get_members(array)[slot];
         let listed = cluster.get_record(array).slots[slot].member.map(|member| NodeId::from_key(member.key));
+        let is_overdue = self.stop_time.is_some_and(|time| time + MAX_MISROUTING_TIME <= cluster.get_time());
         match listed.filter(|&listed| cluster.is_alive(listed)) {
-            Some(listed) if self.random.draw_bool(0.05) => {
+            Some(listed) if self.random.draw_bool(0.05) || is_overdue => {
                 cluster.set_route(array, slot, listed);
                 for node in list_live_nodes(cluster, array) {
                     let is_rival = node != listed && cluster.get_slot(node) == Some(Slot(slot as u8));
@@ -115,6 +119,7 @@ impl Adversary {
     /// From here on the network is reliable, clocks run, and only `supervise` acts.
     pub fn stop_faults(&mut self, cluster: &mut Cluster) {
         cluster.trace(format_args!("the faults stop"));
+        self.stop_time.get_or_insert(cluster.get_time());
         cluster.set_network_faults(NetworkFaults::default(), 0.0);
         self.expiries.iter_mut().for_each(|(time, _)| *time = Timestamp::ZERO);
         self.supervise(cluster);
@@ -148,7 +153,22 @@ mod tests {
     use super::*;
     use crate::simulator::random::Random;
     use crate::simulator::scenario::Scenario;
-    use crate::simulator::{ClusterConfig, FIRST_RELEASE, Level};
+    use crate::simulator::{ClusterConfig, FIRST_RELEASE, Level, MessageKind};
+
+    #[test]
+    fn a_joiner_gets_its_address_back_from_a_clone_after_the_faults_stop() {
+        let mut cluster = Cluster::new(ClusterConfig::new(4, 1));
+        let mut adversary =
+            Adversary::new(&Scenario::draw(&mut Random::new(0), Some(Level::Array), None), &mut cluster, 0);
+        adversary.stop_faults(&mut cluster);
+        cluster.drop_messages(|envelope| envelope.get_kind() == MessageKind::RefillReply);
+        let joiner = cluster.restart_member(0, 1);
+        cluster.wait_until("it is listed", |cluster| cluster.get_status(joiner).role == Role::Refilling);
+        cluster.start_member(0, 1);
+        cluster.run_for(MAX_MISROUTING_TIME);
+        adversary.supervise(&mut cluster);
+        assert_eq!(cluster.get_members(0)[1], joiner);
+    }
 
     /// The schedule of seed 900037602 on 8437cdd.
     #[test]
