@@ -233,3 +233,22 @@ fn an_attach_finds_damage_that_only_members_of_version_2_have() {
     }
     assert_eq!(cluster.get_record(CACHE_ARRAY).owner, expected, "the signer with the only copy was fenced");
 }
+
+#[test]
+fn a_read_succeeds_as_soon_as_a_home_that_missed_attach_timeout_answers() {
+    // The members have either decided the attach, or got none of its requests.
+    for kind in [MessageKind::Record, MessageKind::Attach] {
+        let mut cluster = start_volume_cluster();
+        let mut signer = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+        let home_writer = signer.get_writers()[0];
+        cluster.drop_messages(move |envelope| {
+            envelope.involves_any(&[home_writer]) && envelope.get_kind() == kind
+        });
+        signer.run_until(&mut cluster, SETTLING_TIME, |_| false);
+        signer.volume.handle_timeout(VolumeConfig::default().attach_timeout);
+        cluster.heal();
+        let read = signer.submit(Operation::Read { sector: SECTOR.into() });
+        let result = signer.wait_for_result(&mut cluster, read, Duration::from_millis(100));
+        assert!(matches!(result, Some(Ok(_))), "{kind:?}: the read gave {result:?}");
+    }
+}

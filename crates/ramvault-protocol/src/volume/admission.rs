@@ -197,7 +197,7 @@ impl<C> VolumeState<C> {
             if !self.is_home_ready(home) {
                 self.scheduler.block(id);
                 self.arrays[home].attach_waiters.push(id);
-                if self.scheduler[id].targets.len() > 1 {
+                if self.scheduler[id].targets.len() > 1 && self.now < self.attach.deadline {
                     self.attach_lock_deadline = Some(self.attach.deadline);
                 }
             }

@@ -71,6 +71,7 @@ impl<C> VolumeState<C> {
             return;
         }
         self.arrays[array].inactive_lifecycle = None;
+        self.wake_recovery_waiters(array);
         self.send_quorum_request(array);
         if Some(array) == self.attach.first_array {
             self.next_version.epoch = epoch;

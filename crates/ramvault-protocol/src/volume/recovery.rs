@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{OperationId, VolumeError, VolumeState};
+use super::{OperationId, VolumeError, VolumeState, VolumeStatus};
 use crate::{ArrayCommand, Timestamp};
 
 /// How long a call waits for the array's members to answer.
@@ -24,18 +24,26 @@ pub(super) struct Recovery {
 }
 
 impl<C> VolumeState<C> {
+    /// Whether `array` is reported unavailable, or is a home that has missed `attach_timeout`.
+    fn needs_recovery(&self, array: usize) -> bool {
+        let state = &self.arrays[array];
+        let is_serving = matches!(self.status, VolumeStatus::Serving { .. });
+        state.is_refusing || (is_serving && !state.is_attached && self.now >= self.attach.deadline)
+    }
+
     /// Whether a new call may wait for `array`, which is reported unavailable.
     pub(super) fn can_await_recovery(&self, array: usize) -> bool {
         let state = &self.arrays[array];
-        state.is_refusing
+        self.needs_recovery(array)
             && !self.is_permanently_unavailable(array)
             && state.recovery.waiters.len() < self.config.max_open_operations.div_ceil(WAITER_DIVISOR)
     }
 
     /// Blocks a new operation if `array` is reported unavailable.
     pub(super) fn wait_for_recovery(&mut self, array: usize, id: OperationId) {
+        let needs_recovery = self.needs_recovery(array);
         let state = &mut self.arrays[array];
-        if !state.is_refusing || state.recovery.waiters.back().is_some_and(|&(_, last)| last == id) {
+        if !needs_recovery || state.recovery.waiters.back().is_some_and(|&(_, last)| last == id) {
             return;
         }
         let deadline = self.now.saturating_add(RECOVERY_TIMEOUT);
@@ -50,7 +58,7 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn wake_recovery_waiters(&mut self, array: usize) {
-        if !self.arrays[array].is_refusing {
+        if !self.needs_recovery(array) {
             for (_, id) in self.arrays[array].recovery.waiters.drain(..) {
                 if self.scheduler.is_open(id) {
                     self.scheduler[id].recovering_array.take_if(|awaited| *awaited == array);
@@ -69,6 +77,8 @@ impl<C> VolumeState<C> {
                 self.arrays[array].recovery.waiters.pop_front_if(|(deadline, _)| *deadline <= self.now)
             {
                 if self.scheduler.is_open(id) {
+                    // It may be in `attach_waiters` too.
+                    self.scheduler.has_expired_waiters = true;
                     self.fail_operation(id, VolumeError::Unavailable(self.explain_unavailability(array)));
                 }
             }

@@ -129,7 +129,9 @@ fn an_array_that_never_attaches_is_reported_with_the_cause() {
     let waiting = world.write(signer, sector);
     assert_eq!(world.get_result(waiting), None);
     world.advance_time(signer, 9 * SECOND);
-    for record in [waiting, world.read(signer, sector)] {
+    let read = world.read(signer, sector);
+    world.advance_time(signer, SECOND / 10);
+    for record in [waiting, read] {
         assert_eq!(world.get_result(record), Some(&Err(create_unavailable_error(ArrayName::Home(1)))));
     }
 
