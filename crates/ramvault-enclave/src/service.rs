@@ -204,9 +204,10 @@ impl Service {
         // An enclave that started beside its incumbent knows that this is alive.
         if matches!(self.member.role(), Role::Blank | Role::Prefilling) && self.listener_takeover.is_none() {
             let is_version_1 =
-                |(_, member): (_, Identity)| self.endpoint.get_session_version(member.key) == Some(1);
-            let has_version_1_member = self.member.record().iter_members().any(is_version_1);
-            self.member.set_version_1_presence(now, has_version_1_member);
+                |(_, member): &(_, Identity)| self.endpoint.get_session_version(member.key) == Some(1);
+            let slots =
+                self.member.record().iter_members().filter(is_version_1).map(|(slot, _)| slot).collect();
+            self.member.set_version_1_slots(now, slots);
         }
         self.endpoint.handle_timeout(now);
         self.flush_output(now);

@@ -3,7 +3,7 @@
 use ramvault_harness::simulator::ReadValue::{Corrupt, Written};
 use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, NodeId};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{CellLayout, PrefillKind, PrefillStage, Role};
+use ramvault_protocol::{CellLayout, PrefillKind, PrefillStage, Role, Slot, SlotSet};
 
 use crate::script::*;
 
@@ -65,7 +65,7 @@ fn a_planned_enclave_joins_without_an_observed_exit_only_beside_a_member_of_vers
     script.set_dead_members(node, &[], PrefillKind::Successor);
     script.run_for(SETTLING_TIME);
     assert_eq!(script.get_status(node).role, Role::Prefilling);
-    script.report_version_1_member(node);
+    script.report_version_1_member(node, SlotSet::from_iter([Slot(1)]));
     script.wait_until_role(node, Role::Voter);
     script.resume_service(Written(V1));
 }
@@ -77,7 +77,7 @@ fn a_silent_member_outlasts_a_blank_enclave_beside_a_member_of_version_1() {
     script.isolate(&[founder]);
     let node = script.start_clone(0, 0, FIRST_RELEASE);
     script.set_dead_members(node, &[], PrefillKind::Successor);
-    script.report_version_1_member(node);
+    script.report_version_1_member(node, (1..13).map(Slot).collect());
     // Members of version 1 serve no candidate. One that has filled could replace the founder without a loss.
     script.drop_messages(|envelope| matches!(envelope.message.body, Body::Prefill(_)));
     script.run_for(SETTLING_TIME);
@@ -120,38 +120,97 @@ fn a_corrupt_cell_and_candidates_for_three_cut_off_members_cost_no_sector() {
     script.resume_service(Written(V1));
 }
 
-/// Returns whether three slots refill after a reboot, while a fourth member serves no candidate, as in version 1.
-fn refill_beside_version_1_member(is_declared_dead: bool) -> bool {
-    let mut script = Script::start();
-    script.wait_until_at_rest();
+/// Starts an enclave for each of slots 0 to 2. The next `legacy_count` members serve no candidate, as in version 1.
+fn start_beside_version_1_members(
+    script: &mut Script,
+    legacy_count: u8,
+    is_declared_dead: bool,
+) -> [NodeId; 3] {
     let founders = script.founders.clone();
-    founders[..3].iter().for_each(|&node| script.kill(node));
-    let legacy_member = founders[3];
-    script.drop_messages(move |envelope| {
-        envelope.to == legacy_member && matches!(envelope.message.body, Body::Prefill(_))
-    });
     let nodes = [0, 1, 2].map(|slot| {
         let node = script.start_clone(0, slot, FIRST_RELEASE);
         let dead_members = if is_declared_dead { &founders[slot..=slot] } else { &[] };
         script.set_dead_members(node, dead_members, PrefillKind::Successor);
         script.set_route(0, slot, node);
-        script.report_version_1_member(node);
+        script.report_version_1_member(node, (3..3 + legacy_count).map(Slot).collect());
         node
     });
+    let legacy_members = founders[3..][..legacy_count.into()].to_vec();
+    let segment = script.get_record(0).segment;
+    script.drop_messages(move |envelope| {
+        let is_unlisted = nodes.contains(&envelope.from) && envelope.message.segment == segment;
+        legacy_members.contains(&envelope.to)
+            && match envelope.message.body {
+                Body::Fetch(_) | Body::CatchUp { .. } | Body::Refill { .. } => is_unlisted,
+                ref body => matches!(body, Body::Prefill(_)),
+            }
+    });
+    nodes
+}
+
+/// Returns whether three slots refill after a reboot.
+fn refill_beside_version_1_member(legacy_count: u8, is_declared_dead: bool) -> bool {
+    let mut script = Script::start();
+    script.founders.clone()[..3].iter().for_each(|&node| script.kill(node));
+    let nodes = start_beside_version_1_members(&mut script, legacy_count, is_declared_dead);
     script.run_until(std::time::Duration::from_secs(120), |cluster| {
         nodes.iter().all(|&node| cluster.get_status(node).role == Role::Voter)
     })
 }
 
 #[test]
-#[should_panic(expected = "the slots stay down without an operator")]
 fn three_rebooted_slots_refill_beside_a_member_of_version_1() {
-    assert!(refill_beside_version_1_member(false), "the slots stay down without an operator");
+    for legacy_count in [1, 9] {
+        assert!(
+            refill_beside_version_1_member(legacy_count, false),
+            "the slots stay down without an operator"
+        );
+    }
+}
+
+/// Open bug: journal/bugs/legacy-member-blocks-refill-after-reboot.md.
+#[test]
+#[should_panic(expected = "the slots stay down without an operator")]
+fn three_rebooted_slots_refill_beside_ten_members_of_version_1() {
+    assert!(refill_beside_version_1_member(10, false), "the slots stay down without an operator");
 }
 
 #[test]
 fn three_slots_that_are_declared_dead_refill_beside_a_member_of_version_1() {
-    assert!(refill_beside_version_1_member(true));
+    assert!([1, 10].into_iter().all(|legacy_count| refill_beside_version_1_member(legacy_count, true)));
+}
+
+/// A write that races with a decoder has the same effect as this cell.
+#[test]
+fn a_candidate_beside_members_of_version_1_gets_a_sector_that_its_decoder_missed() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    founders[..3].iter().for_each(|&node| script.kill(node));
+    script.corrupt(founders[12], SECTOR, Corruption::FlipBit(SHARD_BIT));
+    let nodes = start_beside_version_1_members(&mut script, 1, false);
+    script.wait_until("the sector is pending", |cluster| {
+        nodes.iter().all(|&node| cluster.get_status(node).damaged_count == 1)
+    });
+    script.corrupt(founders[12], SECTOR, Corruption::FlipBit(SHARD_BIT));
+    nodes.into_iter().for_each(|node| script.wait_until_role(node, Role::Voter));
+    script.resume_service(Written(V1));
+}
+
+/// The oracle checks after each step that three more losses would cost no sector.
+#[test]
+fn clones_beside_members_of_version_1_fill_under_load_before_they_replace_cut_off_members() {
+    let mut script = Script::start_with_all_spares();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.isolate(&founders[..3]);
+    let nodes = start_beside_version_1_members(&mut script, 9, false);
+    for _ in 0..500 {
+        script.write(writer, SECTOR, V2);
+        script.run_for(std::time::Duration::from_millis(10));
+        assert!(script.get_down_slots(0).is_empty());
+    }
+    assert!(nodes.iter().all(|&node| script.get_status(node).role == Role::Voter));
+    founders[10..].iter().for_each(|&member| script.kill(member));
+    script.resume_service(Written(V2));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::{Member, PrefillKind, Role};
 use crate::message::Body;
-use crate::{NodeKey, Segment, Timestamp};
+use crate::{NodeKey, Segment, SlotSet, Timestamp};
 
 /// A granted `Join` discards the filled table, so the swap gets this much time first.
 const SWAP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -15,7 +15,7 @@ pub(super) struct DeadMembers {
     keys: Vec<NodeKey>,
     /// How the enclave replaces any other member.
     prefill_kind: PrefillKind,
-    has_version_1_member: bool,
+    version_1_slots: SlotSet,
     /// The value of `set_incumbent`. It applies only to a member that may be alive.
     incumbent: Option<(Segment, u8)>,
     /// Since when the enclave has waited for its promised swap with a dead member, and in which segment.
@@ -27,24 +27,31 @@ impl Member {
     /// otherwise a candidate of `prefill_kind`. It replaces `start_prefill`, and follows any `set_incumbent`.
     pub fn set_dead_members(&mut self, now: Timestamp, keys: Vec<NodeKey>, prefill_kind: PrefillKind) {
         self.now = now;
-        let (has_version_1_member, incumbent) = match &self.dead_members {
-            Some(previous) => (previous.has_version_1_member, previous.incumbent),
-            None => (false, self.incumbent),
+        let (version_1_slots, incumbent) = match &self.dead_members {
+            Some(previous) => (previous.version_1_slots, previous.incumbent),
+            None => (SlotSet::default(), self.incumbent),
         };
         self.dead_members =
-            Some(DeadMembers { keys, prefill_kind, has_version_1_member, incumbent, swap_wait: None });
+            Some(DeadMembers { keys, prefill_kind, version_1_slots, incumbent, swap_wait: None });
         self.choose_join_method();
     }
 
-    /// Tells whether the record lists a member of protocol version 1. That serves no candidate, so an enclave
+    /// Names the slots whose members have protocol version 1. Those serve no candidate, so an enclave
     /// without shards replaces the member that `set_incumbent` named as a joiner.
-    pub fn set_version_1_presence(&mut self, now: Timestamp, is_present: bool) {
-        if let Some(state) =
-            self.dead_members.as_mut().filter(|state| state.has_version_1_member != is_present)
-        {
-            (self.now, state.has_version_1_member) = (now, is_present);
+    pub fn set_version_1_slots(&mut self, now: Timestamp, slots: SlotSet) {
+        if let Some(state) = self.dead_members.as_mut().filter(|state| state.version_1_slots != slots) {
+            (self.now, state.version_1_slots) = (now, slots);
             self.choose_join_method();
         }
+    }
+
+    /// Returns whether `holders` can fill a candidate. Members of protocol version 1 grant no hold, but supply
+    /// the decoders and vote on the swap. Only the hold of its proposer permits that swap.
+    pub(super) fn has_enough_holders(&self, holders: SlotSet) -> bool {
+        let version_1_slots =
+            self.dead_members.as_ref().map(|state| state.version_1_slots).unwrap_or_default();
+        let sources = holders.union(version_1_slots).intersection(self.get_other_slots());
+        sources.len() >= self.geometry.read_quorum()
     }
 
     /// Returns whether the record lists a member in this enclave's slot that is not known to be dead.
@@ -70,14 +77,14 @@ impl Member {
     }
 
     pub(super) fn choose_join_method(&mut self) {
-        let Some(DeadMembers { prefill_kind, has_version_1_member, incumbent, .. }) = self.dead_members
-        else {
+        let Some(DeadMembers { prefill_kind, version_1_slots, incumbent, .. }) = self.dead_members else {
             return;
         };
         let may_be_alive = self.may_have_live_incumbent();
         // Only a command has checked the margin, which voters of version 1 ignore. A standby starts for silence alone.
         let join_segment = self.record.slots[self.slot.index()].join_segment;
         let is_planned = incumbent.is_some_and(|(planned_segment, _)| join_segment <= planned_segment);
+        let has_version_1_member = !version_1_slots.is_empty();
         let must_join = has_version_1_member && is_planned && prefill_kind == PrefillKind::Successor;
         self.incumbent = incumbent.filter(|_| may_be_alive && must_join);
         if may_be_alive && !must_join {

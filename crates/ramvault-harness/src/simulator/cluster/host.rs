@@ -153,9 +153,9 @@ impl Cluster {
         self.call_member(id, |member, now| member.set_dead_members(now, keys, kind));
     }
 
-    /// Acts as the transport of `id` does once a listed member has a session of protocol version 1.
-    pub fn report_version_1_member(&mut self, id: NodeId) {
-        self.call_member(id, |member, now| member.set_version_1_presence(now, true));
+    /// Acts as the transport of `id` does once the members of `slots` have sessions of protocol version 1.
+    pub fn report_version_1_member(&mut self, id: NodeId, slots: SlotSet) {
+        self.call_member(id, |member, now| member.set_version_1_slots(now, slots));
     }
 
     /// Returns `None` unless `id` is a live candidate.
