@@ -40,6 +40,7 @@ impl MockState {
             Request::GetStatus { .. } => json!({
                 "pid": 1, "available_memory_bytes": 1u64 << 40, "cpu_seconds": 0, "newer_layout": self.layout,
                 "version": is_current.then_some("0.2.0"), "supports_standbys": is_current,
+                "layout_generation": is_current.then_some(self.layout.generation),
                 "slots": Vec::from_iter(self.members.iter().filter(|member| member.host == name)),
             }),
             Request::GetLayout { .. } => json!(self.layout),
