@@ -14,8 +14,8 @@ The domain limit is checked again by that status, and the command stops if the r
 
 **Cost.** One more generation and status for each step in which a standby gives way. If the command stops in between, `assign-standbys` restores the standby.
 
-**Not covered.** A silent host cannot confirm. Its standby gives way only if no member was missing, and it fetches the layout from its peers.
-`assign-standbys` still exchanges free standbys in one generation, and only if no member was missing. Both would need a new failure and a whole grace period before the layout arrives, and `status` would fail.
+**Not covered.** Silent hosts, memory and `assign-standbys` needed [further fixes](voters-on-dropped-standbys-were-not-counted.md).
 
 **Test.** `a_slot_that_heals_during_a_move_overfills_no_domain`, which failed before.
 `a_host_that_learns_a_layout_late_does_not_cause_a_fourth_loss` waits for the generation that moves the slots, which is now one higher.
+The mock hosts of `a_legacy_host_gets_no_slot_of_a_volume_with_standbys` now report their generation, as real ones do.

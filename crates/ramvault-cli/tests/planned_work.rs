@@ -2,6 +2,8 @@
 
 #[path = "planned_work/deployment_edits.rs"]
 mod deployment_edits;
+#[path = "planned_work/dropped_standbys.rs"]
+mod dropped_standbys;
 #[path = "planned_work/local_faults.rs"]
 mod local_faults;
 mod support;

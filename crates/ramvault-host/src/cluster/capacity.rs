@@ -1,10 +1,14 @@
 //! What a host can still take, beside the enclaves that it runs or will run.
 
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
 use ramvault_protocol::MemoryPlan;
 
-use super::create_candidate;
+use super::{Cluster, create_candidate};
 use crate::placement::Candidate;
-use crate::{ClusterStatus, HostConfig, Layout};
+use crate::status::Presence;
+use crate::{ClusterStatus, HostConfig, Layout, SlotId};
 
 /// Bounds the shared part of a member's resident memory, for a daemon that reports no capacity.
 const MAX_CODE_BYTES: u64 = 8 << 20;
@@ -14,8 +18,23 @@ pub(super) fn compute_member_bytes(layout: &Layout, get_bytes: fn(MemoryPlan) ->
     layout.arrays.iter().map(|array| array.compute_member_bytes(get_bytes)).collect()
 }
 
-/// Charges the host's members in `layout`, and its occupied standbys. Tables become resident as they are
-/// written, so each is charged its final size.
+/// Returns the slots that the host has in `layout` or runs, also on a standby that `layout` has dropped.
+fn list_charged_slots(host_name: &str, layout: &Layout, status: &ClusterStatus) -> BTreeSet<SlotId> {
+    let mut ids = BTreeSet::from_iter(layout.get_host_slots(host_name));
+    for (array, array_status) in status.arrays.iter().enumerate() {
+        let known =
+            array_status.slot_hosts.clone().filter_entries(|_, _, presence| presence != Presence::Unknown);
+        ids.extend(known.list_slots(|name| name == host_name).into_iter().map(|slot| SlotId { array, slot }));
+    }
+    ids
+}
+
+/// Returns whether the host runs a slot that `layout` gives to another host.
+pub(super) fn has_foreign_slot(host_name: &str, layout: &Layout, status: &ClusterStatus) -> bool {
+    list_charged_slots(host_name, layout, status).iter().any(|&id| layout.get_member(id).host != host_name)
+}
+
+/// Tables become resident as they are written, so each slot is charged its final size.
 pub(super) fn describe_target(
     host: &HostConfig,
     member_bytes: &[u64],
@@ -32,12 +51,38 @@ pub(super) fn describe_target(
     if host.get_port_range().zip(relay_port).is_some_and(|(ports, port)| ports.contains(&port)) {
         candidate.free_port_count -= 1;
     }
-    let standbys = layout.iter_standbys().filter(|(array, standby)| {
-        standby.host == host.name && status.arrays[*array].find_occupant(standby).is_some()
-    });
-    let member_arrays = layout.get_host_slots(&host.name).into_iter().map(|id| id.array);
-    for array in member_arrays.chain(standbys.map(|(array, _)| array)) {
-        candidate.charge_member(member_bytes[array]);
+    for id in list_charged_slots(&host.name, layout, status) {
+        candidate.charge_member(member_bytes[id.array]);
     }
     candidate
+}
+
+impl Cluster {
+    /// Refuses a generation that adds a slot to a host which healed slots have filled since the move was planned.
+    pub(super) fn check_target_capacity(
+        &self,
+        base: &Layout,
+        layout: &Layout,
+        status: &ClusterStatus,
+    ) -> Result<()> {
+        let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
+        let moved = layout.iter_members().filter(|(id, member)| member.host != base.get_member(*id).host);
+        for name in BTreeSet::from_iter(moved.map(|(_, member)| &member.host)) {
+            // The plan still holds, and may have filled a capacity that varies by itself.
+            if !has_foreign_slot(name, layout, status) {
+                continue;
+            }
+            let charged = list_charged_slots(name, base, status);
+            let mut candidate =
+                describe_target(self.deployment().get_host(name)?, &member_bytes, base, status);
+            for id in layout.get_host_slots(name).into_iter().filter(|id| !charged.contains(id)) {
+                ensure!(
+                    candidate.has_room(member_bytes[id.array]),
+                    "cannot move {id}: host {name} has no memory or port for it any more; run the command again"
+                );
+                candidate.charge_member(member_bytes[id.array]);
+            }
+        }
+        Ok(())
+    }
 }

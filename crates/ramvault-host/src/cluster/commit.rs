@@ -65,6 +65,7 @@ impl Cluster {
     ) -> Result<()> {
         self.check_placement_hosts(base, &layout, status)?;
         self.check_domain_limit(base, &layout, status)?;
+        self.check_target_capacity(base, &layout, status)?;
         self.remove_excess_standbys(base, &mut layout, status);
         if let Some((base, status)) = self.release_standbys(base, &mut layout, status)? {
             return self.commit_layout(&base, layout, &status);

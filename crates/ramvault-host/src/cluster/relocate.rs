@@ -144,6 +144,10 @@ impl Cluster {
             false => self.wait_for_abandoned_members(&source, options.timeout)?,
         }
         self.refresh_standbys(None, Some(&source))?;
+        // A slot may have occupied one of the source's standbys before they were dropped.
+        if is_reachable(&status, &source) {
+            self.wait_for_empty_host(&source, options.timeout)?;
+        }
         Ok(slots.len())
     }
 
@@ -170,7 +174,11 @@ impl Cluster {
                 });
             let can_return =
                 is_reachable(status, &member.host) && !is_drained(status, &member.host) && !is_blocked;
-            member.host == source || (!can_return && self.get_current_host(layout, id) == source)
+            let array = &status.arrays[id.array];
+            let is_on_dropped_standby = array.members[usize::from(id.slot)].host == source
+                && !array.lists_abandoned_member(id.slot, member);
+            let is_occupant = self.get_current_host(layout, id) == source || is_on_dropped_standby;
+            member.host == source || (!can_return && is_occupant)
         };
         Ok(layout.iter_members().filter(is_moved).map(|(id, _)| id).collect())
     }

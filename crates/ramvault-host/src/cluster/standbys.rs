@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use ramvault_protocol::MemoryPlan;
 
-use super::capacity::{compute_member_bytes, describe_target};
+use super::capacity::{compute_member_bytes, describe_target, has_foreign_slot};
 use super::commit::CONFLICT_MESSAGE;
 use super::{Cluster, is_drained, is_reachable};
 use crate::control::{ChangeRequest, Request};
@@ -187,9 +187,9 @@ impl Cluster {
         Ok(reserved?.into_iter().collect())
     }
 
-    /// A slot can occupy a free standby at any time after `status`. So if `layout` moves a member, this first commits
-    /// `base` without the free standbys that `layout` lacks. Returns that generation, and a status that shows any
-    /// occupant. `layout` then follows from that generation.
+    /// Any slot can occupy a standby at any time after `status`. So this first commits `base` without the standbys
+    /// whose room `layout` may give to a member or another standby. Returns that generation, and a status that shows
+    /// any occupant. `layout` then follows from that generation.
     pub(super) fn release_standbys(
         &self,
         base: &Arc<Layout>,
@@ -198,11 +198,21 @@ impl Cluster {
     ) -> Result<Option<(Arc<Layout>, ClusterStatus)>> {
         let moved = layout.iter_members().filter(|(id, member)| member.host != base.get_member(*id).host);
         let moved_ids = Vec::from_iter(moved.map(|(id, _)| id));
-        let released = Vec::from_iter(base.iter_standbys().filter(|&(array, standby)| {
-            !layout.arrays[array].standbys.contains(standby)
-                && status.arrays[array].find_occupant(standby).is_none()
+        let added = list_added_standbys(base, layout);
+        let get_domain = |standby: &StandbyLayout| status.locate_host(&standby.host).domain;
+        let released = Vec::from_iter(base.iter_standbys().filter(|&(index, standby)| {
+            let array = &layout.arrays[index];
+            let is_kept_by_occupant = (status.arrays[index].find_occupant(standby))
+                .and_then(|slot| array.members.get(usize::from(slot)))
+                .is_some_and(|member| member.address == standby.address);
+            let has_replacement = added.iter().any(|&(other, new)| {
+                new.host == standby.host || (other == index && get_domain(new) == get_domain(standby))
+            });
+            !array.standbys.contains(standby)
+                && !is_kept_by_occupant
+                && (!moved_ids.is_empty() || has_replacement)
         }));
-        if moved_ids.is_empty() || released.is_empty() {
+        if released.is_empty() {
             return Ok(None);
         }
         let mut reduced = Layout::clone(base);
@@ -227,11 +237,36 @@ impl Cluster {
             let target = self.hosts.create_client(self.deployment().get_host(&member.host)?);
             member.address = target.send_request(Request::ReserveSlot { slot })?;
         }
+        self.renew_standby_addresses(base, layout, &next_status)?;
         Ok(Some((next_base, next_status)))
     }
 
+    /// Reserves an address again for each standby that `layout` adds to `base`, and drops those that get none.
+    fn renew_standby_addresses(
+        &self,
+        base: &Layout,
+        layout: &mut Layout,
+        status: &ClusterStatus,
+    ) -> Result<()> {
+        let mut counts = BTreeMap::new();
+        for (_, standby) in list_added_standbys(base, layout) {
+            if is_reachable(status, &standby.host) {
+                *counts.entry(standby.host.clone()).or_default() += 1;
+            }
+        }
+        let mut reserved = self.reserve_standby_addresses(layout, status, counts)?;
+        for (array, base_array) in layout.arrays.iter_mut().zip(&base.arrays) {
+            let renew_address = |standby: StandbyLayout| match base_array.standbys.contains(&standby) {
+                true => Some(standby),
+                false => Some(StandbyLayout { address: reserved.get_mut(&standby.host)?.pop()?, ..standby }),
+            };
+            array.standbys = array.standbys.drain(..).filter_map(renew_address).collect();
+        }
+        Ok(())
+    }
+
     /// Removes the standbys whose domain, memory or port the members of `layout` need. Placement leaves room for
-    /// occupied ones, so one goes only if `hosts.toml` has overfilled its domain, and its host reports the occupant.
+    /// occupied ones, so one goes only if its occupant moves within the domain, or if `hosts.toml` has overfilled that.
     pub(super) fn remove_excess_standbys(&self, base: &Layout, layout: &mut Layout, status: &ClusterStatus) {
         let member_addresses: BTreeSet<_> = layout.iter_members().map(|(_, member)| member.address).collect();
         let is_free = |array: &ArrayStatus, standby: &StandbyLayout| {
@@ -247,26 +282,52 @@ impl Cluster {
         let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
         // Other hosts keep their standbys, although their available memory varies, as during an upgrade.
         let moved = layout.iter_members().filter(|(id, member)| member.host != base.get_member(*id).host);
-        let targets: BTreeSet<_> = moved.map(|(_, member)| member.host.clone()).collect();
+        let mut targets: BTreeSet<_> = moved.map(|(_, member)| member.host.clone()).collect();
+        // A slot may have healed on the host of a new standby since that was planned.
+        let added = list_added_standbys(base, layout).into_iter();
+        let added_hosts = BTreeSet::from_iter(added.map(|(_, standby)| standby.host.clone()));
+        targets.extend(added_hosts.into_iter().filter(|host| has_foreign_slot(host, layout, status)));
         let hosts = self.deployment().hosts.iter().filter(|host| targets.contains(&host.name));
         let mut candidates: BTreeMap<_, _> =
             hosts.map(|host| (&host.name, describe_target(host, &member_bytes, layout, status))).collect();
         let get_domain = |host: &str| self.deployment().get_host(host).ok().map(|host| &host.domain);
         for (index, (array, array_status)) in layout.arrays.iter_mut().zip(&status.arrays).enumerate().rev() {
             let domain_limit = self.hosts.get_domain_limit(array.genesis.geometry);
-            let members = array_status.slot_hosts.with_layout(array);
-            let members =
-                status.charge_domains(&members.filter_entries(|_, _, presence| presence == Presence::Member));
-            let mut domains: Vec<_> = members.iter().map(|location| &location.domain).collect();
-            let mut by_priority = array.standbys.clone();
-            by_priority.sort_by_key(|standby| is_free(array_status, standby));
+            let slot_hosts = array_status.slot_hosts.with_layout(array);
+            let is_new = |standby: &StandbyLayout| !base.arrays[index].standbys.contains(standby);
+            // A slot that only may vote in a domain prevents a new standby there, but removes none.
+            let list_domain_slots = |standby: &StandbyLayout| {
+                let charged = slot_hosts.clone().filter_entries(|_, _, presence| {
+                    presence == Presence::Member || (presence == Presence::Unknown && is_new(standby))
+                });
+                charged.list_slots(|host| get_domain(host) == get_domain(&standby.host))
+            };
+            let must_stay = |standby: &StandbyLayout| {
+                !is_new(standby) && may_have_unseen_occupant(status, array_status, &standby.host)
+            };
+            let has_charged_occupant = |standby: &StandbyLayout| {
+                array_status
+                    .find_occupant(standby)
+                    .is_some_and(|slot| list_domain_slots(standby).contains(&slot))
+            };
+            let (mut by_priority, mut domains) = (array.standbys.clone(), Vec::new());
+            by_priority.sort_by_cached_key(|standby| {
+                (
+                    !must_stay(standby),
+                    is_new(standby),
+                    is_free(array_status, standby),
+                    has_charged_occupant(standby),
+                )
+            });
             by_priority.retain(|standby| {
-                if may_have_unseen_occupant(status, array_status, &standby.host) {
+                if must_stay(standby) {
                     domains.extend(get_domain(&standby.host));
                     return true;
                 }
-                let has_room =
-                    |domain: &&String| domains.iter().filter(|other| *other == domain).count() < domain_limit;
+                let has_room = |domain: &&String| {
+                    list_domain_slots(standby).len() + domains.iter().filter(|other| *other == domain).count()
+                        < domain_limit
+                };
                 let Some(domain) = get_domain(&standby.host).filter(has_room) else { return false };
                 let is_uncharged = array_status.find_occupant(standby).is_none();
                 if let Some(candidate) = candidates.get_mut(&standby.host).filter(|_| is_uncharged) {
@@ -281,6 +342,13 @@ impl Cluster {
             array.standbys.retain(|standby| by_priority.contains(standby));
         }
     }
+}
+
+fn list_added_standbys<'a>(base: &Layout, layout: &'a Layout) -> Vec<(usize, &'a StandbyLayout)> {
+    layout
+        .iter_standbys()
+        .filter(|(array, standby)| !base.arrays[*array].standbys.contains(standby))
+        .collect()
 }
 
 /// Returns whether some slot lacks an answer from the member that the newest record lists.

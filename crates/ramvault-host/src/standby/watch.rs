@@ -204,6 +204,11 @@ impl Watch {
         self.timers.keys().copied().filter(is_uncertain).collect()
     }
 
+    /// Returns whether a slot other than `live_slots` is due for a standby at `now`.
+    pub fn has_due_slot(&self, round: &Round, live_slots: &BTreeSet<SlotId>, now: Instant) -> bool {
+        self.timers.keys().any(|id| !live_slots.contains(id) && self.is_due(round, *id, now))
+    }
+
     /// `live_slots` are those whose member has answered the survey.
     pub fn update_activations(
         &mut self,

@@ -56,9 +56,11 @@ impl SlotHosts {
                     if is_standby { Presence::Standby } else { Presence::Member },
                 );
             }
-            // The layout does not name the host that a slot was moved from.
-            let may_be_displaced =
-                array.lists_abandoned_member(slot, planned) || member.report.may_have_incumbent;
+            // The layout names neither the host that a slot was moved from, nor that of a standby that it has dropped.
+            // An array's first members, of segment 0, did not start on standbys.
+            let may_be_displaced = array.lists_abandoned_member(slot, planned)
+                || member.report.may_have_incumbent
+                || newest_segment > Some(0);
             for host in hosts.iter().filter(|host| !is_located && host.error.is_some()) {
                 if may_be_displaced || layout.standbys.iter().any(|standby| standby.host == host.name) {
                     slot_hosts.add_host(slot, &host.name, Presence::Unknown);

@@ -176,6 +176,13 @@ impl Service {
         watch.record_round(&round, start_time);
         let uncertain_slots = watch.list_uncertain_slots(&round, Instant::now());
         let live_slots = self.survey_slots(layout, &heartbeats, &stalled_members, uncertain_slots);
+        let decision_time = Instant::now();
+        // A layout that this host has missed may have given the room of its standby to a member.
+        if watch.has_due_slot(&round, &live_slots, decision_time)
+            && !self.confirm_layout(layout, |name| heartbeats.contains_key(name))
+        {
+            return;
+        }
         // The member that has answered may be this host's own.
         self.supervisor.refresh_statuses(live_slots.iter().copied());
 
@@ -189,7 +196,7 @@ impl Service {
         let previous = self.standbys.activations.lock().clone();
         let mut activations = self.reconcile_activations(layout);
         let round = Round { layout, host_name, heartbeats: &heartbeats };
-        watch.update_activations(&round, &live_slots, &mut activations, Instant::now());
+        watch.update_activations(&round, &live_slots, &mut activations, decision_time);
         self.supervisor.set_repair_share(watch.compute_repair_share(&round, &activations, Instant::now()));
         if activations != previous {
             log_changes(layout, &previous, &activations);

@@ -180,6 +180,21 @@ impl Service {
         }
     }
 
+    /// Applies any layout newer than `current` that a host which `is_selected` accepts has. Returns whether there is
+    /// none, and at least half of those hosts have said so.
+    pub(super) fn confirm_layout(&self, current: &Arc<Layout>, is_selected: impl Fn(&str) -> bool) -> bool {
+        let mut clients = self.create_peer_clients();
+        clients.retain(|client| is_selected(&client.host.name));
+        let host_count = clients.len();
+        let (newer, error_count) = self.query_newer_layout(Some(current), clients, PEER_TIMEOUT);
+        let Some(newer) = newer else { return 2 * error_count <= host_count };
+        let _guard = self.change_lock.lock();
+        if self.get_layout().is_some_and(|layout| Arc::ptr_eq(current, &layout)) {
+            self.apply_layout(newer);
+        }
+        false
+    }
+
     /// Asks the next `peer_count` hosts.
     fn fetch_newer_layout(
         &self,
@@ -192,6 +207,16 @@ impl Service {
             self.next_peer_index.fetch_add(PEERS_PER_ROUND, Relaxed).checked_rem(clients.len())?;
         clients.rotate_left(first_index);
         clients.truncate(peer_count);
+        self.query_newer_layout(current, clients, timeout).0
+    }
+
+    /// Also returns how many of `clients` gave no valid answer.
+    fn query_newer_layout(
+        &self,
+        current: Option<&Layout>,
+        mut clients: Vec<HostClient>,
+        timeout: Duration,
+    ) -> (Option<Arc<Layout>>, usize) {
         let (volume_id, known_generation) =
             (current.map(|layout| layout.volume_id), current.map_or(0, |layout| layout.generation));
         clients.iter_mut().for_each(|client| client.volume_id = volume_id);
@@ -207,18 +232,20 @@ impl Service {
         if results.iter().all(|result| matches!(result, Ok(None))) {
             self.is_bootstrapping.store(false, Relaxed);
         }
+        let error_count = results.iter().filter(|result| result.is_err()).count();
         let is_newer =
             |(_, layout): &(_, Arc<Layout>)| current.is_none_or(|current| layout.is_newer_than(current));
         let layouts = ReportedLayouts(results.into_iter().flatten().flatten().filter(is_newer).collect());
         if let Some(current) = current {
-            return layouts.find_newest(current.volume_id);
+            return (layouts.find_newest(current.volume_id), error_count);
         }
         let evidence = self.supervisor.collect_volume_evidence();
         let confirmed = layouts.select_volume(|layout| evidence.confirms_layout(layout));
-        confirmed.or_else(|| {
+        let layout = confirmed.or_else(|| {
             let served = layouts.select_volume(|layout| self.is_volume_served(layout, &layouts));
             served.filter(|layout| !evidence.contradicts_layout(layout))
-        })
+        });
+        (layout, error_count)
     }
 
     /// Returns whether most slots of array 0 belong to, or vote on, hosts that report the volume of `layout`.
