@@ -8,7 +8,7 @@ After a `move` of such a slot, every rerun timed out, and so did a drain.
 **Cause.** A host killed a hung enclave only once its own successor voted. After a `move` it has none. For a return, the [dial test](slots-returned-beyond-the-signers-reach.md) needs the successor at the port that the hung process has.
 
 **Fix.** The host also kills one that is asked to leave or has a successor beside it, once another host reports a voter that joined later.
-A candidate, or a process that has not answered since its adoption, has no known occupancy. It needs a voter that [cannot have missed its own replacement](hung-successor-blocked-its-slot.md).
+A candidate, or a process that has not answered since its adoption, has no known occupancy. It needs a voter that [the current record lists](replaced-member-got-the-current-voter-killed.md).
 
 **Rejected.** Skipping the dial test for such a successor would let the slot return behind a firewall. A first rule went by the record of the filled successor, and so did not cover `move`.
 
@@ -19,4 +19,4 @@ A candidate, or a process that has not answered since its adoption, has no known
 `the_successor_of_a_replaced_member_copies_from_the_standby` waited for a successor beside a paused, replaced member, which the host now often kills first. A firewall now keeps that member from learning the record instead.
 
 **Tests.** `the_slot_of_a_hung_member_returns_under_a_signer`, `the_slot_of_an_adopted_hung_member_returns_under_a_signer` and `a_move_ends_a_hung_member_once_its_target_votes`, which failed before,
-`a_move_ends_an_adopted_hung_member_once_its_target_votes` and `only_a_later_or_current_voter_of_another_host_excludes_a_hung_enclave`.
+`a_move_ends_an_adopted_hung_member_once_its_target_votes` and `only_a_later_voter_of_another_host_excludes_a_hung_member`.

@@ -11,7 +11,7 @@ A slot also stayed down if a hung member's successor hung too. An enclave that h
 A hung enclave that was no member at its last status is killed beside a voter that is unsealed, has sessions with most members, and has not been paused itself.
 
 That voter could be a replaced one, if the other took the slot just before it hung. A replaced member learns the record on every session, so it would have to be cut off or paused.
-The kill therefore waits 25 s, in which idle sessions end, and 10 s after any pause of the voter.
+The kill therefore waited 25 s for idle sessions to end, and 10 s after any pause of the voter. That [was no proof](replaced-member-got-the-current-voter-killed.md).
 
 **Cost.** `upgrade` waits that long, 70 s by default. If three enclaves of a slot hang, only a standby heals it.
 

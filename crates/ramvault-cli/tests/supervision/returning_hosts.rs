@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use ramvault::{Options, Volume, block_on};
-use ramvault_harness::fleet::{Fleet, Machine, OPERATOR_ADDRESS, run_program};
+use ramvault_harness::fleet::{Fleet, Machine, OPERATOR_ADDRESS, run_ip, run_program};
 use ramvault_host::{Cluster, ClusterStatus, SlotStatus};
+use ramvault_transport::MAX_SESSION_SILENCE;
 
-use crate::fixture::create_distinct_build;
+use crate::fixture::{create_distinct_build, is_running};
 use crate::silent_members::{list_slots, start_deployment, start_deployment_without};
 use crate::support::privileges::{create_fleet, run_expected_failure_in_namespaces, run_in_namespaces};
 use crate::support::{Signal, TIMEOUT, assert_success, send_signal, wait_until};
@@ -55,6 +56,38 @@ fn a_replaced_member_exits_in_an_idle_array() {
         replace_member_behind_partition(&fleet, &cluster);
         fleet.machines[6].remove_input_rules().unwrap();
         wait_for_healthy_array(&cluster, true);
+    });
+}
+
+#[test]
+fn a_replaced_member_that_resumes_with_its_sessions_does_not_get_the_hung_voter_killed() {
+    run_in_namespaces(|| {
+        let (fleet, cluster) = create_volume();
+        let status = wait_for_healthy_array(&cluster, true);
+        let slot = status.iter_members().position(|member| member.host == "h6").unwrap();
+        // The daemon pauses too, so it sees no pause of its member. That one sees no end of its sessions.
+        let pids = run_ip("netns pids h6").unwrap();
+        let signal_host = |signal| pids.lines().for_each(|pid| send_signal(pid.parse().unwrap(), signal));
+        signal_host(Signal::STOP);
+        for field in ["sport", "dport"] {
+            fleet.machines[6].add_input_rule(&format!("tcp {field} 27401-27500 drop")).unwrap();
+        }
+        let status = wait_for_healthy_array(&cluster, false);
+        let voter = &status.arrays[0].members[slot];
+        // Without three further members, no candidate can replace the voter.
+        let others = status.iter_members().filter(|member| member.host != voter.host).take(3);
+        let paused_pids = Vec::from_iter(others.chain([voter]).map(|member| member.pid.unwrap()));
+        paused_pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+        let machine = fleet.machines.iter().find(|machine| machine.name == voter.host).unwrap();
+        machine.kill_daemon().unwrap();
+        machine.start_daemon().unwrap();
+        // Longer than an enclave takes to count as hung, and than an idle session lasts.
+        thread::sleep(MAX_SESSION_SILENCE);
+        signal_host(Signal::CONT);
+        thread::sleep(OBSERVATION_TIME);
+        assert!(is_running(voter.pid.unwrap()), "the host has killed the slot's current voter");
+        paused_pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+        wait_for_healthy_array(&cluster, false);
     });
 }
 

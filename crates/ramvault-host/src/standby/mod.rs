@@ -3,6 +3,7 @@
 //! The layout reserves each standby like one more member of its array, and any one slot of that array may use it.
 //! So every combination of them is within the limits of domains, memory and ports, and healing needs no new layout.
 
+mod current_record;
 mod stalled_fills;
 mod stalled_members;
 mod watch;
@@ -11,6 +12,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+pub(crate) use current_record::find_current_occupancy;
 use ramvault_protocol::MemoryPlan;
 use serde::{Deserialize, Serialize};
 pub(crate) use stalled_fills::{FillProgress, StalledFills};
@@ -92,9 +94,6 @@ pub(crate) struct SlotActivity {
     /// The occupancy, if the enclave has reported that it is a member.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub join_segment: Option<u64>,
-    /// A recent status shows an unsealed voter that cannot have missed its replacement.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_current_voter: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stall_report: Option<StallReport>,
     /// Set while the slot's enclave lacks ranges.
@@ -112,15 +111,6 @@ pub(crate) struct SlotActivity {
     /// That of the enclave's record.
     #[serde(default)]
     pub min_release: ramvault_protocol::Release,
-}
-
-/// What a host knows of the membership of an enclave that does not answer.
-#[derive(Clone, Copy)]
-pub(crate) enum HungOccupancy {
-    /// The join segment of its last status.
-    Known(u64),
-    /// It may have joined since its last status. Any member that it replaced has lost its sessions by now.
-    Unknown,
 }
 
 /// How far a slot's enclave has come, by its last status.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use ramvault_protocol::Release;
 
-use super::{Heartbeat, HungOccupancy, SlotActivity, Stage, StandbyLayout};
+use super::{Heartbeat, SlotActivity, Stage, StandbyLayout};
 use crate::supervisor::RepairShare;
 use crate::{Layout, SlotId};
 
@@ -98,14 +98,21 @@ impl Round<'_> {
             && self.iter_slots(id.array).filter(has_voter).count() < array.genesis.geometry.read_quorum()
     }
 
-    /// Returns whether another host reports a voter which shows that this host's enclave is not the slot's member.
-    pub fn has_remote_voter(&self, id: SlotId, occupancy: HungOccupancy) -> bool {
+    /// Returns whether another host reports a voter that joined after `join_segment`. The report may be of any age,
+    /// because an enclave has one occupancy in its life.
+    pub fn has_remote_voter(&self, id: SlotId, join_segment: u64) -> bool {
         let others = self.heartbeats.iter().filter(|(host, _)| *host != self.host_name);
-        others.filter_map(|(_, heartbeat)| heartbeat.find_slot(id)).any(|slot| match occupancy {
-            // An enclave has one occupancy in its life.
-            HungOccupancy::Known(segment) => slot.stage == Stage::Voter && slot.join_segment > Some(segment),
-            HungOccupancy::Unknown => slot.is_current_voter,
-        })
+        others
+            .filter_map(|(_, heartbeat)| heartbeat.find_slot(id))
+            .any(|slot| slot.stage == Stage::Voter && slot.join_segment > Some(join_segment))
+    }
+
+    /// Returns the join segments of the slot's responsive voters on any host. Some may have been replaced.
+    pub fn iter_voter_segments(&self, id: SlotId) -> impl Iterator<Item = u64> {
+        let slots = self.heartbeats.values().filter_map(move |heartbeat| heartbeat.find_slot(id));
+        slots
+            .filter(|slot| slot.responsive_stage.unwrap_or(slot.stage) == Stage::Voter)
+            .filter_map(|slot| slot.join_segment)
     }
 
     /// Returns the highest `min_release` that more enclaves report than half of the array's slots. A host counts

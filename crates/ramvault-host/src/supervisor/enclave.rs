@@ -33,10 +33,6 @@ use crate::standby::FillProgress;
 
 /// Covers the time from a request to leave to the exit.
 const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
-/// Too short for a pause in which the array replaces a member.
-const MAX_STATUS_DELAY: Duration = Duration::from_secs(2);
-/// After a pause, an enclave takes at most this long to notice that its sessions have ended.
-const SESSION_RECOVERY_TIME: Duration = Duration::from_secs(10);
 /// A changed limit must be able to follow an unanswered renewal.
 const MAX_PENDING_LIMITS: usize = 4;
 
@@ -89,8 +85,6 @@ struct State {
     status_requested_at: Option<Instant>,
     /// Set by `check_responsiveness`, until the next status.
     is_unresponsive: bool,
-    /// When `check_responsiveness` last found a status later than `MAX_STATUS_DELAY`.
-    last_stall_time: Option<Instant>,
     /// By slot, the addresses that the enclave has been told.
     sent_addresses: Vec<Option<SocketAddr>>,
     /// In the order of their responses. The socket's buffer bounds their number.
@@ -213,32 +207,11 @@ impl Enclave {
         let mut state = self.state.lock();
         let delay = state.status_requested_at.map(|time| time.elapsed());
         state.is_unresponsive = delay >= Some(timeout);
-        if delay >= Some(MAX_STATUS_DELAY) {
-            state.last_stall_time = Some(Instant::now());
-        }
         // Without a certificate it cannot be assigned before the signal arrives.
         if self.get_uptime() >= timeout && state.certificate.take().is_some() {
             state.refusal.get_or_insert_with(|| format!("it did not report a boot key within {timeout:?}"));
             self.process.send_kill_signal();
         }
-    }
-
-    /// Returns whether its last status shows sessions with most members. It then cannot have missed its replacement.
-    fn has_majority(&self) -> bool {
-        let has_majority = self.read_last_status(|status| {
-            let connected_count = status.peers.as_ref().map_or(0, |peers| peers.connected.len());
-            2 * connected_count > status.member.record.slots.len()
-        });
-        has_majority == Some(true)
-    }
-
-    /// Returns whether its last status shows a voter that knows the current record, and takes part in no seal.
-    pub(super) fn is_current_voter(&self) -> bool {
-        let is_unsealed_voter =
-            self.read_last_status(|status| status.member.role == Role::Voter && !status.member.is_sealed);
-        is_unsealed_voter == Some(true)
-            && self.has_majority()
-            && self.state.lock().last_stall_time.is_none_or(|time| time.elapsed() >= SESSION_RECOVERY_TIME)
     }
 
     pub(super) fn has_overdue_status(&self, timeout: Duration) -> bool {
@@ -253,17 +226,6 @@ impl Enclave {
     pub(super) fn was_silent_before(&self, successor: &Self) -> bool {
         successor.is_successor()
             && self.state.lock().status_requested_at.is_some_and(|time| time < successor.started_at)
-    }
-
-    /// Returns whether both were adopted, and this one is older and has never answered. An earlier daemon then started
-    /// `successor` to replace it.
-    pub(super) fn is_adopted_predecessor_of(&self, successor: &Self) -> bool {
-        let successor_start_time = successor.state.lock().process_start_time;
-        let has_majority = successor.has_majority();
-        let state = self.state.lock();
-        has_majority
-            && state.status.is_none()
-            && state.process_start_time.zip(successor_start_time).is_some_and(|(own, other)| own < other)
     }
 
     /// Calls `search_log` once with the start time of the process, if nothing else names the enclave's array.

@@ -48,6 +48,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use process::kill_processes;
 use ramvault_channel::{Measurement, MinReleaseOrder, ReleaseCertificate};
 pub(crate) use repair_budget::RepairShare;
+pub(crate) use replaced_members::HungEnclave;
 use slot::{Intent, SlotState};
 use table::SlotTable;
 use tasks::Shared;

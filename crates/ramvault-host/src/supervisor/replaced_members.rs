@@ -10,12 +10,9 @@ use super::leave_rule::create_cancellation;
 use super::slot::SlotState;
 use super::{Enclave, Supervisor};
 use crate::SlotId;
-use crate::standby::HungOccupancy;
 
 /// Exceeds the interval at which the table is updated.
-pub(super) const MAX_STATUS_AGE: Duration = Duration::from_secs(2);
-/// Exceeds the time after which an idle enclave closes a session whose packets are dropped.
-const IDLE_SESSION_TIMEOUT: Duration = Duration::from_secs(25);
+const MAX_STATUS_AGE: Duration = Duration::from_secs(2);
 
 fn kill_replaced_enclave(enclave: &Enclave, cause: &str) {
     let SlotId { array, slot } = enclave.label.id;
@@ -23,34 +20,31 @@ fn kill_replaced_enclave(enclave: &Enclave, cause: &str) {
     enclave.process.send_kill_signal();
 }
 
-/// Returns whether `enclave` does not answer, and cannot be the slot's member once `successor` votes.
+/// Returns whether `enclave` does not answer, and cannot be the slot's member while the record lists `successor`.
 /// One whose array is unknown may vote in another volume.
 pub(super) fn may_kill_after_swap(enclave: &Enclave, successor: &Enclave) -> bool {
     enclave.is_unresponsive()
         && enclave.get_array_id().is_some_and(|id| successor.get_array_id() == Some(id))
-        && match enclave.get_join_segment() {
-            // An enclave has one occupancy in its life.
-            Some(segment) => successor.get_join_segment().is_none_or(|other| segment < other),
-            // It may have joined since its last status, but not after a successor that it never saw.
-            None => enclave.was_silent_before(successor) || enclave.is_adopted_predecessor_of(successor),
-        }
+        // An enclave has one occupancy in its life.
+        && (enclave.get_join_segment().zip(successor.get_join_segment())).is_none_or(|(own, other)| own < other)
 }
 
 /// An unresponsive enclave that is asked to leave, or that keeps its port from a successor.
 pub(crate) struct HungEnclave {
     pub id: SlotId,
     pub array_id: ArrayId,
-    pub occupancy: HungOccupancy,
+    /// That of its last status. Without one, it may have joined since.
+    pub join_segment: Option<u64>,
     enclave: Arc<Enclave>,
 }
 
 impl HungEnclave {
-    /// Call it once another host's voter has shown that this enclave is no member.
+    /// Call it once the slot's voter has shown that this enclave is no member.
     pub fn kill_if_unresponsive(&self) {
         if self.enclave.is_unresponsive() {
             kill_replaced_enclave(
                 &self.enclave,
-                "it does not answer, and another host runs the slot's voter",
+                "it does not answer, and another enclave is the slot's voter",
             );
         }
     }
@@ -68,18 +62,14 @@ impl SlotState {
         };
         let others = self.enclaves.iter().filter(|other| other.pid() != voter.pid());
         for enclave in others.filter(|other| other.get_array_id() == voter.get_array_id()) {
+            // It may have joined since its last status, but not after a successor that it never saw.
+            let is_order_known = enclave.get_join_segment().is_some() || enclave.was_silent_before(voter);
             match enclave.get_join_segment() {
-                _ if voter.get_join_segment().is_some() && may_kill_after_swap(enclave, voter) => {
+                _ if is_order_known
+                    && voter.get_join_segment().is_some()
+                    && may_kill_after_swap(enclave, voter) =>
+                {
                     kill_replaced_enclave(enclave, "it does not answer")
-                }
-                // Had it replaced `voter` before it hung, that one would have learned it or lost its sessions.
-                None if enclave.is_unresponsive() && enclave.has_overdue_status(IDLE_SESSION_TIMEOUT) => {
-                    match voter.has_recent_status(MAX_STATUS_AGE) {
-                        true if voter.is_current_voter() => {
-                            kill_replaced_enclave(enclave, "it does not answer, and is no member")
-                        }
-                        _ => voter.request_status(),
-                    }
                 }
                 None if !self.get_target().is_some_and(|target| target.is_served_by(voter)) => {}
                 None if voter.has_recent_status(MAX_STATUS_AGE) => {
@@ -106,11 +96,12 @@ impl Supervisor {
         let describe_enclave = |slot: &SlotState, enclave: &Arc<Enclave>| {
             let is_obstacle = || slot.enclaves.len() > 1 || table.get_pending_leave(slot, enclave).is_some();
             let array_id = enclave.get_array_id().filter(|_| enclave.is_unresponsive() && is_obstacle())?;
-            let occupancy = match enclave.get_join_segment() {
-                Some(segment) => HungOccupancy::Known(segment),
-                None => enclave.has_overdue_status(IDLE_SESSION_TIMEOUT).then_some(HungOccupancy::Unknown)?,
-            };
-            Some(HungEnclave { id: slot.id, array_id, occupancy, enclave: enclave.clone() })
+            Some(HungEnclave {
+                id: slot.id,
+                array_id,
+                join_segment: enclave.get_join_segment(),
+                enclave: enclave.clone(),
+            })
         };
         let enclaves =
             table.slots.values().flat_map(|slot| slot.enclaves.iter().map(move |enclave| (slot, enclave)));

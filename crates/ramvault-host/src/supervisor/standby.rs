@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use ramvault_enclave::control::EnclaveStatus;
 use ramvault_protocol::{ArrayId, PrefillStage, Role};
 
-use super::replaced_members::{MAX_STATUS_AGE, may_kill_after_swap};
+use super::replaced_members::may_kill_after_swap;
 use super::slot::SlotState;
 use super::{Enclave, RepairShare, Supervisor};
 use crate::standby::{FillProgress, SlotActivity, Stage, StallReport};
@@ -147,9 +147,6 @@ impl Supervisor {
                 responsive_stage: find_responsive_stage(slot, read_quorum),
                 min_release: member.and_then(read_min_release).unwrap_or(0),
                 join_segment: member.and_then(|enclave| enclave.get_join_segment()),
-                is_current_voter: member.is_some_and(|enclave| {
-                    enclave.has_recent_status(MAX_STATUS_AGE) && enclave.is_current_voter()
-                }),
                 fill_progress: match slot.get_target_enclave() {
                     Some(enclave) => enclave.get_fill_progress(),
                     None => Some(FillProgress { range_count: 0, is_waiting: true }),

@@ -1,5 +1,6 @@
 //! Watches the arrays in which this host has a standby, and runs the slots of dead hosts there.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -14,14 +15,16 @@ use serde::{Deserialize, Serialize};
 
 use super::Service;
 use super::synchronization::PEER_TIMEOUT;
-use crate::control::{Request, query_hosts};
+use crate::control::{HostReport, Request, query_hosts};
 use crate::files::{load_json, remove_path, save_json};
 use crate::probe::probe_members;
 use crate::standby::{
     Activation, ActivationState, Activations, Heartbeat, Round, Stage, StalledFills, StalledMembers, Watch,
+    find_current_occupancy,
 };
-use crate::supervisor::AwaitedMember;
-use crate::{Layout, SlotId};
+use crate::status::STATUS_TIMEOUT;
+use crate::supervisor::{AwaitedMember, HungEnclave};
+use crate::{Layout, SlotId, SlotStatus};
 
 /// A death is noticed at most this fraction of the grace period late, within `ROUND_INTERVALS`.
 const ROUNDS_PER_GRACE_PERIOD: u32 = 30;
@@ -158,15 +161,7 @@ impl Service {
                 self.supervisor.kill_retired_enclaves(layout.arrays[array].genesis.compute_id(), min_release);
             }
         }
-        for hung in hung_enclaves.iter().filter(|hung| round.has_remote_voter(hung.id, hung.occupancy)) {
-            if layout
-                .arrays
-                .get(hung.id.array)
-                .is_some_and(|array| array.genesis.compute_id() == hung.array_id)
-            {
-                hung.kill_if_unresponsive();
-            }
-        }
+        self.kill_hung_enclaves(&round, &hung_enclaves);
         heartbeats.values_mut().for_each(Heartbeat::exclude_unresponsive_enclaves);
         let stalled_members = StalledMembers::new(layout, &heartbeats);
         stalled_members.mark_activities(&mut heartbeats);
@@ -203,6 +198,36 @@ impl Service {
             *self.standbys.activations.lock() = activations;
             self.apply_activations(layout);
         }
+    }
+
+    /// Kills those of `enclaves` whose slot has another member. All hung before `round` began.
+    fn kill_hung_enclaves(&self, round: &Round, enclaves: &[HungEnclave]) {
+        let statuses = LazyCell::new(|| self.collect_member_statuses());
+        for hung in enclaves {
+            let array = round.layout.arrays.get(hung.id.array);
+            let Some(array) = array.filter(|array| array.genesis.compute_id() == hung.array_id) else {
+                continue;
+            };
+            let is_replaced = match hung.join_segment {
+                Some(segment) => round.has_remote_voter(hung.id, segment),
+                None => round.iter_voter_segments(hung.id).any(|segment| {
+                    find_current_occupancy(&statuses, hung.id, array.members.len()) == Some(segment)
+                }),
+            };
+            if is_replaced {
+                hung.kill_if_unresponsive();
+            }
+        }
+    }
+
+    /// Returns a new status of each slot of each host that answers.
+    fn collect_member_statuses(&self) -> Vec<SlotStatus> {
+        let results = query_hosts(self.create_peer_clients(), STATUS_TIMEOUT, |client| {
+            client.send_request::<HostReport>(Request::GetStatus { known_generation: u64::MAX })
+        });
+        // A daemon that does not report its capacity does not report `is_sealed` either.
+        let reports = results.into_iter().flatten().filter(|report| report.memory_capacity_bytes.is_some());
+        reports.flat_map(|report| report.slots).chain(self.supervisor.get_statuses()).collect()
     }
 
     /// A successor fills over connections that it dials, so its stage does not show that signers can reach it.

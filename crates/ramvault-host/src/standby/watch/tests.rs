@@ -28,7 +28,6 @@ fn create_activity(id: SlotId, port: u16, stage: Stage) -> SlotActivity {
         stage,
         responsive_stage: None,
         join_segment: None,
-        is_current_voter: false,
         stall_report: None,
         fill_progress: None,
         has_signer: None,
@@ -351,43 +350,20 @@ fn only_a_majority_of_the_slots_hosts_can_report_a_retired_release() {
 }
 
 #[test]
-fn only_a_later_or_current_voter_of_another_host_excludes_a_hung_enclave() {
-    let list_results = |host: u8, stage, join_segment, is_current_voter| {
+fn only_a_later_voter_of_another_host_excludes_a_hung_member() {
+    let has_remote_voter = |host: u8, stage, join_segment| {
         let mut simulation = Simulation::new();
         simulation.set_stage(host, 0, stage);
-        let activity = simulation.heartbeats.get_mut(&host.to_string()).unwrap().slots.last_mut().unwrap();
-        (activity.join_segment, activity.is_current_voter) = (join_segment, is_current_voter);
+        let activities = &mut simulation.heartbeats.get_mut(&host.to_string()).unwrap().slots;
+        activities.last_mut().unwrap().join_segment = join_segment;
         let round = Round { layout: &simulation.layout, host_name: "0", heartbeats: &simulation.heartbeats };
-        [HungOccupancy::Known(4), HungOccupancy::Unknown]
-            .map(|occupancy| round.has_remote_voter(get_id(0), occupancy))
+        round.has_remote_voter(get_id(0), 4)
     };
-    assert_eq!(list_results(3, Stage::Voter, Some(5), true), [true, true]);
-    assert_eq!(list_results(3, Stage::Voter, Some(5), false), [true, false]);
-    assert_eq!(list_results(0, Stage::Voter, Some(5), true), [false; 2]);
-    assert_eq!(list_results(3, Stage::Refilling, Some(5), false), [false; 2]);
-    // A replaced member that is cut off, and an adopted enclave that has not answered.
-    assert_eq!(list_results(3, Stage::Voter, Some(3), false), [false; 2]);
-    assert_eq!(list_results(3, Stage::Voter, None, false), [false; 2]);
-}
-
-#[test]
-fn a_move_but_no_upgrade_takes_a_slot_from_its_standby_under_an_older_signer() {
-    let mut simulation = Simulation::new();
-    simulation.kill_host(0);
-    simulation.run_seconds(GRACE_SECONDS + 1);
-    simulation.set_stage(3, 0, Stage::Voter);
-    simulation.set_stage(0, 0, Stage::Ready);
-    for (named_segment, is_outdated, expected) in [
-        (None, false, Active),
-        (Some(4), false, Active),
-        (Some(5), true, Active),
-        (Some(5), false, Returning),
-    ] {
-        simulation.layout.arrays[0].members[0].abandoned_join_segment = named_segment;
-        let activity = simulation.heartbeats.get_mut("3").unwrap().slots.last_mut().unwrap();
-        (activity.has_signer, activity.join_segment, activity.is_outdated) =
-            (Some(true), Some(5), is_outdated);
-        simulation.run_seconds(RETURN_DELAY.as_secs() + 1);
-        assert_eq!(simulation.list_activations(), [(3, 0, expected)], "{named_segment:?}, {is_outdated}");
+    assert!(has_remote_voter(3, Stage::Voter, Some(5)));
+    assert!(!has_remote_voter(0, Stage::Voter, Some(5)));
+    assert!(!has_remote_voter(3, Stage::Refilling, Some(5)));
+    // The hung member's own occupancy, a replaced member that is cut off, and an adopted enclave that has not answered.
+    for join_segment in [Some(4), Some(3), None] {
+        assert!(!has_remote_voter(3, Stage::Voter, join_segment), "{join_segment:?}");
     }
 }
