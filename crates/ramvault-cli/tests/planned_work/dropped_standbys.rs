@@ -11,7 +11,7 @@ use ramvault_host::{Cluster, MoveOptions, PortReservation};
 use ramvault_protocol::MemoryPlan;
 
 use crate::support::deployment::TestHost;
-use crate::support::{TIMEOUT, TestCluster, assert_refusal, assert_success, wait_until};
+use crate::support::{Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
 use crate::voter_locations::start_with_spare_host;
 
 /// Only domain e has room for standbys. h12 has one member, and h13 none.
@@ -170,4 +170,22 @@ fn a_host_that_has_missed_a_layout_starts_no_enclave_on_its_dropped_standby() {
     let generation = Some(cluster.cluster().get_layout().generation);
     cluster.wait_for_status(|status| has_enclave() || status.hosts[13].layout_generation == generation);
     assert!(!has_enclave(), "h13 runs an enclave beside the 3 members of h12");
+}
+
+#[test]
+fn a_move_onto_a_standby_that_the_voters_refuse_finishes() {
+    let (cluster, mut hosts) = start_with_spare_host(&DOMAINS, None);
+    assign_standbys(&cluster, &["h13"]);
+    // h13 surveys through the member of slot 0, so it cannot tell that the member of h3 is alive.
+    let pid = cluster.get_pid(0, 0);
+    send_signal(pid, Signal::STOP);
+    hosts[3].kill_daemon();
+    cluster.wait_for_status(|status| {
+        status.iter_members().any(|member| member.host == "h13" && member.has_answered())
+    });
+    cluster.run(&["move", "--from=h3", "--dead", "--to=h13", "--timeout-seconds=1"]);
+    send_signal(pid, Signal::CONT);
+    hosts[3].start();
+    cluster.wait_for_reports();
+    assert_success(cluster.run(&["move", "--from=h3", "--margin=0", "--timeout-seconds=60"]));
 }

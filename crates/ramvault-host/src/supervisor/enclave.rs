@@ -482,6 +482,15 @@ impl Enclave {
         if is_standby { PrefillKind::Standby } else { PrefillKind::Successor }
     }
 
+    /// Returns whether it started on a standby that is now the slot's own address, and voters refuse it because they
+    /// hear the incumbent. Only a successor would copy from that.
+    pub(super) fn is_obsolete_standby(&self, array: &ArrayLayout) -> bool {
+        self.read_last_status(|status| status.member.prefill).flatten().is_some_and(|prefill| {
+            (prefill.kind, self.get_prefill_kind(array)) == (PrefillKind::Standby, PrefillKind::Successor)
+                && prefill.refusing_voters.len() > array.genesis.geometry.loss_tolerance()
+        })
+    }
+
     fn send_assignment(&self, state: &mut State) {
         let (Some((key, evidence)), Some(array)) = (&state.attestation, &state.array) else { return };
         if state.is_successor && state.is_legacy {

@@ -128,13 +128,14 @@ impl SlotTable {
             if leave.is_some() && enclave.kill_if_unassigned() {
                 continue;
             }
+            let mut is_cancelled = self.is_memory_overcommitted && slot.is_filling_successor(enclave);
             if let Some((array_id, array)) = slot.get_target().and_then(|target| target.array.as_ref())
                 && enclave.get_array_id().is_none_or(|actual| actual == *array_id)
             {
                 enclave.set_array(array, (!slot.omits_dead_members).then_some(&slot.dead_members));
+                is_cancelled |= enclave.is_obsolete_standby(array);
             }
             let request = leave.and_then(|leave| self.create_leave_request(enclave, leave));
-            let is_cancelled = self.is_memory_overcommitted && slot.is_filling_successor(enclave);
             enclave.set_leave_request(request.or(is_cancelled.then(create_cancellation)));
         }
         slot.remove_surplus_enclaves();
