@@ -12,6 +12,7 @@
 A host drops its record when the drained host reports that it is not drained. That needs nothing from the command or the daemon that ended the drain, so an earlier release's `--undrain` leaves no record.
 
 An earlier release's command announces only the slots, which a model tester showed to leave no record. The receivers now ask those slots' hosts: `the_other_hosts_record_the_drain_of_an_earlier_releases_command`. That command still checks no majority.
+They ask the hosts of those arrays' standbys too, because a model tester of healing drained one with no slot of its own: `the_other_hosts_record_an_earlier_commands_drain_of_a_host_with_only_standbys`.
 
 **Cost.** A drain needs that majority to answer. A host that is reinstalled without a reboot stays drained until `--undrain`. Hosts of earlier releases record nothing, and count toward the majority so that their upgrade can drain. Beside them the bug stays open: `a_drain_outlasts_the_deletion_of_both_files_beside_hosts_that_keep_no_record` is expected to fail.
 

@@ -376,9 +376,7 @@ fn a_drain_outlasts_the_deletion_of_both_files_beside_hosts_that_keep_no_record(
     assert_drained(&cluster);
 }
 
-#[test]
-fn the_other_hosts_record_the_drain_of_an_earlier_releases_command() {
-    let (cluster, mut hosts) = start_deployment(5);
+fn drain_with_earlier_command(cluster: &TestCluster, host_name: &str) {
     // Without this field's name, the announcement has only the slots.
     let mut binary = std::fs::read(support::get_ramvault_path()).unwrap();
     let offsets =
@@ -390,12 +388,33 @@ fn the_other_hosts_record_the_drain_of_an_earlier_releases_command() {
     installer.args(["-c", r#"cat >"$0" && chmod u+x "$0""#]).arg(&path);
     assert_success(support::run_with_input(&mut installer, &binary));
     let mut command = Command::new(path);
-    command.args(["restart-host", "h0", "--drain", "--margin", "0", "--dir"]).arg(cluster.directory());
+    command.args(["restart-host", host_name, "--drain", "--margin", "0", "--dir"]).arg(cluster.directory());
     assert_success(command.output().unwrap());
+}
+
+#[test]
+fn the_other_hosts_record_the_drain_of_an_earlier_releases_command() {
+    let (cluster, mut hosts) = start_deployment(5);
+    drain_with_earlier_command(&cluster, "h0");
     hosts[0].kill_daemon();
     delete_drain_files(&hosts[0]);
     hosts[0].start();
     assert_drained(&cluster);
+}
+
+#[test]
+fn the_other_hosts_record_an_earlier_commands_drain_of_a_host_with_only_standbys() {
+    let (cluster, mut hosts) = voter_locations::start_with_healed_host();
+    drain_with_earlier_command(&cluster, "h6");
+    hosts[6].kill_daemon();
+    delete_drain_files(&hosts[6]);
+    hosts[6].start();
+    let status = cluster.wait_for_status(|status| {
+        status.hosts[6].is_drained
+            || status.iter_members().any(|member| member.host == "h6" && member.pid.is_some())
+    });
+    assert!(status.hosts[6].is_drained, "the drained host has started an enclave");
+    assert!(hosts[0].directory().get_host_path("h0").join("drained_peers.json").exists());
 }
 
 /// Returns with h0 drained and stopped, and with no file of its drain or its layout.

@@ -144,7 +144,7 @@ fn a_move_stops_when_healed_slots_have_filled_its_target() {
 }
 
 /// Returns once h4 is dead, and its 2 slots vote on standbys of h6, which has no slot of its own.
-fn start_with_healed_host() -> (TestCluster, Vec<TestHost>) {
+pub fn start_with_healed_host() -> (TestCluster, Vec<TestHost>) {
     let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g"], None);
     assert_success(cluster.run(&["assign-standbys", "--standbys", "2", "--grace-seconds", "1"]));
     hosts[4].kill();

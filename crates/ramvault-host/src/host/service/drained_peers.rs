@@ -53,11 +53,15 @@ impl Service {
         self.drained_peers.lock().boot_ids.clone()
     }
 
-    /// An earlier release's command announces only the slots, so this asks their hosts.
+    /// An earlier release's command announces only the slots, so this asks the hosts that may run them.
     pub(super) fn find_drained_peers(&self, slots: &[SlotId]) -> Vec<DrainedHost> {
         let Some(layout) = self.get_layout() else { return Vec::new() };
         let mut clients = self.create_peer_clients();
-        clients.retain(|client| layout.get_host_slots(&client.host.name).iter().any(|id| slots.contains(id)));
+        let may_run_slot = |name: &str, id: SlotId| {
+            let has_standby = || layout.arrays[id.array].standbys.iter().any(|standby| standby.host == name);
+            layout.has_slot(id) && (layout.get_member(id).host == name || has_standby())
+        };
+        clients.retain(|client| slots.iter().any(|&id| may_run_slot(&client.host.name, id)));
         let drained = collect_reports(clients).into_iter().filter(|(_, report)| report.is_drained);
         drained.filter_map(|(name, report)| Some(DrainedHost { name, boot_id: report.boot_id? })).collect()
     }
