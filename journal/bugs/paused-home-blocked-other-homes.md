@@ -8,4 +8,7 @@
 
 **Tests.** `a_paused_home_locks_no_sector_of_another_home` and `the_writes_of_a_paused_array_keep_at_most_half_of_the_open_operations`. In both of the tester's cases, all 3,002 calls of home 1 succeed, within 266 ms.
 
+**Second fix.** At 60,000 writes/s, the other half filled between two scans, and 1,335 of 3,001 calls of home 1 failed. The scan now also runs after each eighth of `max_open_operations` is admitted (`a_burst_of_writes_to_a_paused_home_refuses_no_call_to_another`).
+In five runs on an overloaded machine, 0 to 354 calls still failed. The likely cause is that calls count toward the limit while they wait for the volume's thread, which was often waiting for a CPU.
+
 **Cost.** Those writes fail as `Unavailable` before their timeout, although the pause might have ended in time. Above about 16,000 writes/s, the first second of a pause can still take all open operations.

@@ -11,6 +11,8 @@ use super::{OperationId, VolumeError, VolumeState};
 /// A home is silent after 1 / this of `operation_timeout` without an answer, which a seal or a reconnection is not.
 const SILENCE_DIVISOR: u32 = 5;
 const SCANS_PER_TIMEOUT: u32 = 20;
+/// During a long pause, at most 1 / this of `max_open_operations` are admitted between two scans.
+const ADMISSION_DIVISOR: usize = 8;
 
 /// One bit for each of the homes of one pass.
 type HomeMask = u64;
@@ -28,6 +30,11 @@ impl<C> VolumeState<C> {
             && self.iter_stalled_entries(id).next().is_some()
         {
             self.delayed_operations.push(id);
+        }
+        // At a high rate, paused writes would take every remaining operation before the periodic scan.
+        let scan_interval = self.config.max_open_operations.div_ceil(ADMISSION_DIVISOR);
+        if (id.generation as usize).is_multiple_of(scan_interval) && self.may_exceed_paused_write_limit() {
+            self.lock_scan_time = Some(self.now);
         }
     }
 
@@ -122,30 +129,39 @@ impl<C> VolumeState<C> {
             .collect()
     }
 
-    /// Whether a long pause of the sector's home delays its next write, because that gets no line either.
-    fn is_waiting_for_pause(&self, key: EntryKey, blocked_writes: &BTreeSet<OperationId>) -> bool {
+    /// Whether the sector's next write gets no line while its home commits nothing.
+    fn is_waiting_for_line(&self, key: EntryKey, blocked_writes: &BTreeSet<OperationId>) -> bool {
         let entry = &self.sectors[key];
         let dirty_count = self.arrays[entry.location.home].dirty_count;
-        self.has_long_pause(entry.location.home)
-            && self.needs_line(key)
+        self.needs_line(key)
             && (dirty_count >= self.lines.quota
                 || (dirty_count >= self.lines.reserved_count && self.lines.get_shared_count() == 0)
                 || entry.lock_owner.is_some_and(|owner| blocked_writes.contains(&owner)))
     }
 
+    fn get_paused_write_limit(&self) -> usize {
+        self.config.max_open_operations.div_ceil(2)
+    }
+
+    fn may_exceed_paused_write_limit(&self) -> bool {
+        self.scheduler.get_open_count() > self.get_paused_write_limit()
+            && (0..self.arrays.len()).any(|array| self.has_long_pause(array))
+    }
+
     /// Fails the newest writes that wait for a long pause, so that half of `max_open_operations` remain for others.
     fn limit_paused_writes(&mut self, timeout: Duration) {
-        let max_count = self.config.max_open_operations.div_ceil(2);
-        if self.scheduler.get_open_count() <= max_count
-            || !(0..self.arrays.len()).any(|array| self.has_long_pause(array))
-        {
+        if !self.may_exceed_paused_write_limit() {
             return;
         }
-        let blocked_writes = self.list_blocked_writes();
+        // Otherwise the lists would keep every write that has failed here until the next timeout.
+        self.remove_closed_waiters();
+        let (max_count, blocked_writes) = (self.get_paused_write_limit(), self.list_blocked_writes());
         let paused_cache = self.layout.cache_array().filter(|&cache| self.has_long_pause(cache));
         let find_paused_array = |id: OperationId| {
-            let key =
-                self.iter_locked_entries(id).find(|&key| self.is_waiting_for_pause(key, &blocked_writes));
+            let key = self.iter_locked_entries(id).find(|&key| {
+                self.has_long_pause(self.sectors[key].location.home)
+                    && self.is_waiting_for_line(key, &blocked_writes)
+            });
             Some((id, key.map(|key| self.sectors[key].location.home).or(paused_cache)?))
         };
         let unsent_writes =
@@ -168,7 +184,7 @@ impl<C> VolumeState<C> {
         let mut awaited_homes: Vec<HomeMask> = Vec::new();
         for (id, _) in self.scheduler.iter() {
             let keys = self.iter_locked_entries(id).filter(|&key| {
-                self.is_waiting_for_home(key) || self.is_waiting_for_pause(key, &blocked_writes)
+                self.is_waiting_for_home(key) || self.is_waiting_for_line(key, &blocked_writes)
             });
             awaited_homes.resize(id.key as usize, 0);
             awaited_homes.push(keys.fold(0, |mask, key| mask | get_mask(key)));

@@ -77,7 +77,7 @@ impl<C> VolumeState<C> {
     }
 
     /// Without this, the wait lists of a silent array would grow with every retry.
-    fn remove_closed_waiters(&mut self) {
+    pub(super) fn remove_closed_waiters(&mut self) {
         let scheduler = &self.scheduler;
         self.lines.waiters.retain(|&id| scheduler.is_open(id));
         self.home_quorum.rounds.remove_closed_waiters(scheduler);

@@ -332,3 +332,45 @@ fn the_writes_of_a_paused_array_keep_at_most_half_of_the_open_operations() {
         }
     }
 }
+
+#[test]
+fn a_burst_of_writes_to_a_paused_home_refuses_no_call_to_another() {
+    for (max_open_operations, sector_count) in [(4, 1), (64, 1), (64, 16)] {
+        let mut world =
+            World::new(64, 2, None, VolumeConfig { max_open_operations, ..VolumeConfig::default() });
+        let (signer, sectors) = (world.attach_signer(), world.find_sectors(1));
+        set_array_paused(&mut world, signer, 1, true);
+        world.advance_time(signer, Duration::from_secs(1));
+        // No time passes, so no periodic scan is due.
+        for index in 0..4 * max_open_operations {
+            world.write(signer, sectors[index % sector_count]);
+            let read = world.read(signer, world.find_sectors(0)[0]);
+            world.run_all_arrays(signer);
+            assert!(matches!(world.get_result(read), Some(Ok(_))), "{:?}", world.get_result(read));
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_waits_for_a_line_of_a_silent_home_locks_no_sector_of_another_home() {
+    let mut world = create_world(WriteRouting::AlwaysCache);
+    let signer = world.attach_signer();
+    let (healthy_sector, silent_sectors) = (world.find_sectors(0)[0], world.find_sectors(1));
+    silent_sectors[..8].iter().for_each(|&sector| _ = world.write(signer, sector));
+    world.run_arrays(signer, &[0, CACHE]);
+    let batches =
+        [16, 17, 18].map(|index| world.write_batch(signer, &[healthy_sector, silent_sectors[index]]));
+    world.advance_time(signer, Duration::from_secs(2));
+    world.run_arrays(signer, &[0, CACHE]);
+    assert!(
+        batches.iter().all(|&batch| world.get_result(batch).is_none()),
+        "a batch that delays no call has ended"
+    );
+    let write = world.write(signer, healthy_sector);
+    world.advance_time(signer, Duration::from_millis(250));
+    world.run_arrays(signer, &[0, CACHE]);
+    assert!(matches!(world.get_result(write), Some(Ok(_))), "the write waits for another home");
+    for batch in batches {
+        assert!(matches!(world.get_result(batch), Some(Err(VolumeError::Unavailable(_)))));
+    }
+}
