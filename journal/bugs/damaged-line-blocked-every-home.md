@@ -19,7 +19,7 @@ Tests: `a_lost_line_fails_only_its_sector_if_enough_cells_have_its_label`, `the_
 
 ## Cost
 
-A takeover from a connected signer reads the labels twice. Members of an earlier protocol version do not answer the check, so with fewer than 7 newer members, any damage on those delays the attach until it is repaired (`an_attach_checks_the_labels_beside_a_member_of_version_2`). Any holder of the credential can now read the labels, which are sector indexes and versions, without attaching.
+A takeover from a connected signer reads the labels twice. Members of an earlier protocol version do not answer the check, so with fewer than 7 newer members and none of version 5, any damage on those delays the attach until it is repaired (`an_attach_checks_the_labels_beside_a_member_of_version_2`). Any holder of the credential can now read the labels, which are sector indexes and versions, without attaching.
 
 ## What stays open, and why
 
@@ -39,9 +39,15 @@ A cache array that release 0.1.0 created has no labels, so any lost line is such
 
 They tell no signer but the owner about their cells, so if all members are that old, a standby gets the same messages with and without the damage. It can only refuse every takeover from a connected signer, or none.
 Refusing all saves nothing: the refusal would say nothing about the line, so every failover would have to stop the old signer first, which destroys the same copy. Members of 0.1.0 do not even report the session, so no signer could attach again.
-That proof does not cover an array with 1 to 6 newer members, which could fetch the older ones' cells for the standby. That fix was not built: the state lasts for part of an upgrade, whose steps replace the signer only afterwards.
+Members of versions 3 and 4 report only their own cells, so the same holds for damage that only older members beside them have.
 
-`an_attach_finds_damage_that_only_members_of_version_2_have` has 6 newer members, and is expected to fail.
+`an_attach_finds_damage_in_a_cache_array_without_a_member_of_version_5` is expected to fail.
+
+One member of version 5 is enough: it fetches the older members' cells as their peer, and passes their labels to the standby. The standby gives each member 500 ms for its first answer before it concludes that none is that new.
+Cost: while the newer members are too few to decode a label, each takeover from a connected signer moves every older member's table, up to 40 MB each, and waits while no forwarder reaches its peers.
+With 12 real enclaves of 0.2.0, one new one and 65,536 lines, `ramvault read --force` took 0.6 s, against 0.2 s without a connected signer.
+
+Tests: `an_attach_finds_damage_that_only_members_of_version_2_have`, `one_member_of_version_5_shows_a_standby_the_damage_of_its_older_peers` and `neither_tolerable_damage_nor_a_cut_off_forwarder_blocks_a_takeover`.
 
 ## The testers' scripts
 

@@ -20,7 +20,26 @@ Cost: such a takeover or probe takes one more retry, and a round of status messa
 
 Tests: `a_standby_that_reaches_a_partitioned_home_does_not_fence_a_signer_that_uses_it` and `a_standby_replaces_a_signer_on_members_of_every_protocol_version`.
 
-Released members never confirm that their peers answer, so with fewer than 4 members of protocol version 5 the check is skipped. Requiring it would refuse every takeover from a connected signer.
-`a_standby_does_not_fence_the_user_of_a_partitioned_home_of_version_4` is expected to fail.
-
 A tester noted that a home's answer counts for the rest of the attach, at most `attach_timeout`. It stays so: links can as well fail just after a fresh answer.
+
+## Beside older members
+
+Released members never confirm that their peers answer, so the check was skipped with fewer than 4 members of protocol version 5.
+Now one such member holds the standby back while it has no quorum of peers and the owner uses the home. It overrules members of version 2, which report a partition without asking the owner.
+Cost: if every newer member of a home is cut off from its peers, a signer that still uses it must be stopped before a takeover. A hung one need not be.
+
+Tests: `one_member_of_version_5_keeps_a_standby_from_fencing_the_user_of_a_partitioned_home` and `a_cut_off_member_of_version_5_does_not_block_the_successor_of_a_hung_signer`.
+
+## A home without a member of version 5 stays open
+
+Only `lacks_quorum` tells a standby about the links of a member of version 3 or 4, and the owner's `OwnerHasQuorum` clears it for 3 s.
+No timing of the inquiries avoids that. Each makes the member ask the owner again, and after a gap of 3 s the member starts its check anew.
+So the standby gets the same answers with and without the partition. These options were rejected without being built:
+
+| option | why |
+|---|---|
+| Refuse every takeover from a connected signer | The refusal says nothing about the links. Every failover would have to stop the old signer first, which ends the home's service just as fencing does |
+| Attach the home before the cache array, which needs its links | The first home that attaches fences the signer, so it protects only a volume whose homes are all partitioned |
+| For version 2, wait until `lacks_quorum` could appear | The host sets that delay, and the report is the same for a hung signer, whose successor it would block |
+
+`a_standby_does_not_fence_the_user_of_a_partitioned_home_of_version_4` is expected to fail.

@@ -233,6 +233,18 @@ pub enum Body {
         /// Indexes in the volume's layout.
         unavailable_arrays: Vec<u32>,
     },
+
+    /// A standby's `FetchLabels` for the member of `slot`, which the receiver asks in its place. Since version 5.
+    FetchPeerLabels {
+        slot: Slot,
+        fetch: Fetch,
+    },
+    /// That member's answer. Since version 5.
+    PeerLabels {
+        slot: Slot,
+        request_id: u64,
+        shards: ShardBatch,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -262,6 +274,8 @@ impl Body {
                 | Self::ServedRanges { .. }
                 | Self::OwnerQuery(_)
                 | Self::OwnerReport { .. }
+                | Self::FetchPeerLabels { .. }
+                | Self::PeerLabels { .. }
         )
     }
 

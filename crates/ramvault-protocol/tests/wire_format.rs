@@ -258,6 +258,8 @@ fn create_version_5_messages() -> Vec<Message> {
         Body::ServedRanges { request_id: 85, bitmap: vec![5] },
         Body::OwnerQuery(query),
         Body::OwnerReport { query, unavailable_arrays: vec![3, 300] },
+        Body::FetchPeerLabels { slot: Slot(2), fetch: create_fetch() },
+        Body::PeerLabels { slot: Slot(2), request_id: 85, shards: create_shard_batch() },
     ];
     messages.extend(bodies.map(|body| Message { segment: Segment(7), body }));
     messages

@@ -1,6 +1,7 @@
 //! A counter is spent once, whether signers or threads compete for it.
 
 mod labels;
+mod peer_labels;
 mod takeover;
 
 use std::collections::BTreeSet;
@@ -213,9 +214,7 @@ fn a_read_succeeds_as_soon_as_a_partition_has_healed() {
     assert!(matches!(result, Some(Ok(_))), "the read failed without a fault: {result:?}");
 }
 
-/// Open: such members tell a standby nothing of their cells (`journal/bugs/damaged-line-blocked-every-home.md`).
 #[test]
-#[should_panic(expected = "the signer with the only copy was fenced")]
 fn an_attach_finds_damage_that_only_members_of_version_2_have() {
     let mut cluster = start_volume_cluster();
     Signer::attach(&mut cluster).update_counter(&mut cluster, 1);

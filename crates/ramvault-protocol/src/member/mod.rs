@@ -20,6 +20,7 @@ mod leave;
 mod lifecycle_request;
 mod memory_plan;
 mod owner_request;
+mod peer_labels;
 mod peers;
 mod prefill;
 mod proposal_reasons;
@@ -122,6 +123,7 @@ pub struct Member {
     peer_check_times: Option<(Timestamp, Timestamp)>,
     /// When the owner last reported that a read quorum answers it.
     owner_quorum_time: Option<Timestamp>,
+    forwarded_fetches: VecDeque<peer_labels::ForwardedFetch>,
     acceptor: acceptor::Acceptor,
     proposer: proposer::Proposer,
     reasons: proposal_reasons::Reasons,
@@ -210,6 +212,7 @@ impl Member {
             is_migration_source: false,
             peer_check_times: None,
             owner_quorum_time: None,
+            forwarded_fetches: VecDeque::new(),
             acceptor: acceptor::Acceptor::default(),
             proposer: proposer::Proposer::default(),
             reasons: proposal_reasons::Reasons::default(),
@@ -403,6 +406,7 @@ impl Member {
             Body::GetRecord => {}
             Body::OwnerQuery(query) => self.forward_owner_query(key, query.stamp),
             Body::FetchLabels(fetch) if !self.record.is_owner(key) => self.handle_label_check(key, fetch),
+            Body::FetchPeerLabels { slot, fetch } => self.forward_label_check(key, slot, fetch),
             _ if !self.record.is_owner(key) => self.counters.refused_messages += 1,
             Body::ChangeLifecycle(lifecycle) => self.handle_lifecycle_request(lifecycle),
             body @ Body::OwnerReport { query, .. } => self.send(Destination::Node(query.standby), body),
@@ -471,6 +475,7 @@ impl Member {
         match body {
             Body::FetchReply { request_id, shards, .. } => {
                 self.handle_tag_check_reply(from, request_id, &shards);
+                self.forward_peer_labels(from, request_id, &shards);
                 self.handle_fetch_reply(from, request_id, shards)
             }
             Body::FetchDeclined { request_id, .. } => self.handle_fetch_declined(from, request_id),

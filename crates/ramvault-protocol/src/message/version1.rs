@@ -215,6 +215,7 @@ impl Message {
             CurrentBody::IncumbentIsMissing { .. } | CurrentBody::RefillPending { .. } => return None,
             CurrentBody::GetServedRanges { .. } | CurrentBody::ServedRanges { .. } => return None,
             CurrentBody::OwnerQuery(_) | CurrentBody::OwnerReport { .. } => return None,
+            CurrentBody::FetchPeerLabels { .. } | CurrentBody::PeerLabels { .. } => return None,
             CurrentBody::FetchSuspect(fetch) => Body::Fetch(fetch),
             CurrentBody::OwnerHasDetached | CurrentBody::OwnerHasStartedExport => return None,
             CurrentBody::Attach(attach) => Body::Attach { epoch: attach.epoch },

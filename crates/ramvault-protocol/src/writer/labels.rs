@@ -31,10 +31,16 @@ impl ArrayWriter {
         })
     }
 
+    /// Whether the newer voters have too few cells for a label, and one of them may be able to fetch the others'.
+    fn should_forward_checks(&self) -> bool {
+        self.find_reachable_voters().difference(self.find_older_slots()).len() < self.geometry.data_count()
+            && (!self.find_version_5_voters().is_empty() || self.is_first_answer_pending())
+    }
+
     /// A read quorum, or else every voter that can answer beside older members.
     fn count_required_answers(&self) -> usize {
         let (older_slots, quorum) = (self.find_older_slots(), self.geometry.read_quorum());
-        if older_slots.is_empty() || !self.has_read_quorum() {
+        if older_slots.is_empty() || !self.has_read_quorum() || self.should_forward_checks() {
             return quorum;
         }
         quorum.min(self.find_reachable_voters().difference(older_slots).len())
@@ -76,6 +82,8 @@ impl ArrayWriter {
         }
         let required_count = self.count_required_answers();
         let slots = self.record.get_occupied_slots().difference(self.find_older_slots());
+        let forwarders =
+            Vec::from_iter(self.find_version_5_voters().iter().filter(|_| self.should_forward_checks()));
         for open in &mut check.open_checks {
             if open.retry_time <= self.now {
                 // Members may have repaired their cells since, or the owner may have written the sector.
@@ -85,6 +93,16 @@ impl ArrayWriter {
                 }
                 for slot in slots.difference(open.gather.get_answered_slots()).iter() {
                     self.send_to_slot(slot, Body::FetchLabels(open.gather.request.clone()));
+                }
+                // Each retry takes another forwarder, because one may be cut off from its peers.
+                let older_slots = self.find_older_slots().difference(open.gather.get_answered_slots());
+                let first_index = open.retry_count as usize % forwarders.len().max(1);
+                for (slot, &forwarder) in older_slots.iter().zip(forwarders.iter().cycle().skip(first_index))
+                {
+                    self.send_to_slot(
+                        forwarder,
+                        Body::FetchPeerLabels { slot, fetch: open.gather.request.clone() },
+                    );
                 }
                 open.retry_time = self.now + compute_backoff(self.get_stall_timeout(), open.retry_count);
                 open.retry_count = open.retry_count.saturating_add(1);

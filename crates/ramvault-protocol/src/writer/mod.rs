@@ -233,6 +233,11 @@ impl ArrayWriter {
                     Body::FetchReply { request_id, shards, .. } => {
                         self.handle_read_reply(slot, request_id, shards)
                     }
+                    Body::PeerLabels { slot: peer, request_id, shards }
+                        if peer.index() < self.links.len() =>
+                    {
+                        self.handle_label_check_reply(peer, request_id, shards)
+                    }
                     Body::Presence(presence) => {
                         let (is_attached, link) = (self.is_attached(), &mut self.links[slot.index()]);
                         link.presence = Some(presence);

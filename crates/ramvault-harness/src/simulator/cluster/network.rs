@@ -29,6 +29,7 @@ macro_rules! define_message_kinds {
                     Body::RefillCheck { .. } | Body::RefillCheckReply { .. } => Self::Status,
                     Body::IncumbentIsMissing { .. } => Self::Blank,
                     Body::FetchSuspect(_) => Self::Fetch,
+                    Body::FetchPeerLabels { .. } | Body::PeerLabels { .. } => Self::FetchLabels,
                     Body::RefillPending { .. } => Self::Status,
                     Body::GetServedRanges { .. } | Body::ServedRanges { .. } => Self::Status,
                     $(Body::$name { .. } => Self::$name),*

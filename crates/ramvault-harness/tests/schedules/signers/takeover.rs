@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ramvault_harness::simulator::{Cluster, MessageKind};
+use ramvault_protocol::message::Body;
 use ramvault_protocol::volume::{Operation, VolumeConfig, VolumeStatus, WriteRouting};
 use ramvault_protocol::{ArrayId, Lifecycle, VolumeId};
 
@@ -73,6 +74,53 @@ fn a_standby_does_not_fence_the_user_of_a_partitioned_home_of_version_4() {
     assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 1, "the owner was fenced");
 }
 
+/// The home's first member has the current protocol version and answers last. The others have `version`.
+/// Returns the epoch after a standby's attempt, while the first `cut_off_count` members reach no peer.
+fn run_takeover_of_mixed_home(version: u16, cut_off_count: usize, is_owner_hung: bool) -> u32 {
+    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    let (members, home_writer) = (cluster.get_members(0), standby.get_writers()[0]);
+    let newer_member = members[0];
+    cluster.drop_messages(move |envelope| {
+        members.contains(&envelope.from)
+            && members.contains(&envelope.to)
+            && envelope.involves_any(&members[..cut_off_count])
+    });
+    let owner_writers = owner.get_writers();
+    cluster.drop_messages(move |envelope| is_owner_hung && owner_writers.contains(&envelope.from));
+    cluster.hold_messages(move |envelope| envelope.to == home_writer);
+    for step in 0..4_000 {
+        run_signers(&mut cluster, [&mut owner, &mut standby], STEP);
+        // Version 2 reports a partition although the owner uses the home.
+        let is_reporting = version == 2 && cut_off_count == SLOT_COUNT && step > 500;
+        for mut envelope in cluster.take_held(|envelope| is_reporting && envelope.from != newer_member) {
+            if let Body::Presence(presence) = &mut envelope.message.body {
+                (presence.lacks_quorum, presence.answers_label_checks, presence.has_peer_quorum) =
+                    (true, false, None);
+                cluster.deliver(envelope);
+            }
+        }
+        deliver_held_in_version(&mut cluster, version, |envelope| envelope.from != newer_member);
+        deliver_held_in_version(&mut cluster, ramvault_protocol::PROTOCOL_VERSION, |_| step > 10);
+    }
+    cluster.get_record(CACHE_ARRAY).get_epoch()
+}
+
+#[test]
+fn one_member_of_version_5_keeps_a_standby_from_fencing_the_user_of_a_partitioned_home() {
+    for version in 1..=4 {
+        assert_eq!(run_takeover_of_mixed_home(version, SLOT_COUNT, false), 1, "version {version}");
+        assert_eq!(run_takeover_of_mixed_home(version, 0, false), 2, "version {version}");
+    }
+}
+
+#[test]
+fn a_cut_off_member_of_version_5_does_not_block_the_successor_of_a_hung_signer() {
+    for (version, cut_off_count) in [(2, 1), (2, SLOT_COUNT), (4, 1), (4, SLOT_COUNT)] {
+        let epoch = run_takeover_of_mixed_home(version, cut_off_count, true);
+        assert_eq!(epoch, 2, "version {version}, cut_off_count {cut_off_count}");
+    }
+}
+
 #[test]
 fn a_home_that_answers_no_signer_does_not_hold_a_standby_back() {
     let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
@@ -105,8 +153,7 @@ fn a_delayed_report_of_a_silent_home_does_not_fence_a_signer_that_reaches_it_aga
     cluster.isolate(&[home_writer]);
     let outage = cluster.isolate(&owner.get_writers()[..1]);
     let reports = cluster.hold_messages(move |envelope| {
-        envelope.to == cache_writer
-            && matches!(envelope.message.body, ramvault_protocol::message::Body::OwnerReport { .. })
+        envelope.to == cache_writer && matches!(envelope.message.body, Body::OwnerReport { .. })
     });
     run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(7));
     cluster.remove_rule(outage);
