@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ramvault::{Volume, block_on};
 use ramvault_channel::VersionRange;
-use ramvault_host::{Build, LocalCluster, MemberState, SlotId, UpgradeOptions, VolumeOptions};
+use ramvault_host::{ArrayState, Build, LocalCluster, MemberState, SlotId, UpgradeOptions, VolumeOptions};
 use support::updates::UpdateLoad;
 use support::{
     ENCLAVE, Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until,
@@ -53,6 +53,21 @@ fn an_upgrade_under_load_replaces_one_slot_per_array_at_a_time() {
         assert_eq!((member.release, member.report.min_release, member.restart_count), (2, 2, 1));
     }
     load.verify_with(|| cluster.attach());
+}
+
+/// A migration, which saves the other homes' sectors, can require their upgrade.
+#[test]
+fn an_upgrade_replaces_the_members_of_the_arrays_beside_a_lost_home() {
+    let cluster = TestCluster::start(1, 64);
+    cluster.kill_members(&[0, 1, 2, 3].map(|slot| (0, slot)));
+    cluster.wait_for_status(|status| status.arrays[0].state == ArrayState::Lost);
+    let binary = sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2");
+    let output = cluster.run(&["upgrade", &binary]);
+    for member in cluster.get_status().iter_members() {
+        assert_eq!(member.release, if member.array == 0 { 1 } else { 2 }, "{}: {output:?}", member.get_id());
+        assert!(member.report.min_release <= 1);
+    }
+    assert_refusal(output, "arrays [0] are lost");
 }
 
 #[test]

@@ -2,13 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use super::commit::CONFLICT_MESSAGE;
 use super::replace::{Replacement, check_min_release, is_empty};
 use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostClient, Request};
-use crate::{ArrayStatus, Build, ClusterStatus, Layout, MemberLayout, SlotId};
+use crate::{ArrayState, ArrayStatus, Build, ClusterStatus, Layout, MemberLayout, SlotId};
 
 pub struct UpgradeOptions {
     /// Leaves older releases admissible, so that the upgrade can be reverted.
@@ -50,7 +50,12 @@ impl Cluster {
                 || find_outdated_occupancy(&status, id)
                     .is_some_and(|segment| member.abandoned_join_segment != Some(segment))
         });
-        let slots: Vec<_> = outdated.map(|(id, _)| id).collect();
+        // No member can join these, and a migration of the other arrays may need the new build.
+        let lost_arrays = Vec::from_iter(
+            (0..status.arrays.len()).filter(|&array| status.arrays[array].state == ArrayState::Lost),
+        );
+        let slots: Vec<_> =
+            outdated.map(|(id, _)| id).filter(|id| !lost_arrays.contains(&id.array)).collect();
         for member in status.iter_members().filter(|member| slots.contains(&member.get_id())) {
             if !is_empty(&status, member) {
                 self.plan_margin(&layout, &status, member.array, &[member.slot], options.margin)?;
@@ -68,7 +73,7 @@ impl Cluster {
             margin: options.margin,
             release: Some(release),
             timeout: options.timeout,
-            is_awaited: &|_| true,
+            is_awaited: &|member| !lost_arrays.contains(&member.array),
         };
         let result = self.replace_members(
             layout.generation,
@@ -84,6 +89,11 @@ impl Cluster {
             },
         );
         let result = result.and_then(|()| match options.keep_min_release {
+            // The loss may be only assumed, so their members must stay admissible.
+            _ if !lost_arrays.is_empty() => bail!(
+                "arrays {lost_arrays:?} are lost and were not upgraded, so min_release is unchanged; all other arrays run \
+                 release {release}"
+            ),
             true => Ok(()),
             false => self.raise_min_release(build, options.timeout, progress),
         });
