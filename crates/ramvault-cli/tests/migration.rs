@@ -404,6 +404,19 @@ fn a_target_that_loses_its_cache_array_after_the_retirement_is_replaced() {
 }
 
 #[test]
+fn a_forced_replacement_fences_the_signer_that_hangs_in_its_migration() {
+    let [source, failed, target] = [(); 3].map(|()| TestCluster::start(1, 64));
+    let signer = source.attach();
+    crash_before_activation(signer.clone(), &failed);
+    let mut command = create_migration(&source, &target);
+    assert_refusal(
+        command.arg("--failed-target").arg(failed.directory()).output().unwrap(),
+        "a signer is connected",
+    );
+    assert_success(command.arg("--force").output().unwrap());
+}
+
+#[test]
 fn only_the_current_signer_can_retire_a_volume_and_restarts_do_not_undo_it() {
     let cluster = TestCluster::start(1, CAPACITY);
     let (stale, signer) = (cluster.attach(), cluster.attach());

@@ -72,7 +72,8 @@ pub use credential::{Credential, CredentialError};
 pub use error::{ConnectionFailures, Error};
 pub use metrics::MetricsSnapshot;
 pub use migration::{
-    MigrationError, MigrationSpec, migrate_unused_volume, migrate_volume, replace_migration_target,
+    MigrationError, MigrationSpec, force_replace_migration_target, migrate_unused_volume, migrate_volume,
+    replace_migration_target,
 };
 pub use online_migration::{OnlineMigrationReport, OnlineMigrationSpec};
 pub use operation::Operation;

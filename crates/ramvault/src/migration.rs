@@ -79,6 +79,14 @@ pub fn replace_migration_target(
     run_migration(spec, failed_targets, false)
 }
 
+/// Like [`replace_migration_target`], but fences a connected signer.
+pub fn force_replace_migration_target(
+    spec: &MigrationSpec<'_>,
+    failed_targets: &[(&Credential, &Addresses)],
+) -> Result<MigrationReport, MigrationError> {
+    run_migration(spec, failed_targets, true)
+}
+
 fn run_migration(
     spec: &MigrationSpec<'_>,
     failed_targets: &[(&Credential, &Addresses)],

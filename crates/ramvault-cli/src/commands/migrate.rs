@@ -11,7 +11,7 @@ use anyhow::{Context, anyhow};
 use indicatif::HumanCount;
 use ramvault::{
     Error, MigrationError, MigrationReport, MigrationSpec, MigrationStep, Options, Volume, block_on,
-    migrate_unused_volume, migrate_volume, replace_migration_target,
+    force_replace_migration_target, migrate_unused_volume, migrate_volume, replace_migration_target,
 };
 use ramvault_host::{Cluster, LifecycleState};
 use ramvault_protocol::migration::Side;
@@ -66,11 +66,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let run_migration = |spec: &MigrationSpec| match (failed_targets.is_empty(), arguments.source.force) {
         (true, true) => migrate_volume(spec),
         (true, false) => migrate_unused_volume(spec),
-        (false, _) => {
+        (false, is_forced) => {
             // A status refreshes the addresses.
             failed_targets.iter().for_each(|failed| drop(failed.get_status()));
             let addresses = Vec::from_iter(failed_targets.iter().map(Cluster::get_addresses));
-            replace_migration_target(spec, &Vec::from_iter(failed_credentials.iter().zip(&addresses)))
+            let replace_target =
+                if is_forced { force_replace_migration_target } else { replace_migration_target };
+            replace_target(spec, &Vec::from_iter(failed_credentials.iter().zip(&addresses)))
         }
     };
     let mut attempt_count = 0;

@@ -139,8 +139,10 @@ impl<C> VolumeState<C> {
     /// Returns true if the members' answers or the owner's show that no other signer can use `array` either.
     pub(super) fn is_out_of_service(&self, array: usize) -> bool {
         let state = &self.arrays[array];
-        let is_cut_off = state.probe.is_some_and(|probe| probe.is_partitioned) || state.is_missed_by_owner;
+        let is_cut_off = state.probe.is_some_and(|probe| probe.is_partitioned);
         state.unavailability.is_some_and(|cause| cause.is_lost())
+            // An owner that is activating the array sends no report.
+            || state.is_missed_by_owner
             || (is_cut_off && !self.is_activation_pending(array))
     }
 

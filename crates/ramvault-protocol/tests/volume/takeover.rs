@@ -41,3 +41,16 @@ fn an_importing_home_holds_a_standby_back_although_it_is_partitioned() {
         assert_eq!(world.arrays[CACHE].owner_epoch, expected_epoch, "the home is {lifecycle}");
     }
 }
+
+#[test]
+fn a_standby_takes_over_beside_an_importing_home_that_the_owner_misses() {
+    let lifecycle = Lifecycle::Importing { source: VolumeId(ArrayId([1; 32])) };
+    let mut world = create_world(WriteRouting::Automatic);
+    world.attach_signer();
+    world.arrays[CACHE].is_owner_connected = true;
+    let standby = world.start_signer();
+    world.deliver_event(standby, 1, ArrayEvent::Probed(ArrayProbe { lifecycle, ..ArrayProbe::default() }));
+    world.deliver_event(standby, CACHE, ArrayEvent::OwnerReport { unavailable_arrays: vec![1] });
+    world.run_arrays(standby, &[0, CACHE]);
+    assert_eq!(world.arrays[CACHE].owner_epoch, 2);
+}
