@@ -327,7 +327,8 @@ fn assert_only_one_signer_serves(event: ArrayEvent) {
             world.run_round_trip(successor, 1);
         }
         world.deliver_event(successor, 1, event.clone());
-        if matches!(event, ArrayEvent::Availability(Err(cause)) if cause.is_lost()) {
+        let is_loss = matches!(event, ArrayEvent::Availability(Err(cause)) if cause.is_lost());
+        if is_loss {
             world.deliver_event(predecessor, 0, event.clone());
         }
         world.run_arrays(successor, &[0]);
@@ -337,6 +338,7 @@ fn assert_only_one_signer_serves(event: ArrayEvent) {
         match world.signers[successor].state.get_status() {
             VolumeStatus::Failed(VolumeError::Unavailable(_)) => assert_eq!(world.arrays[0].owner_epoch, 1),
             VolumeStatus::Failed(VolumeError::OutcomeUnknown(_)) => assert!(has_answered_probe),
+            status if !is_loss => panic!("the attach skipped a silent home: {status:?}"),
             _ => assert!(!matches!(world.get_result(write), Some(Ok(_))), "the predecessor got a commit"),
         }
     }

@@ -75,6 +75,16 @@ fn a_round_that_began_before_a_call_does_not_confirm_it() {
 }
 
 #[test]
+fn a_quorum_does_not_replace_the_confirmation_of_the_sectors_home() {
+    let (mut world, predecessor) = start_volume(3);
+    assert!(try_write(&mut world, predecessor, &[2, 1]));
+    attach_to_homes(&mut world, &[2]);
+    let read = world.read(predecessor, world.find_sectors(2)[0]);
+    world.run_arrays(predecessor, &[0, 1]);
+    assert_eq!(world.get_result(read), None);
+}
+
+#[test]
 fn the_last_home_stays_readable_after_the_loss_of_the_quorum() {
     let (mut world, signer) = start_volume(3);
     let (sector, array) = (world.find_sectors(2)[0], ArrayName::Home(0));
