@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::process::Command;
 use std::thread;
 
@@ -12,7 +13,7 @@ use ramvault_protocol::MemoryPlan;
 
 use crate::support::deployment::TestHost;
 use crate::support::{Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
-use crate::voter_locations::start_with_spare_host;
+use crate::voter_locations::{SLOW_REFILL_RATE, start_with_spare_host};
 
 /// Only domain e has room for standbys. h12 has one member, and h13 none.
 const DOMAINS: [&str; 14] = ["a", "a", "a", "b", "b", "b", "c", "c", "c", "d", "d", "d", "e", "e"];
@@ -172,9 +173,9 @@ fn a_host_that_has_missed_a_layout_starts_no_enclave_on_its_dropped_standby() {
     assert!(!has_enclave(), "h13 runs an enclave beside the 3 members of h12");
 }
 
-#[test]
-fn a_move_onto_a_standby_that_the_voters_refuse_finishes() {
-    let (cluster, mut hosts) = start_with_spare_host(&DOMAINS, None);
+/// Returns while the member of h3 votes without its daemon, and the layout gives its slot to a blank enclave on h13.
+fn begin_move_onto_refused_standby(max_refill_rate: Option<NonZeroU32>) -> (TestCluster, Vec<TestHost>) {
+    let (cluster, mut hosts) = start_with_spare_host(&DOMAINS, max_refill_rate);
     assign_standbys(&cluster, &["h13"]);
     // h13 surveys through the member of slot 0, so it cannot tell that the member of h3 is alive.
     let pid = cluster.get_pid(0, 0);
@@ -185,6 +186,20 @@ fn a_move_onto_a_standby_that_the_voters_refuse_finishes() {
     });
     cluster.run(&["move", "--from=h3", "--dead", "--to=h13", "--timeout-seconds=1"]);
     send_signal(pid, Signal::CONT);
+    (cluster, hosts)
+}
+
+#[test]
+fn the_source_of_a_move_onto_a_refused_standby_is_not_empty() {
+    let (cluster, mut hosts) = begin_move_onto_refused_standby(SLOW_REFILL_RATE);
+    hosts[13].kill_daemon();
+    let output = cluster.run(&["move", "--from=h3", "--dead", "--timeout-seconds=1"]);
+    assert_refusal(output, "may still vote on host h3");
+}
+
+#[test]
+fn a_move_onto_a_standby_that_the_voters_refuse_finishes() {
+    let (cluster, mut hosts) = begin_move_onto_refused_standby(None);
     hosts[3].start();
     cluster.wait_for_reports();
     assert_success(cluster.run(&["move", "--from=h3", "--margin=0", "--timeout-seconds=60"]));

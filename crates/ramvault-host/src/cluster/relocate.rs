@@ -104,9 +104,13 @@ impl Cluster {
             let member = layout.get_member_mut(slot);
             member.address = target.send_request(Request::ReserveSlot { slot })?;
             member.host = target.host.name;
-            let is_in_place = self.standby_hosts.lock().get(&slot) == Some(&member.host);
-            member.abandoned_join_segment =
-                status.arrays[slot.array].find_join_segment(slot.slot).filter(|_| !is_in_place);
+            let array = &status.arrays[slot.array];
+            let join_segment = array.find_join_segment(slot.slot);
+            // Beside a blank enclave on the standby, the listed member runs elsewhere. One of segment 0 always does.
+            let is_in_place = self.standby_hosts.lock().get(&slot) == Some(&member.host)
+                && !array.members[usize::from(slot.slot)].report.is_blank
+                && join_segment > Some(0);
+            member.abandoned_join_segment = join_segment.filter(|_| !is_in_place);
             Ok(())
         };
         if options.is_dead {
