@@ -230,6 +230,24 @@ fn declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector() {
 }
 
 #[test]
+fn declare_dead_lets_signers_attach_beside_a_lost_home_with_a_dead_host() {
+    let arguments = ["--arrays=2", "--no-cache", "--sectors=64", "--grace-seconds=1"];
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
+    cluster.kill_members(&[0, 1, 2, 3].map(|slot| (1, slot)));
+    cluster.wait_for_status(|status| status.arrays[1].state == ArrayState::Lost);
+    let name = cluster.cluster().get_layout().arrays[1].members[0].host.clone();
+    hosts.iter_mut().find(|host| host.name == name).unwrap().kill();
+    wait_until("a standby of the slot knows the record", || {
+        let member = &cluster.get_status().arrays[1].members[0];
+        member.report.is_blank && !member.report.connected_members.is_empty()
+    });
+    assert_success(cluster.run(&["declare-dead", "--array=1", "--slots=0"]));
+    wait_until("a signer attaches the intact home", || {
+        cluster.attach_with_options(Default::default()).is_ok()
+    });
+}
+
+#[test]
 fn a_dead_hosts_slots_can_be_moved_and_declared_dead_beside_a_damaged_sector() {
     let (cluster, mut hosts) = start_deployment(6, &["--standbys=0"]);
     write_stable_sector(&cluster);

@@ -6,10 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::{Cluster, POLL_INTERVAL};
 use crate::control::{ChangeRequest, HostReport, Request};
-use crate::{ArrayStatus, ClusterStatus, SlotId, SlotStatus};
+use crate::{ArrayState, ArrayStatus, ClusterStatus, SlotId, SlotStatus};
 
 impl Cluster {
-    /// Has blank enclaves replace the present members of `slots`, and returns once the array has admitted them.
+    /// Has blank enclaves replace the present members of `slots`, and returns once the array has admitted them or is lost.
     pub fn declare_dead_members(&self, slots: &[SlotId], timeout: Duration) -> Result<()> {
         let (start, status, layout) = (Instant::now(), self.get_status(), self.get_layout());
         self.check_standby_hosts(&layout, &status)?;
@@ -24,6 +24,13 @@ impl Cluster {
                 find_silent_occupancy(array, &answers, id)?,
                 self.hosts.create_client(host),
             ));
+            let loss_tolerance = layout.arrays[id.array].genesis.geometry.loss_tolerance();
+            ensure!(
+                array.state <= ArrayState::Degraded || completes_loss(array, slots, loss_tolerance),
+                "array {} has only {} reachable voters, too few to refill from",
+                id.array,
+                array.count_voters()
+            );
         }
         for &(slot, join_segment, ref client) in &declarations {
             let is_declared: bool =
@@ -35,7 +42,10 @@ impl Cluster {
             );
         }
         for (id, join_segment, _) in declarations {
-            while self.get_status().arrays[id.array].find_join_segment(id.slot) <= Some(join_segment) {
+            let is_pending = |array: &ArrayStatus| {
+                array.state != ArrayState::Lost && array.find_join_segment(id.slot) <= Some(join_segment)
+            };
+            while is_pending(&self.get_status().arrays[id.array]) {
                 ensure!(
                     start.elapsed() < timeout,
                     "no enclave has joined {id} after {timeout:?}; see `ramvault status`"
@@ -56,6 +66,15 @@ impl Cluster {
     }
 }
 
+/// Returns whether the array is lost by `slots` together with earlier exits. Without a cache array, signers attach
+/// the other homes only while they see that. With no earlier exit, a partition is the likelier cause.
+fn completes_loss(array: &ArrayStatus, slots: &[SlotId], loss_tolerance: usize) -> bool {
+    let has_exited = |member: &SlotStatus| member.report.is_blank && !member.report.may_have_incumbent;
+    let dead_members =
+        array.members.iter().filter(|member| has_exited(member) || slots.contains(&member.get_id()));
+    array.members.iter().any(has_exited) && dead_members.count() > loss_tolerance
+}
+
 /// Returns the join segment of the member of `id`, or refuses if anything shows that it is alive or needed.
 fn find_silent_occupancy(array: &ArrayStatus, answers: &[SlotStatus], id: SlotId) -> Result<u64> {
     let member = &array.members[usize::from(id.slot)];
@@ -71,12 +90,6 @@ fn find_silent_occupancy(array: &ArrayStatus, answers: &[SlotStatus], id: SlotId
         member.has_answered(),
         "{id} has no enclave that could replace its member; start host {}, or run `ramvault move --dead`",
         member.host
-    );
-    ensure!(
-        array.state <= crate::ArrayState::Degraded,
-        "array {} has only {} reachable voters, too few to refill from",
-        id.array,
-        array.count_voters()
     );
     array.find_join_segment(id.slot).with_context(|| format!("{id} is vacant"))
 }
