@@ -576,6 +576,24 @@ fn a_target_with_fewer_cache_lines_than_a_batch_or_a_connected_signer_is_refused
 }
 
 #[test]
+fn an_online_migration_checks_more_homes_than_max_open_operations() {
+    let (source, target) = (TestCluster::start(1, 64), TestCluster::start(3, 64));
+    let options = Options {
+        attach_timeout: TIMEOUT,
+        operation_timeout: TIMEOUT,
+        max_open_operations: 2,
+        ..Options::default()
+    };
+    let (credential, addresses) =
+        (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
+    source
+        .attach_with_options(options)
+        .unwrap()
+        .migrate_to(&OnlineMigrationSpec::new(&credential, &addresses))
+        .unwrap();
+}
+
+#[test]
 fn a_cutover_outlasts_an_outage_of_more_than_a_minute() {
     let (source, target) = (TestCluster::start(1, 64), TestCluster::start(1, 64));
     let options = Options {

@@ -169,8 +169,10 @@ impl Migration {
         let layout = &self.target.layout;
         let sectors = (0..layout.home_count())
             .filter_map(|home| layout.find_sector(HomeLocation { home, index: SectorIndex(0) }));
-        for read in Vec::from_iter(sectors.map(|sector| target.read(sector.into()))) {
-            read.await.map_err(|cause| MigrationError::Interrupted { step, cause })?;
+        for sectors in Vec::from_iter(sectors).chunks(self.window.max(1)) {
+            for read in Vec::from_iter(sectors.iter().map(|&sector| target.read(sector.into()))) {
+                read.await.map_err(|cause| MigrationError::Interrupted { step, cause })?;
+            }
         }
         Ok(())
     }
