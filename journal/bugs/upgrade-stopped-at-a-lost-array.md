@@ -3,7 +3,8 @@
 Found by a model tester of upgrades. Beside a lost home, `upgrade` replaced that home's blank enclaves and then waited for them until its timeout. But a migration, which the runbook prescribes, can require upgraded enclaves.
 The replacement also named the slots' occupancies, so under an older host the new enclaves stopped reporting the loss.
 
-`upgrade` now leaves a lost array alone, upgrades the others, and then fails with that array's index. A false `lost` so costs only another run.
+`upgrade` now upgrades the other arrays, gives the blank slots the new build without waiting or naming them, and then fails with that array's index.
+The first version left those slots alone. Under a new daemon, blank enclaves of 0.2.0 show signers no loss, so a volume without a cache array would never have attached again.
 
 Open: `min_release` is not raised beside a lost array, because its members may return.
 

@@ -63,8 +63,17 @@ fn an_upgrade_replaces_the_members_of_the_arrays_beside_a_lost_home() {
     cluster.wait_for_status(|status| status.arrays[0].state == ArrayState::Lost);
     let binary = sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2");
     let output = cluster.run(&["upgrade", &binary]);
+    cluster.wait_for_status(|status| {
+        let array = &status.arrays[0];
+        array.state == ArrayState::Lost && array.members[..4].iter().all(|member| member.release == 2)
+    });
     for member in cluster.get_status().iter_members() {
-        assert_eq!(member.release, if member.array == 0 { 1 } else { 2 }, "{}: {output:?}", member.get_id());
+        assert_eq!(
+            member.release,
+            if member.array == 0 && member.slot >= 4 { 1 } else { 2 },
+            "{}: {output:?}",
+            member.get_id()
+        );
         assert!(member.report.min_release <= 1);
     }
     assert_refusal(output, "arrays [0] are lost");

@@ -88,6 +88,7 @@ impl Cluster {
                 Ok(())
             },
         );
+        let result = result.and_then(|()| self.upgrade_blank_slots(&lost_arrays, build));
         let result = result.and_then(|()| match options.keep_min_release {
             // The loss may be only assumed, so their members must stay admissible.
             _ if !lost_arrays.is_empty() => bail!(
@@ -98,6 +99,22 @@ impl Cluster {
             false => self.raise_min_release(build, options.timeout, progress),
         });
         result.and(self.restore_retired_slots()).map(|()| slots.len())
+    }
+
+    /// Under a newer host, a blank enclave of protocol version 2 does not show signers the loss. No occupancy is
+    /// named, because that would hide the loss under an older host.
+    fn upgrade_blank_slots(&self, lost_arrays: &[usize], build: &Build) -> Result<()> {
+        if lost_arrays.is_empty() {
+            return Ok(());
+        }
+        let (status, base) = (self.get_status(), self.get_layout());
+        let mut layout = Layout::clone(&base);
+        for member in status.iter_members().filter(|member| lost_arrays.contains(&member.array)) {
+            if member.report.is_blank && is_empty(&status, member) {
+                layout.get_member_mut(member.get_id()).certificate = build.certificate().clone();
+            }
+        }
+        if layout.has_same_plan(&base) { Ok(()) } else { self.commit_layout(&base, layout, &status) }
     }
 
     /// One command can raise `min_release` while another gives a slot an older build, which could never join.
