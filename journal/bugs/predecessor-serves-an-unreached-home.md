@@ -33,7 +33,7 @@ Median latency of `ramvault bench --seconds 4 --polling false`, one run each on 
 
 ## What stays open, and why
 
-A read-only attach does not fence a predecessor that keeps a quorum. Take signer A, and its successor B, to which the host shows a quorum of homes as lost. It shows the other homes as lost to A.
+A read-only attach does not fence a predecessor that keeps a quorum. For the same reason, a successor with a quorum does not fence a read-only signer. Take signer A, and its successor B, to which the host shows a quorum of homes as lost. It shows the other homes as lost to A.
 
 1. B gets the same messages as when that quorum is really lost and A has crashed. If it refuses, the intact homes are unreadable for ever, because no signer can attach and a migration needs every home.
 2. A gets the same messages as when the other homes are really lost and there is no successor. If it refuses, the intact quorum is unreadable.
