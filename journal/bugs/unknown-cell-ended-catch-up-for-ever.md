@@ -14,8 +14,16 @@ Each such sector is damaged, so a member that refuses counts as down. Within the
 
 Beyond the limit, such a sector still kept a lagging member from all other sectors. That member now counts a refusing peer as a holder: it takes the list of writes from any peer that serves, stores those that do not decode without shards, and repairs them from the tables. That also works around members of earlier releases, which refuse for ever.
 
-**Open.** If no peer serves, it waits for the overwrite, and so does `wait_erased` of every sector of the array. A model tester of the core showed that with a sector damaged on 8 members, and a member that was paused while all 12 peers restarted.
-No peer can then say whether the laggard has missed a write of that sector. Skipping it would let the laggard's old cell count as current. A fix needs a reply that names the unknown sectors, and a laggard that gives up its intact cells of them; it was not built.
-`a_laggard_catches_up_although_no_peer_knows_the_version_of_a_lost_sector` is expected to fail.
-
 Tests: `successors_that_copied_a_corrupt_cell_serve_catch_up`, `a_sector_of_unknown_version_does_not_keep_a_laggard_from_the_other_sectors` and `joiners_serve_catch_up_once_a_sector_of_unknown_version_is_overwritten`.
+
+## When no peer serves
+
+The laggard then waited for the overwrite, and so did `wait_erased` of every sector of the array. A model tester of the core showed that with a sector damaged on 8 members, and a member that was paused while all 12 peers restarted.
+No peer can say whether the laggard has missed a write of that sector. Skipping it would let the old cell count as current, and outlast its erasure.
+
+**Fix.** The laggard fetches each peer's list of unknown sectors, in pages, and then its log. It gives up its cell of a sector only if a write quorum lists it. The other slots are then too few to name its version, so that cell could serve no read.
+It keeps a cell that is newer than the lists, and takes no partial log as proof of an omission. A peer that lacks a label does not answer, because the laggard drops its own copy, which may be stale.
+
+**Tests.** `a_laggard_catches_up_although_no_peer_knows_the_version_of_a_lost_sector`, `laggards_give_up_only_the_sectors_that_no_peer_knows`, and the three that begin with `a_laggard_keeps`. The tester's case on real processes was not rerun.
+
+**Cost.** Four messages in protocol version 5, and a sparse bitmap per peer during such a catch-up. Without a write quorum of peers that have that version and all their labels, the laggard still waits for the overwrite.

@@ -245,6 +245,38 @@ pub enum Body {
         request_id: u64,
         shards: ShardBatch,
     },
+
+    /// Asks for a page of the sectors whose version the receiver does not know. Since version 5.
+    GetUnknownSectors {
+        first_sector: SectorIndex,
+    },
+    UnknownSectors(UnknownSectors),
+    /// A `CatchUp` whose reply may omit the writes of those sectors. Since version 5.
+    PartialCatchUp {
+        request_id: u64,
+        after: Version,
+        until: Version,
+    },
+    PartialCatchUpReply {
+        request_id: u64,
+        progress: Progress,
+        through: Version,
+        /// The sender's present [`UnknownSectors::through`].
+        unknown_through: Version,
+        #[serde(with = "without_shards")]
+        shards: ShardBatch,
+    },
+}
+
+/// The sender's sectors of unknown version in `first_sector..next_sector`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnknownSectors {
+    /// Its log may omit their writes through this version, which rises whenever a voter adds a sector.
+    pub through: Version,
+    pub first_sector: SectorIndex,
+    /// `None` in the last page.
+    pub next_sector: Option<SectorIndex>,
+    pub sectors: Vec<SectorIndex>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -276,6 +308,10 @@ impl Body {
                 | Self::OwnerReport { .. }
                 | Self::FetchPeerLabels { .. }
                 | Self::PeerLabels { .. }
+                | Self::GetUnknownSectors { .. }
+                | Self::UnknownSectors(_)
+                | Self::PartialCatchUp { .. }
+                | Self::PartialCatchUpReply { .. }
         )
     }
 
@@ -289,6 +325,7 @@ impl Body {
             | Self::Status { progress, .. }
             | Self::ProbeReply { progress, .. }
             | Self::CatchUpReply { progress, .. }
+            | Self::PartialCatchUpReply { progress, .. }
             | Self::PrefillReply { progress, .. }
             | Self::RefillReply { progress, .. } => Some(progress),
             _ => None,

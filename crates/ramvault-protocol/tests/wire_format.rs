@@ -260,6 +260,21 @@ fn create_version_5_messages() -> Vec<Message> {
         Body::OwnerReport { query, unavailable_arrays: vec![3, 300] },
         Body::FetchPeerLabels { slot: Slot(2), fetch: create_fetch() },
         Body::PeerLabels { slot: Slot(2), request_id: 85, shards: create_shard_batch() },
+        Body::GetUnknownSectors { first_sector: SectorIndex(3) },
+        Body::UnknownSectors(ramvault_protocol::message::UnknownSectors {
+            through: Version(41),
+            first_sector: SectorIndex(3),
+            next_sector: Some(SectorIndex(300)),
+            sectors: vec![SectorIndex(4)],
+        }),
+        Body::PartialCatchUp { request_id: 85, after: Version(40), until: Version(42) },
+        Body::PartialCatchUpReply {
+            request_id: 85,
+            progress: Progress::default(),
+            through: Version(42),
+            unknown_through: Version(41),
+            shards: create_shard_batch(),
+        },
     ];
     messages.extend(bodies.map(|body| Message { segment: Segment(7), body }));
     messages

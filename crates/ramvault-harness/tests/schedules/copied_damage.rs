@@ -5,7 +5,9 @@ use std::time::Duration;
 use ramvault_codec::Geometry;
 use ramvault_harness::simulator::ReadValue::Written;
 use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, MessageKind, NodeId};
+use ramvault_protocol::message::Body;
 use ramvault_protocol::{PrefillKind, PrefillStage, Role};
+use rand::{RngExt, SeedableRng};
 
 use crate::script::*;
 
@@ -132,9 +134,7 @@ fn a_sector_of_unknown_version_does_not_keep_a_laggard_from_the_other_sectors() 
     assert!(shards.iter().any(|held| (held.sector.0, held.version) == (1, commit) && held.bytes.is_some()));
 }
 
-/// Open bug: journal/bugs/unknown-cell-ended-catch-up-for-ever.md.
 #[test]
-#[should_panic(expected = "the laggard has not caught up")]
 fn a_laggard_catches_up_although_no_peer_knows_the_version_of_a_lost_sector() {
     let mut script = Script::start();
     let laggard = create_laggard(&mut script);
@@ -143,6 +143,117 @@ fn a_laggard_catches_up_although_no_peer_knows_the_version_of_a_lost_sector() {
     script.heal();
     script.run_for(SETTLING_TIME);
     assert_eq!(script.get_status(laggard).last, script.get_commit(0), "the laggard has not caught up");
+}
+
+const UNKNOWN_SECTORS: [u32; 3] = [SECTOR, 5, 15];
+
+/// The `laggard_count` highest slots miss `V2` in every sector. All others then refill without the versions of
+/// `UNKNOWN_SECTORS`.
+fn start_without_complete_log(geometry: Geometry, laggard_count: usize, message_bytes: usize) -> Script {
+    let mut script = Script::start_with(|config| {
+        (config.geometry, config.member.limits.message_bytes) = (geometry, message_bytes)
+    });
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let (peers, laggards) = founders.split_at(SLOT_COUNT - laggard_count);
+    script.isolate(laggards);
+    (0..SECTOR_COUNT).for_each(|sector| script.write(writer, sector, V2));
+    script.run_for(SETTLING_TIME);
+    script.kill(writer);
+    for sector in UNKNOWN_SECTORS {
+        script.declare_sector_lost(0, sector);
+        peers.iter().for_each(|&member| script.corrupt(member, sector, Corruption::FlipBit(SHARD_BIT)));
+    }
+    (0..peers.len()).for_each(|slot| _ = script.cycle_member(slot));
+    script.heal();
+    script
+}
+
+fn has_shard(script: &Script, member: NodeId, sector: u32) -> bool {
+    list_shards(script, member).iter().any(|held| held.sector.0 == sector && held.bytes.is_some())
+}
+
+/// The replies are dropped, repeated and reordered, and an overwrite of one unknown sector races with them.
+#[test]
+fn laggards_give_up_only_the_sectors_that_no_peer_knows() {
+    for seed in 0..24 {
+        let geometry = [Geometry::new(10, 3, 32).unwrap(), Geometry::CACHE][seed % 2];
+        let mut script = start_without_complete_log(geometry, 1 + seed / 2 % 2, [1, 16, 1 << 16][seed % 3]);
+        let (laggard, mut random) =
+            (script.founders[12], rand_chacha::ChaCha8Rng::seed_from_u64(seed as u64));
+        script.hold_messages(match_kind(MessageKind::CatchUpReply));
+        let (writer, write_step) = (script.attach(0), random.random_range(0..100));
+        for step in 0..200 {
+            if step == write_step {
+                script.begin_write(writer, SECTOR, V3);
+            }
+            for envelope in script.take_held(|_| true) {
+                for _ in 0..random.random_range(0..3) {
+                    script.deliver(envelope.clone());
+                }
+                if random.random_bool(0.2) {
+                    script.send(envelope, Duration::from_millis(random.random_range(0..200)));
+                }
+            }
+            script.run_for(Duration::from_millis(20));
+        }
+        script.heal();
+        script.wait_until_stable(writer);
+        script.run_for(SETTLING_TIME);
+        for sector in 0..SECTOR_COUNT {
+            let is_known = !UNKNOWN_SECTORS[1..].contains(&sector);
+            assert_eq!(has_shard(&script, laggard, sector), is_known, "seed {seed}, sector {sector}");
+        }
+        assert!(script.get_status(laggard).has_only_lost_sectors, "seed {seed}: the laggard lacks a label");
+        UNKNOWN_SECTORS[1..].iter().for_each(|&sector| script.write(writer, sector, V2));
+        script.get_members(0)[..3].iter().for_each(|&member| script.kill(member));
+        script.resume_service_with(|sector| Written(if sector == SECTOR { V3 } else { V2 }));
+    }
+}
+
+/// The 5 silent peers and the laggard could still name the version.
+#[test]
+fn a_laggard_keeps_a_sector_that_fewer_than_a_write_quorum_report_as_unknown() {
+    let mut script = start_without_complete_log(Geometry::new(10, 3, 32).unwrap(), 1, 1 << 16);
+    let (laggard, silent_peers) = (script.founders[12], script.get_members(0)[..5].to_vec());
+    script.drop_messages(move |envelope| {
+        silent_peers.contains(&envelope.from) && matches!(envelope.message.body, Body::UnknownSectors(_))
+    });
+    script.run_for(SETTLING_TIME);
+    assert!(has_shard(&script, laggard, SECTOR));
+    script.heal();
+    script.run_for(SETTLING_TIME);
+    assert!(!has_shard(&script, laggard, SECTOR));
+}
+
+#[test]
+fn a_laggard_keeps_a_write_that_is_newer_than_the_lists_of_its_peers() {
+    let mut script = start_without_complete_log(Geometry::new(10, 3, 32).unwrap(), 1, 1 << 16);
+    let laggard = script.founders[12];
+    let replies =
+        script.hold_messages(|envelope| matches!(envelope.message.body, Body::PartialCatchUpReply { .. }));
+    let writer = script.attach(0);
+    script.run_for(SETTLING_TIME);
+    script.write(writer, SECTOR, V3);
+    script.run_for(SETTLING_TIME);
+    // A repair would hide the loss of the shard.
+    script.drop_messages(match_kind(MessageKind::Fetch));
+    script.release(replies);
+    script.wait_until_stable(writer);
+    assert!(has_shard(&script, laggard, SECTOR));
+}
+
+#[test]
+fn a_laggard_keeps_a_line_whose_label_its_peers_lack() {
+    let mut script = start_without_complete_log(Geometry::CACHE, 1, 1 << 16);
+    let peers = script.get_members(0)[..12].to_vec();
+    // An open repair would restore the labels from the answers that it already has.
+    script.drop_messages(|envelope| matches!(envelope.get_kind(), MessageKind::Fetch | MessageKind::CatchUp));
+    script.run_for(SETTLING_TIME);
+    peers.iter().for_each(|&member| script.drop_label(member, SECTOR));
+    script.heal();
+    script.run_for(SETTLING_TIME);
+    assert!(peers.iter().all(|&member| !script.get_status(member).has_only_lost_sectors));
+    assert!(has_shard(&script, script.founders[12], SECTOR));
 }
 
 /// It can wait for its margin for hours, and its handover checks no cell.

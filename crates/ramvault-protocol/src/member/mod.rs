@@ -20,6 +20,7 @@ mod leave;
 mod lifecycle_request;
 mod memory_plan;
 mod owner_request;
+mod partial_catch_up;
 mod peer_labels;
 mod peers;
 mod prefill;
@@ -449,6 +450,7 @@ impl Member {
                 self.handle_served_ranges_request(from, request_id, silent_slots)
             }
             Body::ServedRanges { request_id, bitmap } => self.handle_served_ranges(from, request_id, &bitmap),
+            Body::UnknownSectors(page) => self.handle_unknown_sectors(from, page),
             Body::Probe { probe_id } => self.handle_probe(from, probe_id),
             Body::Fetch(fetch) => self.handle_peer_fetch(from, &fetch),
             Body::FetchSuspect(fetch) => {
@@ -462,6 +464,12 @@ impl Member {
             Body::FetchLabels(fetch) => self.handle_tag_check(from, fetch),
             Body::CatchUp { request_id, after, until } => {
                 self.handle_catch_up(from, request_id, after, until)
+            }
+            Body::GetUnknownSectors { first_sector } => {
+                self.handle_unknown_sectors_request(from, first_sector)
+            }
+            Body::PartialCatchUp { request_id, after, until } => {
+                self.handle_partial_catch_up(from, request_id, after, until)
             }
             Body::Prepare { ballot } => self.handle_prepare(from, ballot),
             Body::Level { ballot, start, is_forced } => self.handle_level(from, ballot, start, is_forced),
@@ -487,9 +495,17 @@ impl Member {
                         commit: progress.commit,
                         protected: progress.protected,
                         through,
+                        unknown_through: None,
                         shards,
                     },
                 );
+            }
+            Body::PartialCatchUpReply { request_id, progress, through, unknown_through, shards } => {
+                self.update_unknown_sector_list(from, unknown_through);
+                let (commit, protected, unknown_through) =
+                    (progress.commit, progress.protected, Some(unknown_through));
+                let reply = catch_up::Reply { from, commit, protected, through, unknown_through, shards };
+                self.handle_catch_up_reply(request_id, reply);
             }
             Body::RefillReply { range, shards, .. } => self.handle_refill_reply(from, range, &shards),
             Body::RefillPending { range } => self.handle_refill_pending(range),

@@ -313,6 +313,19 @@ impl Storage {
         is_unwritten
     }
 
+    /// Erases the shards and the label of `sector`, and records that its version is not known. Returns false, and
+    /// has no effect, if the member has applied a write of it above `through`.
+    pub fn invalidate_through(&mut self, sector: SectorIndex, through: Version) -> bool {
+        if self.list_versions(&[sector])[0] > through {
+            return false;
+        }
+        self.remove_spare(sector);
+        let cell = self.get_cell_mut(sector);
+        wipe(cell);
+        self.counters[sector.0 as usize] = UNWRITTEN_COUNTER;
+        self.invalidate_unwritten(sector)
+    }
+
     /// Returns the table's version of `sector` if it is above `version` and its tag is good.
     pub fn find_newer_version(&self, sector: SectorIndex, version: Version) -> Option<Version> {
         let cell = Some(self.get_cell(sector)).filter(|cell| cell::peek_version(cell) > version)?;

@@ -25,6 +25,7 @@ macro_rules! reply_with {
     ($shards:pat) => {
         Body::FetchReply { shards: $shards, .. }
             | Body::CatchUpReply { shards: $shards, .. }
+            | Body::PartialCatchUpReply { shards: $shards, .. }
             | Body::RefillReply { shards: $shards, .. }
     };
 }

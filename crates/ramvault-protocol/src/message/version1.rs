@@ -216,6 +216,8 @@ impl Message {
             CurrentBody::GetServedRanges { .. } | CurrentBody::ServedRanges { .. } => return None,
             CurrentBody::OwnerQuery(_) | CurrentBody::OwnerReport { .. } => return None,
             CurrentBody::FetchPeerLabels { .. } | CurrentBody::PeerLabels { .. } => return None,
+            CurrentBody::GetUnknownSectors { .. } | CurrentBody::UnknownSectors(_) => return None,
+            CurrentBody::PartialCatchUp { .. } | CurrentBody::PartialCatchUpReply { .. } => return None,
             CurrentBody::FetchSuspect(fetch) => Body::Fetch(fetch),
             CurrentBody::OwnerHasDetached | CurrentBody::OwnerHasStartedExport => return None,
             CurrentBody::Attach(attach) => Body::Attach { epoch: attach.epoch },

@@ -28,6 +28,8 @@ macro_rules! define_message_kinds {
                     Body::OwnerHasDetached | Body::OwnerHasStartedExport => Self::Inquire,
                     Body::RefillCheck { .. } | Body::RefillCheckReply { .. } => Self::Status,
                     Body::IncumbentIsMissing { .. } => Self::Blank,
+                    Body::GetUnknownSectors { .. } | Body::PartialCatchUp { .. } => Self::CatchUp,
+                    Body::UnknownSectors(_) | Body::PartialCatchUpReply { .. } => Self::CatchUpReply,
                     Body::FetchSuspect(_) => Self::Fetch,
                     Body::FetchPeerLabels { .. } | Body::PeerLabels { .. } => Self::FetchLabels,
                     Body::RefillPending { .. } => Self::Status,
