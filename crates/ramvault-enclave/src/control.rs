@@ -166,6 +166,9 @@ pub struct EnclaveStatus {
     /// False from a build that ignores [`Assignment::dead_members`].
     #[serde(default)]
     pub supports_standbys: bool,
+    /// The build makes its peers check all their cells before it leaves without a successor.
+    #[serde(default)]
+    pub has_tag_check: bool,
     /// It has replaced its incumbent, but another process keeps the slot's port, so no signer reaches it.
     #[serde(default)]
     pub is_port_blocked: bool,

@@ -399,6 +399,7 @@ impl Service {
             peers: Some(self.survey.get_view(now, self.member.record(), &self.endpoint)),
             may_have_incumbent: self.may_have_incumbent(),
             supports_standbys: true,
+            has_tag_check: true,
             is_port_blocked: self.listener_takeover.is_some(),
             can_test_successor: (self.member.record().owner)
                 .is_some_and(|owner| self.endpoint.get_session_version(owner.key) >= Some(DIAL_TEST_VERSION)),

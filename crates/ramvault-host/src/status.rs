@@ -180,6 +180,8 @@ pub struct MemberReport {
     pub is_incumbent_dead: bool,
     /// Its build can fill on a standby.
     pub supports_standbys: bool,
+    /// Its build makes its peers check all their cells before it leaves. Older hosts and enclaves report false.
+    pub has_tag_check: bool,
     /// Protocol and transport events since the enclave started. Zero counts are omitted.
     pub counters: BTreeMap<String, u64>,
 }
@@ -205,6 +207,7 @@ impl From<EnclaveStatus> for MemberReport {
             may_have_incumbent: status.may_have_incumbent,
             is_incumbent_dead: member.role == Role::Blank && !status.may_have_incumbent,
             supports_standbys: status.supports_standbys,
+            has_tag_check: status.has_tag_check,
             state: match member.role {
                 Role::Voter if status.is_port_blocked => MemberState::Unreachable,
                 Role::Voter => MemberState::Voter,

@@ -1,9 +1,11 @@
 //! `ramvault check-restart`.
 
 use anyhow::{Context, ensure};
+use ramvault_host::{Cluster, ClusterStatus};
 
 use crate::arguments::ClusterArguments;
 use crate::output::format_count;
+use crate::progress::create_spinner;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -23,8 +25,25 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let cluster = arguments.cluster.open()?;
     let get_name = |name: &String| Ok(cluster.deployment().get_host(name)?.name.as_str());
     let names = arguments.hosts.iter().map(get_name).collect::<anyhow::Result<Vec<_>>>()?;
-    let (status, is_restarted) = (cluster.get_status(), |host: &str| names.contains(&host));
-    cluster.check_member_hosts(&status).context("unsafe")?;
+    let status = cluster.get_status();
+    // The wait for a scrub is long, so an unsafe restart fails before it.
+    check_margin(&cluster, &status, &names, arguments.margin)?;
+    let spinner = create_spinner("waiting for the scrub");
+    let status = cluster.wait_for_restart_status(&names, status).context("unsafe")?;
+    drop(spinner);
+    println!("safe: {}", check_margin(&cluster, &status, &names, arguments.margin)?);
+    Ok(())
+}
+
+/// Returns why the hosts in `names` can restart with `margin`.
+fn check_margin(
+    cluster: &Cluster,
+    status: &ClusterStatus,
+    names: &[&str],
+    margin: u8,
+) -> anyhow::Result<String> {
+    let is_restarted = |host: &str| names.contains(&host);
+    cluster.check_member_hosts(status).context("unsafe")?;
     let affected = status
         .arrays
         .iter()
@@ -32,18 +51,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         .filter(|(_, array)| !array.slot_hosts.list_slots(is_restarted).is_empty());
     let weakest = affected.map(|(index, array)| (array.get_tolerance_without(is_restarted), index)).min();
     let Some((tolerance, index)) = weakest else {
-        println!("safe: no enclave would restart");
-        return Ok(());
+        return Ok("no enclave would restart".to_owned());
     };
     let remaining_count = usize::try_from(tolerance).ok().with_context(|| {
         format!("unsafe: array {index} would have too few voters, and could lose its data")
     })?;
     let remaining = format_count(remaining_count, "more member");
     ensure!(
-        remaining_count >= arguments.margin.into(),
-        "unsafe: array {index} could lose {remaining} during the restart, and --margin is {}",
-        arguments.margin
+        remaining_count >= margin.into(),
+        "unsafe: array {index} could lose {remaining} during the restart, and --margin is {margin}"
     );
-    println!("safe: every array could lose {remaining} during the restart");
-    Ok(())
+    Ok(format!("every array could lose {remaining} during the restart"))
 }

@@ -16,6 +16,7 @@ mod relocate;
 mod replace;
 mod restart;
 mod rotate;
+mod scrub_monitor;
 mod standbys;
 mod unlisted_hosts;
 mod upgrade;

@@ -10,6 +10,7 @@ use ramvault_protocol::{PrefillKind, Release};
 
 use super::commit::{CONFLICT_MESSAGE, is_legacy_host};
 use super::margin::get_attainable_margin;
+use super::scrub_monitor::ScrubMonitor;
 use super::{Cluster, CrashLoopMonitor, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostReport, Request};
 use crate::{ArrayStatus, ClusterStatus, HostStatus, Layout, MemberState, SlotId, SlotStatus};
@@ -69,6 +70,12 @@ pub(super) fn is_down(status: &ClusterStatus, member: &SlotStatus) -> bool {
 pub(super) fn supports_prefill(status: &ClusterStatus, array: usize) -> bool {
     !status.arrays[array].members.iter().any(SlotStatus::has_old_build)
         && !status.hosts.iter().any(HostStatus::has_old_build)
+}
+
+/// Without memory for a successor, a daemon of release 0.2.0 stops a voter although the layout does not name it.
+fn stops_unnamed_voters(status: &ClusterStatus, host_name: &str) -> bool {
+    let host = status.hosts.iter().find(|host| host.name == host_name);
+    host.and_then(|host| host.version.as_ref()).is_some_and(|version| version.starts_with("0.2."))
 }
 
 /// Returns how the successor of `member` fills before it joins.
@@ -173,11 +180,26 @@ impl Cluster {
         let mut pending: BTreeSet<_> = slots.iter().copied().collect();
         let (mut generation, mut last_change) = (base_generation, Instant::now());
         let (mut joiners, mut crash_loops) = (JoinerMonitor::default(), CrashLoopMonitor::default());
+        let mut scrubs = ScrubMonitor::default();
         loop {
             let (status, base) = (self.get_status(), self.get_layout());
             ensure!(base.generation == generation, CONFLICT_MESSAGE);
             release.map_or(Ok(()), |release| check_min_release(&status, release))?;
-            progress("replacing members", (slots.len() - pending.len()) as u64, slots.len() as u64);
+            scrubs.record_status(&base, &status);
+            let get_member = |id: SlotId| &status.arrays[id.array].members[usize::from(id.slot)];
+            let may_stop = |id: SlotId| scrubs.may_stop_member(&status, get_member(id));
+            let may_stop_at_commit = |id: SlotId| {
+                !supports_prefill(&status, id.array)
+                    || (release.is_some() && stops_unnamed_voters(&status, &get_member(id).host))
+            };
+            let stopping_first = slots.iter().map(|&id| get_member(id)).filter(|member| {
+                let lacks_successor =
+                    member.pending_leave.as_ref().is_some_and(|leave| leave.successor.is_none());
+                lacks_successor || (pending.contains(&member.get_id()) && may_stop_at_commit(member.get_id()))
+            });
+            let scrub_obstacle = scrubs.find_obstacle(&status, stopping_first);
+            let step = if scrub_obstacle.is_some() { "waiting for the scrub" } else { "replacing members" };
+            progress(step, (slots.len() - pending.len()) as u64, slots.len() as u64);
             // Without a prefill the successor removes a silent member, and voters of 0.1.0 ignore its margin.
             let mut selected = select_slots(&base, &status, &pending, |member| {
                 self.plan_join_margin(&base, &status, member, margin).is_ok_and(|join_margin| {
@@ -186,16 +208,17 @@ impl Cluster {
                         || status.arrays[member.array].loss_tolerance >= join_margin.into()
                 })
             });
+            selected.retain(|&id| !may_stop_at_commit(id) || may_stop(id));
             if let Some(release) = release {
                 let mut unnamed = select_unnamed_voters(&base, &status, release);
-                unnamed.retain(|id| selected.iter().all(|other| other.array != id.array));
+                unnamed.retain(|&id| may_stop(id) && selected.iter().all(|other| other.array != id.array));
                 limit_untested_release(&mut selected, &base, &status, release);
                 selected.extend(unnamed);
             }
             if !selected.is_empty() {
                 let mut layout = Layout::clone(&base);
                 for id in selected {
-                    let member = &status.arrays[id.array].members[usize::from(id.slot)];
+                    let member = get_member(id);
                     let join_margin = self.plan_join_margin(&base, &status, member, margin);
                     if join_margin.is_err() {
                         // A slot may have healed into another domain since the command began.
@@ -208,6 +231,10 @@ impl Cluster {
                     planned.join_margin = join_margin.ok().or(planned.leave_margin);
                     planned.prefill =
                         choose_prefill(&status, member, planned.host != base.get_member(id).host);
+                    // A host without memory for the successor stops a named voter. `select_unnamed_voters` names it later.
+                    if release.is_some() && member.has_answered() && !may_stop(id) {
+                        planned.abandoned_join_segment = base.get_member(id).abandoned_join_segment;
+                    }
                     pending.remove(&id);
                 }
                 self.commit_layout(&base, layout, &status)?;
@@ -228,11 +255,13 @@ impl Cluster {
             }
             crash_loops.check_members(blockers.iter().copied())?;
             joiners.check_progress(&status)?;
-            self.replace_legacy_members(&base, &status)?;
+            self.replace_legacy_members(&base, &status, &scrubs)?;
             if last_change.elapsed() >= timeout {
-                let cause = blockers
-                    .first()
-                    .map_or("a host does not answer".into(), |member| self.describe_blocker(&status, member));
+                // The host of a voter that waits for the scrub would blame an older command.
+                let blocker =
+                    blockers.iter().find(|member| scrub_obstacle.is_none() || member.pending_leave.is_none());
+                let cause = blocker.map(|member| self.describe_blocker(&status, member)).or(scrub_obstacle);
+                let cause = cause.as_deref().unwrap_or("a host does not answer");
                 bail!(
                     "stopped after {timeout:?} with {} members left to replace, because {cause}; run the command again \
                      to continue",
@@ -264,7 +293,12 @@ impl Cluster {
     }
 
     /// An enclave of release 0.1.0 cannot ask to leave, so a newer host ends it on this check alone.
-    fn replace_legacy_members(&self, layout: &Layout, status: &ClusterStatus) -> Result<()> {
+    fn replace_legacy_members(
+        &self,
+        layout: &Layout,
+        status: &ClusterStatus,
+        scrubs: &ScrubMonitor,
+    ) -> Result<()> {
         let replaceable = status.arrays.iter().flat_map(|array| iter_replaceable(layout, array));
         let has_legacy_members = status.iter_members().any(|member| member.is_legacy);
         // After a move the status shows the successor, so the build on the previous host is unknown.
@@ -274,7 +308,11 @@ impl Cluster {
         };
         let is_selected = |member: &&SlotStatus| {
             let lacks_prefill = layout.get_member(member.get_id()).prefill.is_none();
-            !is_settled(layout, member) && (has_legacy_members || (lacks_prefill && is_displaced(member)))
+            // A displaced member reports no scrub. The command that moved its slot has waited for one.
+            let may_stop = is_displaced(member) || scrubs.may_stop_member(status, member);
+            may_stop
+                && !is_settled(layout, member)
+                && (has_legacy_members || (lacks_prefill && is_displaced(member)))
         };
         let slots: Vec<_> = replaceable.filter(is_selected).map(SlotStatus::get_id).collect();
         if slots.is_empty() { Ok(()) } else { self.publish_layout(self.get_layout(), status, slots) }

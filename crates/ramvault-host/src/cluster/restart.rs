@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 
 use super::commit::{draw_backoff, is_legacy_host};
+use super::scrub_monitor::ScrubMonitor;
 use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{
     ChangeRequest, DrainedHost, HostClient, HostReport, LEASE_DURATION, Request, query_hosts,
@@ -56,7 +57,7 @@ impl Cluster {
         let client = &self.create_maintenance_client(name)?;
         let (name, start) = (&client.host.name, Instant::now());
         let (mut is_requested, mut must_back_off) = (false, false);
-        let mut drained_slots = DrainedSlots::default();
+        let (mut drained_slots, mut scrubs) = (DrainedSlots::default(), ScrubMonitor::default());
         loop {
             let mut status = self.get_status();
             drained_slots.remove_unknown_hosts(&mut status, name);
@@ -71,6 +72,11 @@ impl Cluster {
                 true => find_shortage(&status, name, &margins),
                 false => Some(DRAIN_QUORUM_MESSAGE.to_owned()),
             };
+            scrubs.record_status(&self.get_layout(), &status);
+            let leaving =
+                status.iter_members().filter(|member| member.host == *name && member.has_answered());
+            let scrub_obstacle = scrubs.find_obstacle(&status, leaving);
+            let shortage = shortage.or(scrub_obstacle.inspect(|_| progress("waiting for the scrub", 0, 1)));
             if shortage.is_some() {
                 must_back_off = true;
                 if std::mem::take(&mut is_requested) {

@@ -143,6 +143,11 @@ impl MockHosts {
         }
     }
 
+    /// An array without a write needs no scrub.
+    fn commit_write(&self) {
+        self.state.lock().members.iter_mut().for_each(|member| member.report.last = 1);
+    }
+
     /// Returns the error of a move from h0, which cannot finish because no successor ever starts.
     fn run_move(&self, targets: &[&str]) -> String {
         let targets = targets.iter().map(ToString::to_string).collect();
@@ -228,4 +233,27 @@ fn a_legacy_host_gets_no_slot_of_a_volume_with_standbys() {
     assert!(error.contains("h13 predates standbys"), "{error}");
     let error = hosts.run_move(&[]);
     assert_eq!(hosts.get_layout().get_member(FIRST_SLOT).host, "h1", "{error}");
+}
+
+#[test]
+fn a_legacy_member_is_not_moved_before_a_scrub_pass() {
+    for legacy_hosts in [0..HOST_COUNT, 0..0] {
+        let hosts = MockHosts::start(legacy_hosts);
+        hosts.commit_write();
+        let error = hosts.run_move(&[]);
+        assert_eq!(hosts.get_layout().get_member(FIRST_SLOT).host, "h0", "{error}");
+        assert!(error.contains("only after a scrub pass"), "{error}");
+    }
+}
+
+#[test]
+fn a_member_without_a_tag_check_is_not_drained_before_a_scrub_pass() {
+    let hosts = MockHosts::start([]);
+    hosts.commit_write();
+    for member in &mut hosts.state.lock().members {
+        (member.is_legacy, member.report.supports_standbys) = (false, true);
+    }
+    let cluster = Cluster::open(hosts.directory.path()).unwrap();
+    let error = cluster.drain_host("h0", None, Duration::ZERO, &|_, _, _| ()).unwrap_err();
+    assert!(error.to_string().contains("only after a scrub pass"), "{error:#}");
 }
