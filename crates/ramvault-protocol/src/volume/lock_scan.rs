@@ -162,7 +162,14 @@ impl<C> VolumeState<C> {
                 self.has_long_pause(self.sectors[key].location.home)
                     && self.is_waiting_for_line(key, &blocked_writes)
             });
-            Some((id, key.map(|key| self.sectors[key].location.home).or(paused_cache)?))
+            // Any other write may still go directly to its home.
+            let is_blocked = self
+                .iter_locked_entries(id)
+                .any(|key| self.sectors[key].lock_owner.is_some_and(|owner| blocked_writes.contains(&owner)));
+            Some((
+                id,
+                key.map(|key| self.sectors[key].location.home).or(paused_cache.filter(|_| is_blocked))?,
+            ))
         };
         let unsent_writes =
             self.scheduler.list_oldest_first().into_iter().filter(|&id| self.scheduler[id].has_locks);

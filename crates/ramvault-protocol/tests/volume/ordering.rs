@@ -334,6 +334,20 @@ fn the_writes_of_a_paused_array_keep_at_most_half_of_the_open_operations() {
 }
 
 #[test]
+fn a_paused_cache_array_fails_no_update_that_waits_for_its_home() {
+    let config = VolumeConfig { max_open_operations: 8, ..VolumeConfig::default() };
+    let mut world = World::new(64, 2, Some(16), config);
+    let signer = world.attach_signer();
+    set_array_paused(&mut world, signer, CACHE, true);
+    (0..4).for_each(|sector| _ = world.write(signer, sector));
+    let update = world.begin_update(signer, 5);
+    world.advance_time(signer, Duration::from_secs(1));
+    assert_eq!(world.get_result(update), None);
+    world.run_all_arrays(signer);
+    assert!(world.get_update_input(update).is_some());
+}
+
+#[test]
 fn a_burst_of_writes_to_a_paused_home_refuses_no_call_to_another() {
     for (max_open_operations, sector_count) in [(4, 1), (64, 1), (64, 16)] {
         let mut world =
