@@ -45,15 +45,6 @@ impl Member {
         }
     }
 
-    /// Returns whether `holders` can fill a candidate. Members of protocol version 1 grant no hold, but supply
-    /// the decoders and vote on the swap. Only the hold of its proposer permits that swap.
-    pub(super) fn has_enough_holders(&self, holders: SlotSet) -> bool {
-        let version_1_slots =
-            self.dead_members.as_ref().map(|state| state.version_1_slots).unwrap_or_default();
-        let sources = holders.union(version_1_slots).intersection(self.get_other_slots());
-        sources.len() >= self.geometry.read_quorum()
-    }
-
     /// Returns whether the record lists a member in this enclave's slot that is not known to be dead.
     pub fn may_have_live_incumbent(&self) -> bool {
         let is_dead = |key| self.dead_members.as_ref().is_some_and(|state| state.keys.contains(&key));

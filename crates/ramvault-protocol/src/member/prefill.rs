@@ -104,16 +104,6 @@ impl Member {
         Some(if status.is_copying { incumbent } else { holders.difference(incumbent) })
     }
 
-    /// Returns true if a filling candidate's read quorum needs members of protocol version 1. Those answer only
-    /// listed members, so its own repair cannot finish.
-    pub(super) fn needs_decoder_for_repair(&self) -> bool {
-        self.prefill.as_ref().is_some_and(|&Prefill { status, holders, .. }| {
-            (status.stage, status.is_copying) == (PrefillStage::Filling, false)
-                && holders.len() < self.geometry.read_quorum()
-                && self.has_enough_holders(holders)
-        })
-    }
-
     /// Takes a record that does not list this candidate.
     pub(super) fn install_as_candidate(&mut self, old_record: &Record) {
         let has_same_incumbent = old_record.slots[self.slot.index()] == self.record.slots[self.slot.index()];
@@ -193,9 +183,9 @@ impl Member {
         if needs_promise && status.stage >= PrefillStage::Ready {
             (status.stage, *request_time) = (PrefillStage::Promised, self.now);
         }
-        let (stage, holders, base) = (status.stage, *holders, *highest_hold);
-        let has_sources = holders.contains(self.slot) || self.has_enough_holders(holders);
-        if stage == PrefillStage::Waiting && has_sources {
+        let has_sources = holders.contains(self.slot) || holders.len() >= self.geometry.read_quorum();
+        if status.stage == PrefillStage::Waiting && has_sources {
+            let base = *highest_hold;
             self.sequence = Sequence::start_at(base);
             self.start_refill(base);
         }

@@ -10,7 +10,7 @@ use super::storage::Origin;
 use super::{Member, RefillMode, Role};
 use crate::backoff::find_earliest;
 use crate::message::Body;
-use crate::{Cap, Content, SectorIndex, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::{Cap, Content, SectorShards, ShardBatch, Slot, SlotSet, Timestamp, Version};
 
 /// After this many attempts at a range, a joiner no longer trusts its guess of who votes.
 const MAX_VOTER_ATTEMPTS: u32 = 2;
@@ -90,13 +90,6 @@ impl Refill {
         (0..).zip(&self.is_done).filter(|(_, is_done)| !**is_done).map(|(range, _)| range)
     }
 
-    fn reopen_range(&mut self, range: u32, now: Timestamp) {
-        if std::mem::take(&mut self.is_done[range as usize]) {
-            self.done_count -= 1;
-            self.open_ranges.insert(range, OpenRange::new(now));
-        }
-    }
-
     /// Returns when the window, `host_limit` and `max_refill_rate` allow the next range, if one remains.
     fn find_next_range_time(&self, host_limit: Option<HostLimit>) -> Option<Timestamp> {
         let has_next = (self.next_range as usize) < self.is_done.len();
@@ -152,14 +145,6 @@ impl Member {
             started: self.now,
             range_interval: min_duration / range_count,
         });
-    }
-
-    /// Requests the ranges of `sectors` from the decoders again.
-    pub(super) fn reopen_ranges(&mut self, sectors: &[SectorIndex]) {
-        let Some(refill) = &mut self.refill else { return };
-        sectors
-            .iter()
-            .for_each(|&sector| refill.reopen_range(self.refill_ranges.get_range(sector), self.now));
     }
 
     /// A new record has cancelled the decoders' gathers. Finished ranges stay valid.
