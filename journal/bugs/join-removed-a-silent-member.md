@@ -34,7 +34,7 @@ Such a candidate now sends the `Join` itself after 5 s (`a_candidate_whose_swap_
 After a reboot, `stable` and `wait_erased` wait for the whole prefill, and with a reduced spare limit so can writes.
 
 A member of 0.1.0 serves no candidate, so at first every enclave beside one joined without an observed exit. Now only the enclave of a `move` or `upgrade` does, for the occupancy whose margin the command has checked.
-After a reboot during the upgrade from 0.1.0, the slots so need a [newer voter](legacy-member-blocks-refill-after-reboot.md) or `declare-dead`. The test is `a_silent_member_outlasts_a_blank_enclave_beside_a_member_of_version_1`. It now drops `Prefill`, as version 1 does.
+After a reboot during the upgrade from 0.1.0, the slots so need `declare-dead`. The test is `a_silent_member_outlasts_a_blank_enclave_beside_a_member_of_version_1`. It now drops `Prefill`, as version 1 does.
 
 `three_rebooted_slots_refill_despite_a_corrupt_cell`, which has no operator, is expected to fail, and no safe rule passes it. Take a second history in which the three members are cut off, and the enclaves run on clones of their machines.
 Every running node gets the same messages in both. In the second, only one slot is down and the sector has 12 shards, so it must survive; but the three swaps leave it 9.

@@ -11,4 +11,6 @@
 **Second fix.** At 60,000 writes/s, the other half filled between two scans, and 1,335 of 3,001 calls of home 1 failed. The scan now also runs after each eighth of `max_open_operations` is admitted (`a_burst_of_writes_to_a_paused_home_refuses_no_call_to_another`).
 In five runs on an overloaded machine, 0 to 354 calls still failed. The likely cause is that calls count toward the limit while they wait for the volume's thread, which was often waiting for a CPU.
 
+**A regression.** At first every locked operation counted as waiting for a paused cache array, so updates that would have gone directly to their homes failed. A model tester found it. Only blocked writes and those queued behind them count now (`a_paused_cache_array_fails_no_update_that_waits_for_its_home`).
+
 **Cost.** Those writes fail as `Unavailable` before their timeout, although the pause might have ended in time. Above about 16,000 writes/s, the first second of a pause can still take all open operations.
