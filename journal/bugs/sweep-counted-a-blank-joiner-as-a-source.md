@@ -6,6 +6,6 @@
 
 **Cause.** A proposer decided a join, and died before any other enclave had the record. That was the loss beyond the limit. The joiner stayed blank and answered so, which makes the array `lost`. But the check read the oracle's record, and counted the joiner as a source that had yet to report a blocked refill.
 
-**Fix.** The check does not count a blank enclave if no live member has the record that lists it. The product is unchanged.
+**Fix.** The check does not count a blank enclave if no live member, live writer or pending message has the record that lists it. A model reviewer added the last two. The product is unchanged.
 
 **Test.** `a_joiner_whose_record_died_with_its_proposer_counts_toward_a_reported_loss` requires a writer to report the loss in that schedule, and the check to agree.

@@ -29,6 +29,19 @@ impl Cluster {
         }
     }
 
+    /// Returns whether a live member, a live writer or a pending message has the newest record of `array`.
+    pub(in crate::simulator) fn can_deliver_newest_record(&self, array: usize) -> bool {
+        let segment = self.get_record(array).segment;
+        let mut nodes = self.nodes.iter().filter(|node| node.is_alive && node.array == array);
+        nodes.any(|node| match &node.process {
+            Process::Member { member, .. } => member.record().segment == segment,
+            Process::Writer(writer) => writer.record().segment == segment,
+        }) || self.network.iter_pending().any(|sent| {
+            self.get_array(sent.from) == array
+                && matches!(&sent.message.body, Body::Record(record) if record.segment == segment)
+        })
+    }
+
     /// Returns true for an answer to a refill check that could arrive before an earlier range. It is dropped.
     pub(super) fn could_overtake_range(&self, Envelope { from, to, message }: &Envelope) -> bool {
         let is_range = |sent: &Envelope| {
