@@ -1,46 +1,36 @@
-# A target that lost its leading array took the whole volume along
+# A target that lost its leading array took the whole volume along (partly open)
 
 Found by model testers of migration. After the source's retirement, the target lost its cache array, or home 0 without one, while other homes were importing. No sector was served, and the intact source could not be migrated again.
 
 ## Cause
 
-That array alone decided between the target's activation and its replacement, and only a quorum of it could tell the result. A survivor's `Active` record could be from before the import.
+That array alone decides between the target's activation and its replacement, and only a quorum of it could tell the result. A survivor's `Active` record could be from before the import.
 
-## Fix
+## Fix for a home 0 that has activated
 
-A record of protocol version 5 has a `history`. An older node drops it, and `Unknown` permits nothing.
+A record of protocol version 5 has a `history`. `ImportFinished` in one survivor's record, or in another home's, proves that home 0 activated and so was never replaced. `migrate` then activates the other homes. An older node drops the field, which permits nothing.
+A committed entry was rejected as that proof, because an entry can be empty.
 
-- `ImportFinished` in one survivor's record, or in another home's, proves that home 0 activated and so was never replaced. `migrate` then activates the other homes.
-- Otherwise `--failed-target` retires the homes that still import. No release writes a sector before it has attached its home, so the source has their last values. The source then changes its successor, which decides between several such replacements.
-- A replacement through the leading array shares no array of the target with that one, but it must attach the source. That attach ends `MutableSuccessor`, and so does any attach of a released command. The [first attempt](target-lost-just-before-the-retirement.md) lacked this trace.
+Cost: 1 byte per record, and 33 in a migrated volume. With 2 homes, the remaining one is no quorum, so it is read-only and cannot be migrated.
+`a_target_that_loses_home_0_in_its_activation_serves_the_others` failed before.
 
-The sectors of the other homes must be given up. Three drafts would have brought their old values back:
+## A failed attempt for the other cases
 
-| draft | flaw | rule |
-|---|---|---|
-| The homes retire in favor of the new target | A signer copies that lifecycle to a home 0 that has served, which then looks replaced, also to a released command | They name the source |
-| A home that names the source counts as unused | The same copy reaches other active homes | It needs `ImportAborted` |
-| Only the new target gets the tombstones | Once the source names it, a `migrate` without the list copies the old values | The source discards them first |
+c3dd1a8 let `--failed-target` retire the importing homes, and then change the source's successor. The source's members refused that after any attach of a released command or of a replacement through the leading array.
+No test made two copies serve. But a model tester found these on real processes, and it was undone:
 
-Rejected: a committed entry as the proof of activation, because an entry can be empty. A marked source id in `Importing` to lock released commands out, because 8da3561 takes such a target for complete and permits `down`.
+- The cache array was only paused, and the command was killed between two homes. A plain `migrate` missed the retired home and activated the other. When the first returned, acknowledged writes became unreadable.
+- Released members dropped the proof that a home had retired while importing, so after a crash no volume served.
+- A source home that missed the change kept the old successor, which misled signers and could block the replacement.
+- A lost home of the source, or a replacement that had begun through the leading array, blocked it for good.
 
-## Cost
-
-A retired source's successor can change, although it never serves again. Each message with a record, an attach or a lifecycle change has 1 more byte, and a migrated volume's records 33.
-A replacement that gives a lost home up waits 30 s for it.
-A silent cache array is enough to begin the replacement. If that stops after some homes, the array returns active, and a plain `migrate` misses all of those homes, it activates the others. The retired homes' sectors then stay in the source. This was argued, not run.
+The first two need no lost enclave, and so are worse than the bug. Silence permitted a step that cannot be undone, and a reported loss is no better, because it can be false.
+A further attempt must commit the abort in the source before any home retires, in a form that makes released commands refuse the activation. A marked source id in `Importing` does not: 8da3561 takes such a target for complete and permits `down`.
+`a_replacement_changes_no_home_of_a_target_whose_cache_array_is_silent` holds the rule.
 
 ## Still open
 
-A lost home's sectors cannot be copied if the leading array is lost too. Take a second history in which both activated, the host hid the other homes, a signer spent from that home, and the host now shows blank enclaves and members that missed the activation.
-The source and the other homes get the same messages in both, so a copy would be a rollback. A mark in the source before the activation only moves the window behind that mark.
-Enough unsealed survivors could tell the two apart, if they promised never to seal again. That was not built, and does nothing for an array without survivors.
-`a_target_that_loses_home_0_before_its_activation_is_replaced_with_every_sector` is expected to fail.
+`a_target_that_loses_its_cache_array_just_before_the_retirement_is_replaced` is expected to fail, and no proof excludes a fix.
 
-After a released command has attached the retired source, the first attempt's proof applies: it may have replaced the target. A released member, or a released signer that retired the source, leaves `Unknown` too.
-`a_target_without_its_cache_array_is_replaced_after_an_owner_of_protocol_version_4` is expected to fail. A target whose predecessor was replaced through its leading array has the same limit.
-
-## Tests
-
-`a_target_that_loses_its_cache_array_just_before_the_retirement_is_replaced` and `a_target_that_loses_home_0_in_its_activation_serves_the_others` failed before.
-`migration/lost_leading_array.rs` crashes the replacement and races it against both rivals. `a_target_that_loses_its_cache_array_after_the_retirement_is_replaced` uses real processes.
+So is `a_target_that_loses_home_0_before_its_activation_is_replaced_with_every_sector`, which no safe rule passes. Take a second history in which home 0 activated, the host hid the other homes, a signer spent from home 0, and the host now shows blank enclaves.
+The source and the other homes get the same messages in both, so a copy of that home's sectors would be a rollback.

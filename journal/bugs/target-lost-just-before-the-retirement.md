@@ -35,7 +35,7 @@ No check can refuse only that history. The source's members and the failed targe
 Released members and signers also reject a record that changes a retired lifecycle.
 
 The gain would have been small. The fault exceeds the three losses that the promises cover, and just after the activation the same fault loses the volume in any design.
-`a_replaced_target_whose_home_is_still_importing_is_not_replaced_again` is the schedule that failed. A [second attempt](target-lost-its-leading-array.md) succeeded, by refusing both histories.
+`a_replaced_target_whose_home_is_still_importing_is_not_replaced_again` is the schedule that failed. A [second attempt](target-lost-its-leading-array.md) refused both histories, and was undone for other flaws. `a_target_that_loses_its_cache_array_just_before_the_retirement_is_replaced` is expected to fail.
 
 ## Tests
 

@@ -383,27 +383,6 @@ fn a_target_that_loses_a_home_after_the_retirement_is_replaced() {
 }
 
 #[test]
-fn a_target_that_loses_its_cache_array_after_the_retirement_is_replaced() {
-    let [source, failed, target] = [1, 2, 1].map(|array_count| TestCluster::start(array_count, CAPACITY));
-    let signer = source.attach();
-    let expected = fill_volume(&signer, 1).unwrap();
-    crash_before_activation(signer, &failed);
-    failed.kill_members(&[0, 1, 2, 3].map(|slot| (2, slot)));
-    failed.wait_for_status(|status| status.arrays[2].state == ramvault_host::ArrayState::Lost);
-    assert_refusal(create_migration(&source, &failed).arg("--force").output().unwrap(), "--failed-target");
-    for expected_summary in ["Verified", "An earlier migration"] {
-        let mut command = create_migration(&source, &target);
-        let output = command.args(["--force", "--failed-target"]).arg(failed.directory()).output().unwrap();
-        assert!(assert_success(output).starts_with(expected_summary.as_bytes()));
-    }
-    assert_eq!(get_refusing_lifecycle(&try_attach(&source).unwrap_err()), get_retirement(&target));
-    for cluster in [&source, &failed] {
-        assert_success(cluster.run(&["down", "--yes"]));
-    }
-    assert_copy(&target.attach(), &expected);
-}
-
-#[test]
 fn a_forced_replacement_fences_the_signer_that_hangs_in_its_migration() {
     let [source, failed, target] = [(); 3].map(|()| TestCluster::start(1, 64));
     let signer = source.attach();

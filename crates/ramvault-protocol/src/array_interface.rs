@@ -44,8 +44,7 @@ pub enum ArrayCommand {
     /// Tells the present and all later members that the volume is the source of a migration.
     AnnounceExport,
     /// Like `Attach` with an epoch, but the array must have `lifecycle` instead of `Active`.
-    /// Without `allows_successor_change`, a retired array keeps its successor for good.
-    AttachInLifecycle { epoch: Epoch, lifecycle: Lifecycle, allows_successor_change: bool },
+    AttachInLifecycle { epoch: Epoch, lifecycle: Lifecycle },
     /// Asks for a record with this lifecycle. Members grant it only while this writer is the owner.
     ChangeLifecycle(Lifecycle),
     /// Writes up to [`MAX_ENTRY_WRITES`](crate::MAX_ENTRY_WRITES) sectors atomically; `None` discards.
@@ -132,7 +131,7 @@ pub struct ArrayProbe {
     /// `None` before `CheckPeers`. It is also true if too few members' releases support the check.
     pub has_peer_quorum: Option<bool>,
     pub lifecycle: Lifecycle,
-    /// Unlike the other fields, a finished or aborted import is proof, also without a quorum.
+    /// Unlike the other fields, a finished import is proof, also without a quorum.
     pub history: LifecycleHistory,
     pub has_committed_entry: bool,
     /// `None` before `CheckLabels`.

@@ -42,10 +42,6 @@ pub enum LifecycleHistory {
     Unknown,
     /// The array became active by the end of an import from `source`.
     ImportFinished { source: VolumeId },
-    /// The array retired while it was importing.
-    ImportAborted,
-    /// Every owner since the retirement has set `allows_successor_change`, so none has activated another volume.
-    MutableSuccessor,
 }
 
 impl Lifecycle {
@@ -54,10 +50,7 @@ impl Lifecycle {
     }
 
     /// Returns whether the next record may have the lifecycle `next`.
-    pub(crate) fn can_change_to(self, next: Self, history: LifecycleHistory) -> bool {
-        if let (Self::Retired { successor: Some(_) }, Self::Retired { successor: Some(_) }) = (self, next) {
-            return self != next && history == LifecycleHistory::MutableSuccessor;
-        }
+    pub(crate) fn can_change_to(self, next: Self) -> bool {
         matches!(
             (self, next),
             (Self::Active, Self::Importing { .. } | Self::Retired { .. })

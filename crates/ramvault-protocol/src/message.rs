@@ -382,9 +382,6 @@ pub struct Attach {
     pub spares_version_1_owner: bool,
     /// The request is void under any other lifecycle.
     pub lifecycle: Lifecycle,
-    /// Whether the sender activates only a volume that this array's record names. False below protocol version 5.
-    #[serde(skip)]
-    pub allows_successor_change: bool,
 }
 
 /// The owner asks for a record with this lifecycle.
@@ -394,9 +391,6 @@ pub struct ChangeLifecycle {
     /// That of the receiver's last `Presence`. Protocol version 3 and later have it, after the rest of the message.
     #[serde(skip)]
     pub challenge: Option<Timestamp>,
-    /// As in an [`Attach`].
-    #[serde(skip)]
-    pub allows_successor_change: bool,
 }
 
 /// One slot's part of an entry, or only the spares of a part that the slot has acknowledged.

@@ -170,7 +170,7 @@ impl Record {
             && self.slots.len() == earlier.slots.len()
             && self.min_release >= earlier.min_release
             && self.get_epoch() >= earlier.get_epoch()
-            && (self.lifecycle.is_retired() || !earlier.lifecycle.is_retired())
+            && (self.lifecycle == earlier.lifecycle || !earlier.lifecycle.is_retired())
             && self.slots.iter().all(|occupancy| occupancy.join_start <= self.start)
     }
 }

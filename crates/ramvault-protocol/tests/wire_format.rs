@@ -82,7 +82,6 @@ fn create_version_1_messages() -> Vec<Message> {
             epoch: 2,
             challenge: None,
             spares_version_1_owner: false,
-            allows_successor_change: false,
             lifecycle: Lifecycle::Active,
         }),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 0 },
@@ -158,14 +157,12 @@ fn create_version_2_messages() -> Vec<Message> {
             epoch: 2,
             challenge: Some(challenge),
             spares_version_1_owner: true,
-            allows_successor_change: false,
             lifecycle: Lifecycle::Importing { source: volume_id },
         }),
         Body::WrongLifecycle,
         Body::ChangeLifecycle(ChangeLifecycle {
             lifecycle: Lifecycle::Retired { successor: None },
             challenge: None,
-            allows_successor_change: false,
         }),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2 },
         Body::Ack(Ack { stamp: 51, progress, gap: None, is_spare_memory_full: false, counts_shards: true }),
@@ -241,11 +238,9 @@ fn create_version_5_messages() -> Vec<Message> {
     for message in &mut messages {
         match &mut message.body {
             Body::Presence(presence) => presence.has_peer_quorum = Some(true),
-            Body::Attach(request) => request.allows_successor_change = true,
-            Body::ChangeLifecycle(request) => request.allows_successor_change = true,
-            Body::Record(record) => Arc::make_mut(record).history = LifecycleHistory::MutableSuccessor,
-            Body::Accept { record, .. } => Arc::make_mut(record).history = LifecycleHistory::ImportAborted,
-            Body::Promise { accepted: Some((_, record)), .. } => {
+            Body::Record(record)
+            | Body::Accept { record, .. }
+            | Body::Promise { accepted: Some((_, record)), .. } => {
                 let source = VolumeId(ArrayId([0x33; 32]));
                 Arc::make_mut(record).history = LifecycleHistory::ImportFinished { source };
             }

@@ -70,7 +70,7 @@ pub fn migrate_unused_volume(spec: &MigrationSpec<'_>) -> Result<MigrationReport
     run_migration(spec, &[], false)
 }
 
-/// Like [`migrate_unused_volume`], for a retired source whose target lost an array before it was activated.
+/// Like [`migrate_unused_volume`], for a retired source whose target lost a home before it was activated.
 /// `failed_targets` has that target, and then any that failed to replace it. None of them will ever serve.
 pub fn replace_migration_target(
     spec: &MigrationSpec<'_>,

@@ -40,7 +40,7 @@ pub struct Arguments {
     #[arg(long = "discard-sectors", value_name = "FILE")]
     discard_list_path: Option<PathBuf>,
 
-    /// The volume that the retired source names, if it lost an array before it served. Repeat it for a failed replacement
+    /// The volume that the retired source names, if it lost a home before it served. Repeat it for a failed replacement
     #[arg(long = "failed-target", value_name = "DIR")]
     failed_directories: Vec<PathBuf>,
 }
@@ -148,19 +148,13 @@ fn explain_error(
     target_directory: &Path,
 ) -> anyhow::Error {
     match error {
-        MigrationError::UnreadableSectors { sectors, .. }
-        | MigrationError::DifferentSectors { sectors }
-        | MigrationError::PossiblyStaleSectors { sectors } => {
-            let remedy = match error {
-                MigrationError::PossiblyStaleSectors { .. } => "Restore that array",
-                _ => "Repair them",
-            };
+        MigrationError::UnreadableSectors { sectors, .. } | MigrationError::DifferentSectors { sectors } => {
             let others =
                 if listed_sectors.is_empty() { "" } else { ", and those that were given up already" };
             listed_sectors.extend(sectors);
             match save_sector_list(target_directory, &listed_sectors) {
                 Ok(path) => anyhow!(
-                    "{error}\n{} lists them{others}. {remedy} and run the command again, or give them up with \
+                    "{error}\n{} lists them{others}. Repair them and run the command again, or give them up with \
                      --discard-sectors",
                     path.display()
                 ),

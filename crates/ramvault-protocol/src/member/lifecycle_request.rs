@@ -12,7 +12,6 @@ const REQUEST_LIFETIME: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy)]
 pub(super) struct LifecycleRequest {
     pub lifecycle: Lifecycle,
-    allows_successor_change: bool,
     expiry_time: Timestamp,
 }
 
@@ -21,15 +20,14 @@ impl Member {
     /// one that the host delayed, or that waited in a socket while this member was paused.
     pub(super) fn handle_lifecycle_request(
         &mut self,
-        ChangeLifecycle { lifecycle, challenge, allows_successor_change }: ChangeLifecycle,
+        ChangeLifecycle { lifecycle, challenge }: ChangeLifecycle,
     ) {
         self.expire_lifecycle_request();
         let expiry_time = challenge.unwrap_or(self.now).min(self.now) + REQUEST_LIFETIME;
-        let request = LifecycleRequest { lifecycle, allows_successor_change, expiry_time };
-        if !self.record.lifecycle.can_change_to(lifecycle, self.record.history) {
+        if !self.record.lifecycle.can_change_to(lifecycle) {
             self.counters.refused_messages += 1;
         } else if self.reasons.lifecycle.map_or(self.now, |pending| pending.expiry_time) < expiry_time
-            && self.reasons.lifecycle.replace(request).is_none()
+            && self.reasons.lifecycle.replace(LifecycleRequest { lifecycle, expiry_time }).is_none()
         {
             self.add_request();
         }
@@ -48,16 +46,8 @@ impl Member {
                 (Lifecycle::Importing { source }, Lifecycle::Active) => {
                     LifecycleHistory::ImportFinished { source }
                 }
-                (Lifecycle::Importing { .. }, _) => LifecycleHistory::ImportAborted,
-                (_, Lifecycle::Retired { successor: Some(_) }) if request.allows_successor_change => {
-                    LifecycleHistory::MutableSuccessor
-                }
                 _ => LifecycleHistory::Unknown,
             };
-        }
-        let freezes_successor = self.reasons.owner.is_some_and(|request| !request.allows_successor_change);
-        if freezes_successor && record.history == LifecycleHistory::MutableSuccessor {
-            record.history = LifecycleHistory::Unknown;
         }
     }
 

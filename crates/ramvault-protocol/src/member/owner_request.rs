@@ -14,7 +14,6 @@ const ATTACH_LIFETIME: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy)]
 pub(super) struct OwnerRequest {
     pub owner: Owner,
-    pub allows_successor_change: bool,
     spares_version_1_owner: bool,
     lifecycle: Lifecycle,
     expiry_time: Timestamp,
@@ -77,7 +76,6 @@ impl Member {
             owner: Owner { key, epoch: attach.epoch, is_version_2: attach.challenge.is_some() },
             spares_version_1_owner: attach.spares_version_1_owner,
             lifecycle: attach.lifecycle,
-            allows_successor_change: attach.allows_successor_change,
             expiry_time: sent_after + ATTACH_LIFETIME,
         };
         if attach.lifecycle != self.record.lifecycle {

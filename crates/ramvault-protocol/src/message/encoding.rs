@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ramvault_codec::SecretBytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Attach, Body, ChangeLifecycle, MAX_MESSAGE_BYTES, Message, version1};
+use super::{Body, MAX_MESSAGE_BYTES, Message, version1};
 
 /// The version of [`Message`].
 pub const PROTOCOL_VERSION: u16 = 5;
@@ -36,14 +36,6 @@ macro_rules! body_with_record {
         Body::Record($record)
             | Body::Accept { record: $record, .. }
             | Body::Promise { accepted: Some((_, $record)), .. }
-    };
-}
-
-/// Matches the variants that have `allows_successor_change`.
-macro_rules! request_with_flag {
-    ($flag:pat) => {
-        Body::Attach(Attach { allows_successor_change: $flag, .. })
-            | Body::ChangeLifecycle(ChangeLifecycle { allows_successor_change: $flag, .. })
     };
 }
 
@@ -79,9 +71,6 @@ impl Message {
         if let (5.., body_with_record!(record)) = (version, &self.body) {
             append_value(&record.history, output);
         }
-        if let (5.., request_with_flag!(flag)) = (version, &self.body) {
-            append_value(flag, output);
-        }
         Some(match &self.body {
             reply_with!(shards) => shards.get_shard_bytes(),
             _ => &[],
@@ -112,9 +101,6 @@ impl Message {
         }
         if let (5.., body_with_record!(record)) = (version, &mut message.body) {
             (Arc::make_mut(record).history, tail) = take_value(tail)?;
-        }
-        if let (5.., request_with_flag!(flag)) = (version, &mut message.body) {
-            (*flag, tail) = take_value(tail)?;
         }
         if let Body::FetchReply { shards, .. } = &mut message.body {
             shards.lacks_recurrence_count = version < 3;

@@ -249,7 +249,7 @@ impl Message {
             }
             Body::Attach { epoch } => {
                 let lifecycle = Lifecycle::Active;
-                CurrentBody::Attach(super::Attach { epoch, challenge: None, spares_version_1_owner: false, lifecycle, allows_successor_change: false })
+                CurrentBody::Attach(super::Attach { epoch, challenge: None, spares_version_1_owner: false, lifecycle })
             }
         );
         super::Message { segment: self.segment, body }

@@ -79,16 +79,6 @@ pub enum MigrationError<E> {
         "volume {volume} is {lifecycle}; only a target that still imports from the source can be replaced"
     )]
     IrreplaceableTarget { volume: VolumeId, lifecycle: Lifecycle },
-    #[error(
-        "volume {volume} cannot be replaced without {array}: another replacement may have attached the source, or \
-         the source has had a command, a signer or an enclave of protocol version 4 or below since its retirement"
-    )]
-    ImmutableSuccessor { volume: VolumeId, array: ArrayName },
-    #[error(
-        "the failed target may have had newer values of {}, in an array that it has lost",
-        format_sectors(sectors)
-    )]
-    PossiblyStaleSectors { sectors: Vec<u64> },
     /// Another call continues.
     #[error("{step} failed: {cause}")]
     Interrupted { step: Step, cause: E },

@@ -7,7 +7,6 @@
 //! 2. The attachment that read the copy retires the source. Any later attach makes that fail.
 //! 3. The attachment that verified the copy activates the target, after rule 2 has succeeded.
 
-mod abort;
 mod batches;
 mod copy;
 mod error;
@@ -28,7 +27,6 @@ pub use self::interface::{Attachment, Environment, Step};
 pub use self::online::OnlineMigration;
 use self::plan::Plan;
 pub use self::replacement::FailedTarget;
-use self::replacement::Replacement;
 use crate::volume::{AttachCondition, ExportCommand, HomeLocation, VolumeLayout};
 use crate::{Epoch, Lifecycle, SectorIndex, VolumeId};
 
@@ -96,7 +94,7 @@ impl Migration {
         failed_targets: &[FailedTarget<E>],
     ) -> Result<MigrationReport, E> {
         match self.create_plan(environment, failed_targets).await? {
-            Plan::Copy { source, target, reservation_epoch, batch_check, replacement } => {
+            Plan::Copy { source, target, reservation_epoch, batch_check } => {
                 return self
                     .copy_and_switch(
                         environment,
@@ -104,7 +102,7 @@ impl Migration {
                         target,
                         reservation_epoch,
                         &batch_check,
-                        &replacement,
+                        failed_targets,
                     )
                     .await;
             }
@@ -124,7 +122,7 @@ impl Migration {
         mut target_condition: AttachCondition,
         reservation_epoch: Option<Epoch>,
         batch_check: &BatchCheck,
-        replacement: &Replacement<'_, E>,
+        failed_targets: &[FailedTarget<E>],
     ) -> Result<MigrationReport, E> {
         // The target comes first, so that its refusal fences no signer of the source.
         let may_have_served = target_condition.lifecycles.contains(&Some(Lifecycle::Active));
@@ -152,10 +150,7 @@ impl Migration {
         environment.report_progress(Step::Verify, 1, 1);
         self.wait_for_source_homes(environment, &source).await?;
         self.check_target_homes::<E>(&target, Step::Verify).await?;
-        if let Replacement::ChangeSuccessor(abort) = replacement {
-            self.abort_import(&source, abort).await?;
-        }
-        self.switch_volumes(environment, &source, &target, replacement).await?;
+        self.switch_volumes(environment, &source, &target, failed_targets).await?;
         Ok(report)
     }
 
@@ -250,9 +245,8 @@ impl Migration {
         environment: &E,
         source: &E::Attachment,
         target: &E::Attachment,
-        replacement: &Replacement<'_, E>,
+        failed_targets: &[FailedTarget<E>],
     ) -> Result<(), E> {
-        let failed_targets = replacement.get_chain();
         self.retire_source(environment, source, target, self.get_source_successor(failed_targets)).await?;
         if let Some(failed) = failed_targets.last() {
             self.retire_failed_target(failed).await?;

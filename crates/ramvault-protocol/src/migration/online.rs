@@ -10,7 +10,6 @@ use std::time::Duration;
 use super::batches::BatchCheck;
 use super::copy::{Comparison, Source};
 use super::plan::can_batch_any_sectors;
-use super::replacement::Replacement;
 use super::{Attachment, Environment, Migration, MigrationError, Result, Side, Step, attach};
 use crate::volume::{ExportCommand, ExportPhase, ExportStatus, HomeLocation, OperationId, VolumeLayout};
 use crate::{Epoch, Lifecycle, SectorIndex};
@@ -107,7 +106,7 @@ impl OnlineMigration {
         copy.copy_until_frozen().await?;
         let copied_count = copy.copied_count;
         drop(copy);
-        migration.switch_volumes(environment, source, &target, &Replacement::None).await?;
+        migration.switch_volumes(environment, source, &target, &[]).await?;
         std::mem::forget(guard);
         Ok((target, copied_count))
     }

@@ -4,7 +4,6 @@
 //! fails instead of fencing a later migration or the target's signer.
 
 use super::batches::BatchCheck;
-use super::replacement::Replacement;
 use super::{
     Environment, FailedTarget, Migration, MigrationError, Result, Side, Step, VolumeDescription,
     record_failure,
@@ -12,14 +11,13 @@ use super::{
 use crate::volume::{ArraySurvey, AttachCondition, ExportStatus, MAX_BATCH_SECTORS, VolumeLayout};
 use crate::{Epoch, Lifecycle, LifecycleHistory};
 
-pub(super) enum Plan<'a, E> {
+pub(super) enum Plan {
     Copy {
         source: AttachCondition,
         target: AttachCondition,
         /// The target's own next epoch, for a reservation that must not outbid a signer.
         reservation_epoch: Option<Epoch>,
         batch_check: BatchCheck,
-        replacement: Replacement<'a, E>,
     },
     /// The target's leading array is active, so a signer may have written, and nothing may be copied.
     ActivateHomes {
@@ -30,16 +28,14 @@ pub(super) enum Plan<'a, E> {
 
 /// The arrays that answered, by index.
 pub(super) struct Survey<E> {
-    pub arrays: Vec<Option<ArraySurvey>>,
+    arrays: Vec<Option<ArraySurvey>>,
     pub leading_lifecycle: Lifecycle,
-    /// Why `leading_lifecycle` is unknown.
-    pub leading_failure: Option<E>,
     /// Why one of the other arrays did not. It is a loss only if all of them are lost.
-    pub failure: Option<E>,
+    failure: Option<E>,
 }
 
 impl<E> Survey<E> {
-    pub fn iter_arrays(&self) -> impl Iterator<Item = &ArraySurvey> {
+    fn iter_arrays(&self) -> impl Iterator<Item = &ArraySurvey> {
         self.arrays.iter().flatten()
     }
 
@@ -49,14 +45,10 @@ impl<E> Survey<E> {
 
     pub fn create_condition(&self, epoch: Epoch) -> AttachCondition {
         let get_lifecycle = |array: &Option<ArraySurvey>| array.map(|array| array.lifecycle);
-        AttachCondition {
-            epoch,
-            lifecycles: self.arrays.iter().map(get_lifecycle).collect(),
-            allows_successor_change: true,
-        }
+        AttachCondition { epoch, lifecycles: self.arrays.iter().map(get_lifecycle).collect() }
     }
 
-    pub fn check_complete(&mut self, side: Side) -> std::result::Result<(), MigrationError<E>> {
+    fn check_complete(&mut self, side: Side) -> std::result::Result<(), MigrationError<E>> {
         self.failure
             .take()
             .map_or(Ok(()), |cause| Err(MigrationError::Interrupted { step: Step::Probe(side), cause }))
@@ -66,12 +58,8 @@ impl<E> Survey<E> {
         &self,
         side: Side,
         expected: Lifecycle,
-        superseded: &[Lifecycle],
     ) -> std::result::Result<(), MigrationError<E>> {
-        let mut lifecycles = self
-            .iter_arrays()
-            .map(|array| array.lifecycle)
-            .filter(|lifecycle| !superseded.contains(lifecycle));
+        let mut lifecycles = self.iter_arrays().map(|array| array.lifecycle);
         match lifecycles.find(|lifecycle| ![Lifecycle::Active, expected].contains(lifecycle)) {
             Some(lifecycle) => Err(MigrationError::WrongLifecycle { side, lifecycle }),
             None => Ok(()),
@@ -80,28 +68,24 @@ impl<E> Survey<E> {
 }
 
 impl Migration {
-    pub(super) async fn create_plan<'a, E: Environment>(
+    pub(super) async fn create_plan<E: Environment>(
         &self,
         environment: &E,
-        failed_targets: &'a [FailedTarget<E>],
-    ) -> Result<Plan<'a, E>, E> {
+        failed_targets: &[FailedTarget<E>],
+    ) -> Result<Plan, E> {
         self.check_arguments()?;
         // In this order, a retired source proves that the target's probe sees the import or its end.
         let mut source = probe_volume(environment, Side::Source, &self.source).await?;
-        let (aborted_targets, failed_targets) = self.split_failed_targets(&source, failed_targets).await?;
-        let superseded = Vec::from_iter(
-            aborted_targets.iter().map(|aborted| Lifecycle::Retired { successor: Some(aborted.volume.id) }),
-        );
         let successor = Some(self.get_source_successor(failed_targets));
-        source.check_lifecycles(Side::Source, Lifecycle::Retired { successor }, &superseded)?;
+        source.check_lifecycles(Side::Source, Lifecycle::Retired { successor })?;
         if !failed_targets.is_empty() && !source.leading_lifecycle.is_retired() {
             return Err(MigrationError::WrongLifecycle {
                 side: Side::Source,
                 lifecycle: source.leading_lifecycle,
             });
         }
-        let replacement = self.check_failed_targets(&mut source, failed_targets).await?;
-        let is_target_named = source.leading_lifecycle.is_retired() && replacement.is_decided();
+        let is_target_named =
+            source.leading_lifecycle.is_retired() && self.check_failed_targets(failed_targets).await?;
         let source_epoch = source.get_max_epoch();
         let (mut target, epoch) = self.probe_target(environment, source_epoch).await?;
         // A signer that attaches to the source after its probe takes the same epoch, and so is not fenced.
@@ -143,10 +127,7 @@ impl Migration {
         }
         self.check_source_homes::<E>(&mut source)?;
         Ok(Plan::Copy {
-            source: AttachCondition {
-                allows_successor_change: replacement.get_chain().is_empty(),
-                ..source.create_condition(source_epoch)
-            },
+            source: source.create_condition(source_epoch),
             target: target.create_condition(target_epoch),
             reservation_epoch: target
                 .iter_arrays()
@@ -154,7 +135,6 @@ impl Migration {
                 .max()
                 .filter(|_| !self.may_fence_signer),
             batch_check: BatchCheck::new(!is_target_named && !can_batch_any_sectors(&self.target.layout)),
-            replacement,
         })
     }
 
@@ -193,7 +173,7 @@ impl Migration {
     }
 
     fn check_target<E>(&self, target: &Survey<E>) -> std::result::Result<(), MigrationError<E>> {
-        target.check_lifecycles(Side::Target, Lifecycle::Importing { source: self.source.id }, &[])?;
+        target.check_lifecycles(Side::Target, Lifecycle::Importing { source: self.source.id })?;
         if target.iter_arrays().any(|array| array.lifecycle == Lifecycle::Active && array.has_committed_entry)
         {
             return Err(MigrationError::TargetNotEmpty);
@@ -280,19 +260,6 @@ fn get_batch_limit(layout: &VolumeLayout) -> usize {
     layout.line_count().map_or(MAX_BATCH_SECTORS, |count| MAX_BATCH_SECTORS.min(count as usize))
 }
 
-/// Fails unless the leading array answers, or is a home that has provably retired in a source or activated in a target.
-pub(super) async fn probe_volume<E: Environment>(
-    environment: &E,
-    side: Side,
-    volume: &VolumeDescription,
-) -> Result<Survey<E::Error>, E> {
-    let mut survey = probe_arrays(environment, side, volume).await?;
-    match survey.leading_failure.take() {
-        Some(cause) => Err(MigrationError::Interrupted { step: Step::Probe(side), cause }),
-        None => Ok(survey),
-    }
-}
-
 /// The leading array activates first, so any array that has finished the import of `homes` is proof.
 fn is_leading_import_finished<'a>(homes: impl Iterator<Item = &'a ArraySurvey> + Clone) -> bool {
     homes.clone().flat_map(|home| [home.history, home.leading_history]).any(|history| {
@@ -303,7 +270,8 @@ fn is_leading_import_finished<'a>(homes: impl Iterator<Item = &'a ArraySurvey> +
     })
 }
 
-pub(super) async fn probe_arrays<E: Environment>(
+/// Fails unless the leading array answers, or is a home that has provably retired in a source or activated in a target.
+pub(super) async fn probe_volume<E: Environment>(
     environment: &E,
     side: Side,
     volume: &VolumeDescription,
@@ -311,12 +279,7 @@ pub(super) async fn probe_arrays<E: Environment>(
     let step = Step::Probe(side);
     environment.report_progress(step, 0, 1);
     let create_error = |cause| MigrationError::Interrupted { step, cause };
-    let mut survey = Survey {
-        arrays: Vec::new(),
-        leading_lifecycle: Lifecycle::Active,
-        leading_failure: None,
-        failure: None,
-    };
+    let mut survey = Survey { arrays: Vec::new(), leading_lifecycle: Lifecycle::Active, failure: None };
     let results = environment.probe(side).await.map_err(create_error)?;
     let home_retirement = (results.iter().flatten().map(|array| array.lifecycle)).find(|lifecycle| {
         lifecycle.is_retired() && side == Side::Source && volume.layout.cache_array().is_none()
@@ -336,7 +299,7 @@ pub(super) async fn probe_arrays<E: Environment>(
             Ok(array) if is_leading => survey.leading_lifecycle = array.lifecycle,
             Ok(_) => {}
             Err(cause) if is_leading && home_retirement.is_none() && !is_activated => {
-                survey.leading_failure = Some(cause)
+                return Err(create_error(cause));
             }
             Err(cause) => record_failure::<E>(&mut survey.failure, cause),
         }

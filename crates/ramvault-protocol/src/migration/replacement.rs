@@ -1,10 +1,9 @@
-//! Migrates a retired source again, if its successor has lost an array before it served.
+//! Migrates a retired source again, if its successor has lost a home before it served.
 //!
 //! A volume that is still importing has never served. Retiring it in favor of the new target makes that permanent,
 //! and only then may the new target activate. So the retired volumes form one chain, whose end alone can serve.
 
-use super::abort::ImportAbort;
-use super::plan::{Survey, probe_arrays, probe_volume};
+use super::plan::probe_volume;
 use super::{
     Attachment, Environment, Migration, MigrationError, Result, Side, Step, VolumeDescription, attach,
 };
@@ -17,64 +16,33 @@ pub struct FailedTarget<E> {
     pub environment: E,
 }
 
-pub(super) enum Replacement<'a, E> {
-    None,
-    /// The source names the first of `chain`. With `is_decided`, the last one names the target already.
-    ExtendChain {
-        chain: &'a [FailedTarget<E>],
-        is_decided: bool,
-    },
-    /// The source still names a failed target that lacks its leading array.
-    ChangeSuccessor(ImportAbort<'a, E>),
-}
-
-impl<E> Replacement<'_, E> {
-    /// Returns the volumes that stay between the source and the target.
-    pub fn get_chain(&self) -> &[FailedTarget<E>] {
-        if let Self::ExtendChain { chain, .. } = self { chain } else { &[] }
-    }
-
-    pub fn is_decided(&self) -> bool {
-        matches!(self, Self::None | Self::ExtendChain { is_decided: true, .. })
-    }
-}
-
 impl Migration {
     /// Returns the volume that the source's retirement names.
     pub(super) fn get_source_successor<E>(&self, failed_targets: &[FailedTarget<E>]) -> VolumeId {
         failed_targets.first().map_or(self.target.id, |failed| failed.volume.id)
     }
 
-    /// Requires that each of `failed_targets` names the next, and that the last one names the target or can be replaced.
-    pub(super) async fn check_failed_targets<'a, E: Environment>(
+    /// Requires that each of `failed_targets` names the next. Returns whether the last one names the target, which
+    /// is also true without any.
+    pub(super) async fn check_failed_targets<E: Environment>(
         &self,
-        source: &mut Survey<E::Error>,
-        failed_targets: &'a [FailedTarget<E>],
-    ) -> Result<Replacement<'a, E>, E> {
-        if failed_targets.is_empty() {
-            return Ok(Replacement::None);
-        }
+        failed_targets: &[FailedTarget<E>],
+    ) -> Result<bool, E> {
         for (index, failed) in failed_targets.iter().enumerate() {
             if [self.source.id, self.target.id].contains(&failed.volume.id) {
                 return Err(MigrationError::SameVolume);
             }
             let next = failed_targets.get(index + 1).map(|next| next.volume.id);
-            let survey = probe_arrays(&failed.environment, Side::Target, &failed.volume).await?;
+            let survey = probe_volume(&failed.environment, Side::Target, &failed.volume).await?;
             let lifecycle = survey.leading_lifecycle;
-            if failed_targets.len() == 1 && self.needs_abort(&survey) {
-                return self.plan_abort(source, failed, survey).map(Replacement::ChangeSuccessor);
-            }
-            if let Some(cause) = survey.leading_failure {
-                return Err(MigrationError::Interrupted { step: Step::Probe(Side::Target), cause });
-            }
             if next.is_none() && lifecycle == (Lifecycle::Importing { source: self.source.id }) {
-                return Ok(Replacement::ExtendChain { chain: failed_targets, is_decided: false });
+                return Ok(false);
             }
             if lifecycle != (Lifecycle::Retired { successor: next.or(Some(self.target.id)) }) {
                 return Err(MigrationError::IrreplaceableTarget { volume: failed.volume.id, lifecycle });
             }
         }
-        Ok(Replacement::ExtendChain { chain: failed_targets, is_decided: true })
+        Ok(true)
     }
 
     /// Call only while the target is importing. That tells this retirement from one of a volume that has served,

@@ -72,10 +72,6 @@ impl VolumeLayout {
         Ok(Self { capacity, home_count, line_count, body_bytes, hasher })
     }
 
-    pub(super) fn remove_cache_array(&mut self) {
-        self.line_count = None;
-    }
-
     pub fn capacity(&self) -> u64 {
         self.capacity.into()
     }

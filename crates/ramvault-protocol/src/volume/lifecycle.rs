@@ -21,8 +21,6 @@ pub struct AttachCondition {
     pub epoch: Epoch,
     /// The lifecycle that each array must have. Neither the attach nor a retirement needs an array that has none.
     pub lifecycles: Vec<Option<Lifecycle>>,
-    /// False if the attachment copies to a volume that its retirement does not name.
-    pub allows_successor_change: bool,
 }
 
 impl AttachCondition {
@@ -30,7 +28,6 @@ impl AttachCondition {
         ArrayCommand::AttachInLifecycle {
             epoch: self.epoch,
             lifecycle: self.lifecycles[array].unwrap_or_default(),
-            allows_successor_change: self.allows_successor_change,
         }
     }
 }
@@ -59,18 +56,15 @@ impl<C> LifecycleChange<C> {
 
 impl<C> VolumeState<C> {
     /// Starts an attach that begins with the leading array, so that it orders all migrations. A condition may omit
-    /// that array only if the volume has begun to retire, which has decided its successor, or to abort an import.
+    /// that array only if the volume has begun to retire, which has decided its successor.
     ///
     /// Until it activates the volume, it writes directly and caches nothing, so that a read verifies the members.
     pub fn with_condition(
-        mut layout: VolumeLayout,
+        layout: VolumeLayout,
         config: VolumeConfig,
         condition: AttachCondition,
         now: Timestamp,
     ) -> Self {
-        if layout.cache_array().is_some_and(|cache| condition.lifecycles[cache].is_none()) {
-            layout.remove_cache_array();
-        }
         let mut arrays = [layout.get_leading_array()].into_iter().chain(0..layout.home_count());
         let array =
             arrays.find(|&array| condition.lifecycles[array].is_some()).expect("an array has answered");

@@ -60,13 +60,8 @@ impl ArrayWriter {
     fn create_attach_request(&self) -> Option<Attach> {
         let Request { fixed_epoch, min_epoch, lifecycle } = self.get_request()?;
         let epoch = fixed_epoch.unwrap_or(self.record.get_epoch().saturating_add(1).max(min_epoch));
-        self.has_read_quorum().then_some(Attach {
-            epoch,
-            challenge: None,
-            spares_version_1_owner: self.spares_version_1_owner,
-            lifecycle,
-            allows_successor_change: self.allows_successor_change,
-        })
+        let spares_version_1_owner = self.spares_version_1_owner;
+        self.has_read_quorum().then_some(Attach { epoch, challenge: None, spares_version_1_owner, lifecycle })
     }
 
     /// Sends each slot an `Attach` if it has given a challenge, and otherwise an `Inquire`.

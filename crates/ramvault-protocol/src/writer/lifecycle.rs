@@ -91,11 +91,7 @@ impl ArrayWriter {
         {
             self.send_to_slot(
                 slot,
-                Body::ChangeLifecycle(ChangeLifecycle {
-                    lifecycle,
-                    challenge: Some(challenge),
-                    allows_successor_change: self.allows_successor_change,
-                }),
+                Body::ChangeLifecycle(ChangeLifecycle { lifecycle, challenge: Some(challenge) }),
             );
         }
     }
@@ -105,13 +101,12 @@ impl ArrayWriter {
         self.check_lifecycle();
     }
 
-    /// Only `Retired` is permanent, and not its successor. Anything else may be that of an old record, until a confirm
+    /// Only `Retired` is permanent. Any other lifecycle may be that of an old record, until a confirm
     /// quorum of unsealed voters proves that there is no later one.
     pub(super) fn check_lifecycle(&mut self) {
         let (Some(request), lifecycle) = (self.get_request(), self.record.lifecycle) else { return };
         let refusal_count = self.select_slots(|link| link.tally.has_refused_attach).len();
-        let is_permanent = lifecycle.is_retired() && !request.lifecycle.is_retired();
-        let is_current = is_permanent || refusal_count >= self.geometry.confirm_quorum();
+        let is_current = lifecycle.is_retired() || refusal_count >= self.geometry.confirm_quorum();
         if lifecycle != request.lifecycle && is_current {
             // A signer's home is activated after the array that gave the epoch, so that refusal can end.
             let is_temporary = request.fixed_epoch.is_some()

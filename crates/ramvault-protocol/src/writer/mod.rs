@@ -63,7 +63,6 @@ pub struct ArrayWriter {
 
     state: attach::State,
     spares_version_1_owner: bool,
-    allows_successor_change: bool,
     has_started_export: bool,
     record: Arc<Record>,
     links: Vec<link::Link>,
@@ -114,7 +113,6 @@ impl ArrayWriter {
             now,
             state: attach::State::Idle,
             spares_version_1_owner: false,
-            allows_successor_change: true,
             has_started_export: false,
             links: vec![link::Link::default(); record.slots.len()],
             record,
@@ -172,8 +170,7 @@ impl ArrayWriter {
             ArrayCommand::AttachFirst { min_epoch } => {
                 self.start_attach(attach::Request { min_epoch, ..Default::default() })
             }
-            ArrayCommand::AttachInLifecycle { epoch, lifecycle, allows_successor_change } => {
-                self.allows_successor_change = allows_successor_change;
+            ArrayCommand::AttachInLifecycle { epoch, lifecycle } => {
                 self.start_attach(attach::Request { fixed_epoch: Some(epoch), min_epoch: 0, lifecycle })
             }
             ArrayCommand::ChangeLifecycle(lifecycle) => self.start_lifecycle_change(lifecycle),

@@ -46,18 +46,6 @@ impl ArrayWriter {
         }
     }
 
-    /// A member of protocol version 4 or below would reject the record that changes the successor.
-    fn get_usable_history(&self) -> LifecycleHistory {
-        let is_outdated =
-            |link: &Link| link.presence.is_some_and(|presence| presence.has_peer_quorum.is_none());
-        match self.record.history {
-            LifecycleHistory::MutableSuccessor if !self.select_slots(is_outdated).is_empty() => {
-                LifecycleHistory::Unknown
-            }
-            history => history,
-        }
-    }
-
     /// Reports each change of the probe's result, once there is one.
     pub(super) fn update_probe(&mut self) {
         // No read quorum avoids this many members.
@@ -83,7 +71,7 @@ impl ArrayWriter {
                 && count_links(|link| link.presence.is_some_and(|presence| presence.is_owner_connected)) == 0,
             has_peer_quorum: self.has_peer_quorum,
             lifecycle: self.record.lifecycle,
-            history: self.get_usable_history(),
+            history: self.record.history,
             label_check: self.describe_label_check(),
             has_committed_entry: self.record.start > Version(0)
                 || count_links(|link| {

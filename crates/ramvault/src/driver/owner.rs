@@ -144,10 +144,7 @@ impl Owner {
     fn apply_reports(&mut self, now: Timestamp, reports: &mut Reports) {
         self.deliveries.open_job_count -= mem::take(&mut reports.finished_delivery_count);
         for (array, links) in reports.links.drain(..) {
-            // The state of an attachment that aborts an import omits the cache array.
-            if let Some(known_links) = self.links.get_mut(array) {
-                *known_links = links;
-            }
+            self.links[array] = links;
         }
         let mut events = reports.events.drain(..);
         while events.len() > 0 {

@@ -184,7 +184,6 @@ fn protocol_version_1_cannot_attach_a_retired_or_importing_array() {
             challenge: None,
             spares_version_1_owner: false,
             lifecycle: Lifecycle::Active,
-            allows_successor_change: false,
         };
         for member in cluster.get_members(array) {
             let message = Message { segment: record.segment, body: Body::Attach(attach) };
@@ -230,11 +229,7 @@ fn the_owner_of_a_retired_array_cannot_activate_it() {
     for member in cluster.get_members(0) {
         let message = Message {
             segment: record.segment,
-            body: Body::ChangeLifecycle(ChangeLifecycle {
-                lifecycle: Lifecycle::Active,
-                challenge: None,
-                allows_successor_change: true,
-            }),
+            body: Body::ChangeLifecycle(ChangeLifecycle { lifecycle: Lifecycle::Active, challenge: None }),
         };
         cluster.deliver(Envelope { from: NodeId::from_key(record.owner.unwrap().key), to: member, message });
     }

@@ -42,8 +42,6 @@ pub struct Testbed {
     pub failed_targets: Vec<usize>,
     /// A home of the source whose sectors are all given up, and which so need not retire.
     pub discarded_home: Option<usize>,
-    /// The leading array of a target that is replaced without it, and which so can still activate.
-    pub hidden_leading_array: Option<usize>,
     executor: Executor,
     ledger: Rc<RefCell<Ledger>>,
     /// The volumes that have retired while they were importing, with their successors.
@@ -157,7 +155,6 @@ impl Testbed {
             may_fence_signer: true,
             failed_targets: Vec::new(),
             discarded_home: None,
-            hidden_leading_array: None,
             ledger: Rc::default(),
             replaced_volumes: BTreeMap::new(),
             imported_arrays: BTreeSet::new(),
@@ -197,9 +194,6 @@ impl Testbed {
                 } else if self.imported_arrays.remove(&array) {
                     if let Lifecycle::Retired { successor } = world.cluster.get_record(array).lifecycle {
                         self.replaced_volumes.insert(volume, successor.unwrap());
-                        continue;
-                    }
-                    if self.hidden_leading_array == Some(array) {
                         continue;
                     }
                     assert!(
