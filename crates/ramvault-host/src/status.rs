@@ -177,6 +177,7 @@ pub struct MemberReport {
     /// It is blank, and its host knows that the listed member may still run elsewhere.
     pub may_have_incumbent: bool,
     /// It is blank, and the listed member's exit was observed or declared. A candidate's host only assumes that.
+    /// It is valid only with `supports_standbys`.
     pub is_incumbent_dead: bool,
     /// Its build can fill on a standby.
     pub supports_standbys: bool,

@@ -49,10 +49,10 @@ impl Usage {
             let has_shards = array.members.iter().any(|member| !is_erased(member) && !member.report.is_blank);
             // A blank enclave cannot answer for a member that may run elsewhere, even if the array seems lost.
             let may_hide_member = |report: &MemberReport| {
+                // An enclave of release 0.1.0 is blank whatever its host knows of the listed member.
+                let is_incumbent_dead = report.is_incumbent_dead && report.supports_standbys;
                 report.is_blank
-                    && (report.may_have_incumbent
-                        || has_silent_host
-                        || (has_shards && !report.is_incumbent_dead))
+                    && (report.may_have_incumbent || has_silent_host || (has_shards && !is_incumbent_dead))
             };
             let get_report = |member: &SlotStatus| {
                 (member.has_answered() && !may_hide_member(&member.report)).then(|| member.report.clone())
@@ -224,6 +224,29 @@ mod tests {
         };
         assert!(!is_permitted("unavailable", false), "four blank standbys ruled out a signer");
         assert!(is_permitted("unavailable", true) && !is_permitted("lost", false));
+    }
+
+    #[test]
+    fn blank_enclaves_of_the_first_release_do_not_answer_for_cut_off_members() {
+        let directory =
+            ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1"));
+        let volume = VolumeIdentity::from_layout(&load_json(&directory.get_layout_path()).unwrap());
+        let is_permitted = |supports_standbys: bool| {
+            let members = Vec::from_iter((0..13).map(|slot| {
+                serde_json::json!({
+                    "array": 0, "slot": slot, "host": "h0", "address": "127.0.0.1:1", "pid": 1, "release": 1,
+                    "restart_count": 0, "resident_bytes": 0, "join_segments": vec![0; 13], "is_blank": slot < 4,
+                    "is_incumbent_dead": slot < 4, "supports_standbys": supports_standbys,
+                })
+            }));
+            let array = serde_json::json!({"role": "home", "state": "lost", "loss_tolerance": -1, "members": members});
+            let status =
+                serde_json::json!({"capacity": 1, "hosts": [], "arrays": vec![array; volume.arrays.len()]});
+            let usage = Usage::from_status(&serde_json::from_value(status).unwrap());
+            usage.find_signer_obstacle(&volume).is_none()
+        };
+        assert!(is_permitted(true));
+        assert!(!is_permitted(false), "four blank enclaves of release 0.1.0 ruled out a signer");
     }
 
     #[test]
