@@ -23,4 +23,4 @@ The memory case failed before in the tester's script, and each other one in its 
 **Cost.** While a member is unreported, domains with silent hosts have less room, and margins refuse more. After two hosts have died, the first `move --dead` can ask for the second before it succeeds, now also without standbys.
 An exchange of standbys takes one more generation, and a command that is killed in between leaves fewer until `assign-standbys`. A host with a standby sends one more request per peer and round while a slot is due.
 
-**Not covered.** A daemon of an earlier release that has missed the layout can still start an enclave on its dropped standby, and an earlier release's command has none of these rules.
+**Not covered.** An earlier release's command has none of these rules. Silent hosts needed [further fixes](silent-hosts-used-dropped-standbys.md).

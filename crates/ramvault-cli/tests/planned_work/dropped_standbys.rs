@@ -8,7 +8,7 @@ use std::process::Command;
 use std::thread;
 
 use ramvault_harness::fleet::run_program;
-use ramvault_host::{Cluster, MoveOptions, PortReservation};
+use ramvault_host::{Cluster, ClusterStatus, MoveOptions, PortReservation};
 use ramvault_protocol::MemoryPlan;
 
 use crate::support::deployment::TestHost;
@@ -113,8 +113,8 @@ fn start_with_voter_on_dropped_standby() -> (TestCluster, Vec<TestHost>) {
     (cluster, hosts)
 }
 
-#[test]
-fn a_voter_on_a_dropped_standby_keeps_its_memory() {
+/// Like `start_with_voter_on_dropped_standby`, but h13 has no memory for a second member.
+fn start_with_voter_on_full_host() -> (TestCluster, Vec<TestHost>) {
     let (cluster, mut hosts) = start_with_spare_host(&DOMAINS, None);
     // The last entry is that of h13. It gets the memory for one member.
     let array = &cluster.cluster().get_layout().arrays[0];
@@ -124,6 +124,26 @@ fn a_voter_on_a_dropped_standby_keeps_its_memory() {
     assign_standbys(&cluster, &["h13"]);
     let error = race_move_with_healing(&cluster, &mut hosts[3], "h13");
     assert!(error.contains("host h13 has no memory"), "{error}");
+    (cluster, hosts)
+}
+
+#[test]
+fn a_move_keeps_a_voter_on_its_dropped_standby() {
+    let (cluster, _hosts) = start_with_voter_on_full_host();
+    let find_pid = |status: &ClusterStatus| status.iter_members().find(|member| member.host == "h13")?.pid;
+    let pid = find_pid(&cluster.wait_until_healthy());
+    assert_success(cluster.run(&["move", "--from=h3", "--dead", "--to=h13"]));
+    assert_eq!(find_pid(&cluster.wait_until_healthy()), pid);
+    let layout = cluster.cluster().get_layout();
+    let member = layout.arrays[0].members.iter().find(|member| member.host == "h13").unwrap();
+    assert_eq!(member.abandoned_join_segment, None);
+    send_signal(pid.unwrap(), Signal::KILL);
+    cluster.wait_for_status(|status| status.is_healthy() && ![None, pid].contains(&find_pid(status)));
+}
+
+#[test]
+fn a_voter_on_a_dropped_standby_keeps_its_memory() {
+    let (cluster, _hosts) = start_with_voter_on_full_host();
     assert_refusal(cluster.run(&["move", "--from=h6", "--to=h13", "--margin=0"]), "does not fit in memory");
 }
 
@@ -162,6 +182,7 @@ fn a_host_that_has_missed_a_layout_starts_no_enclave_on_its_dropped_standby() {
     // Only the command is cut off from h13.
     let closed_address = format!("\"{}\"", closed_ports[0].address());
     fs::write(&operator_path, text.replace(&format!("\"{address}\""), &closed_address)).unwrap();
+    assert_success(cluster.run(&["move", "--from=h13", "--dead"]));
     assert_success(cluster.run(&["move", "--from=h6", "--to=h12", "--margin=0"]));
     assign_standbys(&cluster, &[]);
     fs::write(&operator_path, text).unwrap();
@@ -173,8 +194,46 @@ fn a_host_that_has_missed_a_layout_starts_no_enclave_on_its_dropped_standby() {
     assert!(!has_enclave(), "h13 runs an enclave beside the 3 members of h12");
 }
 
-/// Returns while the member of h3 votes without its daemon, and the layout gives its slot to a blank enclave on h13.
-fn begin_move_onto_refused_standby(max_refill_rate: Option<NonZeroU32>) -> (TestCluster, Vec<TestHost>) {
+#[test]
+fn a_rebooted_host_resumes_no_slot_on_its_dropped_standby() {
+    let (cluster, mut hosts) = start_with_full_domain();
+    kill_host_and_wait_for_healing(&cluster, &mut hosts[3]);
+    hosts[13].kill();
+    hosts[3].start();
+    cluster.wait_for_status(|status| status.is_healthy());
+    assert_success(cluster.run(&["move", "--from=h13", "--dead"]));
+    assign_standbys(&cluster, &[]);
+
+    let log_path = hosts[13].directory().get_log_path("h13");
+    let count_starts = || fs::read_to_string(&log_path).unwrap().matches("enclave started").count();
+    let start_count = count_starts();
+    hosts[3].kill();
+    // No peer answers h13 while it boots.
+    hosts.iter_mut().for_each(TestHost::kill_daemon);
+    hosts[13].start();
+    cluster.wait_for_status(|status| status.hosts[13].layout_generation.is_some());
+    hosts[..13].iter_mut().filter(|host| host.name != "h3").for_each(TestHost::start);
+    let generation = Some(cluster.cluster().get_layout().generation);
+    cluster.wait_for_status(|status| status.hosts[13].layout_generation == generation);
+    assert_eq!(count_starts(), start_count, "h13 has started an enclave on its dropped standby");
+}
+
+#[test]
+fn the_standby_of_a_silent_host_counts_in_its_domain_until_that_host_is_moved_as_dead() {
+    let (cluster, mut hosts) = start_with_full_domain();
+    hosts[13].kill_daemon();
+    let arguments = ["move", "--from=h6", "--to=h12", "--margin=0"];
+    assert_refusal(cluster.run(&arguments), "already holds 3 members");
+    assert_success(cluster.run(&["assign-standbys", "--standbys=0"]));
+    assert_refusal(cluster.run(&["move", "--from=h13"]), "host h13 is unreachable");
+    assert_eq!(list_standby_hosts(&cluster), ["h13"]);
+    assert_success(cluster.run(&["move", "--from=h13", "--dead"]));
+    assert_success(cluster.run(&arguments));
+}
+
+/// Returns while the member of h3 votes without its daemon, and h13 has a candidate for its slot. The pid is that of
+/// the paused member of slot 0.
+fn start_with_refused_standby(max_refill_rate: Option<NonZeroU32>) -> (TestCluster, Vec<TestHost>, u32) {
     let (cluster, mut hosts) = start_with_spare_host(&DOMAINS, max_refill_rate);
     assign_standbys(&cluster, &["h13"]);
     // h13 surveys through the member of slot 0, so it cannot tell that the member of h3 is alive.
@@ -184,6 +243,31 @@ fn begin_move_onto_refused_standby(max_refill_rate: Option<NonZeroU32>) -> (Test
     cluster.wait_for_status(|status| {
         status.iter_members().any(|member| member.host == "h13" && member.has_answered())
     });
+    (cluster, hosts, pid)
+}
+
+#[test]
+#[should_panic(expected = "the candidate of h13 has joined on its dropped standby")]
+fn a_candidate_on_a_host_that_was_moved_as_dead_does_not_join() {
+    let (cluster, mut hosts, pid) = start_with_refused_standby(None);
+    hosts[13].kill_daemon();
+    send_signal(pid, Signal::CONT);
+    hosts[3].start();
+    let status = cluster.wait_for_status(|status| status.iter_members().all(|member| member.has_answered()));
+    let slot = status.iter_members().position(|member| member.host == "h3").unwrap();
+    assert_success(cluster.run(&["move", "--from=h13", "--dead"]));
+    assign_standbys(&cluster, &[]);
+    hosts[3].kill();
+    let has_enclave = || !hosts[13].directory().find_enclaves("h13").unwrap().is_empty();
+    cluster.wait_for_status(|status| {
+        !has_enclave() || status.arrays[0].members[0].report.join_segments.get(slot) > Some(&Some(0))
+    });
+    assert!(!has_enclave(), "the candidate of h13 has joined on its dropped standby");
+}
+
+/// Returns while the member of h3 votes without its daemon, and the layout gives its slot to a blank enclave on h13.
+fn begin_move_onto_refused_standby(max_refill_rate: Option<NonZeroU32>) -> (TestCluster, Vec<TestHost>) {
+    let (cluster, hosts, pid) = start_with_refused_standby(max_refill_rate);
     cluster.run(&["move", "--from=h3", "--dead", "--to=h13", "--timeout-seconds=1"]);
     send_signal(pid, Signal::CONT);
     (cluster, hosts)

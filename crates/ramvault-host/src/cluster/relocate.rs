@@ -10,7 +10,7 @@ use ramvault_transport::MAX_SESSION_SILENCE;
 use super::capacity::{compute_member_bytes, describe_target};
 use super::margin::get_attainable_margin;
 use super::replace::{Replacement, has_no_member, has_session, is_down, supports_prefill};
-use super::standbys::may_have_unseen_occupant;
+use super::standbys::may_have_unseen_enclave;
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
 use crate::control::{HostReport, Request};
 use crate::placement::{Location, Planner};
@@ -73,7 +73,8 @@ impl Cluster {
             may_vote_on_host(&status, id, &source)
                 && !status.arrays[id.array].lists_abandoned_member(id.slot, member)
         });
-        if !slots.is_empty() || (may_have_occupant && !is_reachable(&status, &source)) {
+        let has_standby = layout.iter_standbys().any(|(_, standby)| standby.host == source);
+        if !slots.is_empty() || ((may_have_occupant || has_standby) && !is_reachable(&status, &source)) {
             check_source(&status, &source, options.is_dead)?;
         }
         let targets = self.place_slots(&layout, &status, &source, &slots, &options.targets)?;
@@ -101,13 +102,14 @@ impl Cluster {
         let mut queue = TargetQueue::new(&targets, &status);
         let mut move_slot = |layout: &mut Layout, slot: SlotId, status: &ClusterStatus| -> Result<()> {
             let target = self.hosts.create_client(self.deployment().get_host(queue.take_target(slot))?);
+            let standby_host = self.find_standby_host(layout, status, slot);
             let member = layout.get_member_mut(slot);
             member.address = target.send_request(Request::ReserveSlot { slot })?;
             member.host = target.host.name;
             let array = &status.arrays[slot.array];
             let join_segment = array.find_join_segment(slot.slot);
             // Beside a blank enclave on the standby, the listed member runs elsewhere. One of segment 0 always does.
-            let is_in_place = self.standby_hosts.lock().get(&slot) == Some(&member.host)
+            let is_in_place = standby_host.as_ref() == Some(&member.host)
                 && !array.members[usize::from(slot.slot)].report.is_blank
                 && join_segment > Some(0);
             member.abandoned_join_segment = join_segment.filter(|_| !is_in_place);
@@ -155,6 +157,18 @@ impl Cluster {
         Ok(slots.len())
     }
 
+    /// Returns the host on whose standby the slot runs, even if `layout` has dropped that standby.
+    fn find_standby_host(&self, layout: &Layout, status: &ClusterStatus, id: SlotId) -> Option<String> {
+        let (array, planned) = (&status.arrays[id.array], layout.get_member(id));
+        let SlotStatus { host, report, .. } = &array.members[usize::from(id.slot)];
+        // A replaced member that is cut off also reports that it votes.
+        let is_listed =
+            report.join_segments.get(usize::from(id.slot)) == Some(&array.find_join_segment(id.slot));
+        let is_on_dropped_standby =
+            *host != planned.host && is_listed && !array.lists_abandoned_member(id.slot, planned);
+        self.standby_hosts.lock().get(&id).or(is_on_dropped_standby.then_some(host)).cloned()
+    }
+
     /// Includes the slots on the standbys of `source` that cannot return to their own hosts.
     fn list_source_slots(
         &self,
@@ -178,10 +192,7 @@ impl Cluster {
                 });
             let can_return =
                 is_reachable(status, &member.host) && !is_drained(status, &member.host) && !is_blocked;
-            let array = &status.arrays[id.array];
-            let is_on_dropped_standby = array.members[usize::from(id.slot)].host == source
-                && !array.lists_abandoned_member(id.slot, member);
-            let is_occupant = self.get_current_host(layout, id) == source || is_on_dropped_standby;
+            let is_occupant = self.find_standby_host(layout, status, id).as_deref() == Some(source);
             member.host == source || (!can_return && is_occupant)
         };
         Ok(layout.iter_members().filter(is_moved).map(|(id, _)| id).collect())
@@ -380,8 +391,9 @@ impl Cluster {
                 status.arrays[array].slot_hosts.clone().filter_entries(|_, host, _| host != source);
             for &id in slots.iter().filter(|id| id.array == array) {
                 // A slot that runs on a standby stays there if it may, and needs no further room.
-                let current_host = self.get_current_host(layout, id);
-                if planner.candidates.iter().any(|host| host.name == current_host) {
+                if let Some(current_host) = self.find_standby_host(layout, status, id)
+                    && planner.candidates.iter().any(|host| host.name == current_host)
+                {
                     targets.insert(id, current_host);
                     continue;
                 }
@@ -415,7 +427,7 @@ fn list_siblings(status: &ClusterStatus, array: usize, slot_hosts: SlotHosts) ->
     };
     let array = &status.arrays[array];
     let unseen =
-        array.standbys.iter().filter(|standby| may_have_unseen_occupant(status, array, &standby.host));
+        array.standbys.iter().filter(|standby| may_have_unseen_enclave(status, array, &standby.host));
     let unseen = unseen.map(|standby| status.locate_host(&standby.host)).collect();
     [charge_entries(false), charge_entries(true), unseen].concat()
 }

@@ -86,6 +86,16 @@ impl Round<'_> {
         Some(self.heartbeats.get(host_name)?.find_slot(id)?.stage)
     }
 
+    /// Returns whether most slots of `array` belong to, or run on, this host and `peer_names`.
+    pub fn has_slot_majority(&self, array: usize, peer_names: &BTreeSet<String>) -> bool {
+        let is_included = |host: &str| host == self.host_name || peer_names.contains(host);
+        let slots = self.iter_slots(array).filter(|&id| {
+            is_included(&self.layout.get_member(id).host)
+                || self.iter_holders(id).any(|(host, ..)| is_included(host))
+        });
+        2 * slots.count() > self.layout.arrays[array].members.len()
+    }
+
     /// Returns whether no other host runs a member for the slot, and the array has too few voters to fill one.
     /// This host's enclave may then report that it is blank, so that signers and `status` learn of a loss.
     pub fn is_member_lost(&self, id: SlotId) -> bool {

@@ -180,19 +180,23 @@ impl Service {
         }
     }
 
-    /// Applies any layout newer than `current` that a host which `is_selected` accepts has. Returns whether there is
-    /// none, and at least half of those hosts have said so.
-    pub(super) fn confirm_layout(&self, current: &Arc<Layout>, is_selected: impl Fn(&str) -> bool) -> bool {
+    /// Applies any layout newer than `current` that a host which `is_selected` accepts has. If there is none, and at
+    /// least half of those hosts have said so, returns their names.
+    pub(super) fn confirm_layout(
+        &self,
+        current: &Arc<Layout>,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Option<BTreeSet<String>> {
         let mut clients = self.create_peer_clients();
         clients.retain(|client| is_selected(&client.host.name));
         let host_count = clients.len();
-        let (newer, error_count) = self.query_newer_layout(Some(current), clients, PEER_TIMEOUT);
-        let Some(newer) = newer else { return 2 * error_count <= host_count };
+        let (newer, responders) = self.query_newer_layout(Some(current), clients, PEER_TIMEOUT);
+        let Some(newer) = newer else { return (2 * responders.len() >= host_count).then_some(responders) };
         let _guard = self.change_lock.lock();
         if self.get_layout().is_some_and(|layout| Arc::ptr_eq(current, &layout)) {
             self.apply_layout(newer);
         }
-        false
+        None
     }
 
     /// Asks the next `peer_count` hosts.
@@ -210,13 +214,13 @@ impl Service {
         self.query_newer_layout(current, clients, timeout).0
     }
 
-    /// Also returns how many of `clients` gave no valid answer.
+    /// Also returns the names of the `clients` that gave a valid answer.
     fn query_newer_layout(
         &self,
         current: Option<&Layout>,
         mut clients: Vec<HostClient>,
         timeout: Duration,
-    ) -> (Option<Arc<Layout>>, usize) {
+    ) -> (Option<Arc<Layout>>, BTreeSet<String>) {
         let (volume_id, known_generation) =
             (current.map(|layout| layout.volume_id), current.map_or(0, |layout| layout.generation));
         clients.iter_mut().for_each(|client| client.volume_id = volume_id);
@@ -227,17 +231,18 @@ impl Service {
             layout.iter().try_for_each(check_layout).inspect_err(|error| {
                 tracing::warn!(peer = client.host.name, error = format!("{error:#}"), "invalid layout");
             })?;
-            Ok(layout.map(|layout| (client.host.name.clone(), layout)))
+            Ok((client.host.name.clone(), layout))
         });
-        if results.iter().all(|result| matches!(result, Ok(None))) {
+        if results.iter().all(|result| matches!(result, Ok((_, None)))) {
             self.is_bootstrapping.store(false, Relaxed);
         }
-        let error_count = results.iter().filter(|result| result.is_err()).count();
+        let responders = results.iter().flatten().map(|(name, _)| name.clone()).collect();
+        let layouts = results.into_iter().flatten().filter_map(|(name, layout)| Some((name, layout?)));
         let is_newer =
             |(_, layout): &(_, Arc<Layout>)| current.is_none_or(|current| layout.is_newer_than(current));
-        let layouts = ReportedLayouts(results.into_iter().flatten().flatten().filter(is_newer).collect());
+        let layouts = ReportedLayouts(layouts.filter(is_newer).collect());
         if let Some(current) = current {
-            return (layouts.find_newest(current.volume_id), error_count);
+            return (layouts.find_newest(current.volume_id), responders);
         }
         let evidence = self.supervisor.collect_volume_evidence();
         let confirmed = layouts.select_volume(|layout| evidence.confirms_layout(layout));
@@ -245,7 +250,7 @@ impl Service {
             let served = layouts.select_volume(|layout| self.is_volume_served(layout, &layouts));
             served.filter(|layout| !evidence.contradicts_layout(layout))
         });
-        (layout, error_count)
+        (layout, responders)
     }
 
     /// Returns whether most slots of array 0 belong to, or vote on, hosts that report the volume of `layout`.
