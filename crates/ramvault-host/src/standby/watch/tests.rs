@@ -367,3 +367,25 @@ fn only_a_later_voter_of_another_host_excludes_a_hung_member() {
         assert!(!has_remote_voter(3, Stage::Voter, join_segment), "{join_segment:?}");
     }
 }
+
+#[test]
+fn a_move_but_no_upgrade_takes_a_slot_from_its_standby_under_an_older_signer() {
+    let mut simulation = Simulation::new();
+    simulation.kill_host(0);
+    simulation.run_seconds(GRACE_SECONDS + 1);
+    simulation.set_stage(3, 0, Stage::Voter);
+    simulation.set_stage(0, 0, Stage::Ready);
+    for (named_segment, is_outdated, expected) in [
+        (None, false, Active),
+        (Some(4), false, Active),
+        (Some(5), true, Active),
+        (Some(5), false, Returning),
+    ] {
+        simulation.layout.arrays[0].members[0].abandoned_join_segment = named_segment;
+        let activity = simulation.heartbeats.get_mut("3").unwrap().slots.last_mut().unwrap();
+        (activity.has_signer, activity.join_segment, activity.is_outdated) =
+            (Some(true), Some(5), is_outdated);
+        simulation.run_seconds(RETURN_DELAY.as_secs() + 1);
+        assert_eq!(simulation.list_activations(), [(3, 0, expected)], "{named_segment:?}, {is_outdated}");
+    }
+}
