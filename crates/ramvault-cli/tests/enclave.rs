@@ -181,6 +181,23 @@ fn answers_malformed_and_pipelined_requests_in_order_and_exits_at_end_of_file() 
 }
 
 #[test]
+fn obeys_an_abort_only_behind_an_unanswered_status_request() {
+    let mut array = start_unassigned_array(1000);
+    let name = format!("ramvault-test-abort/{}", array.enclaves[0].process.id());
+    let request = Request::Supervise { socket_name: Some(name.clone()) };
+    array.enclaves[0].control.call(&request, CONTROL_TIMEOUT).unwrap();
+    array.assign_all_slots();
+    let mut socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap();
+    socket.set_read_timeout(Some(CONTROL_TIMEOUT)).unwrap();
+    let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+    socket.write_all(b"\"Abort\"\n\"GetStatus\"\n").unwrap();
+    assert_eq!(lines.by_ref().take(2).count(), 2, "the enclave has obeyed a late `Abort`");
+    socket.write_all(b"\"GetStatus\"\n\"GetBootKey\"\n\"Abort\"\n\"GetBootKey\"\n").unwrap();
+    assert_eq!(lines.take(4).count(), 3, "the enclave has continued after `Abort`");
+    assert!(array.enclaves[0].process.wait().unwrap().success());
+}
+
+#[test]
 fn explains_a_start_without_a_control_socket() {
     let output = Command::new(ENCLAVE).stdin(Stdio::null()).output().unwrap();
     assert!(!output.status.success());

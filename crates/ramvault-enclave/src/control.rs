@@ -27,6 +27,8 @@ pub use crate::survey::{PeerAnswer, PeerView};
 pub const MAX_LINE_BYTES: usize = 128 * 1024;
 /// The largest [`Assignment::polling_time`].
 pub const MAX_POLLING_TIME: Duration = Duration::from_secs(1);
+/// An assigned enclave answers this many queued requests before its member runs again.
+pub const MAX_BATCH_REQUESTS: usize = 128;
 
 /// A request from the host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +63,9 @@ pub enum Request {
     SurveyPeers(SlotSet),
     /// Limits a joiner's open ranges for 3 s; at 0 it requests none. Answered with [`Response::Status`].
     LimitRefill { range_count: u32 },
+    /// Makes the enclave exit in any role, but only if it finds this queued behind a `GetStatus`. An enclave that
+    /// has answered that and continued may have joined since the host decided, and ignores it.
+    Abort,
 }
 
 /// Everything that an enclave needs to serve one slot.

@@ -11,7 +11,7 @@ use ramvault_protocol::{NodeKey, Timestamp};
 use ramvault_transport::{Address, Listener};
 
 use crate::control::server::{CONTROL_TOKEN, ControlServer, ControlState};
-use crate::control::{Assignment, Request, RequestError, Response};
+use crate::control::{Assignment, MAX_BATCH_REQUESTS, Request, RequestError, Response};
 use crate::service::{PreparedMember, Service};
 
 const MAX_EVENTS: usize = 64;
@@ -68,12 +68,10 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
             return Ok(());
         }
         if control_state != ControlState::Blocked {
-            let is_assigned = enclave.service.is_some();
-            control_state = control
-                .serve_request(poll.registry(), is_assigned, |request| enclave.handle_request(now, request));
+            control_state = enclave.serve_batch(&mut control, poll.registry(), now);
         }
         if control_state == ControlState::Closed {
-            tracing::debug!("exiting: the control socket closed");
+            tracing::debug!("exiting: the control socket closed, or the host sent Abort");
             return Ok(());
         }
         // Also after a message: the same round has probably reached the next member on this CPU.
@@ -84,9 +82,38 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
 }
 
 impl Enclave {
+    /// Serves the queued requests without running the member, so that it cannot join ahead of a queued `Abort`.
+    fn serve_batch(
+        &mut self,
+        control: &mut ControlServer,
+        registry: &Registry,
+        now: Timestamp,
+    ) -> ControlState {
+        let is_assigned = self.service.is_some();
+        let (mut has_status_request, mut is_aborted) = (false, false);
+        // A request takes one step, and at most one more to read it.
+        for _ in 0..2 * MAX_BATCH_REQUESTS {
+            let state = control.serve_request(registry, is_assigned, |request| {
+                has_status_request |= matches!(request, Request::GetStatus);
+                is_aborted |= has_status_request && matches!(request, Request::Abort);
+                self.handle_request(now, request)
+            });
+            if is_aborted {
+                return ControlState::Closed;
+            }
+            if state != ControlState::Ready
+                || !is_assigned
+                || self.service.as_ref().is_some_and(Service::is_retired)
+            {
+                return state;
+            }
+        }
+        ControlState::Ready
+    }
+
     fn handle_request(&mut self, now: Timestamp, request: Request) -> Result<Response, RequestError> {
         match (request, &mut self.service) {
-            (Request::Supervise { .. }, _) => Ok(Response::Done),
+            (Request::Supervise { .. } | Request::Abort, _) => Ok(Response::Done),
             (Request::GetBootKey, _) => Ok(Response::BootKey(self.key)),
             (Request::Listen(address), None) => self.bind_listener(address),
             (Request::Assign(assignment), None) => self.start_service(now, *assignment),

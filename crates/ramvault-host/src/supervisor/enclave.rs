@@ -3,6 +3,7 @@
 //! Requests are written without blocking and the monitor thread reads the responses, so a paused enclave
 //! delays nobody and finds its requests waiting when it resumes.
 
+mod abort;
 mod output;
 #[cfg(test)]
 mod tests;
@@ -46,7 +47,7 @@ pub struct Enclave {
     /// The read end of its standard error.
     pub(super) log: OwnedFd,
     listen_address: SocketAddr,
-    started_at: Instant,
+    pub(super) started_at: Instant,
     state: Mutex<State>,
     state_changed: Condvar,
 }
@@ -83,6 +84,8 @@ struct State {
     published_array_id: Option<ArrayId>,
     /// When the unanswered `GetStatus` was sent.
     status_requested_at: Option<Instant>,
+    /// When the monitor thread last read from the control socket.
+    last_read_time: Option<Instant>,
     /// Set by `check_responsiveness`, until the next status.
     is_unresponsive: bool,
     /// By slot, the addresses that the enclave has been told.

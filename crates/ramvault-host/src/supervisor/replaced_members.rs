@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ramvault_protocol::{ArrayId, Release, Role};
 
@@ -35,13 +35,23 @@ pub(crate) struct HungEnclave {
     pub array_id: ArrayId,
     /// That of its last status. Without one, it may have joined since.
     pub join_segment: Option<u64>,
+    /// Precedes the requests for the proof.
+    listed_at: Instant,
     enclave: Arc<Enclave>,
 }
 
 impl HungEnclave {
+    pub(super) fn new(enclave: &Arc<Enclave>, array_id: ArrayId) -> Self {
+        let (id, join_segment) = (enclave.label.id, enclave.get_join_segment());
+        Self { id, array_id, join_segment, listed_at: Instant::now(), enclave: enclave.clone() }
+    }
+
     /// Call it once the slot's voter has shown that this enclave is no member.
     pub fn kill_if_unresponsive(&self) {
-        if self.enclave.is_unresponsive() {
+        // A replaced member never joins again, but a candidate may have since the proof.
+        if self.enclave.is_unresponsive()
+            && (self.join_segment.is_some() || self.enclave.abort_if_silent(self.listed_at))
+        {
             kill_replaced_enclave(
                 &self.enclave,
                 "it does not answer, and another enclave is the slot's voter",
@@ -62,12 +72,14 @@ impl SlotState {
         };
         let others = self.enclaves.iter().filter(|other| other.pid() != voter.pid());
         for enclave in others.filter(|other| other.get_array_id() == voter.get_array_id()) {
+            let join_segment = enclave.get_join_segment();
             // It may have joined since its last status, but not after a successor that it never saw.
-            let is_order_known = enclave.get_join_segment().is_some() || enclave.was_silent_before(voter);
-            match enclave.get_join_segment() {
+            let is_order_known = join_segment.is_some() || enclave.was_silent_before(voter);
+            match join_segment {
                 _ if is_order_known
                     && voter.get_join_segment().is_some()
-                    && may_kill_after_swap(enclave, voter) =>
+                    && may_kill_after_swap(enclave, voter)
+                    && (join_segment.is_some() || enclave.abort_if_silent(voter.started_at)) =>
                 {
                     kill_replaced_enclave(enclave, "it does not answer")
                 }
@@ -96,12 +108,7 @@ impl Supervisor {
         let describe_enclave = |slot: &SlotState, enclave: &Arc<Enclave>| {
             let is_obstacle = || slot.enclaves.len() > 1 || table.get_pending_leave(slot, enclave).is_some();
             let array_id = enclave.get_array_id().filter(|_| enclave.is_unresponsive() && is_obstacle())?;
-            Some(HungEnclave {
-                id: slot.id,
-                array_id,
-                join_segment: enclave.get_join_segment(),
-                enclave: enclave.clone(),
-            })
+            Some(HungEnclave::new(enclave, array_id))
         };
         let enclaves =
             table.slots.values().flat_map(|slot| slot.enclaves.iter().map(move |enclave| (slot, enclave)));

@@ -16,6 +16,7 @@ impl Enclave {
     /// `socket` must be readable. Returns false at its end.
     pub(in crate::supervisor) fn read_responses(&self, launcher: &Launcher) -> bool {
         let mut state = self.state.lock();
+        state.last_read_time = Some(Instant::now());
         let Some(lines) = state.response_reader.read_lines(&self.socket, MAX_LINE_BYTES) else {
             return false;
         };
