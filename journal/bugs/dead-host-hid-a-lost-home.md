@@ -15,3 +15,4 @@ Each attach needs fresh answers that show the loss. A standby's enclave has not 
 Attaches still fail until that command, and without a free standby until the host runs again. Nothing stores the loss, and a silent slot alone may be a member that serves the predecessor.
 
 `declare_dead_lets_signers_attach_beside_a_lost_home_with_a_dead_host` failed before.
+`an_attach_succeeds_beside_a_lost_home_that_no_longer_shows_its_loss` shows the limit, and is expected to fail.

@@ -20,7 +20,7 @@ Tests: `a_predecessor_gets_no_commit_from_a_home_whose_loss_the_host_fakes`, `ex
 
 ### Cost
 
-Only volumes with several homes and no cache array pay it. Calls stall while no quorum answers, and a real loss of the quorum makes the volume read-only for good. With two homes, that is the loss of home 0.
+Only volumes with several homes and no cache array pay it. Calls stall while no quorum answers, and a real loss of the quorum makes the volume read-only for good. With two homes, that is the loss of home 0 (`the_second_of_two_homes_stays_writable_after_the_loss_of_home_0`, expected to fail).
 
 Median latency of `ramvault bench --seconds 4 --polling false`, one run each on an overloaded machine. The old signer was a release build and the new one a development build, so the figures are rough.
 

@@ -148,3 +148,25 @@ fn a_read_only_attach_fences_a_predecessor_that_keeps_a_quorum_of_homes() {
     attach_to_homes(&mut world, &[2]);
     assert!(!try_write(&mut world, predecessor, &[0, 1]), "the predecessor got a commit");
 }
+
+/// Open: `journal/bugs/predecessor-serves-an-unreached-home.md`.
+#[test]
+#[should_panic(expected = "home 1 is read-only")]
+fn the_second_of_two_homes_stays_writable_after_the_loss_of_home_0() {
+    let (mut world, _) = start_volume(2);
+    let successor = attach_to_homes(&mut world, &[1]);
+    assert!(try_write(&mut world, successor, &[1]), "home 1 is read-only");
+}
+
+/// Open: `journal/bugs/dead-host-hid-a-lost-home.md`.
+#[test]
+#[should_panic(expected = "the intact homes serve no signer")]
+fn an_attach_succeeds_beside_a_lost_home_that_no_longer_shows_its_loss() {
+    let (mut world, _) = start_volume(3);
+    let predecessor = attach_to_homes(&mut world, &[0, 1]);
+    assert!(try_write(&mut world, predecessor, &[0, 1]));
+    let successor = world.start_signer();
+    world.deliver_event(successor, 2, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    world.run_arrays(successor, &[0, 1]);
+    assert!(try_write(&mut world, successor, &[0, 1]), "the intact homes serve no signer");
+}
