@@ -33,8 +33,12 @@ impl ArrayWriter {
 
     /// Whether the newer voters have too few cells for a label, and one of them may be able to fetch the others'.
     fn should_forward_checks(&self) -> bool {
+        // Beside members of protocol version 1, the check also runs for an owner that is dead.
+        let owner_sessions =
+            self.select_slots(|link| link.presence.is_some_and(|presence| presence.is_owner_connected));
+        let has_forwarder = !self.find_version_5_voters().is_empty();
         self.find_reachable_voters().difference(self.find_older_slots()).len() < self.geometry.data_count()
-            && (!self.find_version_5_voters().is_empty() || self.is_first_answer_pending())
+            && ((has_forwarder && !owner_sessions.is_empty()) || self.is_first_answer_pending())
     }
 
     /// A read quorum, or else every voter that can answer beside older members.

@@ -30,13 +30,17 @@ fn start_with_damage(config: ClusterConfig, damaged_count: usize) -> Cluster {
 
 /// Returns whether a standby fences the signer. The first `older_count` members have version 2, and answer first.
 fn try_takeover(cluster: &mut Cluster, older_count: usize) -> bool {
+    try_takeover_in_version(cluster, older_count, 2)
+}
+
+fn try_takeover_in_version(cluster: &mut Cluster, older_count: usize, version: u16) -> bool {
     let older_members = cluster.get_members(CACHE_ARRAY)[..older_count].to_vec();
     let mut standby = Signer::begin_attach(cluster, VolumeConfig::default());
     let writer = standby.get_writers()[CACHE_ARRAY];
     cluster.hold_messages(move |envelope| envelope.to == writer);
     for step in 0..4_000 {
         standby.run_until(cluster, Duration::from_millis(1), |_| false);
-        deliver_held_in_version(cluster, 2, |envelope| older_members.contains(&envelope.from));
+        deliver_held_in_version(cluster, version, |envelope| older_members.contains(&envelope.from));
         deliver_held_in_version(cluster, PROTOCOL_VERSION, |_| step > 10);
     }
     cluster.get_record(CACHE_ARRAY).get_epoch() > 1
@@ -71,6 +75,43 @@ fn neither_tolerable_damage_nor_a_cut_off_forwarder_blocks_a_takeover() {
         cluster.drop_messages(move |envelope| envelope.from == members[11] && members.contains(&envelope.to));
         assert!(try_takeover(&mut cluster, 11));
     }
+}
+
+/// Returns an undamaged cluster whose last cache member reaches the signers, but no peer.
+fn start_with_cut_off_forwarder() -> Cluster {
+    let mut cluster = start_with_damage(create_volume_config(), 0);
+    let members = cluster.get_members(CACHE_ARRAY);
+    cluster.drop_messages(move |envelope| envelope.from == members[12] && members.contains(&envelope.to));
+    cluster
+}
+
+#[test]
+fn a_cut_off_forwarder_beside_version_1_does_not_block_the_successor_of_a_dead_signer() {
+    let mut cluster = start_with_cut_off_forwarder();
+    cluster.set_owner_connected(cluster.get_members(CACHE_ARRAY)[12], false);
+    assert!(try_takeover_in_version(&mut cluster, 12, 1), "no signer can attach");
+}
+
+#[test]
+fn a_forwarder_beside_version_1_protects_a_signer_whose_session_it_has() {
+    let mut cluster = start_with_damage(create_volume_config(), 7);
+    assert!(!try_takeover_in_version(&mut cluster, 12, 1), "the signer with the only copy was fenced");
+}
+
+/// Open: journal/bugs/forwarder-blocked-takeovers.md.
+#[test]
+#[should_panic(expected = "the signer with the only copy was fenced")]
+fn an_attach_spares_a_signer_that_is_connected_only_to_members_of_version_1() {
+    let mut cluster = start_with_damage(create_volume_config(), 7);
+    cluster.set_owner_connected(cluster.get_members(CACHE_ARRAY)[12], false);
+    assert!(!try_takeover_in_version(&mut cluster, 12, 1), "the signer with the only copy was fenced");
+}
+
+/// Open: journal/bugs/forwarder-blocked-takeovers.md.
+#[test]
+#[should_panic(expected = "one member blocks the takeover")]
+fn a_standby_replaces_a_connected_signer_although_the_only_forwarder_is_cut_off() {
+    assert!(try_takeover(&mut start_with_cut_off_forwarder(), 12), "one member blocks the takeover");
 }
 
 #[test]
