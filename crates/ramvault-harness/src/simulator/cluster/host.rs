@@ -329,6 +329,11 @@ impl Cluster {
         self.arrays[array].oracle.add_lost_sector(SectorIndex(sector));
     }
 
+    /// Lets nodes hold and send copies of decided records as protocol version 1 encodes them.
+    pub fn allow_version_1_records(&mut self, array: usize) {
+        self.arrays[array].oracle.allows_version_1_records = true;
+    }
+
     fn get_member_mut(&mut self, id: NodeId) -> (&mut Member, usize) {
         match &mut self.nodes[id.0].process {
             Process::Member { member, view_index, .. } => (member, *view_index),
