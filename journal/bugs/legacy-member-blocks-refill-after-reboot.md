@@ -17,7 +17,7 @@
 | Only the newer voters must find the incumbent silent. If that is one, a single cut link can replace a healthy voter, and so lead to the row above. | reading |
 
 Requiring more newer voters would end the first and the third, but any member of 0.1.0 can pass the record on. A reboot looks the same as three cut-off members beside clones of their machines, so each swap that this permits risks a loss to end a stall.
-The second row also applies to the swaps that 10 newer voters permit beside a member of 0.1.0. That has not been reproduced or fixed.
+The second row also applied to the swaps that 10 newer voters permit, and has since been [fixed](version-1-record-hid-a-swap.md) for incumbents of this release.
 
 **What the operator does.** `declare-dead` supplies the missing fact. With that command added, the tester's case refills within a second.
 

@@ -43,3 +43,9 @@ So the standby gets the same answers with and without the partition. These optio
 | For version 2, wait until `lacks_quorum` could appear | The host sets that delay, and the report is the same for a hung signer, whose successor it would block |
 
 `a_standby_does_not_fence_the_user_of_a_partitioned_home_of_version_4` is expected to fail.
+
+## A signer of 0.2.0 or earlier stays unprotected
+
+A model tester of mixed releases showed it on real processes. Such a signer sends no `OwnerHasQuorum`, so members of any release take it for hung and report the partition. No fix has been tried.
+
+`a_standby_does_not_fence_a_signer_of_version_2_that_uses_a_partitioned_home` is expected to fail.

@@ -121,6 +121,34 @@ fn a_cut_off_member_of_version_5_does_not_block_the_successor_of_a_hung_signer()
     }
 }
 
+/// Open: journal/bugs/one-way-links-pass-the-peer-check.md.
+#[test]
+#[should_panic(expected = "the owner was fenced")]
+fn a_standby_does_not_fence_the_user_of_a_home_with_one_way_links() {
+    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    let members = cluster.get_members(0);
+    cluster.drop_messages(move |envelope| {
+        let find_slot = |node| members.iter().position(|&member| member == node);
+        find_slot(envelope.from).zip(find_slot(envelope.to)).is_some_and(|(from, to)| from < to)
+    });
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(4));
+    assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 1, "the owner was fenced");
+}
+
+/// Open: journal/bugs/standby-fenced-the-user-of-a-partitioned-home.md.
+#[test]
+#[should_panic(expected = "the owner was fenced")]
+fn a_standby_does_not_fence_a_signer_of_version_2_that_uses_a_partitioned_home() {
+    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    let members = cluster.get_members(0);
+    cluster.drop_messages(move |envelope| {
+        (members.contains(&envelope.from) && members.contains(&envelope.to))
+            || matches!(envelope.message.body, Body::OwnerHasQuorum)
+    });
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(4));
+    assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 1, "the owner was fenced");
+}
+
 #[test]
 fn a_home_that_answers_no_signer_does_not_hold_a_standby_back() {
     let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
