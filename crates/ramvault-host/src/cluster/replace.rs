@@ -232,7 +232,8 @@ impl Cluster {
                     planned.prefill =
                         choose_prefill(&status, member, planned.host != base.get_member(id).host);
                     // A host without memory for the successor stops a named voter. `select_unnamed_voters` names it later.
-                    if release.is_some() && member.has_answered() && !may_stop(id) {
+                    let may_vote = member.has_answered() || planned.prefill == Some(PrefillKind::Successor);
+                    if release.is_some() && may_vote && !may_stop(id) {
                         planned.abandoned_join_segment = base.get_member(id).abandoned_join_segment;
                     }
                     pending.remove(&id);

@@ -73,8 +73,10 @@ impl Cluster {
                 false => Some(DRAIN_QUORUM_MESSAGE.to_owned()),
             };
             scrubs.record_status(&self.get_layout(), &status);
-            let leaving =
-                status.iter_members().filter(|member| member.host == *name && member.has_answered());
+            // A silent member leaves once it answers. After the request, it has passed this check and may be exiting.
+            let leaving = status.iter_members().filter(|member| {
+                member.host == *name && (member.has_answered() || (member.pid.is_some() && !is_requested))
+            });
             let scrub_obstacle = scrubs.find_obstacle(&status, leaving);
             let shortage = shortage.or(scrub_obstacle.inspect(|_| progress("waiting for the scrub", 0, 1)));
             if shortage.is_some() {

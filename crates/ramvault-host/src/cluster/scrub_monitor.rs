@@ -18,6 +18,10 @@ const MIN_RANGE_COUNT: u32 = 16;
 const MAX_RANGE_SECTORS: u32 = 128;
 /// How late a scrub gather may finish. One without a quorum is dropped after at least 4.5 s.
 const MAX_GATHER_DELAY: Duration = Duration::from_secs(3);
+/// Every release ends a session and dials again within this time of an unanswered request.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(6);
+/// A dial drops requests for up to 3 s, and a gather then finishes without their replies.
+const MAX_DIAL_DURATION: Duration = Duration::from_secs(4);
 /// Lets a short pass start over several times.
 const MIN_RESTART_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -45,9 +49,16 @@ impl ScrubMonitor {
         mut members: impl Iterator<Item = &'a SlotStatus>,
     ) -> Option<String> {
         let member = members.find(|member| !self.may_stop_member(status, member))?;
+        if !member.has_answered() {
+            return Some(format!(
+                "{} on host {} does not answer, and may need a scrub pass before it stops",
+                member.get_id(),
+                member.host
+            ));
+        }
         Some(format!(
             "{} or its host {} runs an older release, so it stops only after a scrub pass, which needs every member \
-             of the array to vote for {:?} within one run of the command",
+             of the array to vote and reach the others for {:?} within one run of the command",
             member.get_id(),
             member.host,
             self.0[&member.array].duration
@@ -58,6 +69,10 @@ impl ScrubMonitor {
 struct ArrayPass {
     duration: Duration,
     members: Vec<MemberPass>,
+    /// Each member's `dial_count`, and the last time at which a session may have been missing.
+    dial_sample: Option<(Vec<u64>, Instant)>,
+    /// Since when every member has scrubbed all its ranges.
+    last_range_time: Option<Instant>,
     is_complete: bool,
 }
 
@@ -72,8 +87,12 @@ impl ArrayPass {
             MemberPass { own_range_count: own_range_count.into(), interval, sample: None }
         };
         Self {
-            duration: config.scrub_period.max(config.min_scrub_interval * range_count.div_ceil(slot_count)),
+            duration: config.scrub_period.max(config.min_scrub_interval * range_count.div_ceil(slot_count))
+                + MAX_DIAL_DURATION
+                + SESSION_TIMEOUT,
             members: (0..slot_count).map(create_member_pass).collect(),
+            dial_sample: None,
+            last_range_time: None,
             is_complete: false,
         }
     }
@@ -84,13 +103,30 @@ impl ArrayPass {
         // Release 0.1.0 does not scrub before the first commit, which every majority would show.
         let is_unwritten =
             2 * scrubbing_count > members.len() && members.iter().all(|member| member.report.last == 0);
-        // Hosts answer at different times, so only the status after the pass has all damage that it found.
-        self.is_complete |= is_unwritten || self.members.iter().all(MemberPass::is_complete);
+        // A gather also finishes without the cells of a member that is silent or cut off.
+        let are_all_sources_read = self.record_sessions(members, now) && scrubbing_count == members.len();
         for (pass, member) in self.members.iter_mut().zip(members) {
-            // A gather also finishes without a silent member's cells.
-            pass.sample = (scrubbing_count == members.len()).then(|| pass.compute_sample(member, now));
+            pass.sample = are_all_sources_read.then(|| pass.compute_sample(member, now));
         }
+        let has_all_ranges = self.members.iter().all(MemberPass::is_complete);
+        self.last_range_time = has_all_ranges.then(|| self.last_range_time.unwrap_or(now));
+        // By then each request has arrived and its damage is reported, or its session has ended.
+        self.is_complete |=
+            is_unwritten || self.last_range_time.is_some_and(|time| now - time >= SESSION_TIMEOUT);
     }
+
+    /// Returns whether all `members` have had sessions with each other for `MAX_DIAL_DURATION`.
+    /// Release 0.1.0 reports no `disconnected_slots`, but dials while a session is missing.
+    fn record_sessions(&mut self, members: &[SlotStatus], now: Instant) -> bool {
+        let dial_counts = Vec::from_iter(members.iter().map(|member| get_counter(member, "dial_count")));
+        let is_connected = members.iter().all(|member| member.report.disconnected_slots.is_empty());
+        self.dial_sample.take_if(|(counts, _)| !is_connected || *counts != dial_counts);
+        now - self.dial_sample.get_or_insert((dial_counts, now)).1 >= MAX_DIAL_DURATION
+    }
+}
+
+fn get_counter(member: &SlotStatus, name: &str) -> u64 {
+    member.report.counters.get(name).copied().unwrap_or(0)
 }
 
 /// A member scrubs its ranges in a cycle, one per `interval`. Every other member checks its tags as it answers.
@@ -120,7 +156,7 @@ impl MemberPass {
     /// Release 0.1.0 skips a range whose gather times out, or is cancelled by a new segment.
     fn compute_sample(&self, member: &SlotStatus, now: Instant) -> CounterSample {
         let (pid, segment) = (member.pid, member.report.segment);
-        let count = member.report.counters.get("scrubbed_ranges").copied().unwrap_or(0);
+        let count = get_counter(member, "scrubbed_ranges");
         let new_sample =
             CounterSample { first_count: count, last_count: count, change_time: now, pid, segment };
         let Some(sample) = self.sample.filter(|sample| sample.pid == pid) else { return new_sample };

@@ -36,9 +36,9 @@ fn skip_range(member: &mut SlotStatus) {
 }
 
 #[test]
-fn a_pass_completes_one_status_after_its_last_range() {
-    assert_eq!(find_completion_second(90, |_, _| ()), Some(901));
-    assert_eq!(find_completion_second(90, |second, member| member.report.segment = second), Some(901));
+fn a_pass_completes_one_session_timeout_after_its_last_range() {
+    assert_eq!(find_completion_second(90, |_, _| ()), Some(906));
+    assert_eq!(find_completion_second(90, |second, member| member.report.segment = second), Some(906));
 }
 
 #[test]
@@ -48,10 +48,10 @@ fn a_silent_or_restarted_member_restarts_the_pass() {
             member.report = MemberReport::default();
         }
     };
-    assert_eq!(find_completion_second(90, silence_member), Some(1351));
+    assert_eq!(find_completion_second(90, silence_member), Some(1356));
     assert_eq!(
         find_completion_second(90, |second, member| member.pid = Some((second > 450).into())),
-        Some(1351)
+        Some(1356)
     );
 }
 
@@ -62,18 +62,50 @@ fn a_range_that_timed_out_restarts_the_pass() {
             skip_range(member);
         }
     };
-    assert_eq!(find_completion_second(90, drop_gather), Some(1351));
+    assert_eq!(find_completion_second(90, drop_gather), Some(1356));
 }
 
 #[test]
 fn a_range_that_a_segment_cancelled_restarts_the_pass() {
     let cancel_gather = |second, member: &mut SlotStatus| {
-        if second >= 5 {
+        if second >= 8 {
             skip_range(member);
             member.report.segment = 1;
         }
     };
-    assert_eq!(find_completion_second(1, cancel_gather), Some(16));
+    assert_eq!(find_completion_second(1, cancel_gather), Some(24));
+}
+
+#[test]
+fn a_missing_session_restarts_the_pass() {
+    let disconnect_slot = |second, member: &mut SlotStatus| {
+        if (440..=450).contains(&second) {
+            member.report.disconnected_slots = vec![6];
+        }
+    };
+    assert_eq!(find_completion_second(90, disconnect_slot), Some(1356));
+}
+
+/// Slot 5 loses a session, and dials again in `dial_second`.
+fn find_completion_second_after_dial(dial_second: u64) -> Option<u64> {
+    find_completion_second(90, |second, member| {
+        member.report.counters.insert("dial_count".to_owned(), 12 + u64::from(second >= dial_second));
+    })
+}
+
+#[test]
+fn a_dial_restarts_the_pass() {
+    assert_eq!(find_completion_second_after_dial(455), Some(1356));
+}
+
+#[test]
+fn a_dial_just_after_the_last_range_restarts_the_pass() {
+    assert_eq!(find_completion_second_after_dial(905), Some(1806));
+}
+
+#[test]
+fn a_range_that_finishes_during_a_dial_does_not_count() {
+    assert_eq!(find_completion_second_after_dial(447), Some(1356));
 }
 
 /// The range that was scrubbed in second 90 is corrupted in second 100, and is scrubbed again in second 990.
@@ -83,4 +115,13 @@ fn damage_behind_the_scrub_is_reported_before_an_older_member_stops() {
     let second =
         find_completion_second(90, |second, member| member.report.damaged_count = (second >= 990).into());
     assert!(second.unwrap() >= 990, "a member stops before the damage is reported");
+}
+
+/// The request of second 90 is dropped from a session that stays up, so slot 5 first reads that range in second 990.
+#[test]
+#[should_panic(expected = "the pass counts a range that slot 5 has not read")]
+fn damage_whose_scrub_request_is_dropped_is_reported_before_an_older_member_stops() {
+    let second =
+        find_completion_second(90, |second, member| member.report.damaged_count = (second >= 990).into());
+    assert!(second.unwrap() >= 990, "the pass counts a range that slot 5 has not read");
 }

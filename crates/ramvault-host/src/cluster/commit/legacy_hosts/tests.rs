@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::agreement::Acceptor;
+use crate::cluster::replace::Replacement;
 use crate::control::{ChangeRequest, Keyring, Request, accept_request};
 use crate::files::save_json;
 use crate::format_tests::open_fixture;
@@ -24,6 +25,8 @@ const FIRST_SLOT: SlotId = SlotId { array: 0, slot: 0 };
 
 struct MockState {
     legacy_hosts: Vec<String>,
+    /// The version of the hosts that are not in `legacy_hosts`.
+    host_version: &'static str,
     layout: Arc<Layout>,
     /// No request changes them.
     members: Vec<SlotStatus>,
@@ -39,7 +42,7 @@ impl MockState {
         Ok(match request {
             Request::GetStatus { .. } => json!({
                 "pid": 1, "available_memory_bytes": 1u64 << 40, "cpu_seconds": 0, "newer_layout": self.layout,
-                "version": is_current.then_some("0.2.0"), "supports_standbys": is_current,
+                "version": is_current.then_some(self.host_version), "supports_standbys": is_current,
                 "layout_generation": is_current.then_some(self.layout.generation),
                 "slots": Vec::from_iter(self.members.iter().filter(|member| member.host == name)),
             }),
@@ -95,6 +98,7 @@ impl MockHosts {
         let state = Arc::new(Mutex::new(MockState {
             members: members.collect(),
             legacy_hosts,
+            host_version: "0.2.0",
             layout: Arc::new(layout.clone()),
             acceptors: BTreeMap::new(),
             checked_slots: Vec::new(),
@@ -256,4 +260,46 @@ fn a_member_without_a_tag_check_is_not_drained_before_a_scrub_pass() {
     let cluster = Cluster::open(hosts.directory.path()).unwrap();
     let error = cluster.drain_host("h0", None, Duration::ZERO, &|_, _, _| ()).unwrap_err();
     assert!(error.to_string().contains("only after a scrub pass"), "{error:#}");
+}
+
+/// Starts hosts of this release with written members of release 0.2.0, and pauses slot 0.
+fn start_with_silent_member() -> MockHosts {
+    let hosts = MockHosts::start([]);
+    hosts.commit_write();
+    hosts.state.lock().host_version = env!("CARGO_PKG_VERSION");
+    for member in &mut hosts.state.lock().members {
+        (member.is_legacy, member.report.supports_standbys) = (false, true);
+    }
+    hosts.pause_slots(&[0]);
+    hosts
+}
+
+#[test]
+fn an_upgrade_does_not_name_a_silent_member_before_a_scrub_pass() {
+    let hosts = start_with_silent_member();
+    let (cluster, base) = (Cluster::open(hosts.directory.path()).unwrap(), hosts.get_layout());
+    let release = base.get_member(FIRST_SLOT).certificate.release + 1;
+    let replacement = Replacement {
+        slots: &[FIRST_SLOT],
+        margin: None,
+        release: Some(release),
+        timeout: Duration::ZERO,
+        is_awaited: &|_| true,
+    };
+    let result = cluster.replace_members(base.generation, replacement, &|_, _, _| (), |layout, id, _| {
+        let member = layout.get_member_mut(id);
+        (member.certificate.release, member.abandoned_join_segment) = (release, Some(0));
+        Ok(())
+    });
+    let layout = hosts.get_layout();
+    let member = layout.get_member(FIRST_SLOT);
+    assert_eq!((member.certificate.release, member.abandoned_join_segment), (release, None), "{result:?}");
+}
+
+#[test]
+fn a_silent_member_is_not_drained_before_a_scrub_pass() {
+    let hosts = start_with_silent_member();
+    let cluster = Cluster::open(hosts.directory.path()).unwrap();
+    let error = cluster.drain_host("h0", None, Duration::ZERO, &|_, _, _| ()).unwrap_err();
+    assert!(error.to_string().contains("may need a scrub pass"), "{error:#}");
 }
