@@ -5,6 +5,7 @@
 //! `docs/fault-schedules.md` lists the tests. `RAMVAULT_TRACE=1` prints every step.
 
 mod attach;
+mod backoffs;
 mod copied_damage;
 mod durability;
 mod erasure;

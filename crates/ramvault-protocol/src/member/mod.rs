@@ -432,6 +432,9 @@ impl Member {
                 self.replace_decoder(from);
             }
         }
+        if let Body::ProbeReply { probe_id, .. } = body {
+            self.repeat_lost_catch_up(from, probe_id);
+        }
         let Some(body) = self.handle_shard_reply(from, body) else { return };
         match body {
             Body::Status { is_request: true, .. } => self.send_status(from),

@@ -1,0 +1,77 @@
+//! A timer that an outage has raised must not delay a read once a read quorum is connected again.
+
+use std::time::Duration;
+
+use ramvault_codec::Geometry;
+use ramvault_harness::simulator::ReadValue::Written;
+use ramvault_harness::simulator::{MessageKind, NodeId, RuleId};
+
+use crate::script::*;
+
+/// Returns once slot 12 lacks `V2` in every sector, and the first replies to its catch-up are held.
+fn start_held_catch_up(script: &mut Script) -> (NodeId, RuleId) {
+    let (writer, laggard, version) = (script.writer, script.founders[12], script.get_next_version());
+    script.drop_messages(move |envelope| envelope.to == laggard && carries_entry(envelope, version));
+    let replies = script.hold_messages(move |envelope| {
+        envelope.to == laggard && envelope.get_kind() == MessageKind::CatchUpReply
+    });
+    script.begin_batch(writer, &Vec::from_iter((0..SECTOR_COUNT).map(|sector| (sector, Some(V2)))));
+    script.wait_until_held("the peers reply", |_| true);
+    script.run_for(Duration::from_millis(1));
+    (laggard, replies)
+}
+
+/// Kills slots 0 to 2, and requires a read of `expected` within `timeout`.
+#[track_caller]
+fn read_with_read_quorum(script: &mut Script, expected: u64, timeout: Duration) {
+    let (writer, founders) = (script.writer, script.founders.clone());
+    founders[..3].iter().for_each(|&member| script.kill(member));
+    let read = script.begin_read(writer, SECTOR);
+    script.run_for(timeout);
+    assert_eq!(script.get_read_value(writer, read), Some(Written(expected)));
+}
+
+#[test]
+fn a_pause_of_a_member_does_not_count_as_the_latency_of_its_catch_up() {
+    let mut script = Script::start_with(|config| config.writer.tail_limit = 0);
+    let (laggard, rule) = start_held_catch_up(&mut script);
+    script.advance_clock(laggard, Duration::from_secs(1));
+    let reply = script.take_held(|_| true).remove(0);
+    script.deliver(reply);
+    script.run_for(Duration::from_millis(1));
+    script.remove_rule(rule);
+    read_with_read_quorum(&mut script, V2, Duration::from_millis(500));
+}
+
+#[test]
+fn a_large_reply_after_an_outage_does_not_postpone_the_retry_of_lost_ones() {
+    let mut script = Script::start_with(|config| {
+        config.geometry = Geometry::new(10, 3, 4096).unwrap();
+        config.writer.tail_limit = 0;
+    });
+    let (_, rule) = start_held_catch_up(&mut script);
+    script.run_for(Duration::from_secs(3));
+    let reply = script.remove_rule(rule).pop().unwrap();
+    script.deliver(reply);
+    read_with_read_quorum(&mut script, V2, Duration::from_millis(500));
+}
+
+#[test]
+fn failed_probes_do_not_prolong_the_seal_of_an_abandoned_ballot() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    let proposer = founders[1];
+    // The join gives every voter a reason to probe, and only `proposer` gets a quorum of replies.
+    let outage = script.hold_messages(move |envelope| match envelope.get_kind() {
+        MessageKind::ProbeReply => envelope.to != proposer,
+        kind => kind == MessageKind::Prepare,
+    });
+    let joiner = script.restart_member(0, 0);
+    script.run_for(Duration::from_secs(20));
+    [joiner, proposer].into_iter().for_each(|member| script.kill(member));
+    let held = script.remove_rule(outage);
+    let prepares = held.into_iter().filter(|envelope| envelope.get_kind() == MessageKind::Prepare);
+    prepares.for_each(|envelope| script.deliver(envelope));
+    assert!(founders[2..].iter().all(|&member| script.get_status(member).is_sealed));
+    read_with_read_quorum(&mut script, V1, Duration::from_millis(750));
+}
