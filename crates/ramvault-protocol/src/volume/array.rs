@@ -68,6 +68,10 @@ pub(super) struct ArrayState {
 }
 
 impl ArrayState {
+    pub fn count_uncommitted_sectors(&self) -> usize {
+        self.open_writes.len()
+    }
+
     pub fn get_open_write_count(&self) -> usize {
         self.open_writes.len()
     }

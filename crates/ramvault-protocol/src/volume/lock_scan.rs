@@ -74,12 +74,10 @@ impl<C> VolumeState<C> {
         }
         let timeout = self.config.operation_timeout / SILENCE_DIVISOR;
         self.limit_paused_writes(timeout);
-        let silent_homes = Vec::from_iter((0..self.layout.home_count()).filter(|&home| {
-            let state = &self.arrays[home];
-            state.is_refusing
-                || self.has_long_pause(home)
-                || state.silent_since.is_some_and(|since| since.saturating_add(timeout) <= self.now)
-        }));
+        let silent_homes = Vec::from_iter(
+            (0..self.layout.home_count())
+                .filter(|&home| self.arrays[home].is_refusing || self.is_home_stalled(home)),
+        );
         for homes in silent_homes.chunks(HomeMask::BITS as usize) {
             for (id, home) in self.find_blocking_operations(homes) {
                 let cause = self
@@ -119,6 +117,27 @@ impl<C> VolumeState<C> {
             .is_some_and(|since| since.saturating_add(timeout) <= self.now)
     }
 
+    /// Whether `home` has been silent, or paused at the spare limit, for longer than a seal or a reconnection takes.
+    fn is_home_stalled(&self, home: usize) -> bool {
+        let timeout = self.config.operation_timeout / SILENCE_DIVISOR;
+        self.has_long_pause(home)
+            || self.arrays[home].silent_since.is_some_and(|since| since.saturating_add(timeout) <= self.now)
+    }
+
+    /// A sent write cannot fail without effect, so a stalled home gets no direct write beyond half of
+    /// `max_open_operations`.
+    pub(super) fn check_stalled_home_limit(&self, home: usize) -> Result<(), VolumeError> {
+        let limit = self.get_paused_write_limit();
+        if self.arrays[home].count_uncommitted_sectors() >= limit
+            && self.scheduler.get_open_count() > limit
+            && self.is_home_stalled(home)
+        {
+            let timeout = self.config.operation_timeout / SILENCE_DIVISOR;
+            return Err(VolumeError::Unavailable(self.describe_timeout_after(home, timeout)));
+        }
+        Ok(())
+    }
+
     /// Returns the writes that have their locks, and wait for a line or for the end of a pause.
     fn list_blocked_writes(&self) -> BTreeSet<OperationId> {
         self.arrays
@@ -145,10 +164,11 @@ impl<C> VolumeState<C> {
 
     fn may_exceed_paused_write_limit(&self) -> bool {
         self.scheduler.get_open_count() > self.get_paused_write_limit()
-            && (0..self.arrays.len()).any(|array| self.has_long_pause(array))
+            && ((0..self.layout.home_count()).any(|home| self.is_home_stalled(home))
+                || self.layout.cache_array().is_some_and(|cache| self.has_long_pause(cache)))
     }
 
-    /// Fails the newest writes that wait for a long pause, so that half of `max_open_operations` remain for others.
+    /// Fails the newest writes that wait for a stalled array, so that half of `max_open_operations` remain for others.
     fn limit_paused_writes(&mut self, timeout: Duration) {
         if !self.may_exceed_paused_write_limit() {
             return;
@@ -159,7 +179,7 @@ impl<C> VolumeState<C> {
         let paused_cache = self.layout.cache_array().filter(|&cache| self.has_long_pause(cache));
         let find_paused_array = |id: OperationId| {
             let key = self.iter_locked_entries(id).find(|&key| {
-                self.has_long_pause(self.sectors[key].location.home)
+                self.is_home_stalled(self.sectors[key].location.home)
                     && self.is_waiting_for_line(key, &blocked_writes)
             });
             // Any other write may still go directly to its home.

@@ -388,3 +388,23 @@ fn a_batch_that_waits_for_a_line_of_a_silent_home_locks_no_sector_of_another_hom
         assert!(matches!(world.get_result(batch), Some(Err(VolumeError::Unavailable(_)))));
     }
 }
+
+#[test]
+fn a_burst_of_writes_to_a_silent_home_refuses_no_call_to_another() {
+    for write_routing in [WriteRouting::Automatic, WriteRouting::AlwaysDirect, WriteRouting::AlwaysCache] {
+        let config = VolumeConfig { max_open_operations: 64, write_routing, ..VolumeConfig::default() };
+        let mut world = World::new(64, 2, Some(16), config);
+        let (signer, sectors) = (world.attach_signer(), world.find_sectors(1));
+        sectors[..16].iter().for_each(|&sector| _ = world.write(signer, sector));
+        world.read(signer, sectors[16]);
+        world.run_arrays(signer, &[0, CACHE]);
+        world.advance_time(signer, Duration::from_secs(1));
+        for index in 0..256 {
+            world.write(signer, sectors[index % 16]);
+            let read = world.read(signer, world.find_sectors(0)[0]);
+            world.run_arrays(signer, &[0, CACHE]);
+            let result = world.get_result(read);
+            assert!(matches!(result, Some(Ok(_))), "{write_routing:?}: {result:?}");
+        }
+    }
+}
