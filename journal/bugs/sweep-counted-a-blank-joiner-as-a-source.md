@@ -9,3 +9,5 @@
 **Fix.** The check does not count a blank enclave if no live member, live writer or pending message has the record that lists it. A model reviewer added the last two. The product is unchanged.
 
 **Test.** `a_joiner_whose_record_died_with_its_proposer_counts_toward_a_reported_loss` requires a writer to report the loss in that schedule, and the check to agree.
+
+Seed 1700554052 on 013136f had the same miscount with a handover, after 2 of 5 members had died. The check now treats a candidate like a blank enclave (`a_successor_whose_record_died_with_its_incumbent_counts_toward_a_reported_loss`).

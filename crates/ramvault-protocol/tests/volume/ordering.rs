@@ -408,3 +408,21 @@ fn a_burst_of_writes_to_a_silent_home_refuses_no_call_to_another() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "the read of home 0 ended as Some(Err(Overloaded")]
+fn a_burst_of_writes_to_two_silent_homes_refuses_no_call_to_another() {
+    let mut world =
+        World::new(64, 5, None, VolumeConfig { max_open_operations: 64, ..VolumeConfig::default() });
+    let (signer, sectors) = (world.attach_signer(), [3, 4].map(|home| world.find_sectors(home)[0]));
+    sectors.iter().for_each(|&sector| _ = world.write(signer, sector));
+    world.run_arrays(signer, &[0, 1, 2]);
+    world.advance_time(signer, Duration::from_secs(1));
+    for index in 0..256 {
+        world.write(signer, sectors[index % 2]);
+        let read = world.read(signer, world.find_sectors(0)[0]);
+        world.run_arrays(signer, &[0, 1, 2]);
+        let result = world.get_result(read);
+        assert!(matches!(result, Some(Ok(_))), "the read of home 0 ended as {result:?}");
+    }
+}
