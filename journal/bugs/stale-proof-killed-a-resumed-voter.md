@@ -14,7 +14,7 @@ One that has answered earlier ignores the `Abort`, and is not killed.
 **Rejected.** An expiry of the proof only shortens the window. Any SIGCONT undoes a SIGSTOP before the proof. Without the kill, a hung enclave would keep its slot's port and block upgrades.
 
 **Not covered.** Released builds refuse `Abort`, so the host also queues a cancellation. They serve one request per iteration, and ignore that one after promising a swap.
-Such a candidate can still join and be killed, if its daemon pauses between the last check and the signal.
+Such a candidate can still join and be killed, if its daemon pauses between the last check and the signal. `check_abort_of_old_enclave` of `scripts/check-upgrade` is an expected failure that shows the refusal, but not that race.
 
 **Cost.** A member waits for its host's queued requests, at most 256. A hung enclave of unknown occupancy with more than 126 unanswered requests is not killed.
 

@@ -6,13 +6,16 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::process::Command;
 use std::thread;
+use std::time::Duration;
 
 use ramvault_harness::fleet::run_program;
 use ramvault_host::{Cluster, ClusterStatus, MoveOptions, PortReservation};
 use ramvault_protocol::MemoryPlan;
 
 use crate::support::deployment::TestHost;
-use crate::support::{Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until};
+use crate::support::{
+    Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until, wait_with_timeout,
+};
 use crate::voter_locations::{SLOW_REFILL_RATE, start_with_spare_host};
 
 /// Only domain e has room for standbys. h12 has one member, and h13 none.
@@ -139,6 +142,40 @@ fn a_move_keeps_a_voter_on_its_dropped_standby() {
     assert_eq!(member.abandoned_join_segment, None);
     send_signal(pid.unwrap(), Signal::KILL);
     cluster.wait_for_status(|status| status.is_healthy() && ![None, pid].contains(&find_pid(status)));
+}
+
+/// See journal/bugs/voter-on-a-dropped-standby-is-not-restarted.md.
+#[test]
+#[should_panic(expected = "timed out waiting until h13 has restarted the enclave")]
+fn a_voter_that_crashes_on_a_dropped_standby_is_restarted() {
+    let (cluster, hosts) = start_with_voter_on_dropped_standby();
+    assert_restart_after_crash(&cluster, &hosts[13]);
+}
+
+#[test]
+fn a_voter_that_crashes_on_a_listed_standby_is_restarted() {
+    let (cluster, mut hosts) = start_with_full_domain();
+    kill_host_and_wait_for_healing(&cluster, &mut hosts[3]);
+    assert_restart_after_crash(&cluster, &hosts[13]);
+}
+
+/// Kills the voter of `host` once that host has the current layout.
+fn assert_restart_after_crash(cluster: &TestCluster, host: &TestHost) {
+    let generation = Some(cluster.cluster().get_layout().generation);
+    let status = cluster.wait_for_status(|status| {
+        status.is_healthy()
+            && status
+                .hosts
+                .iter()
+                .any(|other| other.name == host.name && other.layout_generation == generation)
+    });
+    let pid = status.iter_members().find(|member| member.host == host.name).unwrap().pid.unwrap();
+    let log_path = host.directory().get_log_path(&host.name);
+    let count_starts = || fs::read_to_string(&log_path).unwrap().matches("enclave started").count();
+    let start_count = count_starts();
+    send_signal(pid, Signal::KILL);
+    let description = format!("{} has restarted the enclave", host.name);
+    wait_with_timeout(&description, Duration::from_secs(20), || count_starts() > start_count);
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# A voter on a dropped standby is not restarted
+
+**Open.**
+
+**Found** during [another fix](dropped-standby-was-charged-twice.md).
+
+**How it shows.** A slot heals onto a standby while a `move` drops that standby. If the voter then crashes, its host starts no enclave, although the slot's own host is still dead.
+
+**Cause.** The layout has no room for the slot on that host, and [a start there](silent-hosts-used-dropped-standbys.md) could give the domain a fourth voter.
+
+**Workaround.** Start the slot's own host, or `move` the slot.
+
+**Test.** `a_voter_that_crashes_on_a_dropped_standby_is_restarted`, which is expected to fail. `a_voter_that_crashes_on_a_listed_standby_is_restarted` passes.
