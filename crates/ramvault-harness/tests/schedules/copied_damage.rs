@@ -168,6 +168,43 @@ fn start_without_complete_log(geometry: Geometry, laggard_count: usize, message_
     script
 }
 
+/// Slot 12 misses a write of each of 256 sectors, about 15 large replies per peer. All others then refill.
+fn assert_catch_up_of_long_gap(has_lost_sector: bool) {
+    let sector_count = 256;
+    let mut script = Script::start_with(|config| {
+        (config.geometry, config.sector_counts) = (Geometry::new(10, 3, 960).unwrap(), vec![sector_count]);
+        config.member.limits.message_bytes = 16 << 10;
+    });
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let (peers, laggard) = (&founders[..12], founders[12]);
+    script.isolate(&[laggard]);
+    (0..sector_count).for_each(|sector| script.write(writer, sector, V2));
+    script.run_for(SETTLING_TIME);
+    script.kill(writer);
+    if has_lost_sector {
+        script.declare_sector_lost(0, SECTOR);
+        peers.iter().for_each(|&member| script.corrupt(member, SECTOR, Corruption::FlipBit(SHARD_BIT)));
+    }
+    (0..peers.len()).for_each(|slot| _ = script.cycle_member(slot));
+    script.heal();
+    script.run_for(SETTLING_TIME);
+    let status = script.get_status(laggard);
+    assert!(status.counters.catch_up_writes > 0, "the catch-up has not started");
+    assert_eq!(status.last, script.get_commit(0), "the catch-up has not finished within SETTLING_TIME");
+}
+
+#[test]
+fn a_laggard_closes_a_long_gap_after_all_peers_have_refilled() {
+    assert_catch_up_of_long_gap(false);
+}
+
+/// See journal/bugs/partial-catch-up-waits-before-each-part.md.
+#[test]
+#[should_panic(expected = "the catch-up has not finished within SETTLING_TIME")]
+fn a_laggard_closes_a_long_gap_beside_a_lost_sector() {
+    assert_catch_up_of_long_gap(true);
+}
+
 fn has_shard(script: &Script, member: NodeId, sector: u32) -> bool {
     list_shards(script, member).iter().any(|held| held.sector.0 == sector && held.bytes.is_some())
 }
