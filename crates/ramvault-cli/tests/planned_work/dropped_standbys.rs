@@ -196,6 +196,19 @@ fn a_voter_on_a_dropped_standby_counts_while_its_daemon_is_stopped() {
 }
 
 #[test]
+fn a_move_keeps_no_voter_on_a_dropped_standby_in_a_full_domain() {
+    let (cluster, _hosts) = start_with_voter_on_dropped_standby();
+    // The last entry is that of h13, and domain c has 3 members.
+    let path = cluster.directory().join("hosts.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    let (prefix, suffix) = text.rsplit_once("\"e\"").unwrap();
+    fs::write(&path, format!("{prefix}\"c\"{suffix}")).unwrap();
+    assert_success(cluster.run(&["move", "--from=h3", "--dead", "--margin=0"]));
+    let status = cluster.wait_for_status(|status| status.is_healthy());
+    assert!(status.iter_members().all(|member| member.host != "h13"), "domain c has a fourth member");
+}
+
+#[test]
 fn a_move_includes_a_voter_on_a_dropped_standby_whose_own_host_is_dead() {
     let (cluster, _hosts) = start_with_voter_on_dropped_standby();
     assert_success(cluster.run(&["move", "--from=h13", "--margin=0", "--timeout-seconds=60"]));

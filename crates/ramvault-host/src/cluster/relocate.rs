@@ -390,9 +390,16 @@ impl Cluster {
             let mut slot_hosts =
                 status.arrays[array].slot_hosts.clone().filter_entries(|_, host, _| host != source);
             for &id in slots.iter().filter(|id| id.array == array) {
-                // A slot that runs on a standby stays there if it may, and needs no further room.
+                let has_domain_room = |host: &str| {
+                    let others = slot_hosts.clone().filter_entries(|slot, _, _| slot != id.slot);
+                    let (siblings, domain) =
+                        (list_siblings(status, array, others), status.locate_host(host).domain);
+                    siblings.iter().filter(|sibling| sibling.domain == domain).count() < planner.domain_limit
+                };
+                // A slot that runs on a standby stays there if it may. Only a listed standby has reserved room.
                 if let Some(current_host) = self.find_standby_host(layout, status, id)
                     && planner.candidates.iter().any(|host| host.name == current_host)
+                    && (self.get_current_host(layout, id) == current_host || has_domain_room(&current_host))
                 {
                     targets.insert(id, current_host);
                     continue;
