@@ -73,6 +73,10 @@ impl<C> VolumeState<C> {
         if self.lines.waiters.is_empty() { self.get_open_operation_count() } else { 0 }
     }
 
+    pub fn get_line_waiter_count(&self) -> usize {
+        self.lines.waiters.len()
+    }
+
     pub(super) fn wait_for_lines(&mut self, id: OperationId) {
         self.scheduler[id].is_waiting_for_lines = true;
         self.scheduler.block(id);

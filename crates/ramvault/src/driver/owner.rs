@@ -106,7 +106,9 @@ impl Owner {
         let (mut deadline, mut polling_deadline) = (Timestamp::ZERO, Timestamp::ZERO);
         loop {
             arrays.receive(self.driver.get_time(), &mut reports);
-            mailbox.receive_messages(MAX_INPUTS_PER_ITERATION, &mut inputs);
+            // Each iteration retries all line waiters, so a fixed limit would admit a burst in quadratic time.
+            let input_limit = MAX_INPUTS_PER_ITERATION.max(self.volume.get_line_waiter_count());
+            mailbox.receive_messages(input_limit, &mut inputs);
             // After the calls were stamped, so that one whose deadline had passed by then is refused.
             let now = self.driver.get_time();
             if !inputs.is_empty() {

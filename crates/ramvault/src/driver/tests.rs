@@ -296,3 +296,93 @@ fn a_call_that_a_pause_has_held_keeps_its_timeout() {
     };
     shuttle::check_random(check_timeout, 1);
 }
+
+/// Arrays that commit no write. After the attach they run `submit_calls`, and the next read ends the volume's loop.
+struct IterationCounter<'a> {
+    attach: futures_channel::oneshot::Receiver<super::owner::AttachResult>,
+    submit_calls: &'a dyn Fn(),
+    events: Vec<(usize, ArrayEvent)>,
+    /// Since the attach.
+    iteration_count: &'a mut usize,
+    has_read: &'a mut bool,
+}
+
+impl Arrays for IterationCounter<'_> {
+    fn wait_for_input(&mut self, _: Timestamp) {}
+
+    fn receive(&mut self, _: Timestamp, reports: &mut Reports) {
+        reports.events.append(&mut self.events);
+        if *self.iteration_count == 0 {
+            let Some(result) = self.attach.try_recv().unwrap() else { return };
+            result.unwrap();
+            (self.submit_calls)();
+        }
+        *self.iteration_count += 1;
+    }
+
+    fn queue_command(&mut self, _: Timestamp, array: usize, command: ArrayCommand) {
+        let event = match command {
+            ArrayCommand::Read { .. } if *self.iteration_count > 0 => {
+                *self.has_read = true;
+                std::panic::resume_unwind(Box::new(()))
+            }
+            ArrayCommand::Probe => {
+                ArrayEvent::Probed(ArrayProbe { is_reachable: true, ..Default::default() })
+            }
+            ArrayCommand::Attach { .. } | ArrayCommand::AttachFirst { .. } => {
+                ArrayEvent::Attached { epoch: 1 }
+            }
+            ArrayCommand::Read { token, .. } | ArrayCommand::ReadLabel { token, .. } => {
+                ArrayEvent::Read { token, result: Ok(StoredValue::Unwritten) }
+            }
+            ArrayCommand::Confirm { token } => ArrayEvent::Confirmed { token },
+            _ => return,
+        };
+        self.events.push((array, event));
+    }
+
+    fn send(&mut self, _: Timestamp, _: usize, _: &mut Reports) {}
+
+    fn start_delivery(&mut self, delivery: Delivery) -> Option<Delivery> {
+        Some(delivery)
+    }
+
+    fn stop(self, _: Timestamp) {}
+}
+
+#[test]
+fn a_burst_of_line_waiters_is_admitted_in_a_logarithmic_number_of_iterations() {
+    const BATCH_COUNT: u64 = 8_192;
+    let check_iteration_count = || {
+        let (sender, inputs) = create_mailbox(Arc::new(|| {}));
+        let config =
+            VolumeConfig { attach_timeout: NO_TIMEOUT, operation_timeout: NO_TIMEOUT, ..Default::default() };
+        let driver = Arc::new(Driver::new(config.max_open_operations, sender));
+        let layout = VolumeLayout::new(2 * BATCH_COUNT + 1, 8, Some(256), BODY_BYTES, [0; 16]).unwrap();
+        let volume = VolumeState::new(layout, config, Timestamp::ZERO);
+        let (owner, attach) = Owner::new(Arc::clone(&driver), volume, Duration::ZERO);
+        let create_write = |sector| SectorWrite { sector, body: Some(create_body()), expected_version: None };
+        let submit_calls = || {
+            let batches = (0..BATCH_COUNT)
+                .map(|index| Operation::WriteBatch([2 * index, 2 * index + 1].map(create_write).into()));
+            for operation in batches.chain([Operation::Read { sector: 2 * BATCH_COUNT }]) {
+                drop(driver.submit(Ok(operation), None));
+            }
+        };
+        let (mut iteration_count, mut has_read) = (0, false);
+        let arrays = IterationCounter {
+            attach,
+            submit_calls: &submit_calls,
+            events: Vec::new(),
+            iteration_count: &mut iteration_count,
+            has_read: &mut has_read,
+        };
+        owner.run(inputs, arrays);
+        assert!(has_read);
+        assert!(iteration_count <= BATCH_COUNT.ilog2() as usize, "{iteration_count} iterations");
+    };
+    let mut config = shuttle::Config::new();
+    config.stack_size = 1 << 20;
+    shuttle::Runner::new(shuttle::scheduler::RandomScheduler::new_from_seed(1, 1), config)
+        .run(check_iteration_count);
+}
