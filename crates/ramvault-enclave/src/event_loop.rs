@@ -15,6 +15,8 @@ use crate::control::{Assignment, MAX_BATCH_REQUESTS, Request, RequestError, Resp
 use crate::service::{PreparedMember, Service};
 
 const MAX_EVENTS: usize = 64;
+/// About twice the depth at which an iteration leaves fragments of shards.
+const STACK_WIPE_BYTES: usize = 64 * 1024;
 
 struct Enclave {
     key: NodeKey,
@@ -62,6 +64,7 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
         let now = origin.elapsed();
         if let Some(service) = &mut enclave.service {
             service.run_iteration(now);
+            zeroize::zeroize_stack::<STACK_WIPE_BYTES>();
         }
         if let Some(service) = enclave.service.take_if(|service| service.is_retired()) {
             service.shut_down();

@@ -192,6 +192,8 @@ impl Service {
     }
 
     /// Handles one batch of input, and sends its answers before any timer's work can delay them.
+    // Its frame must be below that of the caller, which wipes it.
+    #[inline(never)]
     pub(crate) fn run_iteration(&mut self, now: Timestamp) {
         while let Some(event) = self.endpoint.poll_event(now) {
             self.handle_event(now, event);
