@@ -6,7 +6,9 @@
 
 **Cause.** Nothing wiped the stack, so a fragment lasted until a later call happened to overwrite it. The change that ended this was not identified.
 
-**Fix.** The event loop calls `zeroize_stack` for 64 KiB after each iteration of the member.
+**Fix.** The event loop calls `zeroize_stack` for 64 KiB after each iteration, control requests included.
+
+**Failed attempt.** A wipe before the control requests left a fragment in 6 of 48 runs, probably spilled from a register. With the wipe after them, 60 of 60 passed.
 
 **Cost.** One fill of 64 KiB per iteration. A deeper frame and the registers are not wiped.
 

@@ -64,7 +64,6 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
         let now = origin.elapsed();
         if let Some(service) = &mut enclave.service {
             service.run_iteration(now);
-            zeroize::zeroize_stack::<STACK_WIPE_BYTES>();
         }
         if let Some(service) = enclave.service.take_if(|service| service.is_retired()) {
             service.shut_down();
@@ -77,6 +76,7 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
             tracing::debug!("exiting: the control socket closed, or the host sent Abort");
             return Ok(());
         }
+        zeroize::zeroize_stack::<STACK_WIPE_BYTES>();
         // Also after a message: the same round has probably reached the next member on this CPU.
         if let Some(service) = enclave.service.as_mut().filter(|_| is_polling) {
             service.scheduling.yield_cpu(now);
@@ -86,6 +86,8 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
 
 impl Enclave {
     /// Serves the queued requests without running the member, so that it cannot join ahead of a queued `Abort`.
+    // Its frame must be below that of the caller, which wipes it.
+    #[inline(never)]
     fn serve_batch(
         &mut self,
         control: &mut ControlServer,
