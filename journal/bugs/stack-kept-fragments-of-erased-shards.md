@@ -8,7 +8,7 @@
 
 **Fix.** The event loop calls `zeroize_stack` for 64 KiB after each iteration, control requests included.
 
-**Failed attempt.** A wipe before the control requests left a fragment in 6 of 48 runs, probably spilled from a register. With the wipe after them, 60 of 60 passed.
+**Failed attempt.** A wipe before the control requests left a fragment in 6 of 48 runs, probably spilled from a register. With the wipe after them, 2 of 102 failed, both on the proposer. The member itself lives on the stack, so its open proposal and catch-up request are now boxed.
 
 **Cost.** One fill of 64 KiB per iteration. A deeper frame and the registers are not wiped.
 
