@@ -198,9 +198,7 @@ fn a_laggard_closes_a_long_gap_after_all_peers_have_refilled() {
     assert_catch_up_of_long_gap(false);
 }
 
-/// See journal/bugs/partial-catch-up-waits-before-each-part.md.
 #[test]
-#[should_panic(expected = "the catch-up has not finished within SETTLING_TIME")]
 fn a_laggard_closes_a_long_gap_beside_a_lost_sector() {
     assert_catch_up_of_long_gap(true);
 }
