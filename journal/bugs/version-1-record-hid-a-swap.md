@@ -12,4 +12,12 @@
 
 **Cost.** If the record lacks the flag or an owner, a voter that a `Join` has replaced exits only once 4 members have sent it the record, or it gets a later one.
 
-**Limit.** The rule runs in the incumbent, so one of an earlier release still exits early.
+## An incumbent of versions 2 to 4 stays open
+
+The rule runs in the incumbent, and both ends of that message are released builds, so no newer process can change or delay it.
+Commands make no handover beside a member of 0.1.0, which leaves the swap of a silent voter. Newer members and candidates could refuse that swap. This was rejected without being built:
+
+- The slot would stay down while its voter is silent, and such a voter is usually dead. The same three crashes would then lose the array at any time.
+- A `Join` instead makes the incumbent exit at once, and has that risk for a whole refill.
+
+`a_swap_of_a_voter_of_version_4_survives_three_crashes_beside_a_member_of_version_1` is expected to fail. The simulator has no older member, so the schedule ends the incumbent when it gets the record.
