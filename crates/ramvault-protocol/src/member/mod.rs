@@ -122,6 +122,8 @@ pub struct Member {
     is_migration_source: bool,
     /// When the current series of peer checks for a signer began, and when the last one did.
     peer_check_times: Option<(Timestamp, Timestamp)>,
+    /// The voters whose `ProbeReply` has arrived since the last peer check. Each shows a round trip.
+    linked_voters: crate::SlotSet,
     /// When the owner last reported that a read quorum answers it.
     owner_quorum_time: Option<Timestamp>,
     forwarded_fetches: VecDeque<peer_labels::ForwardedFetch>,
@@ -212,6 +214,7 @@ impl Member {
             detached_owner: None,
             is_migration_source: false,
             peer_check_times: None,
+            linked_voters: Default::default(),
             owner_quorum_time: None,
             forwarded_fetches: VecDeque::new(),
             acceptor: acceptor::Acceptor::default(),
@@ -432,7 +435,10 @@ impl Member {
                 self.replace_decoder(from);
             }
         }
-        if let Body::ProbeReply { probe_id, .. } = body {
+        if let Body::ProbeReply { probe_id, progress, .. } = body {
+            if progress.is_voter {
+                self.linked_voters.insert(from);
+            }
             self.repeat_lost_catch_up(from, probe_id);
         }
         let Some(body) = self.handle_shard_reply(from, body) else { return };

@@ -55,9 +55,12 @@ impl Member {
                 self.owner_quorum_time.is_some_and(|time| first <= time && self.now < time + ATTACH_LIFETIME);
             lacks_quorum =
                 !is_in_use && first + self.config.vacancy_timeout <= self.now && self.guess_lacks_quorum();
-            has_peer_quorum = series.is_some_and(|(_, last)| self.guess_has_quorum_since(last));
-            let request = Body::Status { progress: self.get_progress(), is_request: true };
-            self.send_request(self.get_other_slots(), &request);
+            let peers = self.get_other_slots();
+            let voter_count = std::mem::take(&mut self.linked_voters).intersection(peers).len()
+                + usize::from(self.is_voter());
+            has_peer_quorum = series.is_some() && voter_count >= self.geometry.read_quorum();
+            let probe_id = self.create_request_id();
+            self.send_request(peers, &Body::Probe { probe_id });
         }
         self.send_presence(key, lacks_quorum, has_peer_quorum);
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ramvault_harness::simulator::{Cluster, MessageKind};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::volume::{Operation, VolumeConfig, VolumeStatus, WriteRouting};
-use ramvault_protocol::{ArrayId, Lifecycle, VolumeId};
+use ramvault_protocol::{ArrayId, Lifecycle, Role, VolumeId};
 
 use crate::old_sessions::deliver_held_in_version;
 use crate::script::{SETTLING_TIME, SLOT_COUNT, match_kind};
@@ -121,18 +121,66 @@ fn a_cut_off_member_of_version_5_does_not_block_the_successor_of_a_hung_signer()
     }
 }
 
-/// Open: journal/bugs/one-way-links-pass-the-peer-check.md.
-#[test]
-#[should_panic(expected = "the owner was fenced")]
-fn a_standby_does_not_fence_the_user_of_a_home_with_one_way_links() {
-    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+/// Drops the messages of each member of the home to the members of higher slots.
+fn make_home_links_one_way(cluster: &mut Cluster) {
     let members = cluster.get_members(0);
     cluster.drop_messages(move |envelope| {
         let find_slot = |node| members.iter().position(|&member| member == node);
         find_slot(envelope.from).zip(find_slot(envelope.to)).is_some_and(|(from, to)| from < to)
     });
+}
+
+#[test]
+fn a_standby_does_not_fence_the_user_of_a_home_with_one_way_links() {
+    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    make_home_links_one_way(&mut cluster);
     run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(4));
     assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 1, "the owner was fenced");
+    cluster.heal();
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(3));
+    assert_eq!(standby.volume.get_status(), &VolumeStatus::Serving { epoch: 2 });
+}
+
+#[test]
+fn one_way_links_in_a_home_do_not_block_the_successor_of_a_hung_signer() {
+    let (mut cluster, owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    make_home_links_one_way(&mut cluster);
+    cluster.isolate(&owner.get_writers());
+    standby.run_until(&mut cluster, Duration::from_secs(4), |_| false);
+    assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 2);
+}
+
+#[test]
+fn a_standby_does_not_fence_the_user_of_a_home_that_links_only_nine_voters_and_a_joiner() {
+    let mut cluster = start_volume_cluster();
+    let mut owner = Signer::attach(&mut cluster);
+    cluster.drop_messages(match_kind(MessageKind::RefillReply));
+    let joiner = cluster.restart_member(0, 0);
+    assert!(cluster.run_until(SETTLING_TIME, |cluster| cluster.get_status(joiner).role == Role::Refilling));
+    owner.run_until(&mut cluster, Duration::from_secs(1), |_| false);
+    let members = cluster.get_members(0);
+    cluster.drop_messages(move |envelope| {
+        members.contains(&envelope.from)
+            && members.contains(&envelope.to)
+            && envelope.involves_any(&members[10..])
+    });
+    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(4));
+    assert_eq!(cluster.get_status(joiner).role, Role::Refilling);
+    assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 1, "the owner was fenced");
+}
+
+/// The round trip exceeds the longest interval between two inquiries.
+#[test]
+fn slow_links_in_a_home_do_not_hold_a_standby_back() {
+    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    let members = cluster.get_members(0);
+    cluster.hold_messages(move |envelope| members.contains(&envelope.from) && members.contains(&envelope.to));
+    for _ in 0..3 {
+        run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_millis(1_200));
+        cluster.deliver_held(|_| true);
+    }
+    assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 2);
 }
 
 /// Open: journal/bugs/standby-fenced-the-user-of-a-partitioned-home.md.
