@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::scheduler::{Step, Target};
 use super::sectors::EntryKey;
+use super::stalled_homes::SectorAccess;
 use super::{
     Body, HomeLocation, InvalidArgument, MAX_BATCH_SECTORS, Operation, OperationId, Overload, SectorContent,
     SectorValue, SectorWrite, UpdateDecision, UpdateStart, VolumeError, VolumeState, VolumeStatus,
@@ -146,6 +147,12 @@ impl<C> VolumeState<C> {
         } else {
             self.check_admission(&[location])?;
         }
+        let access = match step {
+            Step::Read => SectorAccess::Read,
+            Step::CheckErasedVersion(_) => SectorAccess::Erase,
+            _ => SectorAccess::Write,
+        };
+        self.check_stalled_home_limit(sector, location.home, access)?;
         let entry = self.sectors.pin_sector(sector as u32, location);
         if matches!(step, Step::Read | Step::ReadForUpdate) && self.sectors[entry].value.is_some() {
             self.counters.memory_read_count += 1;
@@ -158,6 +165,10 @@ impl<C> VolumeState<C> {
         let locations = self.check_batch(writes.iter().map(|write| write.sector))?;
         writes.iter().filter_map(|write| write.body.as_ref()).try_for_each(|body| self.check_body(body))?;
         self.check_admission(&locations)?;
+        for (write, location) in writes.iter().zip(&locations) {
+            let access = if write.body.is_some() { SectorAccess::Write } else { SectorAccess::Erase };
+            self.check_stalled_home_limit(write.sector, location.home, access)?;
+        }
         let mut targets = SmallVec::with_capacity(writes.len());
         for (write, location) in writes.iter_mut().zip(locations) {
             targets.push(Target {
@@ -189,6 +200,10 @@ impl<C> VolumeState<C> {
             let entry = self.scheduler[id].targets[index].entry;
             self.sectors.record_access(entry);
             let home = self.sectors[entry].location.home;
+            if !self.scheduler[id].homes.contains(&home) {
+                self.scheduler[id].homes.push(home);
+                self.arrays[home].open_operation_count += 1;
+            }
             self.wait_for_recovery(self.layout.get_deciding_array(home), id);
             if self.is_line_read(&self.scheduler[id].step, entry) {
                 continue;

@@ -53,6 +53,10 @@ pub(super) struct ArrayState {
     pub recovery: Recovery,
     /// Since when loads, writes or the attach have been open without any answer.
     pub silent_since: Option<Timestamp>,
+    /// Since when loads or confirmations have been open without any answer. A paused home still answers those.
+    pub reads_silent_since: Option<Timestamp>,
+    /// For a home: the open operations that were admitted with one of its sectors.
+    pub open_operation_count: usize,
     pub commits: Barrier,
     pub stable_waits: Barrier,
     pub confirmations: Barrier,
@@ -68,10 +72,6 @@ pub(super) struct ArrayState {
 }
 
 impl ArrayState {
-    pub fn count_uncommitted_sectors(&self) -> usize {
-        self.open_writes.len()
-    }
-
     pub fn get_open_write_count(&self) -> usize {
         self.open_writes.len()
     }
@@ -79,6 +79,22 @@ impl ArrayState {
     /// Call after an answer has been handled.
     pub fn restart_silence(&mut self, now: Timestamp) {
         self.silent_since = (self.open_load_count > 0 || !self.open_writes.is_empty()).then_some(now);
+        self.restart_read_silence(now);
+    }
+
+    pub fn has_open_read(&self) -> bool {
+        self.open_load_count > 0 || self.confirmations.get_open_count() > 0
+    }
+
+    pub fn restart_read_silence(&mut self, now: Timestamp) {
+        self.reads_silent_since = self.has_open_read().then_some(now);
+    }
+
+    /// Call before a load or a confirmation is counted as open.
+    pub fn record_read_start(&mut self, now: Timestamp) {
+        if !self.has_open_read() {
+            self.reads_silent_since = Some(now);
+        }
     }
 }
 

@@ -130,6 +130,7 @@ impl<C> VolumeState<C> {
             && state.quorum.open_request.is_none()
             && state.quorum.confirmed_round < round
         {
+            state.record_read_start(self.now);
             let token = state.confirmations.issue_token();
             state.quorum.open_request = Some((round, token));
             self.counters.confirmation_count += 1;

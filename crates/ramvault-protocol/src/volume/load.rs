@@ -30,6 +30,7 @@ impl<C> VolumeState<C> {
         // The load pins its entry, so `key` identifies it until the answer arrives.
         self.commands.push_back((array, ArrayCommand::Read { token: key.into(), sector }));
         self.sectors.pin(key);
+        self.arrays[array].record_read_start(self.now);
         self.arrays[array].open_load_count += 1;
         self.arrays[array].silent_since.get_or_insert(self.now);
         self.counters.home_read_count += u64::from(self.sectors[key].line.is_none());

@@ -9,7 +9,7 @@ use super::sectors::EntryKey;
 use super::{OperationId, VolumeError, VolumeState};
 
 /// A home is silent after 1 / this of `operation_timeout` without an answer, which a seal or a reconnection is not.
-const SILENCE_DIVISOR: u32 = 5;
+pub(super) const SILENCE_DIVISOR: u32 = 5;
 const SCANS_PER_TIMEOUT: u32 = 20;
 /// During a long pause, at most 1 / this of `max_open_operations` are admitted between two scans.
 const ADMISSION_DIVISOR: usize = 8;
@@ -118,24 +118,10 @@ impl<C> VolumeState<C> {
     }
 
     /// Whether `home` has been silent, or paused at the spare limit, for longer than a seal or a reconnection takes.
-    fn is_home_stalled(&self, home: usize) -> bool {
+    pub(super) fn is_home_stalled(&self, home: usize) -> bool {
         let timeout = self.config.operation_timeout / SILENCE_DIVISOR;
         self.has_long_pause(home)
             || self.arrays[home].silent_since.is_some_and(|since| since.saturating_add(timeout) <= self.now)
-    }
-
-    /// A sent write cannot fail without effect, so a stalled home gets no direct write beyond half of
-    /// `max_open_operations`.
-    pub(super) fn check_stalled_home_limit(&self, home: usize) -> Result<(), VolumeError> {
-        let limit = self.get_paused_write_limit();
-        if self.arrays[home].count_uncommitted_sectors() >= limit
-            && self.scheduler.get_open_count() > limit
-            && self.is_home_stalled(home)
-        {
-            let timeout = self.config.operation_timeout / SILENCE_DIVISOR;
-            return Err(VolumeError::Unavailable(self.describe_timeout_after(home, timeout)));
-        }
-        Ok(())
     }
 
     /// Returns the writes that have their locks, and wait for a line or for the end of a pause.
@@ -158,7 +144,7 @@ impl<C> VolumeState<C> {
                 || entry.lock_owner.is_some_and(|owner| blocked_writes.contains(&owner)))
     }
 
-    fn get_paused_write_limit(&self) -> usize {
+    pub(super) fn get_paused_write_limit(&self) -> usize {
         self.config.max_open_operations.div_ceil(2)
     }
 

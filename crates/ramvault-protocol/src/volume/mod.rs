@@ -39,6 +39,7 @@ mod retirement;
 mod routing;
 mod scheduler;
 mod sectors;
+mod stalled_homes;
 mod state;
 mod survey;
 mod timeout;

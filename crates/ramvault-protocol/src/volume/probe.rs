@@ -75,6 +75,7 @@ impl<C> VolumeState<C> {
             }
             let state = &mut self.arrays[home];
             if state.is_attached && state.confirmations.get_open_count() == 0 {
+                state.record_read_start(self.now);
                 self.commands
                     .push_back((home, ArrayCommand::Confirm { token: state.confirmations.issue_token() }));
             }

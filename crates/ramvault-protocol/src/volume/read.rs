@@ -91,6 +91,7 @@ impl<C> VolumeState<C> {
         let index = self.requested_confirmations.iter().position(has_capacity)?;
         let array = self.requested_confirmations.swap_remove(index);
         self.counters.confirmation_count += 1;
+        self.arrays[array].record_read_start(self.now);
         Some((array, ArrayCommand::Confirm { token: self.arrays[array].confirmations.issue_token() }))
     }
 }

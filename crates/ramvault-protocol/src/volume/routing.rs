@@ -50,8 +50,7 @@ impl<C> VolumeState<C> {
         let Some(cache) = self.layout.cache_array().filter(|&cache| !self.should_write_directly(id, cache))
         else {
             let home = self.sectors[targets[0].entry].location.home;
-            self.check_write_limit(home)?;
-            return self.check_stalled_home_limit(home).map(|()| Some(home));
+            return self.check_write_limit(home).map(|()| Some(home));
         };
 
         self.check_write_limit(cache)?;

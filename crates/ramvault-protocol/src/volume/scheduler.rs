@@ -45,6 +45,8 @@ pub(super) struct OpenOperation<C> {
     pub targets: SmallVec<[Target; 1]>,
     /// Sectors that an update has read and does not write. They are locked and pinned until `release_locks`.
     pub kept_entries: Vec<EntryKey>,
+    /// The distinct homes of its sectors at admission.
+    pub homes: SmallVec<[usize; 2]>,
     pub step: Step,
     /// The token of a confirmation that was requested after the operation began; 0 if none was.
     pub confirmation_token: u64,
@@ -96,6 +98,7 @@ impl<C> Scheduler<C> {
             timeout: None,
             targets,
             kept_entries: Vec::new(),
+            homes: SmallVec::new(),
             step,
             confirmation_token: 0,
             first_confirmation_token: 0,

@@ -222,6 +222,7 @@ impl<C> VolumeState<C> {
             ArrayEvent::Acknowledged { token } => self.handle_commit(array, token),
             ArrayEvent::Confirmed { token } => {
                 self.arrays[array].confirmations.advance_to(token, &mut self.scheduler);
+                self.arrays[array].restart_read_silence(self.now);
                 self.handle_quorum_confirmation(array, token);
             }
             ArrayEvent::Stable { token } => {
@@ -334,6 +335,7 @@ impl<C> VolumeState<C> {
         self.release_locks(id);
         let operation = self.scheduler.remove(id);
         self.awaited_write_count -= operation.write_count;
+        operation.homes.iter().for_each(|&home| self.arrays[home].open_operation_count -= 1);
         for target in &operation.targets {
             self.sectors.unpin(target.entry);
         }

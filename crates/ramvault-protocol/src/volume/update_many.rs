@@ -3,6 +3,7 @@
 use std::mem;
 
 use super::scheduler::{Step, Target};
+use super::stalled_homes::SectorAccess;
 use super::{OperationId, Outcome, UpdateDecision, VolumeError, VolumeState};
 use crate::Timestamp;
 
@@ -26,6 +27,9 @@ impl<C> VolumeState<C> {
     fn open_update_many(&mut self, sectors: &[u64]) -> Result<OperationId, VolumeError> {
         let locations = self.check_batch(sectors.iter().copied())?;
         self.check_admission(&locations)?;
+        for (&sector, location) in sectors.iter().zip(&locations) {
+            self.check_stalled_home_limit(sector, location.home, SectorAccess::Write)?;
+        }
         let create_target = |(&sector, location)| {
             let entry = self.sectors.pin_sector(sector as u32, location);
             self.counters.memory_read_count += u64::from(self.sectors[entry].value.is_some());

@@ -410,7 +410,6 @@ fn a_burst_of_writes_to_a_silent_home_refuses_no_call_to_another() {
 }
 
 #[test]
-#[should_panic(expected = "the read of home 0 ended as Some(Err(Overloaded")]
 fn a_burst_of_writes_to_two_silent_homes_refuses_no_call_to_another() {
     let mut world =
         World::new(64, 5, None, VolumeConfig { max_open_operations: 64, ..VolumeConfig::default() });
@@ -424,5 +423,87 @@ fn a_burst_of_writes_to_two_silent_homes_refuses_no_call_to_another() {
         world.run_arrays(signer, &[0, 1, 2]);
         let result = world.get_result(read);
         assert!(matches!(result, Some(Ok(_))), "the read of home 0 ended as {result:?}");
+    }
+}
+
+/// Home 4 stops answering. `submit_call` gets its sectors once, and 256 more times after `silence_duration`.
+fn assert_burst_spares_home_0(
+    line_count: Option<u32>,
+    silence_duration: Duration,
+    submit_call: impl Fn(&mut World, usize, &[u64]) -> usize,
+) {
+    let config = VolumeConfig { max_open_operations: 64, ..VolumeConfig::default() };
+    let mut world = World::new(256, 5, line_count, config);
+    let (signer, sectors) = (world.attach_signer(), world.find_sectors(4));
+    let healthy_arrays = Vec::from_iter((0..4).chain(line_count.map(|_| 5)));
+    world.commit_writes(signer, [sectors[0]]);
+    submit_call(&mut world, signer, &sectors);
+    world.run_arrays(signer, &healthy_arrays);
+    world.advance_time(signer, silence_duration);
+    for _ in 0..256 {
+        submit_call(&mut world, signer, &sectors);
+        let read = world.read(signer, world.find_sectors(0)[0]);
+        world.run_arrays(signer, &healthy_arrays);
+        let result = world.get_result(read);
+        assert!(matches!(result, Some(Ok(_))), "the read of home 0 ended as {result:?}");
+    }
+    if line_count.is_some() {
+        let read = world.read(signer, sectors[0]);
+        world.run_arrays(signer, &healthy_arrays);
+        assert!(matches!(world.get_result(read), Some(Ok(_))), "a sector with a line needs no home");
+    }
+    world.run_all_arrays(signer);
+    let writes = [(); 64].map(|()| world.write(signer, sectors[2]));
+    world.run_all_arrays(signer);
+    writes.into_iter().for_each(|write| _ = world.get_written_version(write));
+}
+
+#[test]
+fn a_burst_of_reads_or_discards_to_a_silent_home_refuses_no_call_to_another() {
+    let silence_duration = Duration::from_secs(1);
+    // Only the sector at index 0 is in memory.
+    for (line_count, index) in [(None, 0), (None, 1), (Some(16), 0), (Some(16), 1)] {
+        assert_burst_spares_home_0(line_count, silence_duration, |world, signer, sectors| {
+            world.read(signer, sectors[index])
+        });
+        assert_burst_spares_home_0(line_count, silence_duration, |world, signer, sectors| {
+            submit_discard(world, signer, sectors[index])
+        });
+    }
+}
+
+/// Open: `journal/bugs/silent-home-took-all-open-operations.md`.
+#[test]
+#[should_panic(expected = "the read of home 0 ended as Some(Err(Overloaded")]
+fn a_burst_in_the_first_second_of_a_homes_silence_refuses_no_call_to_another() {
+    assert_burst_spares_home_0(None, Duration::ZERO, |world, signer, sectors| {
+        world.write(signer, sectors[1])
+    });
+}
+
+#[test]
+fn a_stalled_home_at_its_limit_refuses_only_the_calls_that_would_wait_for_it() {
+    for is_paused in [false, true] {
+        let config = VolumeConfig { max_open_operations: 8, ..VolumeConfig::default() };
+        let mut world = World::new(64, 2, Some(16), config);
+        let (signer, sectors) = (world.attach_signer(), world.find_sectors(1));
+        let responsive_arrays: &[usize] = if is_paused { &[0, 1, CACHE] } else { &[0, CACHE] };
+        world.read(signer, sectors[1]);
+        world.commit_writes(signer, [sectors[0]]);
+        set_array_paused(&mut world, signer, 1, is_paused);
+        world.read(signer, sectors[9]);
+        let waiting_calls = [2, 3, 4, 5].map(|index| submit_discard(&mut world, signer, sectors[index]));
+        world.run_arrays(signer, responsive_arrays);
+        world.advance_time(signer, Duration::from_secs(1));
+        let refused_calls = [world.write(signer, sectors[6]), world.begin_update(signer, sectors[7])];
+        let served_calls = [world.write(signer, sectors[0]), world.read(signer, sectors[1])];
+        let uncached_read = world.read(signer, sectors[8]);
+        world.run_arrays(signer, responsive_arrays);
+        let is_refused = |call| matches!(world.get_result(call), Some(Err(VolumeError::Unavailable(_))));
+        let is_served = |call| matches!(world.get_result(call), Some(Ok(_)));
+        assert!(waiting_calls.into_iter().all(|call| world.get_result(call).is_none()));
+        assert!(refused_calls.into_iter().all(is_refused));
+        assert!(served_calls.into_iter().all(is_served));
+        assert!(if is_paused { is_served(uncached_read) } else { is_refused(uncached_read) });
     }
 }

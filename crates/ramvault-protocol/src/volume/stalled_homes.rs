@@ -1,0 +1,81 @@
+//! Refuses calls to silent and paused homes while those together have half of `max_open_operations`.
+//!
+//! The limit applies at admission, because a sent write cannot fail without effect.
+
+use super::lock_scan::SILENCE_DIVISOR;
+use super::{VolumeError, VolumeState};
+
+/// What a new call does with one of its sectors.
+#[derive(Clone, Copy)]
+pub(super) enum SectorAccess {
+    Read,
+    /// A write or an update.
+    Write,
+    /// A discard or `WaitErased`, which needs the home even if the sector has a line.
+    Erase,
+}
+
+impl<C> VolumeState<C> {
+    /// Refuses an `access` of `sector` that would wait for a stalled `home`, if the stalled homes are at the limit.
+    pub(super) fn check_stalled_home_limit(
+        &self,
+        sector: u64,
+        home: usize,
+        access: SectorAccess,
+    ) -> Result<(), VolumeError> {
+        let limit = self.get_paused_write_limit();
+        // Another quarter is divided among the homes, so that one fault refuses no call to a home that is only late.
+        let is_within_reserve =
+            || self.arrays[home].open_operation_count < limit.div_ceil(2 * self.layout.home_count());
+        // A call that tests a reported home has its own limit, and must succeed if the fault has ended.
+        if self.scheduler.get_open_count() < limit
+            || !self.would_wait_for_stalled_home(sector, home, access)
+            || is_within_reserve()
+            || self.can_await_recovery(home)
+            || self.count_stalled_operations() < limit
+        {
+            return Ok(());
+        }
+        let timeout = self.config.operation_timeout / SILENCE_DIVISOR;
+        let cause =
+            self.get_reported_cause(home).unwrap_or_else(|| self.describe_timeout_after(home, timeout));
+        Err(VolumeError::Unavailable(cause))
+    }
+
+    /// A batch counts once for each of its stalled homes.
+    fn count_stalled_operations(&self) -> usize {
+        let homes = (0..self.layout.home_count()).filter(|&home| self.has_stalled_requests(home));
+        homes.map(|home| self.arrays[home].open_operation_count).sum()
+    }
+
+    fn has_stalled_requests(&self, home: usize) -> bool {
+        self.is_home_stalled(home) || self.has_stalled_reads(home)
+    }
+
+    fn has_stalled_reads(&self, home: usize) -> bool {
+        let (state, timeout) = (&self.arrays[home], self.config.operation_timeout / SILENCE_DIVISOR);
+        state.has_open_read()
+            && state.reads_silent_since.is_some_and(|since| since.saturating_add(timeout) <= self.now)
+    }
+
+    fn would_wait_for_stalled_home(&self, sector: u64, home: usize, access: SectorAccess) -> bool {
+        if !self.has_stalled_requests(home) {
+            return false;
+        }
+        let entry = self.sectors.find_key(sector as u32).map(|key| &self.sectors[key]);
+        let (has_line, is_attached) =
+            (entry.is_some_and(|entry| entry.line.is_some()), self.arrays[home].is_attached);
+        match access {
+            SectorAccess::Read if has_line => false,
+            SectorAccess::Read => {
+                let needs_answer =
+                    self.layout.cache_array().is_none() || entry.is_none_or(|entry| entry.value.is_none());
+                !is_attached
+                    || self.has_uncommitted_write(sector as u32)
+                    || (needs_answer && self.has_stalled_reads(home))
+            }
+            SectorAccess::Write => !has_line || !is_attached,
+            SectorAccess::Erase => true,
+        }
+    }
+}
