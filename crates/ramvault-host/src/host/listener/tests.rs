@@ -3,6 +3,8 @@ use std::net::SocketAddr;
 use std::sync::atomic::AtomicUsize;
 use std::sync::mpsc;
 
+use socket2::{Domain, Socket, Type};
+
 use super::*;
 use crate::control::{HostClient, Keyring, Request, accept_request};
 use crate::system::shut_down_listener;
@@ -126,4 +128,59 @@ fn a_handshake_outlasts_a_flood_from_its_own_address() {
             "expected one connection without a ticket, and one with it"
         );
     }
+}
+
+/// Sends a request after `flood_count` connections without a key, or as many as the kernel queues. Their threads do
+/// not run until the request has ended, as if they arrived faster than the host serves them.
+fn assert_request_succeeds_behind_flood(flood_count: usize) {
+    let root = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory::new(root.path());
+    KeyKind::ALL.iter().for_each(|&kind| assert!(directory.generate_key(kind).unwrap()));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, flood_address) = (listener.local_addr().unwrap(), SocketAddr::from(([127, 0, 0, 2], 0)));
+    let host_keyring = Keyring::load_for_host(&directory, LOCAL_HOST_NAME).unwrap();
+    let request_end = Arc::new(OnceLock::new());
+    let serve_connection = {
+        let request_end = Arc::clone(&request_end);
+        move |stream: Arc<TcpStream>, admission: &dyn Admission| {
+            if stream.peer_addr().is_ok_and(|peer| peer.ip() == flood_address.ip()) {
+                request_end.wait();
+            } else if let Ok((mut channel, ..)) =
+                accept_request(stream, LOCAL_HOST_NAME, &host_keyring, admission)
+            {
+                channel.send_json(&Ok::<(), String>(())).unwrap();
+            }
+        }
+    };
+    let connect_without_key = |_| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).ok()?;
+        socket.bind(&flood_address.into()).ok()?;
+        socket.connect_timeout(&address.into(), Duration::from_secs(2)).ok().map(|()| socket)
+    };
+    let host = Deployment::new_local(address, address).hosts.remove(0);
+    let client =
+        HostClient { host, keyring: Keyring::load_for_operator(&directory).unwrap(), volume_id: None };
+    let is_stopping = AtomicBool::new(false);
+    let result: anyhow::Result<()> = thread::scope(|scope| {
+        scope.spawn(|| accept_connections(&listener, ("control", LIMIT), &is_stopping, serve_connection));
+        let _sockets = Vec::from_iter((0..flood_count).map_while(connect_without_key));
+        let result = client.send_request(Request::EraseVolume);
+        is_stopping.store(true, Ordering::Relaxed);
+        request_end.get_or_init(|| ());
+        shut_down_listener(&listener);
+        result
+    });
+    result.unwrap_or_else(|error| panic!("the operator is locked out: {}", error.root_cause()));
+}
+
+#[test]
+fn a_request_succeeds_beside_slow_connections_below_the_limit() {
+    assert_request_succeeds_behind_flood(LIMIT - 1);
+}
+
+/// Open: `journal/bugs/peers-without-a-key-filled-the-control-port.md`.
+#[test]
+#[should_panic(expected = "the operator is locked out")]
+fn a_request_succeeds_while_a_flood_saturates_the_accept_loop() {
+    assert_request_succeeds_behind_flood(4 * LIMIT);
 }
