@@ -193,3 +193,19 @@ fn close_ends_a_cutover_whose_target_does_not_answer() {
         block_on(close.take().unwrap()).unwrap();
     }
 }
+
+/// The target has the old value, so the erasure cannot succeed.
+#[test]
+fn close_ends_a_wait_erased_that_waits_for_the_target() {
+    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let volume = attach(&source, 1000);
+    volume.write(1, b"old key").wait().unwrap();
+    let (result, (erasure, close)) =
+        migrate_with_interruption(&volume, &target, MigrationStep::Cutover, || {
+            let version = volume.discard(1).wait().unwrap();
+            (volume.wait_erased(1, version), volume.close())
+        });
+    assert!(matches!(result, Err(MigrationError::Interrupted { cause: Error::Closed, .. })), "{result:?}");
+    assert_eq!(erasure.wait(), Err(Error::Overloaded { cause: Overload::LifecycleChange }));
+    block_on(close).unwrap();
+}

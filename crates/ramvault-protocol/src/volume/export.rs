@@ -157,9 +157,14 @@ impl<C> VolumeState<C> {
         Ok(())
     }
 
-    /// Once this export has copied, an open `WaitErased` fails, because the target may still have the old value.
     fn end_export(&mut self) {
         self.withdraw_lifecycle_call();
+        self.cancel_export();
+    }
+
+    /// Once this export has copied, an open `WaitErased` fails, because the target may still have the old value.
+    /// Submit no further operation of that migration.
+    pub fn cancel_export(&mut self) {
         let Some(export) = self.export.take() else { return };
         for (id, _) in export.erasures.into_iter().chain(export.taken_erasures) {
             if !export.has_taken_sectors {

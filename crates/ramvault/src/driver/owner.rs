@@ -191,6 +191,8 @@ impl Owner {
             Input::Close(sender) => {
                 self.close_senders.retain(|sender| !sender.is_canceled());
                 self.close_senders.push(sender);
+                // A migration's inputs are refused from now on, so no operation may wait for one.
+                self.volume.cancel_export();
             }
         }
     }
