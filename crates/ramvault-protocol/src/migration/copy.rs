@@ -81,14 +81,18 @@ impl<'a, E: Environment> Comparison<'a, E> {
     }
 
     pub async fn compare_sectors(mut self, mut sectors: Vec<u64>) -> Result<MigrationReport, E> {
-        let mut stalled_count = 0;
+        let (mut stalled_count, mut had_failure) = (0, false);
         while !sectors.is_empty() {
             let remainder = self.run_pass(&sectors).await?;
             stalled_count = if remainder.sectors.len() < sectors.len() { 0 } else { stalled_count + 1 };
-            if stalled_count == MAX_STALLED_PASSES {
+            let has_failure = remainder.source_failure.is_some() || remainder.target_failure.is_some();
+            // The first pass after an outage writes the sectors, and only the next one can find them equal.
+            let needs_verification = had_failure && !has_failure;
+            had_failure = has_failure;
+            if stalled_count >= MAX_STALLED_PASSES && !needs_verification {
                 return Err(self.explain_stall(remainder));
             }
-            if remainder.source_failure.is_some() || remainder.target_failure.is_some() {
+            if has_failure {
                 self.environment.sleep(self.migration.retry_delay).await;
             }
             sectors = remainder.sectors;
@@ -202,3 +206,6 @@ impl<'a, E: Environment> Comparison<'a, E> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,113 @@
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::result::Result;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use super::*;
+use crate::migration::{Side, VolumeDescription};
+use crate::volume::{ArraySurvey, AttachCondition, Operation, Outcome, VolumeLayout};
+use crate::{ArrayId, VolumeId};
+
+/// A volume of one sector.
+struct MockVolume {
+    value: RefCell<SectorValue>,
+    /// How many further operations fail.
+    failure_count: Cell<usize>,
+    drops_writes: bool,
+}
+
+impl Attachment for MockVolume {
+    type Error = ();
+
+    async fn submit(&self, operation: Operation) -> Result<Outcome, ()> {
+        if self.failure_count.replace(self.failure_count.get().saturating_sub(1)) > 0 {
+            return Err(());
+        }
+        let Operation::Import { value, .. } = operation else {
+            return Ok(Outcome::Read(self.value.borrow().clone()));
+        };
+        if !self.drops_writes {
+            self.value.replace(value.clone());
+        }
+        Ok(Outcome::Written(value.version))
+    }
+}
+
+struct MockEnvironment;
+
+impl Environment for MockEnvironment {
+    type Error = ();
+    type Attachment = MockVolume;
+
+    async fn probe(&self, _: Side) -> Result<Vec<Result<ArraySurvey, ()>>, ()> {
+        unreachable!("a comparison does not probe")
+    }
+
+    async fn attach(&self, _: Side, _: AttachCondition) -> Result<MockVolume, ()> {
+        unreachable!("a comparison does not attach")
+    }
+
+    async fn sleep(&self, _: Duration) {}
+
+    fn report_progress(&self, _: Step, _: u64, _: u64) {}
+
+    fn is_lost(_: &()) -> bool {
+        false
+    }
+
+    fn is_corrupt(_: &()) -> bool {
+        false
+    }
+
+    fn is_permanent(_: &()) -> bool {
+        false
+    }
+}
+
+/// Copies one tombstone. `failure_counts` are those of the source and the target. Returns the verified count.
+fn copy_sector(failure_counts: [usize; 2], drops_writes: bool) -> Result<u64, MigrationError<()>> {
+    let tombstone =
+        SectorValue { version: VolumeVersion { epoch: 1, counter: 1 }, content: SectorContent::Discarded };
+    let [source, target] = [(0, tombstone), (1, SectorValue::UNWRITTEN)].map(|(index, value)| MockVolume {
+        value: value.into(),
+        failure_count: failure_counts[index].into(),
+        drops_writes,
+    });
+    let layout = VolumeLayout::new(1, 1, None, 16, [0; 16]).unwrap();
+    let description = VolumeDescription { id: VolumeId(ArrayId(Default::default())), layout };
+    let migration = Migration {
+        source: description.clone(),
+        target: description,
+        discarded_sectors: Default::default(),
+        may_fence_signer: false,
+        window: 1,
+        retry_delay: Duration::ZERO,
+        lifecycle_attempt_count: 1,
+    };
+    let source = Source { attachment: &source, epoch: 2, batch_check: &BatchCheck::new(false) };
+    let future = pin!(Comparison::new(&migration, &MockEnvironment, Some(source), &target).run());
+    let Poll::Ready(result) = future.poll(&mut Context::from_waker(Waker::noop())) else {
+        unreachable!("the mocks never wait")
+    };
+    result.map(|report| report.discarded_count)
+}
+
+#[test]
+fn an_outage_that_ends_before_the_last_pass_reports_no_different_sector() {
+    for failure_count in 0..MAX_STALLED_PASSES {
+        assert_eq!(copy_sector([failure_count, 0], false), Ok(1));
+        assert_eq!(copy_sector([0, failure_count], false), Ok(1));
+    }
+}
+
+#[test]
+fn a_longer_outage_or_a_lost_write_stops_the_copy() {
+    assert!(matches!(copy_sector([0, MAX_STALLED_PASSES], false), Err(MigrationError::Interrupted { .. })));
+    for failure_count in 0..MAX_STALLED_PASSES {
+        assert_eq!(
+            copy_sector([0, failure_count], true),
+            Err(MigrationError::DifferentSectors { sectors: vec![0] })
+        );
+    }
+}
