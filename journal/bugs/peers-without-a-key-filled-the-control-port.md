@@ -31,3 +31,14 @@ No design helps against a peer that saturates the link or the accept queue, or t
 `connections_without_a_key_do_not_lock_out_an_operator`, `eviction_takes_the_busiest_address_first_and_no_authenticated_connection`, `replayed_tickets_displace_no_newer_one_and_leave_half_of_the_connections` and `a_request_whose_response_is_lost_is_not_repeated`.
 
 `a_handshake_outlasts_a_flood_from_its_own_address` asserted that the oldest of 64 identical connections survives, which no rule can ensure. It now floods a real listener in each round trip of every connection of a real caller, and requires that the request runs exactly once.
+
+## Open: a saturated accept loop
+
+Connections that arrive faster than the daemon accepts them fill the kernel's queue, which then drops new ones from every caller. A ticket cannot help, because the daemon reads it only after the accept.
+
+| option | why it was not taken |
+|---|---|
+| A longer queue, or a faster loop | It only raises the rate that a flood needs, and a longer queue delays every request |
+| A limit per address | The daemon learns the address after the accept, and the flood can share the caller's |
+
+Neither was built or measured. `a_request_succeeds_while_a_flood_saturates_the_accept_loop` is expected to fail. To be deterministic, it blocks the threads of the flood's connections instead of outpacing them.

@@ -10,6 +10,22 @@
 
 **Cost.** Those writes fail as `Unavailable`, although the home might have answered in time.
 
-**Not covered.** The two limits are separate, and that of direct writes is per home. So several silent homes, or direct writes beside batches that wait for lines, can still take all operations until the report.
-
 **Test.** `a_burst_of_writes_to_a_silent_home_refuses_no_call_to_another`.
+
+## Several silent homes, and reads
+
+The limit of direct writes was per home, so two silent homes took all operations. Reads, and discards of a sector with a line, had no limit.
+
+**Fix.** One admission rule replaces that limit: a call that would wait for a silent or paused home is refused while all such homes together have half of `max_open_operations`.
+A read counts as waiting only if the home has left reads or confirmations unanswered, or its sector has an uncommitted write, because a paused home still answers reads.
+
+**Failed attempt.** With the shared half alone, a paused home made a home with one late confirmation refuse its calls. A further quarter is now divided among the homes.
+
+**Cost.** Reads and updates of such a home can now fail early too.
+
+**Tests.** `a_burst_of_writes_to_two_silent_homes_refuses_no_call_to_another`, `a_burst_of_reads_or_discards_to_a_silent_home_refuses_no_call_to_another` and `a_stalled_home_at_its_limit_refuses_only_the_calls_that_would_wait_for_it`.
+
+## Open: the first fifth of `operation_timeout`
+
+Until then a silent home looks like a healthy one, which may have all of `max_open_operations`. A lower limit would refuse bursts that a healthy volume serves, and a sent write cannot be withdrawn.
+With the defaults it takes about 16,000 calls per second to the stalled homes. `a_burst_in_the_first_second_of_a_homes_silence_refuses_no_call_to_another` is expected to fail.
