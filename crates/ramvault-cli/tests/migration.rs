@@ -382,6 +382,41 @@ fn a_target_that_loses_a_home_after_the_retirement_is_replaced() {
     assert_copy(&target.attach(), &expected);
 }
 
+fn lose_array(cluster: &TestCluster, array: usize) {
+    cluster.kill_members(&[0, 1, 2, 3].map(|slot| (array, slot)));
+    cluster.wait_for_status(|status| status.arrays[array].state == ramvault_host::ArrayState::Lost);
+}
+
+#[test]
+fn migrate_advises_no_replacement_of_a_target_that_has_lost_its_cache_array() {
+    let [source, failed, target] = [(); 3].map(|()| TestCluster::start(1, 64));
+    crash_before_activation(source.attach(), &failed);
+    lose_array(&failed, 1);
+    let mut replacement = create_migration(&source, &target);
+    replacement.arg("--failed-target").arg(failed.directory());
+    for mut command in [create_migration(&source, &failed), replacement] {
+        let output = command.arg("--force").output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(!message.contains("--failed-target"), "{message}");
+        assert!(!message.contains(target.directory().to_str().unwrap()), "{message}");
+        assert_refusal(output, &format!("{} has lost the cache array", failed.directory().display()));
+    }
+}
+
+#[test]
+fn migrate_names_the_replacement_if_that_has_lost_an_array() {
+    let [source, failed, target] = [(); 3].map(|()| TestCluster::start(1, 64));
+    crash_before_activation(source.attach(), &failed);
+    let mut command = create_migration(&source, &target);
+    command.args(["--force", "--failed-target"]).arg(failed.directory());
+    let (failed_path, target_path) = (failed.directory().display(), target.directory().display());
+    lose_array(&target, 0);
+    let expected = format!("If {failed_path} is retired, add --failed-target {target_path}");
+    assert_refusal(command.output().unwrap(), &expected);
+    lose_array(&target, 1);
+    assert_refusal(command.output().unwrap(), &format!("{target_path} has lost the cache array"));
+}
+
 #[test]
 fn a_forced_replacement_fences_the_signer_that_hangs_in_its_migration() {
     let [source, failed, target] = [(); 3].map(|()| TestCluster::start(1, 64));

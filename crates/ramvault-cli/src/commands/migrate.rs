@@ -13,8 +13,9 @@ use ramvault::{
     Error, MigrationError, MigrationReport, MigrationSpec, MigrationStep, Options, Volume, block_on,
     force_replace_migration_target, migrate_unused_volume, migrate_volume, replace_migration_target,
 };
-use ramvault_host::{Cluster, LifecycleState};
+use ramvault_host::{ArrayState, Cluster, LifecycleState};
 use ramvault_protocol::migration::Side;
+use ramvault_protocol::volume::ArrayName;
 
 use self::sector_list::{load_discard_list, save_sector_list};
 use crate::arguments::{AttachArguments, ClusterArguments};
@@ -107,8 +108,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             result => break result,
         }
     };
-    let report =
-        result.map_err(|error| explain_error(&error, discarded_sectors, &arguments.target_directory))?;
+    let report = result.map_err(|error| match &error {
+        MigrationError::Interrupted {
+            step: MigrationStep::Probe(Side::Target) | MigrationStep::Activate,
+            cause: Error::Lost { cause },
+        } => anyhow!(
+            "{error}\n{}",
+            explain_lost_array(cause.get_array(), &failed_targets, &target, &arguments)
+        ),
+        _ => explain_error(&error, discarded_sectors, &arguments.target_directory),
+    })?;
     (failed_targets.iter().chain([&source]))
         .try_for_each(Cluster::record_finished_migration)
         .context("the migration has succeeded, but `down` will need --force")?;
@@ -161,18 +170,54 @@ fn explain_error(
                 Err(cause) => anyhow!("{error}\n{cause:#}"),
             }
         }
-        MigrationError::Interrupted {
-            step: MigrationStep::Probe(Side::Target) | MigrationStep::Activate,
-            cause: Error::Lost { .. },
-        } => anyhow!(
-            "{error}\nKeep both volumes, and migrate to another one. If the source is retired, add --failed-target {}. \
-             A target that is active already cannot be replaced",
-            target_directory.display()
-        ),
         MigrationError::OutdatedProbe { .. } | MigrationError::Interrupted { .. } => {
             anyhow!("{error}\nRun the same command again to continue")
         }
         _ => anyhow!("{error}"),
+    }
+}
+
+/// Returns the advice for the loss of `array` in `target` or in one of `failed_targets`.
+fn explain_lost_array(
+    array: ArrayName,
+    failed_targets: &[Cluster],
+    target: &Cluster,
+    arguments: &Arguments,
+) -> String {
+    let find_leading_index = |cluster: &Cluster| {
+        let layout = cluster.load_credential().ok()?.create_layout();
+        Some(layout.get_leading_array()).filter(|&index| layout.get_array_name(index) == array)
+    };
+    let is_lost =
+        |cluster: &Cluster, index: usize| cluster.get_status().arrays[index].state == ArrayState::Lost;
+    // The error does not name the volume. A failed target stops a migration only by its leading array.
+    let mut is_ambiguous = false;
+    for (failed, path) in failed_targets.iter().zip(&arguments.failed_directories) {
+        let Some(index) = find_leading_index(failed) else { continue };
+        if is_lost(failed, index) {
+            return format!(
+                "Keep all volumes. {} has lost {array}, the only proof that it never served, so it cannot be replaced",
+                path.display()
+            );
+        }
+        is_ambiguous = true;
+    }
+    if is_ambiguous && target.get_status().get_state() != ArrayState::Lost {
+        return "Keep all volumes. `ramvault status` shows no such loss in a target, so run the same command again"
+            .to_owned();
+    }
+    let path = arguments.target_directory.display();
+    let predecessor =
+        arguments.failed_directories.last().unwrap_or(&arguments.source.cluster.directory).display();
+    match find_leading_index(target) {
+        Some(_) => format!(
+            "Keep all volumes. {path} has lost {array}, the only proof that it never served, so another target can \
+             replace it only if {predecessor} is not retired"
+        ),
+        None => format!(
+            "Keep all volumes, and migrate to another one. If {predecessor} is retired, add --failed-target {path}. \
+             A target that is active already cannot be replaced"
+        ),
     }
 }
 
