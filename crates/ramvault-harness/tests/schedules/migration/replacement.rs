@@ -79,6 +79,27 @@ fn a_migration_to_a_replaced_target_is_not_complete() {
     assert_only_serving_volume(&mut testbed, OTHER_TARGET);
 }
 
+/// Success would let `down` erase that volume.
+#[test]
+fn an_unrelated_volume_does_not_pass_for_an_aborted_target() {
+    for has_cache in [true, false] {
+        let mut testbed = start_testbed(has_cache, 2, 0);
+        testbed.migrate(TARGET).unwrap();
+        testbed.failed_targets = vec![OTHER_TARGET];
+        let result = testbed.migrate(TARGET);
+        assert!(matches!(result, Err(MigrationError::WrongLifecycle { .. })), "{result:?}");
+
+        // The source names only the first volume of a chain.
+        let mut testbed = start_testbed(has_cache, 3, 0);
+        crash_before_activation(&mut testbed);
+        testbed.failed_targets = vec![TARGET];
+        testbed.migrate(OTHER_TARGET).unwrap();
+        testbed.failed_targets.push(THIRD_TARGET);
+        let result = testbed.migrate(OTHER_TARGET);
+        assert!(matches!(result, Err(MigrationError::IrreplaceableTarget { .. })), "{result:?}");
+    }
+}
+
 #[test]
 fn a_target_that_has_served_is_not_replaced() {
     let mut testbed = start_testbed(true, 2, 0);
