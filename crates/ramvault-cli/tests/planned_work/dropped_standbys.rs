@@ -2,7 +2,8 @@
 
 use std::cell::Cell;
 use std::fs::{self, File};
-use std::net::SocketAddr;
+use std::io::{self, Read};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::num::NonZeroU32;
 use std::process::Command;
 use std::thread;
@@ -12,7 +13,7 @@ use ramvault_harness::fleet::run_program;
 use ramvault_host::{Cluster, ClusterStatus, MoveOptions, PortReservation};
 use ramvault_protocol::MemoryPlan;
 
-use crate::support::deployment::TestHost;
+use crate::support::deployment::{TestHost, allocate_loopback_ip};
 use crate::support::{
     Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until, wait_with_timeout,
 };
@@ -242,6 +243,56 @@ fn a_host_that_has_missed_a_layout_starts_no_enclave_on_its_dropped_standby() {
     let generation = Some(cluster.cluster().get_layout().generation);
     cluster.wait_for_status(|status| has_enclave() || status.hosts[13].layout_generation == generation);
     assert!(!has_enclave(), "h13 runs an enclave beside the 3 members of h12");
+}
+
+/// Returns an address that forwards to `target`, and closes each connection after `max_reply_bytes`.
+fn start_truncating_proxy(target: SocketAddr, max_reply_bytes: u64) -> SocketAddr {
+    let listener = TcpListener::bind((allocate_loopback_ip(), 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    let forward_connection = move |mut client: TcpStream| {
+        let server = TcpStream::connect(target)?;
+        let (mut client_copy, mut server_copy) = (client.try_clone()?, server.try_clone()?);
+        thread::spawn(move || io::copy(&mut client_copy, &mut server_copy));
+        io::copy(&mut server.take(max_reply_bytes), &mut client).and(client.shutdown(Shutdown::Both))
+    };
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            thread::spawn(move || forward_connection(client));
+        }
+    });
+    address
+}
+
+#[test]
+fn a_minority_that_has_missed_a_layout_starts_no_enclave_on_a_dropped_standby() {
+    const MINORITY: [usize; 5] = [7, 8, 9, 10, 13];
+    let (cluster, mut hosts) = start_with_full_domain();
+    let old_states = MINORITY.map(|index| {
+        let path = hosts[index].directory().get_host_path(&hosts[index].name).join("state.json");
+        (fs::read(&path).unwrap(), path)
+    });
+    assign_standbys(&cluster, &[]);
+    let mut text = fs::read_to_string(cluster.directory().join("hosts.toml")).unwrap();
+    for index in (0..hosts.len()).filter(|index| !MINORITY.contains(index)) {
+        // The minority gets the heartbeats of 4 other hosts, but no layout, which is larger.
+        let address = hosts[index].address.address();
+        let proxy = start_truncating_proxy(address, if [1, 2, 4, 5].contains(&index) { 2048 } else { 0 });
+        text = text.replace(&format!("\"{address}\""), &format!("\"{proxy}\""));
+    }
+    for (index, (state, path)) in MINORITY.into_iter().zip(old_states) {
+        hosts[index].kill_daemon();
+        fs::write(path, state).unwrap();
+        fs::write(hosts[index].directory().get_deployment_path(), &text).unwrap();
+    }
+    MINORITY.into_iter().for_each(|index| hosts[index].start());
+
+    hosts[3].kill();
+    let has_enclave = || !hosts[13].directory().find_enclaves("h13").unwrap().is_empty();
+    let log_path = hosts[13].directory().get_log_path("h13");
+    wait_until("the slot of h3 is due on h13", || {
+        has_enclave() || fs::read_to_string(&log_path).unwrap().contains("layout not confirmed")
+    });
+    assert!(!has_enclave(), "h13 has started an enclave on its dropped standby");
 }
 
 #[test]

@@ -195,10 +195,12 @@ impl Service {
         let decision_time = Instant::now();
         // A layout that this host has missed may have given the room of its standby to a member.
         let mut resumed = self.standbys.unconfirmed_activations.lock().clone();
+        let mut responders = BTreeSet::new();
         if watch.has_due_slot(&round, &live_slots, decision_time) || !resumed.is_empty() {
-            let Some(responders) = self.confirm_layout(layout, |name| heartbeats.contains_key(name)) else {
+            let Some(names) = self.confirm_layout(layout, |name| heartbeats.contains_key(name)) else {
                 return;
             };
+            responders = names;
             resumed.retain(|id, _| round.has_slot_majority(id.array, &responders));
         }
         // The member that has answered may be this host's own.
@@ -216,7 +218,16 @@ impl Service {
         let unconfirmed = self.prune_unconfirmed_activations(layout, &activations);
         activations.extend(unconfirmed.into_iter().filter(|(id, _)| resumed.contains_key(id)));
         let round = Round { layout, host_name, heartbeats: &heartbeats };
+        let existing_slots = BTreeSet::from_iter(activations.keys().copied());
         watch.update_activations(&round, &live_slots, &mut activations, decision_time);
+        // A reply with a newer layout is larger than a heartbeat, so exactly those replies can be missing.
+        activations.retain(|id, _| {
+            let is_permitted = existing_slots.contains(id) || round.has_slot_majority(id.array, &responders);
+            if !is_permitted {
+                tracing::warn!(array = id.array, slot = id.slot, "standby waits: layout not confirmed");
+            }
+            is_permitted
+        });
         self.supervisor.set_repair_share(watch.compute_repair_share(&round, &activations, Instant::now()));
         if activations != previous {
             log_changes(layout, &previous, &activations);
