@@ -151,6 +151,21 @@ fn blank_enclaves_are_no_loss_while_silent_hosts_may_have_healed_their_slots() {
     assert_eq!(derive_with_silent_hosts(&members, 10), ArrayState::Lost);
 }
 
+/// Open: a reboot gives the same answers (`journal/bugs/replacement-machines-reported-a-loss.md`).
+#[test]
+#[should_panic(expected = "an intact array is reported as lost")]
+fn new_machines_at_the_addresses_of_cut_off_members_are_no_loss() {
+    let members = create_members();
+    assert_eq!(derive_state(&members).0, ArrayState::Healthy);
+    // Slots 0 to 3 still vote behind a partition. The new hosts have seen no exit, and know of no incumbent.
+    let mut answers = members.clone();
+    answers[..4].iter_mut().for_each(restart_blank);
+    for answer in &mut answers[4..] {
+        answer.report.connected_members = (4..13).filter(|&slot| slot != answer.slot).collect();
+    }
+    assert_ne!(derive_state(&answers).0, ArrayState::Lost, "an intact array is reported as lost");
+}
+
 #[test]
 fn a_joiner_whose_last_replies_may_be_delayed_is_no_loss() {
     let mut members = create_members();
