@@ -20,6 +20,6 @@ A rule therefore either reports a loss that is not permanent, or never reports o
 
 ## What limits the harm
 
-[`down`](down-trusted-an-assumed-loss.md) refuses in this state, and [`upgrade`](upgrade-made-a-false-loss-real.md) leaves that array's `min_release`. The runbook says to power a machine off before another takes its address.
+[`down`](down-trusted-an-assumed-loss.md) refuses in this state, and [`upgrade`](upgrade-made-a-false-loss-real.md) leaves that array's `min_release`. The runbook says to check first that the old machines are down.
 
 **Test.** `new_machines_at_the_addresses_of_cut_off_members_are_no_loss` is expected to fail.

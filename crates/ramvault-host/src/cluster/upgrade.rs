@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
+use ramvault_channel::ReleaseCertificate;
+use ramvault_protocol::Release;
 
-use super::commit::CONFLICT_MESSAGE;
+use super::commit::{CONFLICT_MESSAGE, is_legacy_host};
 use super::replace::{Replacement, check_min_release, is_empty};
 use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostClient, Request};
@@ -17,6 +19,15 @@ pub struct UpgradeOptions {
     pub margin: Option<u8>,
     /// The longest wait for one member to become a voter.
     pub timeout: Duration,
+}
+
+/// The loss may be false, so the blank slots' voters may return. A host of release 0.1.0 would then end them all at
+/// once. And a build that does not start would hide a real loss.
+fn may_upgrade_blank_slots(status: &ClusterStatus, release: Release) -> bool {
+    !status.hosts.iter().any(|host| is_legacy_host(status, &host.name))
+        && status
+            .iter_members()
+            .any(|member| member.is_voter() && member.has_answered() && member.release == release)
 }
 
 impl Cluster {
@@ -88,30 +99,39 @@ impl Cluster {
                 Ok(())
             },
         );
-        let result = result.and_then(|()| self.upgrade_blank_slots(&lost_arrays, build));
+        let result = result.and_then(|()| self.upgrade_blank_slots(&lost_arrays, certificate));
         let result = result.and_then(|()| match options.keep_min_release {
-            // The loss may be only assumed, so their members must stay admissible.
-            _ if !lost_arrays.is_empty() => bail!(
-                "arrays {lost_arrays:?} are lost and were not upgraded, so min_release is unchanged; all other arrays run \
-                 release {release}"
-            ),
             true => Ok(()),
-            false => self.raise_min_release(build, options.timeout, progress),
+            false => self.raise_min_release(build, &lost_arrays, options.timeout, progress),
         });
-        result.and(self.restore_retired_slots()).map(|()| slots.len())
+        result.and(self.restore_retired_slots())?;
+        ensure!(
+            lost_arrays.is_empty(),
+            "arrays {lost_arrays:?} are lost, so they were not upgraded and keep their min_release; all other arrays \
+             run release {release}{}",
+            if options.keep_min_release { "" } else { " and refuse older ones" }
+        );
+        Ok(slots.len())
     }
 
     /// Under a newer host, a blank enclave of protocol version 2 does not show signers the loss. No occupancy is
     /// named, because that would hide the loss under an older host.
-    fn upgrade_blank_slots(&self, lost_arrays: &[usize], build: &Build) -> Result<()> {
+    pub(super) fn upgrade_blank_slots(
+        &self,
+        lost_arrays: &[usize],
+        certificate: &ReleaseCertificate,
+    ) -> Result<()> {
         if lost_arrays.is_empty() {
             return Ok(());
         }
         let (status, base) = (self.get_status(), self.get_layout());
+        if !may_upgrade_blank_slots(&status, certificate.release) {
+            return Ok(());
+        }
         let mut layout = Layout::clone(&base);
         for member in status.iter_members().filter(|member| lost_arrays.contains(&member.array)) {
             if member.report.is_blank && is_empty(&status, member) {
-                layout.get_member_mut(member.get_id()).certificate = build.certificate().clone();
+                layout.get_member_mut(member.get_id()).certificate = certificate.clone();
             }
         }
         if layout.has_same_plan(&base) { Ok(()) } else { self.commit_layout(&base, layout, &status) }
@@ -126,22 +146,41 @@ impl Cluster {
         let Some((_, admitted)) = base.iter_members().find(|(_, member)| !is_retired(member)) else {
             return Ok(());
         };
+        // An array that was lost during an upgrade still admits its members, and only `replace_members` may end them.
+        let is_refused = |&(id, member): &(SlotId, &MemberLayout)| {
+            let mut peers = status.arrays[id.array].members.iter();
+            peers.any(|peer| peer.report.min_release > member.certificate.release)
+        };
         let mut layout = Layout::clone(&base);
-        for (id, _) in base.iter_members().filter(|(_, member)| is_retired(member)) {
+        for (id, _) in base.iter_members().filter(is_refused) {
             layout.get_member_mut(id).certificate = admitted.certificate.clone();
         }
         if layout.has_same_plan(&base) { Ok(()) } else { self.commit_layout(&base, layout, &status) }
     }
 
-    fn raise_min_release(&self, build: &Build, timeout: Duration, progress: Progress) -> Result<()> {
+    /// It omits `lost_arrays`: their loss may be false, so their members must stay admissible.
+    fn raise_min_release(
+        &self,
+        build: &Build,
+        lost_arrays: &[usize],
+        timeout: Duration,
+        progress: Progress,
+    ) -> Result<()> {
         let (start, release) = (Instant::now(), build.certificate().release);
-        let is_pending =
-            |array: &&ArrayStatus| array.members.iter().any(|member| member.report.min_release < release);
+        let is_pending = |array: &&ArrayStatus| {
+            array
+                .members
+                .iter()
+                .any(|member| member.report.min_release < release && !lost_arrays.contains(&member.array))
+        };
         for attempt in 0.. {
             let status = self.get_status();
             let layout = self.get_layout();
             ensure!(
-                layout.iter_members().all(|(_, member)| member.certificate.release >= release),
+                layout
+                    .iter_members()
+                    .all(|(id, member)| member.certificate.release >= release
+                        || lost_arrays.contains(&id.array)),
                 CONFLICT_MESSAGE
             );
             // One proposer per array avoids competing ballots; each attempt asks the next slot.

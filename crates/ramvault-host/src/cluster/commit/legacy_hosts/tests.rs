@@ -303,3 +303,29 @@ fn a_silent_member_is_not_drained_before_a_scrub_pass() {
     let error = cluster.drain_host("h0", None, Duration::ZERO, &|_, _, _| ()).unwrap_err();
     assert!(error.to_string().contains("may need a scrub pass"), "{error:#}");
 }
+
+/// The blank enclaves may run on new machines at the addresses of cut-off hosts, which fetch the layout on their return.
+#[test]
+fn blank_slots_keep_their_build_while_a_host_runs_the_first_release() {
+    for (legacy_hosts, expected_count) in [(0..HOST_COUNT, 0), (4..HOST_COUNT, 0), (0..0, 4)] {
+        let hosts = MockHosts::start(legacy_hosts);
+        let mut certificate = hosts.get_layout().get_member(FIRST_SLOT).certificate.clone();
+        certificate.release += 1;
+        let mut state = hosts.state.lock();
+        for member in &mut Arc::make_mut(&mut state.layout).arrays[1].members {
+            member.certificate = certificate.clone();
+        }
+        for member in &mut state.members {
+            if member.array == 1 {
+                member.release = certificate.release;
+            } else if member.array == 0 && member.slot < 4 {
+                (member.report.state, member.report.is_blank) = (crate::MemberState::Refilling, true);
+            }
+        }
+        drop(state);
+        hosts.save_layout(|_| ());
+        Cluster::open(hosts.directory.path()).unwrap().upgrade_blank_slots(&[0], &certificate).unwrap();
+        let members = &hosts.get_layout().arrays[0].members;
+        assert_eq!(members.iter().filter(|member| member.certificate == certificate).count(), expected_count);
+    }
+}
