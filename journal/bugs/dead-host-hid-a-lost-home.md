@@ -14,8 +14,7 @@ Each attach needs fresh answers that show the loss. A standby's enclave has not 
 
 Attaches still fail until that command, and without a free standby until the host runs again. Nothing stores the loss, and a silent slot alone may be a member that serves the predecessor.
 
-A model tester of the operator's commands found a wider trigger. After a loss by reboots, the hosts assume the exits only while every host with a standby of that home answers. If one dies, no slot counts as exited, and `declare-dead` refuses too.
-Accepting the declaration then was rejected: [new machines beside cut-off ones](replacement-machines-reported-a-loss.md) look the same, and a declaration cannot be undone. Start that host again.
+After a loss by reboots, [the command refuses](declare-dead-refuses-a-loss-by-reboots.md).
 
 `declare_dead_lets_signers_attach_beside_a_lost_home_with_a_dead_host` failed before.
 `an_attach_succeeds_beside_a_lost_home_that_no_longer_shows_its_loss` shows the limit, and is expected to fail.

@@ -247,6 +247,24 @@ fn declare_dead_lets_signers_attach_beside_a_lost_home_with_a_dead_host() {
     });
 }
 
+/// Open: see journal/bugs/declare-dead-refuses-a-loss-by-reboots.md.
+#[test]
+#[should_panic(expected = "too few to refill from")]
+fn declare_dead_restores_a_loss_by_reboots_beside_a_dead_standby_host() {
+    let (cluster, mut hosts) = start_deployment(7, &[]);
+    let slots = [list_slots(&cluster, "h0"), list_slots(&cluster, "h1")].concat();
+    hosts[..2].iter_mut().for_each(|host| host.kill());
+    hosts[..2].iter_mut().for_each(|host| host.start());
+    let status = cluster.wait_for_status(|status| status.arrays[0].state == ArrayState::Lost);
+    let has_standby = |name: &str| status.arrays[0].standbys.iter().any(|standby| standby.host == name);
+    hosts[2..].iter_mut().find(|host| has_standby(&host.name)).unwrap().kill();
+    cluster.wait_for_status(|status| {
+        slots.iter().all(|&slot| status.arrays[0].members[slot].report.may_have_incumbent)
+    });
+    let slots = Vec::from_iter(slots.iter().map(usize::to_string)).join(",");
+    assert_success(cluster.run(&["declare-dead", "--array=0", "--slots", &slots]));
+}
+
 #[test]
 fn a_dead_hosts_slots_can_be_moved_and_declared_dead_beside_a_damaged_sector() {
     let (cluster, mut hosts) = start_deployment(6, &["--standbys=0"]);
