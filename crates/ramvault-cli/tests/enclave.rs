@@ -19,7 +19,7 @@ use ramvault_enclave::control::{
 };
 use ramvault_protocol::{Role, Slot};
 use support::enclave::{Array, CONTROL_TIMEOUT, Enclave, read_process_number};
-use support::{ENCLAVE, wait_with_timeout};
+use support::{ENCLAVE, Signal, send_signal, wait_with_timeout};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -195,6 +195,35 @@ fn obeys_an_abort_only_behind_an_unanswered_status_request() {
     socket.write_all(b"\"GetStatus\"\n\"GetBootKey\"\n\"Abort\"\n\"GetBootKey\"\n").unwrap();
     assert_eq!(lines.take(4).count(), 3, "the enclave has continued after `Abort`");
     assert!(array.enclaves[0].process.wait().unwrap().success());
+}
+
+#[test]
+fn an_enclave_that_resumes_with_a_queued_abort_replaces_no_member() {
+    // Exceeds the longest interval between two `Join` requests, and a probe of the incumbent.
+    const OBSERVATION_TIME: Duration = Duration::from_secs(2);
+    let mut array = start_array(1000);
+    let joiner = Enclave::start(ENCLAVE, "127.0.0.1:0".parse().unwrap());
+    let incumbent = std::mem::replace(&mut array.enclaves[0], joiner);
+    let joiner_pid = array.enclaves[0].process.id();
+    let name = format!("ramvault-test-abort/{joiner_pid}");
+    let request = Request::Supervise { socket_name: Some(name.clone()) };
+    array.enclaves[0].control.call(&request, CONTROL_TIMEOUT).unwrap();
+    array.assign_slot(0);
+    wait_with_timeout("the joiner reaches the voters", TIMEOUT, || {
+        array.enclaves[0].get_status().transport.slots[1..].iter().all(|slot| slot.is_connected)
+    });
+    for pid in [joiner_pid, incumbent.process.id()] {
+        send_signal(pid, Signal::STOP);
+        std::thread::sleep(OBSERVATION_TIME);
+    }
+    let expected = array.enclaves[1].get_status().member.record.slots[0];
+    let mut socket = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).unwrap()).unwrap();
+    socket.write_all(b"\"GetStatus\"\n\"Abort\"\n").unwrap();
+    send_signal(joiner_pid, Signal::CONT);
+    assert!(array.enclaves[0].process.wait().unwrap().success());
+    std::thread::sleep(OBSERVATION_TIME);
+    let occupancy = array.enclaves[1].get_status().member.record.slots[0];
+    assert_eq!(occupancy, expected, "the aborted enclave has replaced the paused member");
 }
 
 #[test]

@@ -62,14 +62,18 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
         }
 
         let now = origin.elapsed();
-        if let Some(service) = &mut enclave.service {
+        // After a pause, an iteration could ask to join ahead of an `Abort`, which `events` may not show yet.
+        if enclave.service.as_ref().is_some_and(Service::may_join) {
+            control_state = enclave.serve_batch(&mut control, poll.registry(), now);
+        }
+        if let Some(service) = enclave.service.as_mut().filter(|_| control_state != ControlState::Closed) {
             service.run_iteration(now);
         }
         if let Some(service) = enclave.service.take_if(|service| service.is_retired()) {
             service.shut_down();
             return Ok(());
         }
-        if control_state != ControlState::Blocked {
+        if matches!(control_state, ControlState::Ready | ControlState::Retrying) {
             control_state = enclave.serve_batch(&mut control, poll.registry(), now);
         }
         if control_state == ControlState::Closed {

@@ -183,6 +183,11 @@ impl Service {
         self.member.role() == Role::Retired
     }
 
+    /// Returns whether no record has listed the member yet.
+    pub(crate) fn may_join(&self) -> bool {
+        matches!(self.member.role(), Role::Blank | Role::Prefilling)
+    }
+
     /// Closes the sockets of a retired member, so that its successor can take the port, and then wipes it.
     pub(crate) fn shut_down(self) {
         let Self { mut member, endpoint, array_id, slot, .. } = self;
@@ -204,7 +209,7 @@ impl Service {
             self.member.record_partial_message(time);
         }
         // An enclave that started beside its incumbent knows that this is alive.
-        if matches!(self.member.role(), Role::Blank | Role::Prefilling) && self.listener_takeover.is_none() {
+        if self.may_join() && self.listener_takeover.is_none() {
             let is_version_1 =
                 |(_, member): &(_, Identity)| self.endpoint.get_session_version(member.key) == Some(1);
             let slots =

@@ -20,7 +20,7 @@ pub struct Enclave {
 }
 
 impl Enclave {
-    fn start(executable: &str, address: Address) -> Self {
+    pub fn start(executable: &str, address: Address) -> Self {
         let (mut control, stdin) = ControlClient::create_pair().unwrap();
         let process = Command::new(executable).stdin(stdin).stderr(Stdio::null()).spawn().unwrap();
         let key = control.get_boot_key(CONTROL_TIMEOUT).unwrap();
