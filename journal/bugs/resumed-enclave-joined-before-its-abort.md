@@ -1,6 +1,6 @@
 # A resumed enclave asked to join before it read its Abort
 
-**Found** by reading the [previous fix](stale-proof-got-a-resumed-voter-killed.md), and reproduced on enclave processes.
+**Found** by reading the [previous fix](stale-proof-killed-a-resumed-voter.md), and reproduced on enclave processes.
 
 **How it showed.** A paused joiner had an `Abort` queued. It resumed while the slot's member was paused, sent `Join`, and exited. The voters replaced the live member with the dead joiner, which cost one member.
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use ramvault_channel::{Evidence, MinReleaseOrder, Refusal};
 use ramvault_protocol::{
-    ArrayId, Genesis, MemberConfig, MemberStatus, NodeKey, PrefillKind, Release, Slot, SlotSet,
+    ArrayId, Genesis, MemberConfig, MemberStatus, NodeKey, PrefillKind, Release, Slot, SlotSet, Timestamp,
 };
 use ramvault_transport::{Address, TransportStatus};
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,12 @@ pub const MAX_BATCH_REQUESTS: usize = 128;
 pub enum Request {
     /// A host's first request. With `socket_name`, the enclave also accepts control connections of its own
     /// user at that abstract Unix socket. A descriptor sent with the request replaces standard error.
-    Supervise { socket_name: Option<String> },
+    Supervise {
+        socket_name: Option<String>,
+        /// Whether this host sends [`Request::RenewJoinLease`]. Under one that does not, no candidate needs a lease.
+        #[serde(default)]
+        supports_join_leases: bool,
+    },
     /// Answered with [`Response::BootKey`].
     GetBootKey,
     /// Binds the listener; TCP port 0 picks a port. Answered with [`Response::Listening`].
@@ -66,6 +71,9 @@ pub enum Request {
     /// Makes the enclave exit in any role, but only if it finds this queued behind a `GetStatus`. An enclave that
     /// has answered that and continued may have joined since the host decided, and ignores it.
     Abort,
+    /// Lets a standby, or a successor that has heard its incumbent, join until 8 s after the status that had
+    /// `challenge` as its [`EnclaveStatus::lease_challenge`].
+    RenewJoinLease { challenge: Timestamp },
 }
 
 /// Everything that an enclave needs to serve one slot.
@@ -183,6 +191,9 @@ pub struct EnclaveStatus {
     /// A successor is ready, and the connected owner has not shown that it can reach that one.
     #[serde(default)]
     pub has_unreachable_successor: bool,
+    /// The enclave's clock, while it needs [`Request::RenewJoinLease`] to join.
+    #[serde(default)]
+    pub lease_challenge: Option<Timestamp>,
 }
 
 /// What is protected from being swapped to disk.

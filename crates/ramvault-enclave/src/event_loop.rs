@@ -26,6 +26,8 @@ struct Enclave {
     service: Option<Service>,
     registry: Arc<Registry>,
     wakeup_count: u64,
+    /// That of the last `Supervise`.
+    supports_join_leases: bool,
 }
 
 /// Runs an enclave until its member leaves or is replaced, or no host can control it any longer.
@@ -36,8 +38,15 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
     let mut control = ControlServer::new(control_socket, &registry)?;
     let boot_key = BootKey::generate();
     let key = boot_key.get_public_key();
-    let mut enclave =
-        Enclave { key, boot_key: Some(boot_key), listener: None, service: None, registry, wakeup_count: 0 };
+    let mut enclave = Enclave {
+        key,
+        boot_key: Some(boot_key),
+        listener: None,
+        service: None,
+        registry,
+        wakeup_count: 0,
+        supports_join_leases: false,
+    };
     let mut control_state = ControlState::Ready;
     let origin = Instant::now();
     loop {
@@ -122,7 +131,14 @@ impl Enclave {
 
     fn handle_request(&mut self, now: Timestamp, request: Request) -> Result<Response, RequestError> {
         match (request, &mut self.service) {
-            (Request::Supervise { .. } | Request::Abort, _) => Ok(Response::Done),
+            (Request::Supervise { supports_join_leases, .. }, service) => {
+                self.supports_join_leases = supports_join_leases;
+                if let Some(service) = service {
+                    service.join_lease.is_supported_by_host = supports_join_leases;
+                }
+                Ok(Response::Done)
+            }
+            (Request::Abort, _) => Ok(Response::Done),
             (Request::GetBootKey, _) => Ok(Response::BootKey(self.key)),
             (Request::Listen(address), None) => self.bind_listener(address),
             (Request::Assign(assignment), None) => self.start_service(now, *assignment),
@@ -153,6 +169,10 @@ impl Enclave {
             }
             (Request::SetMissingMember(key), Some(service)) => {
                 service.missing_member = key;
+                Ok(Response::Done)
+            }
+            (Request::RenewJoinLease { challenge }, Some(service)) => {
+                service.join_lease.extend_expiry(now, challenge);
                 Ok(Response::Done)
             }
             (Request::HandOver { margin }, Some(service)) => {
@@ -187,10 +207,11 @@ impl Enclave {
             .and_then(|boot_key| {
                 Service::start(member, assignment, boot_key, listener, Arc::clone(&self.registry), now)
             });
-        self.service = Some(service.map_err(|error| RequestError::SystemCall {
+        let service = self.service.insert(service.map_err(|error| RequestError::SystemCall {
             operation: "start the endpoint".to_owned(),
             cause: error.to_string(),
         })?);
+        service.join_lease.is_supported_by_host = self.supports_join_leases;
         Ok(Response::Done)
     }
 }

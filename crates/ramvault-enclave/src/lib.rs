@@ -4,6 +4,7 @@
 mod available_memory;
 pub mod control;
 mod event_loop;
+mod join_lease;
 mod listener;
 mod listener_takeover;
 mod log;

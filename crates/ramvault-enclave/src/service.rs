@@ -13,6 +13,7 @@ use ramvault_protocol::{
 use ramvault_transport::{Address, DIAL_TEST_VERSION, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
 use crate::control::{Assignment, EnclaveStatus, MAX_POLLING_TIME, MemoryLock, RequestError};
+use crate::join_lease::JoinLease;
 use crate::listener_takeover::ListenerTakeover;
 use crate::memory::{TableRange, lock_memory, map_table, trim_heap};
 use crate::scheduling::Scheduling;
@@ -105,6 +106,7 @@ pub(crate) struct Service {
     /// See `Request::SetMissingMember`.
     pub(crate) missing_member: Option<NodeKey>,
     listener_takeover: Option<ListenerTakeover>,
+    pub(crate) join_lease: JoinLease,
 }
 
 impl Service {
@@ -118,6 +120,7 @@ impl Service {
             polling_time,
             incumbent_join_segment,
             incumbent_address,
+            prefill,
             ..
         }: Assignment,
         boot_key: BootKey,
@@ -163,6 +166,7 @@ impl Service {
             traffic_bytes: 0,
             survey: Survey::default(),
             missing_member: None,
+            join_lease: JoinLease::new(now, prefill),
             incumbent_join_segment,
         })
     }
@@ -271,6 +275,8 @@ impl Service {
                     let slots = disconnected.map(|(slot, _)| slot).collect();
                     self.member.set_disconnected_slots(slots);
                 }
+                self.join_lease.is_required |= self.member.role() == Role::Prefilling
+                    && self.member.record().find_slot(from.key()) == Some(self.slot);
                 self.survey.observe_message(now, from, &message, self.member.record());
                 let segment = message.segment;
                 if matches!(from, Peer::Client(_))
@@ -315,7 +321,10 @@ impl Service {
             let (segment, epoch) = (record.segment.0, record.get_epoch());
             tracing::info!(array_id = %self.array_id, slot = %self.slot, ?role, segment, epoch, "role or segment changed");
         }
-        while let Some(transmit) = self.member.poll_transmit() {
+        while let Some(mut transmit) = self.member.poll_transmit() {
+            if !self.join_lease.restrict_message(now, &mut transmit.message.body) {
+                continue;
+            }
             if matches!(transmit.message.body, Body::Prefill(_)) && self.is_incumbent_missing() {
                 let (segment, body) =
                     (transmit.message.segment, Body::IncumbentIsMissing { slot: self.slot });
@@ -411,6 +420,7 @@ impl Service {
             can_test_successor: (self.member.record().owner)
                 .is_some_and(|owner| self.endpoint.get_session_version(owner.key) >= Some(DIAL_TEST_VERSION)),
             has_unreachable_successor: self.member.has_unreachable_successor(),
+            lease_challenge: (self.join_lease.is_required && self.may_join()).then_some(now),
         }
     }
 }

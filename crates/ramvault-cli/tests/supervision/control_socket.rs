@@ -25,7 +25,13 @@ fn start_array() -> Array<'static> {
 /// Returns the address at which `enclave` accepts further control connections.
 fn name_socket(enclave: &mut Enclave) -> SocketAddr {
     let name = format!("ramvault-test/{}", hex::encode(enclave.key.0));
-    enclave.control.call(&Request::Supervise { socket_name: Some(name.clone()) }, CONTROL_TIMEOUT).unwrap();
+    enclave
+        .control
+        .call(
+            &Request::Supervise { socket_name: Some(name.clone()), supports_join_leases: false },
+            CONTROL_TIMEOUT,
+        )
+        .unwrap();
     SocketAddr::from_abstract_name(name).unwrap()
 }
 

@@ -53,9 +53,9 @@ impl ControlServer {
         let mut idle_state = ControlState::Blocked;
         for index in 0..self.connections.len() {
             let result = self.connections[index].exchange_line(registry, |request| match request {
-                Request::Supervise { socket_name: Some(name) } => {
-                    self.listener = Some(bind_listener(&name, registry)?);
-                    Ok(Response::Done)
+                Request::Supervise { socket_name: Some(ref name), .. } => {
+                    self.listener = Some(bind_listener(name, registry)?);
+                    handle_request(request)
                 }
                 Request::Assign(ref assignment) => {
                     let array_id = assignment.genesis.compute_id();

@@ -4,6 +4,7 @@ mod creation;
 mod drained_peers;
 mod erased_volumes;
 mod health;
+mod join_leases;
 mod maintenance;
 mod relay;
 mod reservation;

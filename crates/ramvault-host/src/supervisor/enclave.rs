@@ -4,6 +4,7 @@
 //! delays nobody and finds its requests waiting when it resumes.
 
 mod abort;
+pub(super) mod join_lease;
 mod output;
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,7 @@ use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
 use ramvault_channel::{Evidence, MinReleaseOrder, ReleaseCertificate};
 use ramvault_enclave::control::{Assignment, EnclaveStatus, Request};
-use ramvault_protocol::{ArrayId, NodeKey, PrefillKind, Role, Slot, SlotSet};
+use ramvault_protocol::{ArrayId, NodeKey, PrefillKind, Role, Slot, SlotSet, Timestamp};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use super::discovery::{EnclaveLabel, FoundEnclave};
@@ -74,6 +75,8 @@ struct State {
     dead_members: Option<Vec<NodeKey>>,
     /// The key of the last `SetMissingMember`. `None` if an earlier host process may have sent one.
     missing_member: Option<Option<NodeKey>>,
+    /// The lowest challenge that gets the next `RenewJoinLease`.
+    lease_renewal_time: Timestamp,
     is_adopted: bool,
     /// Of an adopted enclave, since the machine's boot.
     process_start_time: Option<Duration>,
@@ -135,7 +138,10 @@ impl Enclave {
         // A successor dials all its peers, so nobody needs its first port.
         let port = if is_successor { 0 } else { self.listen_address.port() };
         let requests = [
-            (RequestKind::Supervise, Request::Supervise { socket_name: self.socket_name.clone() }),
+            (
+                RequestKind::Supervise,
+                Request::Supervise { socket_name: self.socket_name.clone(), supports_join_leases: true },
+            ),
             (RequestKind::Boot, Request::Listen(SocketAddr::new(self.listen_address.ip(), port).into())),
             (RequestKind::Boot, Request::GetBootKey),
         ];
@@ -158,7 +164,7 @@ impl Enclave {
         (state.is_assignment_sent, state.is_adopted) = (true, true);
         state.published_array_id = published_array_id;
         state.process_start_time = enclave.process.read_start_time();
-        let request = Request::Supervise { socket_name: None };
+        let request = Request::Supervise { socket_name: None, supports_join_leases: true };
         enclave.send_request(&mut state, RequestKind::Other, &request, &[enclave_log.as_fd()]);
         enclave.send_status_request(&mut state);
         drop(state);
