@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use ramvault_harness::simulator::ReadValue::Discarded;
-use ramvault_harness::simulator::{Corruption, NodeId};
-use ramvault_protocol::CellLayout;
+use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, NodeId};
 use ramvault_protocol::message::Body;
+use ramvault_protocol::{CellLayout, PrefillKind, PrefillStage, Role};
 
 use crate::script::*;
 
@@ -153,4 +153,39 @@ fn erasure_covers_a_replaced_member_that_is_cut_off() {
     script.begin_batch(writer, &[(SECTOR, None)]);
     script.wait_until_stable(writer);
     assert_eq!(count_sector_shards(&script, replaced), 0, "the replaced member still has a shard");
+}
+
+/// Cuts the last founder from 6 of its 12 peers, and returns a standby for its slot.
+fn start_standby_beside_partial_partition() -> (Script, NodeId) {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    script.drop_messages(move |envelope| {
+        envelope.involves_any(&founders[12..]) && envelope.involves_any(&founders[..6])
+    });
+    let standby = script.start_candidate(0, 12, FIRST_RELEASE, PrefillKind::Standby);
+    script.run_for(SETTLING_TIME);
+    (script, standby)
+}
+
+#[test]
+fn a_standby_that_too_few_voters_accept_does_not_block_erasure() {
+    let (mut script, standby) = start_standby_beside_partial_partition();
+    let status = script.get_prefill_status(standby).unwrap();
+    assert_eq!((status.stage, status.refusing_voters.len()), (PrefillStage::Waiting, 6));
+    let (writer, incumbent) = (script.writer, script.founders[12]);
+    script.write(writer, SECTOR, V2);
+    script.wait_until_stable(writer);
+    script.kill(incumbent);
+    script.wait_until_role(standby, Role::Voter);
+}
+
+/// See journal/bugs/partly-connected-member-is-not-healed.md.
+#[test]
+#[should_panic(expected = "the standby has not replaced the member")]
+fn a_member_that_reaches_half_of_its_peers_is_replaced() {
+    let (mut script, standby) = start_standby_beside_partial_partition();
+    let writer = script.writer;
+    script.write(writer, SECTOR, V2);
+    script.run_for(std::time::Duration::from_secs(120));
+    assert_eq!(script.get_members(0)[12], standby, "the standby has not replaced the member");
 }
