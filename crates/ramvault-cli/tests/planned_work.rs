@@ -4,6 +4,8 @@
 mod deployment_edits;
 #[path = "planned_work/dropped_standbys.rs"]
 mod dropped_standbys;
+#[path = "planned_work/join_leases.rs"]
+mod join_leases;
 #[path = "planned_work/local_faults.rs"]
 mod local_faults;
 mod support;
