@@ -15,5 +15,5 @@ Both tests failed before. `a_host_that_has_missed_a_layout_starts_no_enclave_on_
 
 **Open.** `move --dead` cannot stop a machine that still runs, and neither can its removal from `hosts.toml`.
 
-- Its waiting candidate can still join (`a_candidate_on_a_host_that_was_moved_as_dead_does_not_join`). Voters do not know the layout. A refused candidate could exit while it waits, which was not tried, and would not cover one that is cut off.
+- Its waiting candidate could still join, until [a later fix](waiting-candidate-joined-on-a-retired-host.md).
 - An earlier release's daemon can still start an enclave there (`check_old_daemon_on_dropped_standby` of `scripts/check-upgrade`).

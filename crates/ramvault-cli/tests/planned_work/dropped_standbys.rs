@@ -20,9 +20,9 @@ use crate::support::{
 use crate::voter_locations::{SLOW_REFILL_RATE, start_with_spare_host};
 
 /// Only domain e has room for standbys. h12 has one member, and h13 none.
-const DOMAINS: [&str; 14] = ["a", "a", "a", "b", "b", "b", "c", "c", "c", "d", "d", "d", "e", "e"];
+pub const DOMAINS: [&str; 14] = ["a", "a", "a", "b", "b", "b", "c", "c", "c", "d", "d", "d", "e", "e"];
 
-fn assign_standbys(cluster: &TestCluster, expected_hosts: &[&str]) {
+pub fn assign_standbys(cluster: &TestCluster, expected_hosts: &[&str]) {
     let count = expected_hosts.len().to_string();
     assert_success(cluster.run(&["assign-standbys", "--standbys", &count, "--grace-seconds=1"]));
     assert_eq!(list_standby_hosts(cluster), expected_hosts);
@@ -334,7 +334,7 @@ fn the_standby_of_a_silent_host_counts_in_its_domain_until_that_host_is_moved_as
 
 /// Returns while the member of h3 votes without its daemon, and h13 has a candidate for its slot. The pid is that of
 /// the paused member of slot 0.
-fn start_with_refused_standby(max_refill_rate: Option<NonZeroU32>) -> (TestCluster, Vec<TestHost>, u32) {
+pub fn start_with_refused_standby(max_refill_rate: Option<NonZeroU32>) -> (TestCluster, Vec<TestHost>, u32) {
     let (cluster, mut hosts) = start_with_spare_host(&DOMAINS, max_refill_rate);
     assign_standbys(&cluster, &["h13"]);
     // h13 surveys through the member of slot 0, so it cannot tell that the member of h3 is alive.
@@ -345,25 +345,6 @@ fn start_with_refused_standby(max_refill_rate: Option<NonZeroU32>) -> (TestClust
         status.iter_members().any(|member| member.host == "h13" && member.has_answered())
     });
     (cluster, hosts, pid)
-}
-
-#[test]
-#[should_panic(expected = "the candidate of h13 has joined on its dropped standby")]
-fn a_candidate_on_a_host_that_was_moved_as_dead_does_not_join() {
-    let (cluster, mut hosts, pid) = start_with_refused_standby(None);
-    hosts[13].kill_daemon();
-    send_signal(pid, Signal::CONT);
-    hosts[3].start();
-    let status = cluster.wait_for_status(|status| status.iter_members().all(|member| member.has_answered()));
-    let slot = status.iter_members().position(|member| member.host == "h3").unwrap();
-    assert_success(cluster.run(&["move", "--from=h13", "--dead"]));
-    assign_standbys(&cluster, &[]);
-    hosts[3].kill();
-    let has_enclave = || !hosts[13].directory().find_enclaves("h13").unwrap().is_empty();
-    cluster.wait_for_status(|status| {
-        !has_enclave() || status.arrays[0].members[0].report.join_segments.get(slot) > Some(&Some(0))
-    });
-    assert!(!has_enclave(), "the candidate of h13 has joined on its dropped standby");
 }
 
 /// Returns while the member of h3 votes without its daemon, and the layout gives its slot to a blank enclave on h13.

@@ -7,35 +7,17 @@ use std::time::{Duration, Instant};
 
 use ramvault_host::{ClusterStatus, PortReservation};
 
+use crate::dropped_standbys::{DOMAINS, assign_standbys, start_with_refused_standby};
 use crate::support::deployment::TestHost;
-use crate::support::{Signal, TIMEOUT, TestCluster, assert_success, send_signal};
+use crate::support::{Signal, TIMEOUT, TestCluster, assert_success, send_signal, wait_until};
+use crate::voter_locations::start_with_spare_host;
 
 /// A standby that may join does so within about 2 s.
 const OBSERVATION_TIME: Duration = Duration::from_secs(8);
 const LEASE_DURATION: Duration = Duration::from_secs(8);
 
-// BEGIN SHARED
-use crate::voter_locations::start_with_spare_host;
-const DOMAINS: [&str; 14] = ["a", "a", "a", "b", "b", "b", "c", "c", "c", "d", "d", "d", "e", "e"];
-fn assign_standbys(cluster: &TestCluster, expected_hosts: &[&str]) {
-    let count = expected_hosts.len().to_string();
-    assert_success(cluster.run(&["assign-standbys", "--standbys", &count, "--grace-seconds=1"]));
-}
-fn start_with_refused_standby(rate: Option<std::num::NonZeroU32>) -> (TestCluster, Vec<TestHost>, u32) {
-    let (cluster, mut hosts) = start_with_spare_host(&DOMAINS, rate);
-    assign_standbys(&cluster, &["h13"]);
-    let pid = cluster.get_pid(0, 0);
-    send_signal(pid, Signal::STOP);
-    hosts[3].kill_daemon();
-    cluster.wait_for_status(|status| {
-        status.iter_members().any(|member| member.host == "h13" && member.has_answered())
-    });
-    (cluster, hosts, pid)
-}
-// END SHARED
-
 /// Returns the join segments of a healthy array.
-pub fn wait_for_join_segments(cluster: &TestCluster) -> Vec<Option<u64>> {
+fn wait_for_join_segments(cluster: &TestCluster) -> Vec<Option<u64>> {
     let status = cluster.wait_for_status(|status| {
         status.is_healthy() && status.iter_members().all(|member| member.has_answered())
     });
@@ -50,7 +32,7 @@ fn has_new_member(status: &ClusterStatus, join_segments: &[Option<u64>]) -> bool
 }
 
 #[track_caller]
-pub fn assert_no_join(cluster: &TestCluster, join_segments: &[Option<u64>]) {
+fn assert_no_join(cluster: &TestCluster, join_segments: &[Option<u64>]) {
     let start_time = Instant::now();
     let status = cluster.wait_for_status(|status| {
         status.arrays[0].members[0].has_answered() && start_time.elapsed() >= OBSERVATION_TIME
@@ -74,6 +56,23 @@ fn disconnect_hosts(directory: &Path, hosts: &[TestHost]) -> Vec<PortReservation
     fs::write(path.with_extension("new"), text).unwrap();
     fs::rename(path.with_extension("new"), path).unwrap();
     closed_ports
+}
+
+#[test]
+fn a_candidate_on_a_host_that_was_moved_as_dead_does_not_join() {
+    let (cluster, mut hosts, pid) = start_with_refused_standby(None);
+    hosts[13].kill_daemon();
+    send_signal(pid, Signal::CONT);
+    hosts[3].start();
+    let join_segments = wait_for_join_segments(&cluster);
+    assert_success(cluster.run(&["move", "--from=h13", "--dead"]));
+    assign_standbys(&cluster, &[]);
+    hosts[3].kill();
+    assert_no_join(&cluster, &join_segments);
+    hosts[13].start();
+    wait_until("h13 has ended its candidate", || {
+        hosts[13].directory().find_enclaves("h13").unwrap().is_empty()
+    });
 }
 
 #[test]
