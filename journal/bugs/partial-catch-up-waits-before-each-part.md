@@ -9,6 +9,6 @@ The previous part's large replies set that to twice their request's age, which i
 
 **Fix.** A partial reply's hold counts from the first request for partial logs.
 
-**Cost.** Each part still waits for one retry. Asking for partial logs at once was rejected: they make the member erase cells, so a peer with a complete log gets that time to answer.
+**Cost.** Each part still waits for one retry, so the tester's 8,000 writes take 3 s. Asking for partial logs at once was rejected: they make the member erase cells, so a peer with a complete log gets that time to answer.
 
 **Test.** `a_laggard_closes_a_long_gap_beside_a_lost_sector`.

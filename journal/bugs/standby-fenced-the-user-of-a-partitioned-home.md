@@ -44,8 +44,14 @@ So the standby gets the same answers with and without the partition. These optio
 
 `a_standby_does_not_fence_the_user_of_a_partitioned_home_of_version_4` is expected to fail.
 
-## A signer of 0.2.0 or earlier stays unprotected
+## A signer of 0.2.0 or earlier
 
-A model tester of mixed releases showed it on real processes. Such a signer sends no `OwnerHasQuorum`, so members of any release take it for hung and report the partition. No fix has been tried.
+A model tester of mixed releases showed it on real processes. Such a signer sends no `OwnerHasQuorum`, so members took it for hung and reported the partition.
 
-`a_standby_does_not_fence_a_signer_of_version_2_that_uses_a_partitioned_home` is expected to fail.
+It does answer a message of an older segment with its record. If the owner's session is below protocol version 3, a member now sends one with each peer check, and takes any message of that owner for a use of the home.
+Cost: the answer does not show a quorum. While a home lacks one and is not proven lost, as with 4 paused members, such a signer must be stopped before a takeover. A hung one need not be.
+
+Tests: `a_standby_does_not_fence_a_signer_of_version_2_that_uses_a_partitioned_home` and `a_partitioned_home_does_not_block_the_successor_of_a_hung_signer_of_version_2`.
+
+Four members of `be016f3`, `8da3561` or `3f0c260` still report the partition. The standby overrules only members of version 2. No fix has been tried.
+`four_older_members_do_not_let_a_standby_fence_a_signer_of_version_2` is expected to fail.

@@ -118,13 +118,15 @@ pub struct Member {
     peers: peers::Peers,
     writer: replication::WriterLink,
     is_owner_connected: bool,
+    /// See `set_owner_version`.
+    can_owner_report_quorum: bool,
     detached_owner: Option<crate::NodeKey>,
     is_migration_source: bool,
     /// When the current series of peer checks for a signer began, and when the last one did.
     peer_check_times: Option<(Timestamp, Timestamp)>,
     /// The voters whose `ProbeReply` has arrived since the last peer check. Each shows a round trip.
     linked_voters: crate::SlotSet,
-    /// When the owner last reported that a read quorum answers it.
+    /// When the owner last reported that a read quorum answers it, or answered although it cannot report that.
     owner_quorum_time: Option<Timestamp>,
     forwarded_fetches: VecDeque<peer_labels::ForwardedFetch>,
     acceptor: acceptor::Acceptor,
@@ -211,6 +213,7 @@ impl Member {
             record,
             writer: replication::WriterLink::new(now),
             is_owner_connected: true,
+            can_owner_report_quorum: true,
             detached_owner: None,
             is_migration_source: false,
             peer_check_times: None,
@@ -357,6 +360,7 @@ impl Member {
         let is_retired_by =
             |record: &Record| matches!(from, Peer::Member(member) if member.release < record.min_release);
         let is_retired_build = is_retired_by(&self.record);
+        self.record_owner_activity(from.key());
         match body {
             // A replaced member whose peers have all been replaced too reaches the others only with this message.
             Body::Record(record)

@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use super::Member;
 use crate::message::{Attach, Body, OwnerQuery, Presence};
-use crate::{Destination, Lifecycle, NodeKey, Owner, Record, Timestamp};
+use crate::{Destination, Lifecycle, Message, NodeKey, Owner, Record, Segment, Timestamp, Transmit};
 
 /// How long after its challenge a request may still fence the owner. A signer repeats its request, with
 /// a newer challenge, at least once a second, so an older request is from one that has given up.
 const ATTACH_LIFETIME: Duration = Duration::from_secs(3);
+
+/// The first protocol version with `OwnerHasQuorum`.
+const QUORUM_REPORT_VERSION: u16 = 3;
 
 /// A signer's request to become the owner.
 #[derive(Clone, Copy)]
@@ -36,13 +39,31 @@ impl Member {
         self.is_owner_connected = is_connected;
     }
 
+    /// Tells the member the protocol version of its owner's session, if there is one.
+    pub fn set_owner_version(&mut self, version: Option<u16>) {
+        self.can_owner_report_quorum = version.is_none_or(|version| version >= QUORUM_REPORT_VERSION);
+    }
+
+    /// An owner that cannot report its quorum may have one, unless it hangs.
+    pub(super) fn record_owner_activity(&mut self, sender: NodeKey) {
+        if !self.can_owner_report_quorum && self.record.is_owner(sender) {
+            self.owner_quorum_time = Some(self.now);
+        }
+    }
+
     pub(super) fn handle_inquiry(&mut self, key: NodeKey, should_check_peers: bool) {
         let is_owner_idle = self.writer.last_message_time + self.config.orphan_timeout <= self.now;
         if let Some(owner) =
             self.record.owner.filter(|_| (is_owner_idle || should_check_peers) && self.is_owner_connected)
         {
             // An unanswered message makes the transport find out whether the owner's machine is still there.
-            self.send(Destination::Node(owner.key), Body::GetRecord);
+            let destination = Destination::Node(owner.key);
+            self.send(destination, Body::GetRecord);
+            if should_check_peers && !self.can_owner_report_quorum {
+                // Such an owner answers only a message of another segment, and segment 0 has no owner.
+                let message = Message { segment: Segment(0), body: Body::GetRecord };
+                self.outbox.push_back(Transmit { destination, message });
+            }
         }
         let (mut lacks_quorum, mut has_peer_quorum) = (false, false);
         if should_check_peers {

@@ -97,6 +97,11 @@ impl Cluster {
         self.get_member_mut(id).0.set_owner_connected(is_connected);
     }
 
+    /// Tells the member the protocol `version` of its owner's session. The messages are not converted.
+    pub fn set_owner_version(&mut self, id: NodeId, version: u16) {
+        self.get_member_mut(id).0.set_owner_version(Some(version));
+    }
+
     /// Passes on a request that the release key has signed.
     pub fn request_min_release(&mut self, id: NodeId, min_release: Release) {
         self.trace(format_args!("{} min_release {min_release}", self.nodes[id.0]));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ramvault_harness::simulator::{Cluster, MessageKind};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::volume::{Operation, VolumeConfig, VolumeStatus, WriteRouting};
-use ramvault_protocol::{ArrayId, Lifecycle, Role, VolumeId};
+use ramvault_protocol::{ArrayId, Lifecycle, Role, Segment, VolumeId};
 
 use crate::old_sessions::deliver_held_in_version;
 use crate::script::{SETTLING_TIME, SLOT_COUNT, match_kind};
@@ -183,18 +183,45 @@ fn slow_links_in_a_home_do_not_hold_a_standby_back() {
     assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 2);
 }
 
+/// Partitions the home of an idle owner of protocol version 2. The first `older_member_count` members ignore that
+/// version, as earlier releases do.
+fn start_partition_with_version_2_owner(older_member_count: usize) -> (Cluster, Signer, Signer) {
+    let (mut cluster, owner, standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    let members = cluster.get_members(0);
+    members[older_member_count..].iter().for_each(|&member| cluster.set_owner_version(member, 2));
+    cluster.drop_messages(move |envelope| {
+        (members.contains(&envelope.from) && members.contains(&envelope.to))
+            // Such an owner ignores the request for a report of its quorum.
+            || (matches!(envelope.message.body, Body::GetRecord) && envelope.message.segment == Segment(1))
+    });
+    (cluster, owner, standby)
+}
+
+fn assert_version_2_owner_is_not_fenced(older_member_count: usize) {
+    let (mut cluster, mut owner, mut standby) = start_partition_with_version_2_owner(older_member_count);
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(4));
+    assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 1, "the owner was fenced");
+}
+
+#[test]
+fn a_standby_does_not_fence_a_signer_of_version_2_that_uses_a_partitioned_home() {
+    [0, 3].into_iter().for_each(assert_version_2_owner_is_not_fenced);
+}
+
 /// Open: journal/bugs/standby-fenced-the-user-of-a-partitioned-home.md.
 #[test]
 #[should_panic(expected = "the owner was fenced")]
-fn a_standby_does_not_fence_a_signer_of_version_2_that_uses_a_partitioned_home() {
-    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
-    let members = cluster.get_members(0);
-    cluster.drop_messages(move |envelope| {
-        (members.contains(&envelope.from) && members.contains(&envelope.to))
-            || matches!(envelope.message.body, Body::OwnerHasQuorum)
-    });
-    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(4));
-    assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 1, "the owner was fenced");
+fn four_older_members_do_not_let_a_standby_fence_a_signer_of_version_2() {
+    assert_version_2_owner_is_not_fenced(4);
+}
+
+#[test]
+fn a_partitioned_home_does_not_block_the_successor_of_a_hung_signer_of_version_2() {
+    let (mut cluster, mut owner, mut standby) = start_partition_with_version_2_owner(0);
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(1));
+    cluster.isolate(&owner.get_writers());
+    standby.run_until(&mut cluster, Duration::from_secs(5), |_| false);
+    assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 2);
 }
 
 #[test]
