@@ -385,6 +385,25 @@ fn a_standby_does_not_give_up_a_sector_that_only_the_silent_incumbent_can_comple
     script.resume_service(Written(V1));
 }
 
+/// On a slow link, decoding the omitted spares would prolong the seal by seconds.
+#[test]
+fn a_seal_decodes_no_spares_while_a_successor_holds_many_writes_above_stable() {
+    for write_count in 12..24 {
+        let mut script =
+            Script::start_with(|config| (config.writer.window, config.writer.tail_limit) = (4, 4));
+        let (writer, successor) = (script.writer, script.add_candidate(0, Successor));
+        script.wait_until_stage(successor, PrefillStage::Ready);
+        script.drop_messages(move |envelope| {
+            envelope.to == successor && envelope.get_kind() == MessageKind::CatchUpReply
+        });
+        let stable = script.get_commit(0);
+        (0..write_count).for_each(|_| script.write(writer, SECTOR, V2));
+        script.attach(0);
+        assert_eq!(script.get_status(script.founders[1]).stable, stable);
+        assert_eq!(script.sum_counter(|counters| counters.late_spares), 0, "write_count {write_count}");
+    }
+}
+
 #[test]
 fn a_standby_joins_a_vacant_slot_at_once() {
     let mut script = Script::start();

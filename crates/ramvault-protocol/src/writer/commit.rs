@@ -112,6 +112,7 @@ impl ArrayWriter {
             let entry = &self.log.tail[index];
             self.log.uncommitted_weight -= entry.weight;
             self.log.committed_weight += entry.weight;
+            self.log.unstable_entries.push(self.log.commit, entry.weight, self.get_unstable_weight_limit());
             last_token = entry.last_write_token.or(last_token);
             self.waiters.acknowledgments.extend(entry.last_write_token.map(|token| (entry.stamp, token)));
             self.reads.record_commit(&entry.source.writes);
@@ -148,6 +149,7 @@ impl ArrayWriter {
         let applied_by_all = self.iter_links().map(|(_, link)| link.tally.applied).min().unwrap_or_default();
         let stable = self.log.stable.max(applied_by_all.max(reported).min(self.log.commit));
         self.log.stable = stable;
+        self.log.unstable_entries.remove_through(stable);
         self.trim_tail();
         let reached =
             std::iter::from_fn(|| self.waiters.stable.pop_front_if(|(version, _)| *version <= stable));

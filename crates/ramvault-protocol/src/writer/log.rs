@@ -68,6 +68,7 @@ pub(super) struct Log {
     released: Version,
     pub uncommitted_weight: usize,
     pub committed_weight: usize,
+    pub unstable_entries: super::spares::UnstableEntries,
 }
 
 impl Log {

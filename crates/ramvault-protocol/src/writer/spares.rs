@@ -1,6 +1,7 @@
 //! Chooses the members that get spares (journal/commit-bytes.md). Commits count only what members report, so
 //! none of this affects safety.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::ArrayWriter;
@@ -27,7 +28,37 @@ impl LagMeter {
     }
 }
 
+/// The weights of the committed entries above `stable`. The tail drops such entries once they have their spares.
+#[derive(Default)]
+pub(super) struct UnstableEntries {
+    weights: VecDeque<(Version, usize)>,
+    total_weight: usize,
+}
+
+impl UnstableEntries {
+    /// Keeps only as many of the newest entries as it takes to exceed `weight_limit`.
+    pub fn push(&mut self, version: Version, weight: usize, weight_limit: usize) {
+        self.weights.push_back((version, weight));
+        self.total_weight += weight;
+        while let Some((_, weight)) =
+            self.weights.pop_front_if(|(_, weight)| self.total_weight - *weight > weight_limit)
+        {
+            self.total_weight -= weight;
+        }
+    }
+
+    pub fn remove_through(&mut self, stable: Version) {
+        while let Some((_, weight)) = self.weights.pop_front_if(|(version, _)| *version <= stable) {
+            self.total_weight -= weight;
+        }
+    }
+}
+
 impl ArrayWriter {
+    pub(super) fn get_unstable_weight_limit(&self) -> usize {
+        self.config.tail_limit + self.config.window
+    }
+
     /// Supplying spares takes a round trip, so a shorter wait gains little.
     fn get_spare_delay(&self) -> Duration {
         (self.round_trip.average * 2).max(self.config.min_spare_delay)
@@ -71,7 +102,7 @@ impl ArrayWriter {
     /// A seal needs the spares of every entry above `stable` at a write quorum, and members would decode the
     /// omitted ones from each other at ten times the bytes.
     fn is_stable_blocked(&self) -> bool {
-        self.log.committed_weight > self.config.tail_limit + self.config.window
+        self.log.unstable_entries.total_weight > self.get_unstable_weight_limit()
             || self.iter_links().any(|(_, link)| link.is_silent(self.now, self.get_silence_timeout()))
     }
 
