@@ -265,6 +265,9 @@ impl Service {
                 }
                 if matches!(message.body, Body::Inquire { .. } | Body::Attach(_)) {
                     self.member.set_owner_connected(self.is_owner_connected());
+                    let owner = self.member.record().owner;
+                    let version = owner.and_then(|owner| self.endpoint.get_session_version(owner.key));
+                    self.member.set_owner_version(version);
                 }
                 if matches!(
                     message.body,
