@@ -11,3 +11,5 @@
 **Workaround.** Start the slot's own host, or `move` the slot.
 
 **Test.** `a_voter_that_crashes_on_a_dropped_standby_is_restarted`, which is expected to fail. `a_voter_that_crashes_on_a_listed_standby_is_restarted` passes.
+
+**Rejected.** A restart while the layout shows room in the domain. The layout omits other voters on dropped standbys and those that a `move` has yet to replace, and a command can give the room away during the restart.

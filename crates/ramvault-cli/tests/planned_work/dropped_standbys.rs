@@ -199,6 +199,35 @@ fn a_voter_on_a_dropped_standby_counts_while_its_daemon_is_stopped() {
 #[test]
 fn a_move_keeps_no_voter_on_a_dropped_standby_in_a_full_domain() {
     let (cluster, _hosts) = start_with_voter_on_dropped_standby();
+    assert_move_out_of_full_domain(&cluster);
+}
+
+#[test]
+fn a_move_keeps_no_voter_on_a_listed_standby_in_a_full_domain() {
+    let (cluster, mut hosts) = start_with_full_domain();
+    kill_host_and_wait_for_healing(&cluster, &mut hosts[3]);
+    assert_move_out_of_full_domain(&cluster);
+}
+
+#[test]
+fn a_slot_that_stays_on_its_standby_needs_no_free_port() {
+    let (cluster, mut hosts) = start_with_full_domain();
+    kill_host_and_wait_for_healing(&cluster, &mut hosts[3]);
+    let address = cluster.cluster().get_layout().arrays[0].standbys[0].address;
+    // The last entry is that of h13.
+    let (path, port) = (hosts[13].directory().get_deployment_path(), address.port());
+    hosts[13].kill_daemon();
+    fs::write(&path, format!("{}ports = [{port}, {port}]\n", fs::read_to_string(&path).unwrap())).unwrap();
+    hosts[13].start();
+    cluster.wait_for_status(|status| {
+        status.is_healthy() && status.iter_members().all(|member| member.has_answered())
+    });
+    assert_success(cluster.run(&["move", "--from=h3", "--dead"]));
+    cluster.wait_until_healthy();
+    assert!(cluster.cluster().get_layout().iter_members().any(|(_, member)| member.address == address));
+}
+
+fn assert_move_out_of_full_domain(cluster: &TestCluster) {
     // The last entry is that of h13, and domain c has 3 members.
     let path = cluster.directory().join("hosts.toml");
     let text = fs::read_to_string(&path).unwrap();

@@ -4,10 +4,11 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 
-use ramvault_harness::fleet::run_program;
+use ramvault_harness::fleet::{Fleet, Machine, run_program};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, kill_process, prlimit};
 
 use crate::silent_members::{list_pids, list_slots, start_deployment};
+use crate::support::privileges::{create_fleet, run_expected_failure_in_namespaces, run_in_namespaces};
 use crate::support::{Signal, assert_refusal, assert_success, send_signal, wait_until};
 
 #[test]
@@ -91,5 +92,64 @@ fn a_crash_loop_shows_its_cause_after_a_standby_has_taken_the_slot() {
     });
     wait_until("status shows the cause", || {
         String::from_utf8_lossy(&cluster.run(&["status"]).stdout).contains("already in use")
+    });
+}
+
+fn create_volume() -> Fleet {
+    let fleet = create_fleet(&["a", "b", "c", "d", "e", "f", "g"]);
+    fleet.start_daemons().unwrap();
+    run_program(fleet.create_command("create").args(["--arrays=1", "--no-cache", "--sectors=64"])).unwrap();
+    fleet
+}
+
+/// The daemon restarts, because its open log would prevent the remount.
+fn remount_read_only(machine: &Machine) {
+    machine.kill_daemon().unwrap();
+    // Only the superblock stays read-only, as after a disk error.
+    for options in ["remount,ro", "remount,bind,rw"] {
+        run_program(std::process::Command::new("mount").args(["-o", options]).arg(&machine.directory))
+            .unwrap();
+    }
+    machine.start_daemon().unwrap();
+}
+
+#[test]
+fn down_erases_the_enclaves_of_a_host_with_a_read_only_disk() {
+    run_in_namespaces(|| {
+        let fleet = create_volume();
+        remount_read_only(&fleet.machines[0]);
+        let output = fleet.create_command("down").args(["--yes", "--force"]).output().unwrap();
+        assert_eq!(fleet.machines[0].count_enclaves().unwrap(), 0);
+        assert_refusal(output, "Read-only file system");
+    });
+}
+
+/// See journal/bugs/read-only-disk-blocked-down-and-drains.md.
+#[test]
+#[should_panic(expected = "the drain has not ended")]
+fn a_host_with_a_read_only_disk_is_undrained() {
+    run_expected_failure_in_namespaces("the drain has not ended", || {
+        let fleet = create_volume();
+        run_program(fleet.create_command("restart-host").args(["h0", "--drain", "--margin=0"])).unwrap();
+        remount_read_only(&fleet.machines[0]);
+        run_program(fleet.create_command("restart-host").args(["h0", "--undrain"]))
+            .expect("the drain has not ended");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the failed drain has stopped members")]
+fn a_drain_that_a_read_only_disk_cannot_save_stops_no_member() {
+    run_expected_failure_in_namespaces("the failed drain has stopped members", || {
+        let fleet = create_volume();
+        remount_read_only(&fleet.machines[0]);
+        let cluster = ramvault_host::Cluster::open(&fleet.operator_directory).unwrap();
+        wait_until("the drain fails on the disk", || {
+            let output =
+                fleet.create_command("restart-host").args(["h0", "--drain", "--margin=0"]).output().unwrap();
+            String::from_utf8_lossy(&output.stderr).contains("Read-only file system")
+        });
+        let is_unchanged = cluster.get_status().iter_members().all(|member| member.report.segment == 0);
+        assert!(is_unchanged, "the failed drain has stopped members");
     });
 }

@@ -12,7 +12,7 @@ use ramvault_transport::MAX_SESSION_SILENCE;
 use crate::fixture::{create_distinct_build, is_running};
 use crate::silent_members::{list_slots, start_deployment, start_deployment_without};
 use crate::support::privileges::{create_fleet, run_expected_failure_in_namespaces, run_in_namespaces};
-use crate::support::{Signal, TIMEOUT, assert_success, send_signal, wait_until};
+use crate::support::{Signal, TIMEOUT, assert_success, send_signal, wait_until, wait_with_timeout};
 
 fn create_volume() -> (Fleet, Cluster) {
     let fleet = create_fleet(&["a", "b", "c", "d", "e", "f", "g"]);
@@ -326,6 +326,30 @@ fn a_reinstalled_host_downloads_the_layout_over_a_slow_link() {
         hosts[0].directory().get_host_path("h0").join("state.json").exists()
     });
     cluster.wait_until_healthy();
+}
+
+/// See journal/bugs/distant-hosts-do-not-heal.md.
+#[test]
+#[should_panic(expected = "timed out waiting until a standby has the slot")]
+fn a_dead_host_heals_although_each_heartbeat_takes_over_a_second() {
+    let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
+    let links = Vec::from_iter(
+        hosts.iter().map(|host| (host.address.address(), start_slow_link(host.address.address()))),
+    );
+    for host in &hosts[..6] {
+        let path = host.directory().get_deployment_path();
+        let mut text = fs::read_to_string(&path).unwrap();
+        for (address, link) in links.iter().filter(|(address, _)| *address != host.address.address()) {
+            text = text.replace(&format!("\"{address}\""), &format!("\"{link}\""));
+        }
+        fs::write(path.with_extension("new"), text).unwrap();
+        fs::rename(path.with_extension("new"), path).unwrap();
+    }
+    hosts[6].kill();
+    wait_with_timeout("a standby has the slot", Duration::from_secs(20), || {
+        let status = cluster.get_status();
+        status.is_healthy() && !has_returned(&status)
+    });
 }
 
 #[test]

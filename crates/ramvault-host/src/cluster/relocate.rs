@@ -81,8 +81,10 @@ impl Cluster {
         if !options.is_dead {
             self.check_move_margins(&layout, &status, &targets, options.margin)?;
         }
-        let mut slot_counts = BTreeMap::new();
-        targets.values().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
+        let mut queue = TargetQueue::new(&targets, &status);
+        // A slot that stays on its standby needs no new port.
+        let count_new_slots = |host: &String| queue.others.values().filter(|other| **other == host).count();
+        let slot_counts = targets.values().map(|host| (host.clone(), count_new_slots(host))).collect();
         // A successor copies from its incumbent. But a firewall that cuts the source off is a reason to move.
         let is_cut_off = status
             .iter_members()
@@ -99,7 +101,6 @@ impl Cluster {
         }
         self.publish_layout(layout.clone(), &status, Vec::new())?;
 
-        let mut queue = TargetQueue::new(&targets, &status);
         let mut move_slot = |layout: &mut Layout, slot: SlotId, status: &ClusterStatus| -> Result<()> {
             let target = self.hosts.create_client(self.deployment().get_host(queue.take_target(slot))?);
             let standby_host = self.find_standby_host(layout, status, slot);
@@ -392,14 +393,20 @@ impl Cluster {
             for &id in slots.iter().filter(|id| id.array == array) {
                 let has_domain_room = |host: &str| {
                     let others = slot_hosts.clone().filter_entries(|slot, _, _| slot != id.slot);
-                    let (siblings, domain) =
-                        (list_siblings(status, array, others), status.locate_host(host).domain);
+                    // A listed standby has reserved room, unless `hosts.toml` has changed a domain since.
+                    let siblings = match self.get_current_host(layout, id) == host {
+                        true => status.charge_domains(
+                            &others.filter_entries(|_, _, presence| presence != Presence::Unknown),
+                        ),
+                        false => list_siblings(status, array, others),
+                    };
+                    let domain = status.locate_host(host).domain;
                     siblings.iter().filter(|sibling| sibling.domain == domain).count() < planner.domain_limit
                 };
-                // A slot that runs on a standby stays there if it may. Only a listed standby has reserved room.
+                // A slot that runs on a standby stays there if it may.
                 if let Some(current_host) = self.find_standby_host(layout, status, id)
                     && planner.candidates.iter().any(|host| host.name == current_host)
-                    && (self.get_current_host(layout, id) == current_host || has_domain_room(&current_host))
+                    && has_domain_room(&current_host)
                 {
                     targets.insert(id, current_host);
                     continue;

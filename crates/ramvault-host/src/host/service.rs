@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use creation::Creation;
 use erased_volumes::ErasedVolumes;
 use maintenance::{Drain, read_boot_id};
@@ -307,17 +307,20 @@ impl Service {
             None => self.supervisor.check_array_ids(array_ids)?,
         }
         volume_id.into_iter().for_each(|id| self.erased_volumes.lock().record_erasure(id));
-        self.clear_activations()?;
+        // A failed disk must not keep the shards alive, so its error is reported last.
+        let mut removal_result = self.clear_activations();
         // Another directory may have been moved to this host's path.
         let state_path = self.directory.get_host_state_path(&self.config.name);
         if load_json::<Layout>(&state_path).ok().is_none_or(|saved| array_ids.contains(&saved.volume_id)) {
-            remove_path(&state_path)?;
+            removal_result = removal_result.and(remove_path(&state_path));
         }
         *self.layout.lock() = None;
         self.release_memory();
         *self.creation.lock() = Creation::default();
         self.supervisor.stop_all()?;
-        self.undrain_host()?;
+        removal_result
+            .and(self.undrain_host())
+            .context("the enclaves are erased, but the host's files remain")?;
         tracing::warn!("volume erased");
         Ok(())
     }
