@@ -20,6 +20,8 @@ pub const MAX_OPEN_SECTORS: usize = 8192;
 pub const MAX_REQUEST_SECTORS: usize = 2048;
 /// An overload is no outage, so it is retried for this long even if `outage_timeout` is shorter.
 const MIN_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+/// With an `outage_timeout` of 0, a younger request still gets its attempt after another has failed.
+const ZERO_TIMEOUT_EXPIRY_AGE: Duration = Duration::from_secs(1);
 /// The delay between attempts doubles from the first value to the second.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -232,9 +234,9 @@ impl<S: SectorStore> Device<S> {
         };
         // Its timeout has passed behind a request that has failed since. Each attempt would delay all that follow.
         let expiry_time = *self.expiry_time.lock().expect("no holder panics");
-        if expiry_time
-            .is_some_and(|time| time.saturating_duration_since(origin.arrival_time) > self.outage_timeout)
-        {
+        let expiry_age =
+            if self.outage_timeout.is_zero() { ZERO_TIMEOUT_EXPIRY_AGE } else { self.outage_timeout };
+        if expiry_time.is_some_and(|time| time.saturating_duration_since(origin.arrival_time) > expiry_age) {
             return Err(ErrorCode::Io);
         }
         let mut retry_delay = MIN_RETRY_DELAY;
@@ -247,17 +249,17 @@ impl<S: SectorStore> Device<S> {
                 Err(error) => error,
             };
             let timeout = match error {
-                _ if error.needs_new_attach() => Duration::ZERO,
-                Error::Overloaded { .. } => self.outage_timeout.max(MIN_OVERLOAD_TIMEOUT),
+                _ if error.needs_new_attach() => None,
+                Error::Overloaded { .. } => Some(self.outage_timeout.max(MIN_OVERLOAD_TIMEOUT)),
                 Error::Unavailable { .. } | Error::OutcomeUnknown { cause: UnknownCause::Timeout(_) } => {
-                    self.outage_timeout
+                    Some(self.outage_timeout)
                 }
-                _ => Duration::ZERO,
+                _ => None,
             };
-            let is_final = origin.arrival_time.elapsed() >= timeout;
+            let is_final = timeout.is_none_or(|timeout| origin.arrival_time.elapsed() >= timeout);
             self.report_error(&error, is_final);
             if is_final {
-                if !timeout.is_zero() {
+                if timeout.is_some() {
                     *self.expiry_time.lock().expect("no holder panics") = Some(Instant::now());
                 }
                 return Err(ErrorCode::Io);

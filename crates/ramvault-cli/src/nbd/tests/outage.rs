@@ -61,7 +61,15 @@ async fn a_request_fails_after_the_timeout() {
 
 #[tokio::test]
 async fn requests_that_have_expired_behind_a_failed_one_make_no_attempt() {
-    let outage_timeout = Duration::from_millis(50);
+    assert_expired_requests_make_no_attempt(Duration::from_millis(50), Duration::from_millis(100)).await;
+}
+
+#[tokio::test]
+async fn queued_requests_expire_with_a_timeout_of_zero() {
+    assert_expired_requests_make_no_attempt(Duration::ZERO, Duration::from_millis(1100)).await;
+}
+
+async fn assert_expired_requests_make_no_attempt(outage_timeout: Duration, stall_duration: Duration) {
     let server = TestServer::start_with(outage_timeout);
     let mut client = server.connect().await;
     server.store.set_outage(Some(create_unknown_outcome()));
@@ -71,7 +79,7 @@ async fn requests_that_have_expired_behind_a_failed_one_make_no_attempt() {
     }
     // Its reply shows that the writes have arrived.
     client.call(command::FLUSH, 0, 0, 0, &[]).await.unwrap();
-    sleep(2 * outage_timeout).await;
+    sleep(stall_duration).await;
     drop(stall);
     for _ in 0..8 {
         assert_eq!(client.receive_reply().await.0, ErrorCode::Io as u32);
