@@ -223,3 +223,20 @@ fn a_fenced_server_gives_an_io_error_and_exits() {
     assert!(!succeeded && output.contains("failed: Input/output error"), "{output}");
     assert_eq!(fenced.server.wait().unwrap().code(), Some(1));
 }
+
+#[test]
+fn a_server_that_is_stopped_during_its_attach_gives_it_up() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let export = Export::start(&cluster);
+    let pids: Vec<_> = cluster.get_status().iter_members().filter_map(|member| member.pid).collect();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    let socket_path = export.get_path("standby");
+    let mut standby = cluster.command("nbd").args(["--force", "--socket"]).arg(&socket_path).spawn().unwrap();
+    support::wait_until("the standby has its socket", || socket_path.exists());
+    send_signal(standby.id(), Signal::TERM);
+    let exit_status = standby.wait().unwrap();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    assert!(exit_status.success(), "the standby continued its attach until the timeout");
+    assert!(!socket_path.exists());
+    assert!(export.run_qemu_io(&["write 0 4k"]).0);
+}

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use ramvault::Options;
@@ -60,16 +61,23 @@ fn create_options(layout: &Layout) -> Options {
 async fn export_volume(arguments: &Arguments, cluster: &Cluster) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    let stop = async move {
+    let mut stop = pin!(async move {
         tokio::select! {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
-    };
+    });
     // The socket comes first, so that a bad path fences nobody. Early clients wait in its backlog.
     let (listener, socket_file) = nbd::bind_private_socket(&arguments.socket)?;
     let credential = cluster.load_credential()?;
-    let volume = arguments.attach.attach(cluster, &credential, create_options(&cluster.get_layout())).await?;
+    arguments.attach.check_signer(cluster)?;
+    let options = create_options(&cluster.get_layout());
+    // A stopped server must not fence the one that it was to replace.
+    let volume = tokio::select! {
+        biased;
+        () = &mut stop => return Ok(()),
+        result = arguments.attach.attach_after_check(cluster, &credential, options) => result?,
+    };
     let size = indicatif::HumanBytes(volume.capacity() * ramvault::SECTOR_BYTES as u64);
     eprintln!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display());
     let outage_timeout = Duration::from_secs(arguments.timeout_seconds.into());
