@@ -209,3 +209,31 @@ fn close_ends_a_wait_erased_that_waits_for_the_target() {
     assert_eq!(erasure.wait(), Err(Error::Overloaded { cause: Overload::LifecycleChange }));
     block_on(close).unwrap();
 }
+
+#[test]
+fn a_target_that_falls_silent_before_its_reservation_ends_the_migration() {
+    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let credential = ramvault::Credential::from_bytes(&target.credential.to_bytes()).unwrap();
+    let (addresses, target) = (target.addresses.clone(), Cell::new(Some(target)));
+    let options = Options { attach_timeout: TIMEOUT, ..Options::default() };
+    let volume =
+        block_on(Volume::attach_with_options(&source.credential, &source.addresses, options)).unwrap();
+    let (handle, (sender, receiver)) = (volume.clone(), std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        let report_progress = |step, _, _| {
+            if step == MigrationStep::BeginImport {
+                drop(target.take());
+            }
+        };
+        let defaults = OnlineMigrationSpec::new(&credential, &addresses);
+        sender
+            .send(handle.migrate_to(&OnlineMigrationSpec { report_progress: &report_progress, ..defaults }))
+            .ok();
+    });
+    let result = receiver.recv_timeout(TIMEOUT / 2).expect("migrate_to has not returned");
+    assert!(
+        matches!(result, Err(MigrationError::Interrupted { step: MigrationStep::BeginImport, .. })),
+        "{result:?}"
+    );
+    volume.write(1, b"served").wait().unwrap();
+}

@@ -37,6 +37,9 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How often the target's homes may be silent after the retirement, unless `lifecycle_attempt_count` is higher.
 const MIN_ACTIVATION_CHECK_COUNT: usize = 4;
 
+/// Limits `lifecycle_attempt_count` for the target's reservation, whose failure leaves the source serving.
+const MAX_RESERVATION_ATTEMPT_COUNT: usize = 3;
+
 /// The signer's calls can overload the source of an online migration, so one failed read does not end it.
 const MAX_SOURCE_READ_COUNT: usize = 5;
 
@@ -284,7 +287,9 @@ impl Migration {
     ) -> Result<(), E> {
         environment.report_progress(step, 0, 1);
         let mut result = attachment.change_lifecycle(lifecycle).await;
-        for _ in 1..self.lifecycle_attempt_count {
+        let max_attempt_count =
+            if step == Step::BeginImport { MAX_RESERVATION_ATTEMPT_COUNT } else { usize::MAX };
+        for _ in 1..self.lifecycle_attempt_count.min(max_attempt_count) {
             if result.as_ref().err().is_none_or(E::is_permanent) {
                 break;
             }
