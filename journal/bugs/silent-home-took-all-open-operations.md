@@ -21,6 +21,8 @@ A read counts as waiting only if the home has left reads or confirmations unansw
 
 **Failed attempt.** With the shared half alone, a paused home made a home with one late confirmation refuse its calls. A further quarter is now divided among the homes.
 
+The rule also first missed a home that is reported unavailable before its attach: on real processes, 327 of 1,202 reads of another home failed (`a_burst_to_a_home_that_is_reported_before_its_attach_refuses_no_call_to_another`).
+
 **Cost.** Reads and updates of such a home can now fail early too.
 
 **Tests.** `a_burst_of_writes_to_two_silent_homes_refuses_no_call_to_another`, `a_burst_of_reads_or_discards_to_a_silent_home_refuses_no_call_to_another` and `a_stalled_home_at_its_limit_refuses_only_the_calls_that_would_wait_for_it`.

@@ -49,7 +49,11 @@ impl<C> VolumeState<C> {
     }
 
     fn has_stalled_requests(&self, home: usize) -> bool {
-        self.is_home_stalled(home) || self.has_stalled_reads(home)
+        let state = &self.arrays[home];
+        // A report ends the silence of a home that has not attached, whose calls still wait for `attach_timeout`.
+        self.is_home_stalled(home)
+            || self.has_stalled_reads(home)
+            || (!state.is_attached && state.unavailability.is_some())
     }
 
     fn has_stalled_reads(&self, home: usize) -> bool {

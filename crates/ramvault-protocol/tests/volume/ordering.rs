@@ -507,3 +507,16 @@ fn a_stalled_home_at_its_limit_refuses_only_the_calls_that_would_wait_for_it() {
         assert!(if is_paused { is_served(uncached_read) } else { is_refused(uncached_read) });
     }
 }
+
+#[test]
+fn a_burst_to_a_home_that_is_reported_before_its_attach_refuses_no_call_to_another() {
+    let config = VolumeConfig { max_open_operations: 8, ..VolumeConfig::default() };
+    let mut world = World::new(64, 2, Some(16), config);
+    let signer = world.start_signer();
+    world.run_arrays(signer, &[0, CACHE]);
+    world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    world.find_sectors(1).into_iter().for_each(|sector| _ = world.read(signer, sector));
+    let read = world.read(signer, world.find_sectors(0)[0]);
+    world.run_arrays(signer, &[0, CACHE]);
+    assert!(matches!(world.get_result(read), Some(Ok(_))), "{:?}", world.get_result(read));
+}
