@@ -18,6 +18,9 @@ A test that has failed for 5 s now counts until a signer passes it. At first it 
 Peers could test too, but must list the successor in the end: if the member is dead, refusing leaves the array without that shard, and blocks `wait_erased`. A timeout would only lengthen the pause that it takes.
 A full fix would move a voter that the signer cannot reach to a standby, which today replaces only a silent member. It was not attempted. `no_slot_returns_to_a_firewalled_host_while_its_member_is_paused` is expected to fail.
 
+**Failed attempt.** Every voter ran the test, and listed no candidate that had not passed it. No slot returned during a pause of 30 s.
+But after that member was killed, the array still had 12 voters 40 s later, whereas today it has 13 again. That exchanges refused calls for lost redundancy, so it was undone.
+
 **Rejected.** A lasting session with the successor: a client keeps one dialed link per slot beside the expected member's, so in an idle array the two enclaves' hints would replace each other's links for ever.
 
 **Cost.** A handover waits for one more handshake, and about 5 s for a signer that has vanished. Under an older signer or with older enclaves, slots stay on their standbys, and a `move` is not tested from the signer.
