@@ -29,6 +29,7 @@ mod commands;
 mod nbd;
 mod output;
 mod progress;
+mod standard_streams;
 mod status_view;
 mod volume_arguments;
 

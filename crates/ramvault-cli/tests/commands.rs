@@ -227,3 +227,36 @@ fn a_full_standard_error_changes_no_exit_code() {
         assert_eq!(output.status.code(), Some(expected_code), "sector {sector}");
     }
 }
+
+/// Runs `ramvault ARGUMENTS` in a shell, so that `arguments` can contain redirections.
+fn run_in_shell(cluster: &TestCluster, arguments: &str) -> std::process::Output {
+    let mut command = Command::new("sh");
+    command.args(["-c", &format!("exec \"$0\" {arguments}")]).arg(get_ramvault_path());
+    command.env("RAMVAULT_DIR", cluster.directory()).output().unwrap()
+}
+
+#[test]
+fn write_refuses_an_unreadable_input_and_accepts_an_empty_one() {
+    let cluster = TestCluster::start(1, 64);
+    assert_success(cluster.write_sector(7, b"old"));
+    for (arguments, cause) in [("write 7 0>/dev/null", "is write-only"), ("write 7 <&-", "is closed")] {
+        assert_refusal(run_in_shell(&cluster, arguments), &format!("standard input {cause}"));
+        assert!(assert_success(cluster.read_sector(7)).starts_with(b"old"));
+    }
+    for arguments in ["write 7 </dev/null", "write 7 <>/dev/null"] {
+        assert_success(cluster.write_sector(7, b"old"));
+        assert_success(run_in_shell(&cluster, arguments));
+        assert_eq!(assert_success(cluster.read_sector(7)), [0; 4096]);
+    }
+}
+
+#[test]
+fn read_refuses_an_unwritable_output_before_it_fences_a_signer() {
+    let cluster = TestCluster::start(1, 64);
+    let signer = cluster.attach();
+    assert_refusal(run_in_shell(&cluster, "read 7 --force 1</dev/null"), "standard output is read-only");
+    assert_refusal(run_in_shell(&cluster, "read 7 --force >&-"), "standard output is closed");
+    signer.write(7, b"still the owner").wait().unwrap();
+    assert_success(run_in_shell(&cluster, "read 7 --force >/dev/null"));
+    assert_success(run_in_shell(&cluster, "read 7 --force 1<>/dev/null"));
+}

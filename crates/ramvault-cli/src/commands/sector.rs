@@ -8,6 +8,7 @@ use ramvault::{Error, Options, SECTOR_BYTES, SectorState, Volume, block_on};
 
 use crate::arguments::AttachArguments;
 use crate::output::write_output;
+use crate::standard_streams::{check_standard_input, check_standard_output};
 
 /// With the status check of at most 2.5 s, these keep a refusal under 10 s.
 const ATTACH_TIMEOUT: Duration = Duration::from_millis(4000);
@@ -24,6 +25,7 @@ pub struct Arguments {
 
 /// Prints 4,096 bytes. A sector without data is zeros, and standard error says which kind it is.
 pub fn run_read(arguments: Arguments) -> anyhow::Result<()> {
+    check_standard_output()?;
     let sector = run_operation(&arguments, |volume, sector| volume.read(sector).wait())?;
     match sector.state() {
         SectorState::Unwritten => eprintln!("sector {} was never written", arguments.sector),
@@ -34,6 +36,7 @@ pub fn run_read(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 pub fn run_write(arguments: Arguments) -> anyhow::Result<()> {
+    check_standard_input()?;
     let mut payload = Vec::new();
     std::io::stdin()
         .take(SECTOR_BYTES as u64 + 1)
