@@ -247,6 +247,32 @@ fn declare_dead_lets_signers_attach_beside_a_lost_home_with_a_dead_host() {
     });
 }
 
+#[test]
+fn declare_dead_refuses_to_complete_the_loss_of_a_cache_array() {
+    let arguments = ["--arrays=1", "--sectors=64", "--grace-seconds=1"];
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
+    cluster.write_marker();
+    let members = cluster.wait_until_healthy().arrays.remove(1).members;
+    let silent_host = hosts.iter_mut().find(|host| host.name == members[0].host).unwrap();
+    let other_slots = (0..13).filter(|&slot| members[slot].host != silent_host.name);
+    let crashed_members = Vec::from_iter(other_slots.take(3).map(|slot| (1, slot)));
+    send_signal(members[0].pid.unwrap(), Signal::STOP);
+    cluster.kill_members(&crashed_members);
+    silent_host.kill_daemon();
+    wait_until("a standby of slot 0 knows the record, and the paused member has no session", || {
+        let members = cluster.get_status().arrays.remove(1).members;
+        members[0].report.is_blank
+            && !members[0].report.connected_members.is_empty()
+            && members.iter().all(|member| !member.report.connected_members.contains(&0))
+    });
+    assert_refusal(cluster.run(&["declare-dead", "--array=1", "--slots=0"]), "too few to refill from");
+    assert_eq!(cluster.get_status().arrays[1].state, ArrayState::Unavailable);
+    send_signal(members[0].pid.unwrap(), Signal::CONT);
+    silent_host.start();
+    cluster.wait_until_healthy();
+    cluster.assert_marker();
+}
+
 /// Open: see journal/bugs/declare-dead-refuses-a-loss-by-reboots.md.
 #[test]
 #[should_panic(expected = "too few to refill from")]

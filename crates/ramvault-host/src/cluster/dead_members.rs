@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::{Cluster, POLL_INTERVAL};
 use crate::control::{ChangeRequest, HostReport, Request};
-use crate::{ArrayState, ArrayStatus, ClusterStatus, SlotId, SlotStatus};
+use crate::{ArrayRole, ArrayState, ArrayStatus, ClusterStatus, SlotId, SlotStatus};
 
 impl Cluster {
     /// Has blank enclaves replace the present members of `slots`, and returns once the array has admitted them or is lost.
@@ -14,6 +14,7 @@ impl Cluster {
         let (start, status, layout) = (Instant::now(), self.get_status(), self.get_layout());
         self.check_standby_hosts(&layout, &status)?;
         let answers = self.collect_slot_answers(&status)?;
+        let has_cache = layout.arrays.iter().any(|array| array.role == ArrayRole::Cache);
         let mut declarations = Vec::new();
         for &id in slots {
             ensure!(layout.has_slot(id), "the volume has no {id}");
@@ -26,7 +27,8 @@ impl Cluster {
             ));
             let loss_tolerance = layout.arrays[id.array].genesis.geometry.loss_tolerance();
             ensure!(
-                array.state <= ArrayState::Degraded || completes_loss(array, slots, loss_tolerance),
+                array.state <= ArrayState::Degraded
+                    || (!has_cache && completes_loss(array, slots, loss_tolerance)),
                 "array {} has only {} reachable voters, too few to refill from",
                 id.array,
                 array.count_voters()
