@@ -449,3 +449,28 @@ fn a_rotation_names_a_host_whose_restart_would_restore_the_old_key() {
     fs::remove_dir(path).unwrap();
     wait_until("the host saves the keys", || get_key_generation(&hosts[0]) == 1);
 }
+
+/// Open: see journal/bugs/rotation-waits-repeatedly-for-a-dead-host.md.
+#[test]
+#[should_panic(expected = "connections to the silent host")]
+fn a_rotation_does_not_wait_for_a_silent_host_in_every_step() {
+    /// The first query, the claim and the commit.
+    const MAX_CONNECTION_COUNT: usize = 3;
+    let mut deployment = TestDeployment::start(&DOMAINS, "");
+    deployment.hosts[0].kill_daemon();
+    let listener = std::net::TcpListener::bind(deployment.hosts[0].address.address()).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let mut rotation = create_command("rotate-key", deployment.directory.path()).spawn().unwrap();
+    let mut connections = Vec::new();
+    support::wait_with_timeout("the rotation commits", Duration::from_secs(120), || {
+        connections.extend(listener.incoming().map_while(Result::ok));
+        connections.len() > MAX_CONNECTION_COUNT || get_key_generation(&deployment.hosts[1]) == 1
+    });
+    rotation.kill().unwrap();
+    rotation.wait().unwrap();
+    assert!(
+        connections.len() <= MAX_CONNECTION_COUNT,
+        "{} connections to the silent host",
+        connections.len()
+    );
+}
