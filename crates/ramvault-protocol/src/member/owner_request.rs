@@ -77,9 +77,10 @@ impl Member {
             lacks_quorum =
                 !is_in_use && first + self.config.vacancy_timeout <= self.now && self.guess_lacks_quorum();
             let peers = self.get_other_slots();
-            let voter_count = std::mem::take(&mut self.linked_voters).intersection(peers).len()
-                + usize::from(self.is_voter());
-            has_peer_quorum = series.is_some() && voter_count >= self.geometry.read_quorum();
+            let voter_count = std::mem::take(&mut self.linked_voters).intersection(peers).len() + 1;
+            // Only a voter can propose the seal of an attach.
+            has_peer_quorum =
+                self.is_voter() && series.is_some() && voter_count >= self.geometry.read_quorum();
             let probe_id = self.create_request_id();
             self.send_request(peers, &Body::Probe { probe_id });
         }

@@ -459,4 +459,5 @@ fn a_fenced_signer_does_not_attach_the_target() {
     testbed.pause_during(migration.process, |testbed| testbed.spend_all(SOURCE)).unwrap();
     assert!(testbed.wait_for_result(&migration.result).unwrap().0.is_err());
     assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 2]);
+    assert_eq!(super::refusals::list_epochs(&testbed, TARGET), [0; 2], "the target was attached");
 }

@@ -22,7 +22,7 @@ pub const RETIRED: Lifecycle = Lifecycle::Retired { successor: None };
 pub const RETIRED_ERROR: VolumeError =
     VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle: RETIRED });
 
-fn list_epochs(testbed: &Testbed, volume: usize) -> Vec<u32> {
+pub(super) fn list_epochs(testbed: &Testbed, volume: usize) -> Vec<u32> {
     let world = testbed.world.borrow();
     world.arrays[volume].iter().map(|&array| world.cluster.get_record(array).get_epoch()).collect()
 }

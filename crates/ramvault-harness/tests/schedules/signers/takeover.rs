@@ -150,8 +150,8 @@ fn one_way_links_in_a_home_do_not_block_the_successor_of_a_hung_signer() {
     assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 2);
 }
 
-#[test]
-fn a_standby_does_not_fence_the_user_of_a_home_that_links_only_nine_voters_and_a_joiner() {
+/// The joiner has slot 0. `is_link_cut` gets the slots of a message's sender and receiver.
+fn check_owner_is_not_fenced_beside_a_joiner(is_link_cut: fn(usize, usize) -> bool) {
     let mut cluster = start_volume_cluster();
     let mut owner = Signer::attach(&mut cluster);
     cluster.drop_messages(match_kind(MessageKind::RefillReply));
@@ -160,14 +160,23 @@ fn a_standby_does_not_fence_the_user_of_a_home_that_links_only_nine_voters_and_a
     owner.run_until(&mut cluster, Duration::from_secs(1), |_| false);
     let members = cluster.get_members(0);
     cluster.drop_messages(move |envelope| {
-        members.contains(&envelope.from)
-            && members.contains(&envelope.to)
-            && envelope.involves_any(&members[10..])
+        let find_slot = |node| members.iter().position(|&member| member == node);
+        find_slot(envelope.from).zip(find_slot(envelope.to)).is_some_and(|(from, to)| is_link_cut(from, to))
     });
     let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
     run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(4));
     assert_eq!(cluster.get_status(joiner).role, Role::Refilling);
     assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 1, "the owner was fenced");
+}
+
+#[test]
+fn a_standby_does_not_fence_the_user_of_a_home_that_links_only_nine_voters_and_a_joiner() {
+    check_owner_is_not_fenced_beside_a_joiner(|from, to| from.max(to) >= 10);
+}
+
+#[test]
+fn a_standby_does_not_fence_the_user_of_a_home_whose_voters_reach_only_a_joiner() {
+    check_owner_is_not_fenced_beside_a_joiner(|from, to| from.min(to) > 0);
 }
 
 /// The round trip exceeds the longest interval between two inquiries.
