@@ -15,6 +15,7 @@ use ramvault_protocol::volume::{
     WriteRouting,
 };
 
+use super::refusals::list_epochs;
 use super::signer::{OnlineSettings, Signer, spend_all};
 use super::testbed::{CAPACITY, DISCARDED_SECTOR, RunningMigration, SOURCE, Testbed};
 use super::world::VolumeShape;
@@ -459,5 +460,22 @@ fn a_fenced_signer_does_not_attach_the_target() {
     testbed.pause_during(migration.process, |testbed| testbed.spend_all(SOURCE)).unwrap();
     assert!(testbed.wait_for_result(&migration.result).unwrap().0.is_err());
     assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 2]);
-    assert_eq!(super::refusals::list_epochs(&testbed, TARGET), [0; 2], "the target was attached");
+    assert_eq!(list_epochs(&testbed, TARGET), [0; 2], "the target was attached");
+}
+
+#[test]
+fn a_signer_that_has_not_heard_of_its_fencing_does_not_attach_the_target() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let migration = start_with_caller(&mut testbed, SETTINGS, async |_, _| Vec::new());
+    wait_for_step(&mut testbed, &migration, Step::Probe(Side::Target));
+    testbed.pause_during(migration.process, |testbed| {
+        testbed.spend_all(SOURCE).unwrap();
+        let world = &mut *testbed.world.borrow_mut();
+        let members =
+            Vec::from_iter(world.arrays[SOURCE].iter().flat_map(|&array| world.cluster.get_members(array)));
+        world.cluster.isolate(&members);
+        world.cluster.take_held(|envelope| envelope.involves_any(&members));
+    });
+    assert!(testbed.wait_for_result(&migration.result).unwrap().0.is_err());
+    assert_eq!(list_epochs(&testbed, TARGET), [0; 2], "the target was attached");
 }
