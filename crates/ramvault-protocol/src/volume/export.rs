@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::scheduler::Step;
 use super::{InvalidArgument, OperationId, Outcome, Overload, VolumeError, VolumeState, VolumeStatus};
 use crate::sector_set::SectorSet;
 use crate::{ArrayCommand, SectorIndex, Timestamp};
@@ -170,6 +171,15 @@ impl<C> VolumeState<C> {
             if !export.has_taken_sectors {
                 self.scheduler.wake(id);
             } else if self.scheduler.is_open(id) {
+                self.expire_operation(id, VolumeError::Overloaded(Overload::LifecycleChange));
+            }
+        }
+        for id in self.scheduler.list_oldest_first() {
+            // These have yet to reach `wait_for_target_erasure`.
+            if export.has_taken_sectors
+                && self.scheduler.is_open(id)
+                && matches!(self.scheduler[id].step, Step::CheckErasedVersion(_) | Step::WaitStable)
+            {
                 self.expire_operation(id, VolumeError::Overloaded(Overload::LifecycleChange));
             }
         }

@@ -304,6 +304,24 @@ fn wait_erased_covers_the_copy_in_the_target() {
 }
 
 #[test]
+fn the_end_of_an_export_fails_a_wait_erased_behind_an_open_write() {
+    let mut testbed = start_testbed(false, 1, 0);
+    let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async |signer, _| {
+        wait_for_copy(signer, 0).await;
+        let Ok(Outcome::Written(version)) = signer.connection.discard(0).await else { panic!() };
+        let discard = Operation::Write(SectorWrite { sector: 0, body: None, expected_version: None });
+        let write = signer.connection.submit(discard);
+        signer.connection.wait_for(|state| state.has_uncommitted_write(0).then_some(())).await;
+        let erasure = signer.connection.submit(Operation::WaitErased { sector: 0, version });
+        signer.connection.submit(Operation::Export(ExportCommand::End)).await.unwrap();
+        write.await.unwrap();
+        Vec::from_iter(erasure.await.err())
+    });
+    let (_, errors) = testbed.wait_for_result(&migration.result).unwrap();
+    assert!(matches!(errors[..], [VolumeError::Overloaded(_)]), "the target has the secret: {errors:?}");
+}
+
+#[test]
 fn wait_erased_does_not_wait_for_the_batches_of_a_throttled_copy() {
     let mut testbed = start_testbed(true, 1, 0);
     let settings = OnlineSettings { batch_size: 1, batch_delay: Duration::from_secs(20), ..SETTINGS };

@@ -233,6 +233,18 @@ fn a_partitioned_home_does_not_block_the_successor_of_a_hung_signer_of_version_2
     assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 2);
 }
 
+/// Open: journal/bugs/standby-fenced-the-user-of-a-partitioned-home.md.
+#[test]
+#[should_panic(expected = "the standby did not attach")]
+fn four_silent_members_do_not_block_the_successor_of_a_running_signer_of_version_2() {
+    let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
+    let members = cluster.get_members(0);
+    members.iter().for_each(|&member| cluster.set_owner_version(member, 2));
+    cluster.isolate(&members[..4]);
+    run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_secs(4));
+    assert_eq!(cluster.get_record(CACHE_ARRAY).get_epoch(), 2, "the standby did not attach");
+}
+
 #[test]
 fn a_home_that_answers_no_signer_does_not_hold_a_standby_back() {
     let (mut cluster, mut owner, mut standby) = start_idle_owner_and_standby(VolumeConfig::default());
