@@ -47,6 +47,8 @@ pub(crate) struct SlotDialer {
     pub(crate) requested_address: Option<Address>,
     /// The key that the state machine last addressed in this slot.
     pub(crate) expected_key: Option<NodeKey>,
+    /// From this time, a message to a key without a session causes a dial although another key advertises its address.
+    pub(crate) listener_check_time: Option<Timestamp>,
     /// The index of the connection that is in its handshake.
     pub(crate) pending_connection: Option<usize>,
     /// Whether a message found no session since the last dial.

@@ -220,7 +220,7 @@ impl Endpoint {
     /// Encrypts a message into its link's queue. Returns false if it was dropped, because the
     /// destination has no session or its queue is full.
     pub fn send(&mut self, now: Timestamp, transmit: &Transmit) -> bool {
-        let Some(index) = self.find_link(transmit.destination) else {
+        let Some(index) = self.find_link(now, transmit.destination) else {
             self.context.counters.unroutable_count += 1;
             return false;
         };

@@ -54,7 +54,7 @@ impl SendJob {
 impl Endpoint {
     /// Like [`send`](Self::send), but leaves the work to a job from [`take_send_job`](Self::take_send_job).
     pub fn defer_send(&mut self, now: Timestamp, transmit: Transmit) {
-        match self.find_link(transmit.destination) {
+        match self.find_link(now, transmit.destination) {
             Some(index) => _ = self.defer_message(now, index, transmit.message),
             None => self.context.counters.unroutable_count += 1,
         }

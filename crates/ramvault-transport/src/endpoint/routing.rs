@@ -17,6 +17,8 @@ const STABLE_SESSION_AGE: Duration = Duration::from_secs(1);
 /// How long a dial may take once another dial of its slot is waiting.
 const SUPERSEDED_DIAL_TIMEOUT: Duration = Duration::from_millis(200);
 const HINT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// Messages to the previous key are normal just after a restart or handover, and must cost no handshake.
+const LISTENER_CHECK_DELAY: Duration = Duration::from_secs(2);
 
 /// An established session.
 pub(super) struct Route {
@@ -46,7 +48,7 @@ impl Endpoint {
     }
 
     /// Returns the link to `destination`, or arranges a dial.
-    pub(super) fn find_link(&mut self, destination: Destination) -> Option<usize> {
+    pub(super) fn find_link(&mut self, now: Timestamp, destination: Destination) -> Option<usize> {
         let find_key =
             |key| self.routes.iter().rev().find(|route| route.key == key).map(|route| route.link_index);
         let (slot, key, index) = match destination {
@@ -78,7 +80,8 @@ impl Endpoint {
                 let remote_hint = hint.filter(|&hint| Some(hint) != dialer.configured_address.as_ref());
                 dialer.requested_address = remote_hint.or(self.incumbent_address.as_ref()).or(hint).cloned();
             } else if self.is_connected(slot)
-                && let Some(address) = address.filter(|address| !self.has_session_at(slot, address))
+                && let Some(address) = address
+                && (!self.has_session_at(slot, &address) || self.poll_listener_check(now, slot, &address))
             {
                 // Another enclave holds the slot's session, and the expected one may be elsewhere.
                 self.dialers[slot.index()].requested_address = Some(address);
@@ -86,6 +89,18 @@ impl Endpoint {
             self.schedule_dial(slot);
         }
         index
+    }
+
+    /// Returns whether to dial `address` although a session advertises it. Only a dial shows which enclave listens
+    /// there, because a successor advertises its incumbent's address.
+    fn poll_listener_check(&mut self, now: Timestamp, slot: Slot, address: &Address) -> bool {
+        if self.get_slot_routes(slot).any(|route| route.is_dialed && route.address.as_ref() == Some(address))
+        {
+            return false;
+        }
+        let check_time = &mut self.dialers[slot.index()].listener_check_time;
+        check_time.get_or_insert(now + LISTENER_CHECK_DELAY);
+        check_time.take_if(|check_time| *check_time <= now).is_some()
     }
 
     pub(super) fn get_dial_time(&self, slot: Slot) -> Option<Timestamp> {
@@ -230,6 +245,7 @@ impl Endpoint {
     fn handle_member_session(&mut self, slot: Slot, key: NodeKey, address: Option<Address>, is_dialed: bool) {
         let dialer = &mut self.dialers[slot.index()];
         dialer.last_refusal = None;
+        dialer.listener_check_time = None;
         if is_dialed {
             dialer.pending_connection = None;
         }

@@ -6,6 +6,7 @@ mod next_release;
 mod reachability;
 mod relay;
 mod slow_peers;
+mod successors;
 mod version_1;
 
 use std::io::{Read, Write};
