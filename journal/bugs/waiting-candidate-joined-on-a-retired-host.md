@@ -23,7 +23,7 @@ No message of the array changes. `Supervise` says whether the host grants leases
 
 **Open.**
 
-- A retired host that restarts and reaches no other daemon still has the slot in its layout. If the slot's member is silent then, the new enclave replaces it (`a_retired_host_that_reaches_no_daemon_does_not_refill_its_former_slot`).
+- A retired host that restarts and reaches no other daemon still has the slot in its layout. It renews the leases of its own slots without confirmation, so if the slot's member is silent then or later, the new enclave replaces it (`a_retired_host_that_reaches_no_daemon_does_not_refill_its_former_slot`).
   The host cannot tell that from an ordinary reboot. A lease there would keep every rebooted host's slots down while the other daemons are stopped, which risks the array too.
 - An enclave or a daemon of an earlier release has no leases.
 

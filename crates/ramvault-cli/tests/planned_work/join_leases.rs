@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -93,6 +94,17 @@ fn a_candidate_does_not_join_while_its_daemon_cannot_confirm_the_layout() {
     hosts[3].kill();
     assert_no_join(&cluster, &join_segments);
     assert_eq!(hosts[13].directory().find_enclaves("h13").unwrap().len(), 1);
+}
+
+#[test]
+fn a_standby_without_a_lease_does_not_block_the_next_standby() {
+    // At this rate, h13 is disconnected several seconds before it has filled.
+    let (cluster, mut hosts) = start_with_spare_host(&DOMAINS, NonZeroU32::new(4096));
+    assign_standbys(&cluster, &["h13", "h12"]);
+    hosts[3].kill();
+    wait_until("h13 runs a candidate", || !hosts[13].directory().find_enclaves("h13").unwrap().is_empty());
+    let _closed_ports = disconnect_hosts(hosts[13].directory().path(), &hosts[..13]);
+    wait_until("the slot of h3 has healed", || cluster.get_status().is_healthy());
 }
 
 /// Returns while h3 is dead, and its slot votes on the standby of h13.

@@ -3,17 +3,50 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
 use super::Service;
 use super::synchronization::PEER_TIMEOUT;
-use crate::Layout;
 use crate::control::{Request, query_hosts};
-use crate::standby::{Heartbeat, Round};
+use crate::standby::{Heartbeat, Round, Stage};
+use crate::{Layout, SlotId};
+
+/// The slots whose standby got no lease in the last check, because the layout was not confirmed.
+#[derive(Default)]
+pub(super) struct RefusedLeases(Mutex<BTreeSet<SlotId>>);
+
+impl RefusedLeases {
+    fn set_slots(&self, slots: BTreeSet<SlotId>) {
+        let previous = std::mem::replace(&mut *self.0.lock(), slots.clone());
+        for id in slots.difference(&previous) {
+            tracing::warn!(array = id.array, slot = id.slot, "standby gets no lease: layout not confirmed");
+        }
+    }
+
+    /// Makes these candidates count as down, so that another standby starts. Only for the heartbeat that peers
+    /// get: this host would cancel its filled candidate after a single refusal.
+    pub fn mark_activities(&self, mut heartbeat: Heartbeat) -> Heartbeat {
+        let slots = self.0.lock();
+        for activity in heartbeat.slots.iter_mut().filter(|activity| slots.contains(&activity.id)) {
+            if !activity.stage.is_member() {
+                activity.stage = Stage::Stalled;
+                activity.responsive_stage = activity.responsive_stage.and(Some(Stage::Stalled));
+            }
+        }
+        heartbeat
+    }
+}
 
 impl Service {
     pub fn renew_join_leases(&self) {
+        self.refused_leases.set_slots(self.grant_join_leases());
+    }
+
+    /// Returns the slots of [`RefusedLeases`].
+    fn grant_join_leases(&self) -> BTreeSet<SlotId> {
         // Read before the layout, so that each lease starts before the check that permits it.
         let mut requests = self.supervisor.list_lease_requests();
-        let Some(layout) = self.get_layout() else { return };
+        let Some(layout) = self.get_layout() else { return BTreeSet::new() };
         requests.retain(|request| layout.has_slot(request.id));
         let host_name = &self.config.name;
         for request in requests.extract_if(.., |request| layout.get_member(request.id).host == *host_name) {
@@ -29,10 +62,11 @@ impl Service {
         if !requests.is_empty() {
             let arrays =
                 self.confirm_arrays(&layout, requests.iter().map(|request| request.id.array).collect());
-            for request in requests.iter().filter(|request| arrays.contains(&request.id.array)) {
+            for request in requests.extract_if(.., |request| arrays.contains(&request.id.array)) {
                 request.grant_lease();
             }
         }
+        requests.iter().map(|request| request.id).collect()
     }
 
     /// Returns those of `arrays` for which hosts with most slots have no layout newer than `layout`.
