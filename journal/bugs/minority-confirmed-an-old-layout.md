@@ -11,5 +11,6 @@ That case is harmless: a new activation needs heartbeats for most slots, and a r
 **Fix.** It needs them from hosts with most of the array's slots, like a resumed one. The host logs each round in which it waits.
 
 **Cost.** No standby starts while most hosts answer heartbeats but not the request for their layout.
+With 15% packet loss on the control port and a grace period of 3 s, a model tester measured 13.5 to 34.1 s for healing, against 6.9 to 13.3 s before (5 runs each). Every run healed.
 
 **Test.** `a_minority_that_has_missed_a_layout_starts_no_enclave_on_a_dropped_standby` failed before, on real processes.

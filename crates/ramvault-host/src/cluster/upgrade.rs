@@ -30,6 +30,15 @@ fn may_upgrade_blank_slots(status: &ClusterStatus, release: Release) -> bool {
             .any(|member| member.is_voter() && member.has_answered() && member.release == release)
 }
 
+/// A daemon before 0.3.0 does not kill a replaced member, which cannot learn of its replacement once `min_release`
+/// excludes it. If a loss is false, such members return and block their slots.
+fn has_host_that_keeps_retired_members(status: &ClusterStatus) -> bool {
+    status.hosts.iter().any(|host| {
+        is_legacy_host(status, &host.name)
+            || host.version.as_ref().is_some_and(|version| version.starts_with("0.2."))
+    })
+}
+
 impl Cluster {
     /// Returns the number of replaced members. Running it again continues an interrupted upgrade.
     pub fn upgrade(&self, build: &Build, options: &UpgradeOptions, progress: Progress) -> Result<usize> {
@@ -100,7 +109,8 @@ impl Cluster {
             },
         );
         let result = result.and_then(|()| self.upgrade_blank_slots(&lost_arrays, certificate));
-        let result = result.and_then(|()| match options.keep_min_release {
+        let is_raise_deferred = !lost_arrays.is_empty() && has_host_that_keeps_retired_members(&status);
+        let result = result.and_then(|()| match options.keep_min_release || is_raise_deferred {
             true => Ok(()),
             false => self.raise_min_release(build, &lost_arrays, options.timeout, progress),
         });
@@ -109,7 +119,12 @@ impl Cluster {
             lost_arrays.is_empty(),
             "arrays {lost_arrays:?} are lost, so they were not upgraded and keep their min_release; all other arrays \
              run release {release}{}",
-            if options.keep_min_release { "" } else { " and refuse older ones" }
+            match (options.keep_min_release, is_raise_deferred) {
+                (true, _) => "",
+                (false, true) =>
+                    " and keep their min_release until `upgrade` runs with no daemon older than 0.3.0",
+                (false, false) => " and refuse older ones",
+            }
         );
         Ok(slots.len())
     }

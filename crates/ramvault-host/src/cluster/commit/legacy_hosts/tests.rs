@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpListener};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,8 @@ use crate::files::save_json;
 use crate::format_tests::open_fixture;
 use crate::system::shut_down_listener;
 use crate::{
-    Cluster, ClusterDirectory, Layout, MemberReport, MoveOptions, SlotId, SlotStatus, StandbyLayout,
+    Build, Cluster, ClusterDirectory, Layout, MemberReport, MoveOptions, SlotId, SlotStatus, StandbyLayout,
+    UpgradeOptions,
 };
 
 /// The last one has no slot, and each other has one of each array.
@@ -327,5 +329,63 @@ fn blank_slots_keep_their_build_while_a_host_runs_the_first_release() {
         Cluster::open(hosts.directory.path()).unwrap().upgrade_blank_slots(&[0], &certificate).unwrap();
         let members = &hosts.get_layout().arrays[0].members;
         assert_eq!(members.iter().filter(|member| member.certificate == certificate).count(), expected_count);
+    }
+}
+
+#[test]
+fn an_upgrade_beside_a_lost_array_keeps_min_release_under_daemons_before_0_3() {
+    let build_directory = TempDir::new().unwrap();
+    let [source_path, path] = ["enclave.rs", "enclave"].map(|name| build_directory.path().join(name));
+    // `upgrade` executes a build only to read its protocol versions.
+    std::fs::write(&source_path, r#"fn main() { println!("1 5") }"#).unwrap();
+    assert!(Command::new("rustc").arg(source_path).arg("-o").arg(&path).status().unwrap().success());
+    for (legacy_hosts, host_version, expected_error) in [
+        (0..0, "0.2.0", "no daemon older than 0.3.0"),
+        (13..HOST_COUNT, "0.3.0", "no daemon older than 0.3.0"),
+        // The mock members never raise it, so the attempt times out.
+        (0..0, "0.3.0", "did not raise min_release"),
+    ] {
+        let hosts = MockHosts::start(legacy_hosts);
+        let build = Build::sign(&path, 2, &hosts.directory.load_release_key().unwrap()).unwrap();
+        let mut state = hosts.state.lock();
+        state.host_version = host_version;
+        for member in Arc::make_mut(&mut state.layout).arrays.iter_mut().flat_map(|array| &mut array.members)
+        {
+            member.certificate = build.certificate().clone();
+        }
+        for member in &mut state.members {
+            member.release = build.certificate().release;
+            if member.array == 0 && member.slot < 4 {
+                (member.report.state, member.report.is_blank) = (crate::MemberState::Refilling, true);
+            }
+        }
+        drop(state);
+        hosts.save_layout(|_| ());
+        let options = UpgradeOptions { keep_min_release: false, margin: None, timeout: Duration::ZERO };
+        let cluster = Cluster::open(hosts.directory.path()).unwrap();
+        let error = cluster.upgrade(&build, &options, &|_, _, _| ()).unwrap_err();
+        assert!(error.to_string().contains(expected_error), "{host_version}: {error:#}");
+    }
+}
+
+/// Open: `journal/bugs/voters-of-a-false-loss-block-a-move.md`.
+#[test]
+#[should_panic(expected = "4 voters of an older release block the move")]
+fn a_move_proceeds_beside_voters_that_returned_after_an_upgrade_of_their_slots() {
+    for returned_count in [0, 4] {
+        let hosts = MockHosts::start([]);
+        let mut state = hosts.state.lock();
+        state.host_version = "0.3.0";
+        for member in &mut Arc::make_mut(&mut state.layout).arrays[0].members[1..][..returned_count] {
+            member.certificate.release += 1;
+        }
+        drop(state);
+        hosts.save_layout(|_| ());
+        let error = hosts.run_move(&[]);
+        assert_eq!(
+            hosts.get_layout().get_member(FIRST_SLOT).host,
+            "h13",
+            "{returned_count} voters of an older release block the move: {error}"
+        );
     }
 }
