@@ -158,3 +158,25 @@ fn a_retired_host_that_reaches_no_daemon_does_not_refill_its_former_slot() {
         std::thread::sleep(Duration::from_millis(100));
     }
 }
+
+/// See journal/bugs/retired-host-renewed-its-own-lease.md.
+#[test]
+#[should_panic(expected = "the successor on h3 has joined")]
+fn a_retired_host_that_reaches_no_daemon_renews_no_lease() {
+    let (cluster, mut hosts) = start_with_healed_slot();
+    retire_host(&cluster);
+    hosts.iter_mut().for_each(TestHost::kill_daemon);
+    let log_path = hosts[3].directory().get_log_path("h3");
+    fs::remove_file(&log_path).unwrap();
+    let has_voter = || fs::read_to_string(&log_path).unwrap_or_default().contains("role=Voter");
+    hosts[3].start();
+    wait_until("h3 runs a candidate", || !hosts[3].directory().find_enclaves("h3").unwrap().is_empty());
+    std::thread::sleep(2 * LEASE_DURATION);
+    assert!(!has_voter(), "h3 has replaced a live member");
+    hosts[13].kill();
+    let start_time = Instant::now();
+    while start_time.elapsed() < TIMEOUT {
+        assert!(!has_voter(), "the successor on h3 has joined");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
