@@ -69,6 +69,11 @@ pub(super) struct Export {
 }
 
 impl Export {
+    /// Whether the target may have sectors of this or an earlier attempt.
+    fn may_have_copy(&self) -> bool {
+        self.has_taken_sectors || !self.has_no_earlier_copy
+    }
+
     /// Call when a write is sent, not when it commits: a timed-out write can still commit.
     pub fn record_write(&mut self, sector: u32) {
         assert!(self.phase != ExportPhase::Frozen, "sector {sector} was written after the cutover");
@@ -163,12 +168,13 @@ impl<C> VolumeState<C> {
         self.cancel_export();
     }
 
-    /// Once this export has copied, an open `WaitErased` fails, because the target may still have the old value.
+    /// An open `WaitErased` fails if the target may still have the old value.
     /// Submit no further operation of that migration.
     pub fn cancel_export(&mut self) {
         let Some(export) = self.export.take() else { return };
+        let may_have_copy = export.may_have_copy();
         for (id, _) in export.erasures.into_iter().chain(export.taken_erasures) {
-            if !export.has_taken_sectors {
+            if !may_have_copy {
                 self.scheduler.wake(id);
             } else if self.scheduler.is_open(id) {
                 self.expire_operation(id, VolumeError::Overloaded(Overload::LifecycleChange));
@@ -176,7 +182,7 @@ impl<C> VolumeState<C> {
         }
         for id in self.scheduler.list_oldest_first() {
             // These have yet to reach `wait_for_target_erasure`.
-            if export.has_taken_sectors
+            if may_have_copy
                 && self.scheduler.is_open(id)
                 && matches!(self.scheduler[id].step, Step::CheckErasedVersion(_) | Step::WaitStable)
             {
@@ -192,9 +198,7 @@ impl<C> VolumeState<C> {
 
     /// Blocks a `WaitErased` until the target has no older value of `sector` either.
     pub(super) fn wait_for_target_erasure(&mut self, id: OperationId, sector: u32) {
-        if let Some(export) =
-            self.export.as_mut().filter(|export| export.has_taken_sectors || !export.has_no_earlier_copy)
-        {
+        if let Some(export) = self.export.as_mut().filter(|export| export.may_have_copy()) {
             if export.erasures.len() >= 2 * self.config.max_open_operations {
                 export.erasures.retain(|&(id, _)| self.scheduler.is_open(id));
             }

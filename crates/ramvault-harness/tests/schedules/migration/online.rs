@@ -356,6 +356,23 @@ fn wait_erased_covers_an_earlier_attempts_copy_from_the_start() {
 }
 
 #[test]
+fn the_end_of_an_export_fails_a_wait_erased_that_waits_for_an_earlier_attempts_copy() {
+    let mut testbed = start_testbed(true, 1, 0);
+    let earlier = testbed.run_migration_until(TARGET, Step::Verify);
+    testbed.kill(earlier.process);
+    let result = testbed.run_signer(SOURCE, async |signer| {
+        signer.connection.export(ExportCommand::Start).await?;
+        let Outcome::Written(version) = signer.connection.discard(0).await? else { panic!() };
+        let erasure = signer.connection.submit(Operation::WaitErased { sector: 0, version });
+        signer.sleep(Duration::from_secs(1)).await;
+        signer.connection.submit(Operation::Export(ExportCommand::End)).await?;
+        Ok(erasure.await)
+    });
+    let expected = Err(VolumeError::Overloaded(Overload::LifecycleChange));
+    assert_eq!(result.unwrap(), expected, "the target has the secret");
+}
+
+#[test]
 fn wait_erased_outlasts_a_timeout_of_the_target() {
     let mut testbed = start_testbed(true, 1, 0);
     let member = list_home_members(&testbed, TARGET, 0)[0];
