@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use ramvault_harness::simulator::MessageKind::{Ack, CatchUpReply, FetchReply, Write};
+use ramvault_harness::simulator::MessageKind::{Ack, CatchUpReply, FetchReply, Prepare, Record, Write};
 use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, NodeId, ReadValue};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{CellLayout, Role, ShardLocation, Version};
+use ramvault_protocol::{CellLayout, Role, ShardLocation, Slot, Version};
 
 const FIRST_SHARD_BIT: usize = 8 * CellLayout::HEADER_BYTES;
 
@@ -325,4 +325,105 @@ fn an_old_answer_that_arrives_at_a_damaged_cell_is_not_buffered() {
     cluster.deliver(answer);
     cluster.corrupt(member, 0, Corruption::Replace(cell));
     assert!(!list_versions(&cluster, member, ShardLocation::Buffer).contains(&old_version));
+}
+
+/// The schedule of seed 2000346054 on 6e316a7. Returns a writer with an open write, which has missed the record
+/// of `end_segment`. Its last message from each live member is an unrequested `Sealed`.
+fn create_writer_with_lost_record(end_segment: fn(&mut Cluster)) -> (Cluster, NodeId) {
+    let mut config = ClusterConfig::new(4, 2);
+    config.writer.late_member_margin = 0;
+    config.writer.min_spare_delay = Duration::from_secs(10);
+    config.writer.notice_delay = Duration::from_millis(1);
+    let mut cluster = Cluster::new(config);
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.wait_until_stable(writer);
+    cluster.write(writer, 0, 1);
+    // The entry has no spares, and stays above `stable`.
+    cluster.kill(members[5]);
+    cluster.run_for(Duration::from_millis(5));
+
+    // The seal makes each member decode its spare, which it reports as `Sealed`.
+    let record_rule = cluster.drop_messages(move |sent| sent.to == writer && sent.get_kind() == Record);
+    end_segment(&mut cluster);
+    cluster.run_for(Duration::from_millis(5));
+    cluster.remove_rule(record_rule);
+    cluster.begin_write(writer, 0, 2);
+    (cluster, writer)
+}
+
+/// Open: journal/bugs/writer-waits-for-a-lost-record.md.
+#[test]
+#[should_panic(expected = "the writer has an open write and is not fenced after 30 s")]
+fn a_write_fences_a_writer_that_missed_the_record_after_a_seal() {
+    let (mut cluster, writer) = create_writer_with_lost_record(|cluster| _ = cluster.attach(0));
+    let is_fenced = cluster.run_until(Duration::from_secs(30), |cluster| cluster.is_fenced(writer));
+    assert!(is_fenced, "the writer has an open write and is not fenced after 30 s");
+}
+
+/// Open: journal/bugs/writer-waits-for-a-lost-record.md.
+#[test]
+#[should_panic(expected = "the owner's write has not committed after 30 s")]
+fn a_write_commits_although_the_owner_missed_the_record_after_a_seal() {
+    let (mut cluster, writer) = create_writer_with_lost_record(|cluster| {
+        let leaver = cluster.get_members(0)[4];
+        cluster.request_leave(leaver, 0, Default::default());
+        cluster.wait_until("the member has left", |cluster| !cluster.is_alive(leaver));
+    });
+    let commit = cluster.get_commit(0);
+    let has_committed = cluster.run_until(Duration::from_secs(30), |cluster| cluster.get_commit(0) > commit);
+    // A read delivers the record, so the array has a quorum.
+    assert_eq!(cluster.read(writer, 1), ReadValue::Unwritten);
+    cluster.wait_until("the write commits", |cluster| cluster.get_commit(0) > commit);
+    assert!(has_committed, "the owner's write has not committed after 30 s");
+}
+
+#[test]
+fn a_read_a_confirmation_or_a_new_session_fences_a_writer_that_missed_the_record() {
+    let triggers: [fn(&mut Cluster, NodeId); 3] = [
+        |cluster, writer| _ = cluster.begin_read(writer, 1),
+        |cluster, writer| _ = cluster.begin_confirm(writer),
+        |cluster, writer| cluster.report_connection(writer, Slot(0), true),
+    ];
+    for (index, trigger) in triggers.into_iter().enumerate() {
+        let (mut cluster, writer) = create_writer_with_lost_record(|cluster| _ = cluster.attach(0));
+        cluster.run_for(Duration::from_secs(1));
+        trigger(&mut cluster, writer);
+        let is_fenced = cluster.run_until(Duration::from_secs(1), |cluster| cluster.is_fenced(writer));
+        assert!(is_fenced, "trigger {index} has not fenced the writer");
+    }
+}
+
+/// The schedule of seed 2010001799 on 6e316a7, with the default `read_timeout`.
+#[test]
+fn a_read_outlasts_the_backoff_of_members_that_were_sealed_in_a_partition() {
+    let mut max_latency = Duration::ZERO;
+    for partition_ms in (100..6000).step_by(100) {
+        let mut cluster = Cluster::new(ClusterConfig::new(4, 2));
+        let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+        cluster.write(writer, 0, 1);
+        cluster.wait_until_stable(writer);
+        let (minority, majority) = ([members[0], members[1]], members[2..].to_vec());
+        let write_rule =
+            cluster.drop_messages(move |sent| sent.from == writer && !minority.contains(&sent.to));
+        cluster.begin_write(writer, 1, 2);
+        cluster.run_for(Duration::from_millis(1));
+        let writer_rule = cluster.isolate(&[writer]);
+        let prepare_rule =
+            cluster.drop_messages(move |sent| sent.get_kind() == Prepare && !minority.contains(&sent.to));
+        cluster.wait_until("the orphan's holders are sealed", |cluster| {
+            minority.iter().all(|&member| cluster.get_status(member).is_sealed)
+        });
+        let partition_rule =
+            cluster.drop_messages(move |sent| minority.contains(&sent.from) != minority.contains(&sent.to));
+        cluster.run_for(Duration::from_millis(partition_ms));
+        majority[2..].iter().for_each(|&member| cluster.kill(member));
+        for rule in [write_rule, writer_rule, prepare_rule, partition_rule] {
+            cluster.remove_rule(rule);
+        }
+
+        let start_time = cluster.get_time();
+        assert_eq!(cluster.read(writer, 0), ReadValue::Written(1), "partition_ms {partition_ms}");
+        max_latency = max_latency.max(cluster.get_time() - start_time);
+    }
+    assert!(max_latency > Duration::from_millis(500), "max_latency {max_latency:?} includes no backoff");
 }
