@@ -1,0 +1,15 @@
+# The simulator counts a pending swap as a lost array
+
+**Open.** The simulator's check is wrong.
+
+**Found by** the simulator, with seed 2020644438 on b7a330c.
+
+**How it shows.** `ramvault simulate --seed 2020644438 --trace` fails with `durability: a sector got more than loss_tolerance faults without the adversary`. That assertion also fails if the run has classified an array as lost, which is the case here.
+
+**Cause.** An incumbent of a (4, 1) array decides its handover, and every copy of that record is dropped. It [remains a voter of the old segment](swap-record-dies-with-its-proposer.md), and keeps the record to send it again. Then another member is killed. `lacks_read_quorum` counts only the voters of the new record, which are 3. `can_deliver_newest_record` sees only installed records and pending messages, so between two retries the record seems to have died. `wait_for_recovery` therefore gives up at step 2919, 24 ms after the faults stop, and the run ends 1,000 steps later.
+
+Those steps show the recovery: the successor votes 18 ms later, three signers attach in turn and commit, and the killed member's joiner refills every range and votes. No check of a step fails. The final check of all sectors is skipped.
+
+**Test.** None.
+
+**Not tried.** Let `can_deliver_newest_record` also count a live incumbent of the swapped slot.
