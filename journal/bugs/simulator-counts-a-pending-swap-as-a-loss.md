@@ -10,6 +10,8 @@
 
 Those steps show the recovery: the successor votes 18 ms later, three signers attach in turn and commit, and the killed member's joiner refills every range and votes. No check of a step fails. The final check of all sectors is skipped.
 
+Seeds 2021743633 and 2021672517 give up in the same state of a (4, 2) array, at the step at which the faults stop. In the first, all six slots vote 8 ms later. The second ends after 111 ms, before the incumbent's next retry. Its incumbent, successor and three other voters are alive, but it shows no recovery.
+
 **Test.** None.
 
 **Not tried.** Let `can_deliver_newest_record` also count a live incumbent of the swapped slot.
