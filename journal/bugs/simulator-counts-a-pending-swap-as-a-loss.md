@@ -12,6 +12,8 @@ Those steps show the recovery: the successor votes 18 ms later, three signers at
 
 Seeds 2021743633 and 2021672517 give up in the same state of a (4, 2) array, at the step at which the faults stop. In the first, all six slots vote 8 ms later. The second ends after 111 ms, before the incumbent's next retry. Its incumbent, successor and three other voters are alive, but it shows no recovery.
 
+Five of 3 million seeds fail in this way: 2020644438, 2021672517, 2021743633, 2022113483 and 2022659270. With a temporary wait of 10 s at the start of `wait_for_recovery`, all five recover and pass the final check of every sector.
+
 **Test.** None.
 
 **Not tried.** Let `can_deliver_newest_record` also count a live incumbent of the swapped slot.
