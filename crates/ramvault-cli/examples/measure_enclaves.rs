@@ -1,7 +1,7 @@
 //! Measures the transport on 65 arrays of 13 empty enclaves: idle cost, reconnection and round trips.
 //! The argument is the path of `ramvault-enclave`.
 
-#[path = "../tests/support/enclave.rs"]
+#[path = "../tests/cli/support/enclave.rs"]
 mod enclave;
 
 use std::sync::Arc;

@@ -1,0 +1,156 @@
+//! Commands that run at once, from one cluster directory or from copies.
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+use crate::support::deployment::TestDeployment;
+use crate::support::updates::UpdateLoad;
+use crate::support::{TestCluster, assert_refusal, assert_success, create_command, run_together, wait_until};
+use ramvault_host::Cluster;
+use tempfile::TempDir;
+
+const SMALL_VOLUME: [&str; 4] = ["--arrays", "1", "--sectors", "1000"];
+const DOMAINS: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];
+
+fn copy_directory(source: &Path) -> TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    assert_success(Command::new("cp").arg("-a").arg(source.join(".")).arg(copy.path()).output().unwrap());
+    copy
+}
+
+fn run_command(directory: &Path, arguments: &[&str]) -> Output {
+    create_command(arguments[0], directory).args(&arguments[1..]).output().unwrap()
+}
+
+#[test]
+fn concurrent_create() {
+    let deployment = TestDeployment::start(&DOMAINS[..5], "");
+    let copy = copy_directory(deployment.directory.path());
+    let directories = [deployment.directory.path(), deployment.directory.path(), copy.path(), copy.path()];
+    for _ in 0..4 {
+        let outputs = run_together(directories, |directory| {
+            create_command("create", directory).args(SMALL_VOLUME).output().unwrap()
+        });
+        let winners = directories.iter().zip(&outputs).filter(|(_, output)| output.status.success());
+        let [(directory, _)] = winners.collect::<Vec<_>>()[..] else { panic!("{outputs:?}") };
+        assert!(
+            Cluster::open(directory)
+                .unwrap()
+                .get_status()
+                .iter_members()
+                .all(|member| member.restart_count == 0)
+        );
+        let has_credential = |directory: &Path| directory.join("credential").exists();
+        assert_ne!(has_credential(directories[0]), has_credential(directories[2]));
+        assert_success(run_command(directory, &["down", "--yes"]));
+    }
+}
+
+#[test]
+fn an_interrupted_create_does_not_block_the_next() {
+    let deployment = TestDeployment::start(&DOMAINS[..5], "");
+    let copy = copy_directory(deployment.directory.path());
+    // Without this key, the command starts its founders, but cannot finish before it is killed.
+    std::fs::remove_file(copy.path().join("keys/platform.pub")).unwrap();
+    let mut process = create_command("create", copy.path()).args(SMALL_VOLUME).spawn().unwrap();
+    let has_founders = || !deployment.hosts[0].directory().find_enclaves("h0").unwrap().is_empty();
+    wait_until("it has started founders", || has_founders() || process.try_wait().unwrap().is_some());
+    process.kill().unwrap();
+    process.wait().unwrap();
+    wait_until("the claim has expired", || {
+        let output = deployment.run_create(&SMALL_VOLUME);
+        let is_created = output.status.success();
+        if !is_created {
+            assert_refusal(output, "another `create` is using the host");
+        }
+        is_created
+    });
+}
+
+#[test]
+fn reinstalled_hosts_vote_again() {
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    // Together they have 8 of the 13 votes.
+    for host in &mut hosts[..4] {
+        host.kill();
+        host.remove_state();
+        host.start();
+        cluster.wait_until_healthy();
+    }
+    hosts[5].kill();
+    assert_success(cluster.run(&["move", "--from", "h5", "--dead"]));
+}
+
+#[test]
+fn concurrent_moves_split_layout() {
+    let (cluster, hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    let load = UpdateLoad::start(cluster.attach());
+    let copy = copy_directory(cluster.directory());
+    for sources in [["h2", "h3"], ["h4", "h5"]] {
+        let targets = DOMAINS.iter().enumerate().map(|(index, _)| format!("h{index}"));
+        let targets = Vec::from_iter(targets.filter(|name| !sources.contains(&name.as_str()))).join(",");
+        let moves = [(cluster.directory(), sources[0]), (copy.path(), sources[1])];
+        let run_move = |(directory, source)| {
+            run_command(directory, &["move", "--from", source, "--to", &targets, "--margin", "2"])
+        };
+        let outputs = run_together(moves, run_move);
+        assert!(outputs.iter().any(|output| output.status.success()), "{outputs:?}");
+        for (arguments, output) in
+            moves.into_iter().zip(outputs).filter(|(_, output)| !output.status.success())
+        {
+            assert_refusal(output, "another command changed the layout");
+            assert_success(run_move(arguments));
+        }
+        cluster.wait_until_healthy();
+        assert!(
+            sources.iter().all(|source| cluster.cluster().get_layout().get_host_slots(source).is_empty())
+        );
+        let expected = std::fs::read(cluster.directory().join("layout.json")).unwrap();
+        wait_until("every host has the same layout", || {
+            hosts.iter().all(|host| {
+                std::fs::read(host.directory().get_host_path(&host.name).join("state.json")).unwrap()
+                    == expected
+            })
+        });
+    }
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn only_one_of_two_drains_is_told_safe() {
+    let (cluster, _hosts) = TestDeployment::start(&DOMAINS[..5], "").create_volume(&SMALL_VOLUME);
+    let load = UpdateLoad::start(cluster.attach());
+    let drain_host =
+        |name| cluster.run(&["restart-host", name, "--drain", "--margin", "0", "--timeout-seconds", "30"]);
+    let names = ["h0", "h1"];
+    let outputs = run_together(names, drain_host);
+    let loser_index = usize::from(outputs[0].status.success());
+    let (winner, loser) = (names[1 - loser_index], names[loser_index]);
+    assert_success(outputs[1 - loser_index].clone());
+    assert_refusal(outputs[loser_index].clone(), "do not reboot it");
+    wait_until("exactly the winner's members are out", || {
+        cluster.get_status().iter_members().all(|member| member.is_voter() == (member.host != winner))
+    });
+
+    assert_success(cluster.run(&["restart-host", winner, "--undrain"]));
+    assert_success(cluster.run(&["restart-host", loser, "--drain", "--margin", "0"]));
+    load.verify_with(|| cluster.attach());
+}
+
+#[test]
+fn a_minority_of_hosts_cannot_change_the_layout() {
+    let (cluster, hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
+    // A directory in place of the file fails each write, as a full disk does.
+    let paths: Vec<_> =
+        hosts[..4].iter().map(|host| host.directory().get_host_path(&host.name).join("votes.json")).collect();
+    paths
+        .iter()
+        .for_each(|path| std::fs::remove_file(path).and_then(|()| std::fs::create_dir(path)).unwrap());
+    let move_slots = |cluster: &TestCluster| cluster.run(&["move", "--from", "h5", "--margin", "2"]);
+    let generation = cluster.cluster().get_layout().generation;
+    assert_refusal(move_slots(&cluster), "more than half of array 0's slots must agree");
+    assert!(cluster.get_status().hosts.iter().all(|host| host.layout_generation == Some(generation)));
+
+    std::fs::remove_dir(&paths[0]).unwrap();
+    assert_success(move_slots(&cluster));
+}

@@ -1,0 +1,58 @@
+//! When an array counts as lost, and when it must not.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use ramvault::Error;
+use ramvault_harness::proxy::Parties;
+use ramvault_host::ArrayState;
+use ramvault_protocol::{MemberConfig, Role};
+
+use super::fixture::{Fixture, HOME, assert_sectors, create_home_options, create_options, write_sectors};
+use crate::support::wait_until;
+
+const TIMEOUT: Duration = Duration::from_secs(4);
+
+#[test]
+fn an_array_whose_joiners_cannot_finish_their_refill_is_lost() {
+    let config = MemberConfig { max_refill_rate: NonZeroU32::new(30), ..MemberConfig::default() };
+    let fixture = Fixture::start(&create_home_options(100_000, config));
+    let addresses = fixture.cluster().get_addresses();
+    let volume = fixture.try_attach(&addresses, TIMEOUT).unwrap();
+    write_sectors(&volume, 0..8, 1);
+    (0..3).for_each(|slot| fixture.get_enclave(HOME, slot).unwrap().kill());
+    wait_until("three joiners refill", || {
+        (0..3).all(|slot| {
+            fixture.get_status(HOME, slot).is_ok_and(|status| status.member.role == Role::Refilling)
+        })
+    });
+    fixture.get_enclave(HOME, 3).unwrap().kill();
+    wait_until("status shows the loss", || fixture.cluster().get_status().get_state() == ArrayState::Lost);
+    wait_until("the signer sees the loss", || matches!(volume.read(1).wait(), Err(Error::Lost { .. })));
+    wait_until("a new signer sees the loss", || {
+        matches!(fixture.try_attach(&addresses, TIMEOUT), Err(Error::Lost { .. }))
+    });
+}
+
+#[test]
+fn blank_enclaves_beside_paused_incumbents_are_no_loss() {
+    let fixture = Fixture::start(&create_options(false, 256));
+    let addresses = fixture.cluster().get_addresses();
+    write_sectors(&fixture.attach(), 0..8, 1);
+    let incumbents = Vec::from_iter((0..4).map(|slot| fixture.get_enclave(HOME, slot).unwrap()));
+    let paused_processes = fixture.pause_members(HOME, &[0, 1, 2, 3]).unwrap();
+    let _replaced = Vec::from_iter((0..4).map(|slot| fixture.replace_member(HOME, slot).unwrap()));
+    wait_until("the peers have lost their sessions with the incumbents", || {
+        let members = &fixture.cluster().get_status().arrays[HOME].members;
+        members[..4].iter().all(|member| member.report.is_blank)
+            && members.iter().all(|member| member.report.connected_members.iter().all(|&slot| slot >= 4))
+    });
+    assert_eq!(fixture.cluster().get_status().get_state(), ArrayState::Unavailable);
+    assert!(fixture.try_attach(&addresses, TIMEOUT).unwrap_err().is_retryable());
+
+    drop(paused_processes);
+    for (slot, incumbent) in (0..).zip(&incumbents) {
+        fixture.redirect_slot(HOME, slot, Parties::ALL, incumbent);
+    }
+    assert_sectors(&fixture.attach(), 0..8, 1);
+}

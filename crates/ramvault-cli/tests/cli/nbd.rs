@@ -1,0 +1,240 @@
+//! `ramvault nbd` on real clusters, with standard clients: fio, qemu-img, qemu-io, nbdcopy and nbdinfo.
+//! On Debian, the packages are fio, qemu-utils and libnbd-bin.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use crate::support::{Signal, TestCluster, run_with_input, send_signal};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const HOME_COUNT: usize = 2;
+const SECTOR_COUNT: u64 = 4096;
+const SIZE: usize = SECTOR_COUNT as usize * ramvault::SECTOR_BYTES;
+
+/// A running server and a directory for its socket and the clients' files.
+struct Export {
+    server: Child,
+    directory: tempfile::TempDir,
+    /// The server has logged that it holds a request.
+    is_holding: Arc<AtomicBool>,
+}
+
+impl Export {
+    fn start(cluster: &TestCluster) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = cluster.command("nbd");
+        command.arg("--force").arg("--socket").arg(directory.path().join("socket")).stderr(Stdio::piped());
+        let mut server = command.spawn().unwrap();
+        let log = BufReader::new(server.stderr.take().unwrap()).lines().map_while(Result::ok);
+        let mut log = log.inspect(|line| eprintln!("nbd: {line}"));
+        assert!(log.any(|line| line.starts_with("Serving")), "the server exited before it served");
+        let is_holding = Arc::new(AtomicBool::new(false));
+        let flag = is_holding.clone();
+        let holds = log.filter(|line| line.contains("holding NBD requests"));
+        std::thread::spawn(move || holds.for_each(|_| flag.store(true, Ordering::Relaxed)));
+        Self { server, directory, is_holding }
+    }
+
+    fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Runs a client in the directory. `URI` in `arguments` stands for the export.
+    fn run_client(&self, program: &str, arguments: &[&str]) -> Output {
+        let uri = format!("nbd+unix:///?socket={}", self.get_path("socket").display());
+        let mut command = Command::new(program);
+        command.args(arguments.iter().map(|argument| argument.replace("URI", &uri)));
+        run_with_input(command.current_dir(&self.directory), b"")
+    }
+
+    /// Runs a command line that must succeed.
+    fn check_client(&self, command_line: &str) {
+        let words: Vec<_> = command_line.split_whitespace().collect();
+        let output = self.run_client(words[0], &words[1..]);
+        assert!(output.status.success(), "{command_line}: {output:?}");
+    }
+
+    /// Runs qemu-io commands, and returns whether all succeeded and what they printed.
+    fn run_qemu_io(&self, commands: &[&str]) -> (bool, String) {
+        let mut arguments = vec!["-f", "raw", "--discard=unmap", "URI"];
+        arguments.extend(commands.iter().flat_map(|command| ["-c", command]));
+        let output = self.run_client("qemu-io", &arguments);
+        (output.status.success(), String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into())
+    }
+
+    /// Writes the file `image`: random bytes with a long, unaligned run of zeros.
+    fn create_image(&self, seed: u64) -> Vec<u8> {
+        let mut image = vec![0; SIZE];
+        ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut image);
+        image[(seed as usize % 8) * SIZE / 16 + 777..][..SIZE / 4].fill(0);
+        fs::write(self.get_path("image"), &image).unwrap();
+        image
+    }
+
+    /// Overwrites the whole export with each client in turn, and verifies it. Data differs by `seed`.
+    fn verify_with_all_clients(&self, seed: u64) {
+        // Four connections, each on its own quarter. Odd sizes make concurrent writes share sectors.
+        for block_sizes in ["--bs=4k", "--bsrange=512-128k", "--bs=3001"] {
+            self.check_client(&format!(
+                "fio --name=verify --ioengine=nbd --uri=URI --rw=randwrite {block_sizes} --iodepth=32 --numjobs=4 \
+                 --size=4m --offset_increment=4m --fsync=100 --randseed={seed} --verify=crc32c --verify_fatal=1"
+            ));
+        }
+        self.create_image(2 * seed);
+        self.check_client("qemu-img convert -n -W -f raw -O raw image URI");
+        self.check_client("qemu-img compare -f raw -F raw image URI");
+
+        let image = self.create_image(2 * seed + 1);
+        self.check_client("nbdcopy --flush --connections=4 image URI");
+        self.check_client("nbdcopy --connections=4 URI copy");
+        assert!(fs::read(self.get_path("copy")).unwrap() == image, "nbdcopy read other bytes than it wrote");
+    }
+}
+
+impl Drop for Export {
+    fn drop(&mut self) {
+        let _ = self.server.kill();
+        let _ = self.server.wait();
+    }
+}
+
+#[test]
+fn standard_clients_verify_their_data_and_it_outlives_the_server() {
+    let cluster = TestCluster::start(HOME_COUNT, SECTOR_COUNT);
+    let export = Export::start(&cluster);
+    assert_eq!(fs::metadata(export.get_path("socket")).unwrap().permissions().mode() & 0o777, 0o600);
+    for feature in ["flush", "fua", "trim", "zero", "multi-conn", "write"] {
+        export.check_client(&format!("nbdinfo --can {feature} URI"));
+    }
+    export.check_client("nbdinfo --list URI");
+    export.verify_with_all_clients(1);
+    let commands = ["write -f -P 7 0 64k", "discard 4097 9000", "write -z 20000 1", "write -P 9 32767 2"];
+    let (succeeded, output) = export.run_qemu_io(&commands);
+    assert!(succeeded, "{output}");
+    export.check_client("nbdcopy URI copy");
+    let copy = fs::read(export.get_path("copy")).unwrap();
+    let mut expected = vec![7; 64 << 10];
+    expected[4097..][..9000].fill(0);
+    expected[20000] = 0;
+    expected[32767..][..2].fill(9);
+    assert!(copy.starts_with(&expected));
+
+    // This is a SIGKILL, so the next server can only have what the enclaves hold.
+    drop(export);
+    let mut export = Export::start(&cluster);
+    fs::write(export.get_path("copy"), copy).unwrap();
+    export.check_client("qemu-img compare -f raw -F raw copy URI");
+
+    send_signal(export.server.id(), Signal::TERM);
+    assert!(export.server.wait().unwrap().success());
+    assert!(!export.get_path("socket").exists());
+}
+
+#[test]
+fn standard_clients_verify_their_data_while_every_enclave_is_replaced() {
+    let cluster = TestCluster::start(HOME_COUNT, SECTOR_COUNT);
+    let export = Export::start(&cluster);
+    std::thread::scope(|scope| {
+        let killer = scope.spawn(|| {
+            for slots in Vec::from_iter(0..13).chunks(3) {
+                cluster.kill_slots(slots);
+                cluster.wait_until_healthy();
+            }
+        });
+        for seed in 1.. {
+            export.verify_with_all_clients(seed);
+            if killer.is_finished() {
+                break;
+            }
+        }
+    });
+}
+
+#[test]
+fn a_lost_array_gives_io_errors_and_no_data() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    Export::start(&cluster).check_client("fio --name=fill --ioengine=nbd --uri=URI --rw=write --bs=1m");
+    // A new server has nothing in its read cache.
+    let export = Export::start(&cluster);
+    cluster.kill_slots(&[0, 1, 2, 3]);
+    for command in ["read 0 4k", "write 0 4k", "write 1 1"] {
+        let (succeeded, output) = export.run_qemu_io(&[command]);
+        assert!(!succeeded && output.contains("failed: Input/output error"), "{command}: {output}");
+    }
+}
+
+#[test]
+fn nbd_short_outage() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let export = Export::start(&cluster);
+    assert!(export.run_qemu_io(&["write -P 1 0 8k"]).0);
+    let pids: Vec<_> = (0..2).flat_map(|array| (0..6).map(move |slot| (array, slot))).collect();
+    let pids: Vec<_> = pids.into_iter().map(|(array, slot)| cluster.get_pid(array, slot)).collect();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    std::thread::scope(|scope| {
+        let export = &export;
+        let commands = ["write -P 2 0 4k", "write -P 3 4097 10", "read -P 0 1M 4k"];
+        let clients = commands.map(|command| scope.spawn(move || export.run_qemu_io(&[command])));
+        // Twice the library's `operation_timeout`, and more.
+        std::thread::sleep(Duration::from_secs(12));
+        pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+        for (succeeded, output) in clients.map(|client| client.join().unwrap()) {
+            assert!(succeeded, "{output}");
+        }
+    });
+    let (succeeded, output) =
+        export.run_qemu_io(&["read -P 2 0 4k", "read -P 1 4096 1", "read -P 3 4097 10"]);
+    assert!(succeeded, "{output}");
+}
+
+#[test]
+fn a_server_stops_during_an_outage() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let mut export = Export::start(&cluster);
+    let pids: Vec<_> = cluster.get_status().iter_members().filter_map(|member| member.pid).collect();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    let (succeeded, output) = std::thread::scope(|scope| {
+        let client = scope.spawn(|| export.run_qemu_io(&["write 0 4k"]));
+        crate::support::wait_until("the write is held", || export.is_holding.load(Ordering::Relaxed));
+        send_signal(export.server.id(), Signal::TERM);
+        client.join().unwrap()
+    });
+    assert!(!succeeded && output.contains("after transport endpoint shutdown"), "{output}");
+    assert!(export.server.wait().unwrap().success());
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+}
+
+#[test]
+fn a_fenced_server_gives_an_io_error_and_exits() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let mut fenced = Export::start(&cluster);
+    assert!(fenced.run_qemu_io(&["write -P 1 0 4k"]).0);
+    assert!(Export::start(&cluster).run_qemu_io(&["read -P 1 0 4k", "write -P 2 0 4k"]).0);
+    let (succeeded, output) = fenced.run_qemu_io(&["read 0 4k"]);
+    assert!(!succeeded && output.contains("failed: Input/output error"), "{output}");
+    assert_eq!(fenced.server.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_server_that_is_stopped_during_its_attach_gives_it_up() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let export = Export::start(&cluster);
+    let pids: Vec<_> = cluster.get_status().iter_members().filter_map(|member| member.pid).collect();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    let socket_path = export.get_path("standby");
+    let mut standby = cluster.command("nbd").args(["--force", "--socket"]).arg(&socket_path).spawn().unwrap();
+    crate::support::wait_until("the standby has its socket", || socket_path.exists());
+    send_signal(standby.id(), Signal::TERM);
+    let exit_status = standby.wait().unwrap();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    assert!(exit_status.success(), "the standby continued its attach until the timeout");
+    assert!(!socket_path.exists());
+    assert!(export.run_qemu_io(&["write 0 4k"]).0);
+}

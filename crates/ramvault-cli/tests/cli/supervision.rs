@@ -1,0 +1,15 @@
+//! The host's supervision of its enclaves, while the host itself or its machine has faults.
+
+mod adoption;
+mod control_socket;
+mod faulty_hosts;
+mod fixture;
+mod hung_successors;
+mod leaving;
+mod listeners;
+mod repair_budget;
+mod restarts;
+mod returning_hosts;
+mod silent_members;
+mod unresponsive_enclaves;
+mod wrong_layouts;

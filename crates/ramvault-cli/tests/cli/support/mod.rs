@@ -1,0 +1,242 @@
+//! The fixture of all tests that need real processes.
+
+pub mod alerts;
+mod binaries;
+pub mod deployment;
+pub mod enclave;
+pub mod privileges;
+pub mod updates;
+
+use std::io::Write;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use ramvault::{Error, Options, Volume, block_on};
+use ramvault_host::{ArrayStatus, Cluster, ClusterStatus};
+pub use rustix::process::Signal;
+use rustix::process::{Pid, kill_process};
+use tempfile::TempDir;
+
+pub use self::binaries::{ENCLAVE, get_ramvault_path};
+
+pub const HOSTILE_RATES: &str = "drop=0.05,delay=0.05,replay=0.05,reorder=0.05,tamper=0.01";
+/// Generous enough for two loaded cores.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Panics if `condition` is still false after [`TIMEOUT`].
+#[track_caller]
+pub fn wait_until(description: &str, condition: impl FnMut() -> bool) {
+    wait_with_timeout(description, TIMEOUT, condition);
+}
+
+#[track_caller]
+pub fn wait_with_timeout(description: &str, timeout: Duration, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < timeout, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn send_signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// Returns `ramvault SUBCOMMAND --dir DIRECTORY`.
+pub fn create_command(subcommand: &str, directory: &Path) -> Command {
+    let mut command = Command::new(get_ramvault_path());
+    command.arg(subcommand).arg("--dir").arg(directory).stdin(Stdio::null());
+    command
+}
+
+pub fn run_with_input(command: &mut Command, input: &[u8]) -> Output {
+    let result = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    let mut child = result.unwrap_or_else(|error| {
+        panic!("cannot run {:?}: {error}; scripts/test installs the test programs", command.get_program())
+    });
+    // A command that refuses early does not read its input.
+    child.stdin.take().unwrap().write_all(input).ok();
+    child.wait_with_output().unwrap()
+}
+
+/// Returns the standard output.
+#[track_caller]
+pub fn assert_success(output: Output) -> Vec<u8> {
+    assert!(output.status.success(), "{}: {}", output.status, String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
+
+/// Asserts a failure whose message contains `cause`, with nothing on standard output.
+#[track_caller]
+pub fn assert_refusal(output: Output, cause: &str) {
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(1), "{message}");
+    assert!(message.contains(cause), "expected {cause:?} in {message:?}");
+    assert!(output.stdout.is_empty(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+/// A cluster from `ramvault up`. Dropping it runs `ramvault down`.
+pub struct TestCluster {
+    cluster: Cluster,
+    directory: TempDir,
+}
+
+impl TestCluster {
+    pub fn start(array_count: usize, sector_count: u64) -> Self {
+        Self::start_with(&["--arrays", &array_count.to_string(), "--sectors", &sector_count.to_string()])
+    }
+
+    /// Passes `arguments` to `ramvault up`.
+    pub fn start_with(arguments: &[&str]) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        assert_success(create_command("up", directory.path()).args(arguments).output().unwrap());
+        Self::adopt(directory)
+    }
+
+    /// Takes over the directory of a cluster that has a volume.
+    pub fn adopt(directory: TempDir) -> Self {
+        Self { cluster: Cluster::open(directory.path()).unwrap(), directory }
+    }
+
+    pub fn directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Returns `ramvault SUBCOMMAND --dir DIRECTORY`.
+    pub fn command(&self, subcommand: &str) -> Command {
+        create_command(subcommand, self.directory())
+    }
+
+    /// Runs a subcommand, which is the first argument.
+    pub fn run(&self, arguments: &[&str]) -> Output {
+        self.command(arguments[0]).args(&arguments[1..]).output().unwrap()
+    }
+
+    pub fn write_sector(&self, sector: u64, payload: &[u8]) -> Output {
+        run_with_input(self.command("write").arg(sector.to_string()), payload)
+    }
+
+    pub fn read_sector(&self, sector: u64) -> Output {
+        self.run(&["read", &sector.to_string()])
+    }
+
+    pub fn get_status(&self) -> ClusterStatus {
+        self.cluster.get_status()
+    }
+
+    /// Returns the first status that meets `condition`.
+    #[track_caller]
+    pub fn wait_for_status(&self, condition: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+        let mut status = None;
+        wait_until("the status is as expected", || condition(status.insert(self.get_status())));
+        status.unwrap()
+    }
+
+    /// Returns the first status with every member's own answer. On a loaded machine, some come too late.
+    #[track_caller]
+    pub fn wait_for_reports(&self) -> ClusterStatus {
+        self.wait_for_status(|status| status.iter_members().all(|member| member.has_answered()))
+    }
+
+    /// Counts the cache array too, which is last.
+    pub fn get_array_count(&self) -> usize {
+        self.cluster.get_layout().arrays.len()
+    }
+
+    pub fn get_pid(&self, array: usize, slot: usize) -> u32 {
+        let mut pid = None;
+        wait_until("the slot has a process", || {
+            pid = self.get_status().arrays[array].members[slot].pid;
+            pid.is_some()
+        });
+        pid.unwrap()
+    }
+
+    /// Returns once the supervisor has started its successor.
+    pub fn kill_member(&self, array: usize, slot: usize) {
+        self.kill_members(&[(array, slot)]);
+    }
+
+    /// Kills the (array, slot) pairs at once, and returns once the supervisor has started their successors.
+    pub fn kill_members(&self, members: &[(usize, usize)]) {
+        let get_pids = || -> Option<Vec<u32>> {
+            let status = self.get_status();
+            members.iter().map(|&(array, slot)| status.arrays[array].members[slot].pid).collect()
+        };
+        let mut old_pids = None;
+        wait_until("each slot has a process", || {
+            old_pids = get_pids();
+            old_pids.is_some()
+        });
+        let old_pids = old_pids.unwrap();
+        // Stopping all first keeps one from being replaced before the next is killed.
+        for signal in [Signal::STOP, Signal::KILL] {
+            old_pids.iter().for_each(|&pid| send_signal(pid, signal));
+        }
+        wait_until("the killed members have restarted", || {
+            get_pids().is_some_and(|pids| pids.iter().zip(&old_pids).all(|(new, old)| new != old))
+        });
+    }
+
+    /// Kills `slots` of every array, as [`Self::kill_members`] does.
+    pub fn kill_slots(&self, slots: &[usize]) {
+        let arrays = 0..self.get_array_count();
+        self.kill_members(&Vec::from_iter(
+            arrays.flat_map(|array| slots.iter().map(move |&slot| (array, slot))),
+        ));
+    }
+
+    #[track_caller]
+    pub fn wait_until_healthy(&self) -> ClusterStatus {
+        self.cluster.wait_until_healthy(TIMEOUT).unwrap_or_else(|error| {
+            panic!("{error:#}\n{}", String::from_utf8_lossy(&self.run(&["status"]).stdout))
+        })
+    }
+
+    /// Attaches as a signer, fencing any other.
+    pub fn attach(&self) -> Volume {
+        let options = Options { attach_timeout: TIMEOUT, operation_timeout: TIMEOUT, ..Options::default() };
+        self.attach_with_options(options).unwrap()
+    }
+
+    pub fn attach_with_options(&self, options: Options) -> Result<Volume, Error> {
+        let credential = self.cluster.load_credential().unwrap();
+        block_on(Volume::attach_with_options(&credential, &self.cluster.get_addresses(), options))
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        self.run(&["down", "--yes", "--force"]);
+    }
+}
+
+/// Asserts that `array` has admitted `expected_count` joiners, each by a record of its own.
+#[track_caller]
+pub fn assert_separate_joins(array: &ArrayStatus, expected_count: usize) {
+    let joins = array.members[0].report.join_segments.iter().flatten().filter(|&&segment| segment > 0);
+    assert_eq!(joins.collect::<std::collections::BTreeSet<_>>().len(), expected_count);
+}
+
+/// Runs `task` for all `inputs` at once, each on a thread of its own.
+pub fn run_together<T: Send, const N: usize>(
+    inputs: [T; N],
+    task: impl Fn(T) -> Output + Sync,
+) -> [Output; N] {
+    std::thread::scope(|scope| {
+        inputs.map(|input| scope.spawn(|| task(input))).map(|thread| thread.join().unwrap())
+    })
+}
+
+/// Writes a program that reports these protocol versions, and fails to start as an enclave.
+pub fn compile_fake_enclave(path: &Path, min_version: u16, max_version: u16) {
+    let source = format!(
+        "fn main() {{ assert!(std::env::args().count() > 1); println!(\"{min_version} {max_version}\") }}"
+    );
+    assert_success(run_with_input(Command::new("rustc").arg("-").arg("-o").arg(path), source.as_bytes()));
+}
