@@ -41,7 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--no-valkey", action="store_true", help="omit Valkey and the targets relative to it")
     parser.add_argument("--binary-directory", type=Path, help="default: build target/release and use it")
     parser.add_argument(
-        "--up-arguments", default="", help="for `ramvault up`, as in --up-arguments=--no-cache"
+        "--up-arguments", default="", help="for `ramvault up`, as in --up-arguments=--cache-parity=5"
     )
     parser.add_argument("--bench-arguments", default="", help="for every `ramvault bench`")
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY / "target" / "benchmarks")

@@ -38,10 +38,6 @@ pub struct VolumeArguments {
     #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().sector_count)]
     sectors: u64,
 
-    /// Create no cache array: every write goes to its home, and a batch cannot span homes
-    #[arg(long)]
-    no_cache: bool,
-
     /// Members of the cache array that may be down at once, besides the 10 that it needs
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(3..=5))]
     cache_parity: u8,
@@ -98,7 +94,7 @@ impl VolumeArguments {
             array_count: self.arrays,
             sector_count: self.sectors,
             geometry: standard,
-            cache_geometry: (!self.no_cache).then_some(cache_geometry),
+            cache_geometry: Some(cache_geometry),
             cache_line_count: self.cache_lines,
             cache_polling_us: self.polling_us,
             cache_cpu_count: self.cache_cpus,

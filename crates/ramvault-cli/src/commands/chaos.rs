@@ -10,7 +10,6 @@ use anyhow::{Context, Result, ensure};
 use clap::{ValueEnum, value_parser};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use ramvault::Geometry;
 use ramvault_harness::chaos::{
     BLOCK_SECTORS, ChaosOptions, ChaosReport, FaultKind, LoadPlan, Target, Testbed, run_chaos,
 };
@@ -49,9 +48,6 @@ pub struct Arguments {
     /// The sectors to use [default: 16384, or all with --existing]
     #[arg(long, value_parser = value_parser!(u64).range(BLOCK_SECTORS..))]
     sectors: Option<u64>,
-    /// Create no cache array, so that every write goes to its home
-    #[arg(long, conflicts_with = "existing")]
-    no_cache: bool,
     /// Write every sector before the load starts
     #[arg(long)]
     fill: bool,
@@ -138,9 +134,8 @@ fn run_operations(arguments: &Arguments, kinds: &[StepKind]) -> Result<ChaosRepo
     let is_empty = directory.read_dir().map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "--operations needs an empty directory, and {} is not empty", directory.display());
     let sector_count = arguments.sectors.unwrap_or(DEFAULT_SECTOR_COUNT);
-    let mut create_arguments =
+    let create_arguments =
         vec![format!("--arrays={}", arguments.arrays), format!("--sectors={sector_count}")];
-    create_arguments.extend(arguments.no_cache.then(|| "--no-cache".to_owned()));
     let kinds = if kinds.is_empty() { StepKind::value_variants() } else { kinds };
     let progress_bar = create_progress_bar("starting the hosts", 1);
     let (executable, enclave_path) = (std::env::current_exe()?, find_enclave_binary()?);
@@ -159,7 +154,6 @@ fn run_on_testbed(arguments: &Arguments) -> Result<ChaosReport> {
     let options = VolumeOptions {
         array_count: arguments.arrays,
         sector_count,
-        cache_geometry: (!arguments.no_cache).then_some(Geometry::CACHE),
         member_config: MemberConfig { scrub_period, ..VolumeOptions::default().member_config },
         ..VolumeOptions::default()
     };

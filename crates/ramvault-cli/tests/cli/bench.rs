@@ -216,24 +216,6 @@ fn a_second_signal_leaves_no_enclave_paused() {
     assert!(!is_paused(pid));
 }
 
-/// A signer and a run can take one epoch if the host fakes the loss of a different home to each.
-#[test]
-fn other_data_is_refused_also_if_its_signer_shared_an_epoch_with_a_run() {
-    let cluster = TestCluster::start_with(&["--arrays", "2", "--sectors", "64", "--no-cache"]);
-    run_bench(&cluster, &["--seconds=0"]);
-    let volume = cluster.attach();
-    volume.write(1, b"wallet").wait().unwrap();
-    // Such a run leaves this marker.
-    let marker_path = cluster.directory().join("bench-filled");
-    let marker = std::fs::read_to_string(&marker_path).unwrap();
-    let volume_id = marker.strip_suffix(&format!(" {}\n", volume.epoch() - 1)).unwrap();
-    std::fs::write(&marker_path, format!("{volume_id} {}\n", volume.epoch())).unwrap();
-    assert_refusal(
-        cluster.run(&["bench", "--seconds=0", "--force"]),
-        "sector 1 holds data that no benchmark wrote",
-    );
-}
-
 #[test]
 fn the_balance_sum_shows_half_of_a_transfer() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);

@@ -169,7 +169,7 @@ fn an_unsigned_enclave_binary_is_refused_and_changes_nothing() {
 #[test]
 fn the_threads_that_back_a_large_table_leave_no_arena() {
     // Each table has 269 MB, and only the joiner's is touched.
-    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "600000", "--no-cache"]);
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "600000"]);
     assert_success(cluster.write_sector(0, b"value"));
     cluster.kill_member(0, 0);
     cluster.wait_until_healthy();

@@ -226,7 +226,7 @@ fn slots_without_a_standby_are_named_and_a_spare_machine_covers_them() {
     let path = deployment.directory.path().join("hosts.toml");
     let text = std::fs::read_to_string(&path).unwrap();
     std::fs::write(&path, text.rsplit_once("[[host]]").unwrap().0).unwrap();
-    let output = deployment.run_create(&[&VOLUME[..], &["--no-cache"]].concat());
+    let output = deployment.run_create(&VOLUME);
     let warning = "no standby for 13 of 13 slots";
     assert!(String::from_utf8_lossy(&output.stderr).contains(warning), "{output:?}");
     let (cluster, mut hosts) = (TestCluster::adopt(deployment.directory), deployment.hosts);
@@ -265,7 +265,7 @@ fn invalid_settings_are_refused_and_standbys_can_be_turned_off() {
 
 #[test]
 fn the_successors_of_two_dead_incumbents_do_not_wait_for_each_other() {
-    let arguments = ["--arrays", "1", "--no-cache", "--sectors", "100", "--standbys", "0"];
+    let arguments = ["--arrays", "1", "--sectors", "100", "--standbys", "0"];
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
     assert_success(cluster.write_sector(7, b"marker"));
     [0, 1].map(|slot| cluster.get_pid(0, slot)).into_iter().for_each(|pid| send_signal(pid, Signal::STOP));
@@ -285,7 +285,7 @@ fn standbys_leave_the_relay_its_port_and_give_theirs_to_a_move() {
         let path = fleet.operator_directory.join("hosts.toml");
         std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("27500", "27403")).unwrap();
         fleet.start_daemons().unwrap();
-        run_program(fleet.create_command("create").args(VOLUME).arg("--no-cache")).unwrap();
+        run_program(fleet.create_command("create").args(VOLUME)).unwrap();
         let cluster = Cluster::open(&fleet.operator_directory).unwrap();
         let wait_for_hosts = || {
             let mut status = None;

@@ -441,7 +441,7 @@ fn a_member_that_died_after_the_last_survey_counts_as_down() {
 
 #[test]
 fn status_names_the_spare_limit_only_while_writes_pause() {
-    let arguments = ["--arrays=1", "--sectors=64", "--no-cache", "--spare-limit=1"];
+    let arguments = ["--arrays=1", "--sectors=64", "--spare-limit=1"];
     let cluster = TestCluster::start_with(&arguments);
     let has_warning = || {
         String::from_utf8_lossy(&cluster.run(&["status"]).stdout)
@@ -458,7 +458,7 @@ fn status_names_the_spare_limit_only_while_writes_pause() {
 
 #[test]
 fn a_reboot_that_blocks_a_joiners_refill_is_reported_as_a_loss() {
-    let arguments = ["--arrays=1", "--no-cache", "--sectors=160000", "--refill-seconds=10"];
+    let arguments = ["--arrays=1", "--sectors=160000", "--refill-seconds=10"];
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
     cluster.attach().write(0, b"value").wait().unwrap();
     let members = cluster.wait_until_healthy().arrays.remove(0).members;

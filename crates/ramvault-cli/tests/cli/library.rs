@@ -263,7 +263,7 @@ fn start_slow_link(target: SocketAddr) -> SocketAddr {
 
 #[test]
 fn a_write_whose_message_outlasts_the_orphan_timeout_commits() {
-    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64", "--no-cache"]);
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
     let mut addresses = cluster.cluster().get_addresses();
     // Slot 0 holds the write for over a second before any other.
     for address in &mut addresses.homes[0][1..] {

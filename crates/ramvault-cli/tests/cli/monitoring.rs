@@ -63,13 +63,7 @@ const ALERT_SECTOR_COUNT: u64 = 64;
 /// Returns a cluster of one array, and a scrape that raises no alert.
 fn start_without_alerts() -> (TestCluster, String) {
     let sector_count = ALERT_SECTOR_COUNT.to_string();
-    let cluster = TestCluster::start_with(&[
-        "--arrays=1",
-        "--no-cache",
-        "--spare-limit=70",
-        "--sectors",
-        &sector_count,
-    ]);
+    let cluster = TestCluster::start_with(&["--arrays=1", "--spare-limit=70", "--sectors", &sector_count]);
     let mut metrics = String::new();
     wait_until("no alert fires", || {
         metrics = scrape_metrics(&cluster);

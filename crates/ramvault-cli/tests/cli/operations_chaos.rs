@@ -79,8 +79,7 @@ fn an_exit_of_a_voter_without_a_cause_fails_an_operations_run() {
     run_in_namespaces(|| {
         let mut command = Command::new(get_ramvault_path());
         command.args(["chaos", "--operations", "assign-standbys", "--report", "/run/report.html", "--json"]);
-        command
-            .args("--arrays 1 --no-cache --sectors 64 --rate 20 --seconds 120 --dir /run/chaos".split(' '));
+        command.args("--arrays 1 --sectors 64 --rate 20 --seconds 120 --dir /run/chaos".split(' '));
         let process = command.stdout(Stdio::piped()).spawn().unwrap();
         wait_until("the first round starts", || {
             std::fs::read_to_string("/run/chaos/steps.log").is_ok_and(|log| log.contains("round at"))

@@ -101,7 +101,7 @@ fn an_upgrade_raises_min_release_only_in_the_arrays_beside_a_lost_home() {
 
 #[test]
 fn the_blank_slots_of_a_lost_array_get_no_build_that_no_voter_runs() {
-    let cluster = TestCluster::start_with(&["--arrays", "1", "--no-cache", "--sectors", "64"]);
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
     cluster.kill_members(&[0, 1, 2, 3].map(|slot| (0, slot)));
     cluster.wait_for_status(|status| status.arrays[0].state == ArrayState::Lost);
     let (path, VersionRange { min, max }) = (cluster.directory().join("broken"), VersionRange::SUPPORTED);
@@ -245,7 +245,7 @@ fn a_retired_build_is_refused_and_receives_no_shard() {
 
 #[test]
 fn a_revert_that_races_with_the_end_of_its_upgrade_leaves_no_retired_build_in_the_layout() {
-    let cluster = TestCluster::start_with(&["--arrays", "1", "--no-cache", "--sectors", "64"]);
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
     let binary = sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2");
     assert_success(cluster.run(&["upgrade", &binary, "--keep-min-release"]));
     // This step follows the revert's check of `min_release`, and precedes its first generation.
@@ -274,7 +274,7 @@ fn a_revert_that_races_with_the_end_of_its_upgrade_leaves_no_retired_build_in_th
 
 #[test]
 fn members_that_rejoin_between_the_status_and_the_layout_are_still_upgraded() {
-    let cluster = TestCluster::start_with(&["--arrays", "1", "--no-cache", "--sectors", "64"]);
+    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
     let build =
         Build::load(sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2").as_ref())
             .unwrap();

@@ -87,7 +87,7 @@ impl Schedule {
         if self.round_index % 6 == 4 && self.kinds.contains(&FaultKind::HostFailure) {
             targets.push((FaultKind::HostFailure, None));
         } else {
-            // The last array is the cache array, if there is one. It carries every commit.
+            // The last array is the cache array, which carries every commit.
             let mut arrays: Vec<usize> = (0..self.array_count - 1).collect();
             arrays.shuffle(&mut self.random);
             arrays.truncate((self.array_count / 8).max(2));

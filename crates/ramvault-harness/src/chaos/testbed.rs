@@ -72,7 +72,7 @@ impl Testbed {
             "{} arrays behind the proxy need {required_count} file descriptors, and `ulimit -Hn` is {limit}",
             options.array_count
         );
-        let dedicated_array = options.cache_geometry.map(|_| options.array_count);
+        let dedicated_array = Some(options.array_count);
         let proxy = Arc::new(Proxy::start(ProxyConfig { seed, dedicated_array, ..ProxyConfig::default() })?);
         let local_cluster = LocalCluster::start(directory, options, enclave_path, Some(proxy.clone()))?;
         Ok(Self { local_cluster, proxy, expected_restarts: Mutex::default() })

@@ -27,7 +27,7 @@ const STOP_DAEMON: &str = r#"pid=$(grep -lx ramvault /proc/[0-9]*/comm | cut -d/
 fn run_steps(steps: &[&str], arguments: &[&str]) -> Option<Output> {
     check_isolation().inspect_err(|error| skip_test(&format!("{error:#}"))).ok()?;
     let mut command = create_isolated_command("sh");
-    command.args(["-c", &steps.join(" && "), "sh", get_ramvault_path(), "up", "--arrays", "1", "--no-cache"]);
+    command.args(["-c", &steps.join(" && "), "sh", get_ramvault_path(), "up", "--arrays", "1"]);
     Some(command.args(arguments).output().unwrap())
 }
 
@@ -118,7 +118,7 @@ fn the_enclaves_of_a_stopped_daemon_take_no_memory_from_its_own_volume() {
     run_in_namespaces(|| {
         run_program(Command::new("sh").args(["-c", LIMIT_MACHINE])).unwrap();
         let deployment = TestDeployment::start(&["a", "b", "c", "d", "e"], "");
-        let (cluster, mut hosts) = deployment.create_volume(&["--arrays=1", "--no-cache", "--sectors=64"]);
+        let (cluster, mut hosts) = deployment.create_volume(&["--arrays=1", "--sectors=64"]);
         hosts[..2].iter_mut().for_each(|host| host.kill_daemon());
         // This reservation of another volume shows when the new daemon has surveyed the machine.
         let name = SocketAddr::from_abstract_name("ramvault-reservation/other/0/1024").unwrap();
@@ -135,11 +135,8 @@ fn two_volumes_with_one_port_range_share_no_port() {
     let ips = [(); 7].map(|()| allocate_loopback_ip());
     let create_volume = || {
         let configure_host = |index: usize| (ips[index], "ports = [9000, 9099]".to_owned());
-        TestDeployment::start_with(&["a", "b", "c", "d", "e", "f", "g"], configure_host).create_volume(&[
-            "--arrays=1",
-            "--no-cache",
-            "--sectors=64",
-        ])
+        TestDeployment::start_with(&["a", "b", "c", "d", "e", "f", "g"], configure_host)
+            .create_volume(&["--arrays=1", "--sectors=64"])
     };
     let (volumes, mut addresses) = ([create_volume(), create_volume()], BTreeSet::new());
     for (cluster, _) in &volumes {
@@ -158,7 +155,7 @@ fn a_second_volume_leaves_a_drained_host_the_ports_of_its_members() {
     let [(first, _first_hosts), (second, _second_hosts)] = [(); 2].map(|()| {
         let configure_host = |index: usize| (ips[index], "ports = [9000, 9099]".to_owned());
         let deployment = TestDeployment::start_with(&["a", "b", "c", "d", "e", "f", "g"], configure_host);
-        deployment.create_volume(&["--arrays=1", "--no-cache", "--sectors=64", "--standbys=0"])
+        deployment.create_volume(&["--arrays=1", "--sectors=64", "--standbys=0"])
     });
     assert_success(first.run(&["restart-host", "h0", "--drain", "--margin=1"]));
     assert_success(second.run(&["move", "--from=h6", "--to=h0", "--margin=2"]));

@@ -389,10 +389,8 @@ fn a_deleted_key_leaves_no_copy_in_the_signers_memory() {
 #[test]
 fn a_link_refuses_volumes_that_could_not_settle_a_transfer() {
     let [first, second] = [(); 2].map(|()| TestCluster::start(1, 64));
-    let uncached = TestCluster::start_with(&["--arrays", "1", "--sectors", "64", "--no-cache"]);
     assert_refusal(link_volumes([&first]), "usage");
     assert_refusal(link_volumes([&first, &first]), "listed twice");
-    assert_refusal(link_volumes([&first, &uncached]), "partition 1 has no cache array");
     assert_success(link_volumes([&first, &second]));
     assert_refusal(link_volumes([&second, &first]), "the volume at index 0 is partition 1");
 }

@@ -15,7 +15,7 @@ use crate::support::privileges::run_in_namespaces;
 use crate::support::{ENCLAVE, TestCluster, assert_refusal, assert_success, wait_until};
 
 /// A member has 21.7 MiB of table and counters, 42.7 of spares and 4 of overhead: 68.5 in all.
-const VOLUME: [&str; 7] = ["--arrays", "1", "--no-cache", "--sectors", "50000", "--spare-limit", "50000"];
+const VOLUME: [&str; 6] = ["--arrays", "1", "--sectors", "50000", "--spare-limit", "50000"];
 
 /// Affects only the calling test's mount namespace. The value does not fall as memory is used.
 fn set_available_memory(mib: u64) {
@@ -25,13 +25,8 @@ fn set_available_memory(mib: u64) {
 
 #[test]
 fn a_daemon_transfers_verifies_and_restores_a_build_without_holding_it_in_memory() {
-    let (cluster, mut hosts) = TestDeployment::start(&SEVEN_DOMAINS[..5], "").create_volume(&[
-        "--arrays",
-        "1",
-        "--no-cache",
-        "--sectors",
-        "64",
-    ]);
+    let (cluster, mut hosts) =
+        TestDeployment::start(&SEVEN_DOMAINS[..5], "").create_volume(&["--arrays", "1", "--sectors", "64"]);
     let path = cluster.directory().join("padded").to_str().unwrap().to_owned();
     let build_bytes = fs::copy(ENCLAVE, &path).unwrap().max(64 << 20) + 1;
     File::options().write(true).open(&path).unwrap().set_len(build_bytes).unwrap();
@@ -78,7 +73,6 @@ fn the_shared_code_of_members_is_no_room_for_standbys() {
         let (cluster, hosts) = TestDeployment::start(&SEVEN_DOMAINS, "").create_volume(&[
             "--arrays",
             "3",
-            "--no-cache",
             "--sectors",
             "21000",
             "--spare-limit",
@@ -146,7 +140,6 @@ fn a_successor_returns_the_memory_of_a_standby_before_that_starts() {
     let options = VolumeOptions {
         array_count: 1,
         sector_count: SECTOR_COUNT.into(),
-        cache_geometry: None,
         // No copy finishes during the test.
         member_config: MemberConfig { max_refill_rate: NonZeroU32::new(1), ..MemberConfig::default() },
         standby_policy: StandbyPolicy { count: 1, grace_seconds: 1 },

@@ -38,7 +38,7 @@ fn seeded_faults_cause_no_violation() {
 
 #[test]
 fn a_second_exit_in_a_killed_slot_is_a_violation() {
-    let fixture = Fixture::start(&create_options(false, 64));
+    let fixture = Fixture::start(&create_options(64));
     let report = fixture.record_under_load(50, || {
         fixture.kill_members(HOME, &[5]).unwrap();
         fixture.get_enclave(HOME, 5).unwrap().kill();
@@ -51,7 +51,7 @@ fn a_second_exit_in_a_killed_slot_is_a_violation() {
 
 #[test]
 fn existing_cluster_is_checked_only_with_consent() {
-    let (fixture, directory) = (Fixture::start(&create_options(true, 256)), tempfile::tempdir().unwrap());
+    let (fixture, directory) = (Fixture::start(&create_options(256)), tempfile::tempdir().unwrap());
     let volume = fixture.attach();
     write_sectors(&volume, 0..1, 1);
     let cluster_directory = fixture.cluster().directory().path().display();

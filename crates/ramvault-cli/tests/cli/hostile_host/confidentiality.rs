@@ -25,7 +25,7 @@ fn write_secrets(volume: &Volume) {
 
 #[test]
 fn no_member_holds_plaintext_or_a_key_of_the_credential() {
-    let Some(fixture) = Fixture::start_with_memory_access(&create_options(true, 256)) else { return };
+    let Some(fixture) = Fixture::start_with_memory_access(&create_options(256)) else { return };
     let keys = get_credential_keys(&fixture.cluster().load_credential().unwrap());
     let secrets: Vec<_> = SECTORS.map(create_secret).chain(keys.map(Vec::from)).collect();
     let secret_searcher = create_searcher(&secrets);

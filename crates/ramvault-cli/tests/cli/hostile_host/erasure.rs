@@ -36,7 +36,7 @@ fn compute_shards(fixture: &Fixture, array: usize) -> Vec<Vec<u8>> {
 #[test]
 fn wait_erased_leaves_no_shard_in_any_member() {
     for (has_cache, is_discard) in [(false, false), (false, true), (true, false), (true, true)] {
-        let Some(fixture) = Fixture::start_with_memory_access(&create_options(has_cache, 256)) else {
+        let Some(fixture) = Fixture::start_with_memory_access(&create_options(256)) else {
             return;
         };
         let volume = fixture.attach();
@@ -145,7 +145,7 @@ fn check_erasure_round(fixture: &Fixture, volume: &Volume, array: usize, round: 
 
 #[test]
 fn wait_erased_leaves_no_shard_in_any_member_under_load() {
-    let Some(fixture) = Fixture::start_with_memory_access(&create_options(true, 256)) else { return };
+    let Some(fixture) = Fixture::start_with_memory_access(&create_options(256)) else { return };
     let volume = fixture.attach();
     let (load_round_count, is_finished) = (AtomicU64::new(0), AtomicBool::new(false));
     thread::scope(|scope| {
@@ -183,7 +183,7 @@ fn rollback_leaves_no_shard_in_any_member() {
 }
 
 fn check_rollback(late_member_margin: usize, shards_per_holder: usize) {
-    let Some(fixture) = Fixture::start_with_memory_access(&create_options(false, 256)) else { return };
+    let Some(fixture) = Fixture::start_with_memory_access(&create_options(256)) else { return };
     let mut options = create_signer_options(REFUSAL_TIMEOUT);
     options.tuning.late_member_margin = Some(late_member_margin);
     // The holders are fewer than a quorum, so only a long silence of the others would add spares.

@@ -1,4 +1,4 @@
-//! A small cluster behind the proxy. Array 0 is its only home, and array 1 its cache array if it has one.
+//! A small cluster behind the proxy. Array 0 is its only home, and array 1 its cache array.
 
 use std::ops::{Deref, Range};
 use std::path::Path;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use parking_lot::{Mutex, MutexGuard};
-use ramvault::{Addresses, Error, Geometry, Options, SECTOR_BYTES, Volume, block_on};
+use ramvault::{Addresses, Error, Options, SECTOR_BYTES, Volume, block_on};
 use ramvault_enclave::control::EnclaveStatus;
 use ramvault_harness::chaos::{
     ChaosOptions, ChaosReport, LoadPlan, Target, Testbed, describe_members, retry_until_ok, run_chaos,
@@ -62,14 +62,13 @@ pub fn create_signer_options(timeout: Duration) -> Options {
     }
 }
 
-pub fn create_options(has_cache: bool, sector_count: u64) -> VolumeOptions {
-    let cache_geometry = has_cache.then_some(Geometry::CACHE);
-    VolumeOptions { array_count: 1, sector_count, cache_geometry, ..VolumeOptions::default() }
+pub fn create_options(sector_count: u64) -> VolumeOptions {
+    VolumeOptions { array_count: 1, sector_count, ..VolumeOptions::default() }
 }
 
 /// Without a cache array, so that every operation reaches `HOME`.
 pub fn create_home_options(sector_count: u64, member_config: MemberConfig) -> VolumeOptions {
-    VolumeOptions { member_config, ..create_options(false, sector_count) }
+    VolumeOptions { member_config, ..create_options(sector_count) }
 }
 
 pub fn create_value(sector: u64, generation: u8) -> Vec<u8> {

@@ -12,7 +12,7 @@ use ramvault_protocol::{MAX_WINDOW, MemberConfig, Role};
 use super::fixture::*;
 
 fn check_frame_faults(rate: u64, duration: Duration) {
-    let fixture = Fixture::start(&create_options(true, 2048));
+    let fixture = Fixture::start(&create_options(2048));
     let report = fixture.run_under_load(rate, || {
         let before = fixture.proxy().get_counters();
         fixture.proxy().set_rates(FaultRates::HEAVY);
@@ -63,7 +63,7 @@ fn write_hot_sectors(volume: &Volume, sector_count: u64, rate: u64, duration: Du
 
 fn check_hot_stripes(rate: u64, duration: Duration) {
     for (array, sector_count) in [(HOME, 1), (HOME, 8), (CACHE, 1), (CACHE, 8)] {
-        let fixture = Fixture::start(&create_options(array == CACHE, 256));
+        let fixture = Fixture::start(&create_options(256));
         let volume = fixture.attach();
         // A silent member holds `stable` back, so only the replacement of spares can bound the log.
         let paused_processes = fixture.pause_members(array, &[12]).unwrap();
@@ -102,7 +102,7 @@ fn hot_stripes_take_10000_writes_per_second() {
 }
 
 fn check_restarts_during_refill(rate: u64, sector_count: u64, percentages: &[u32]) {
-    let mut options = create_options(true, sector_count);
+    let mut options = create_options(sector_count);
     options.member_config = MemberConfig {
         // A refill takes 0.8 s.
         max_refill_rate: NonZeroU32::new((sector_count * 5 / 4) as u32),

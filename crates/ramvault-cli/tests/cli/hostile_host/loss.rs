@@ -36,7 +36,7 @@ fn an_array_whose_joiners_cannot_finish_their_refill_is_lost() {
 
 #[test]
 fn blank_enclaves_beside_paused_incumbents_are_no_loss() {
-    let fixture = Fixture::start(&create_options(false, 256));
+    let fixture = Fixture::start(&create_options(256));
     let addresses = fixture.cluster().get_addresses();
     write_sectors(&fixture.attach(), 0..8, 1);
     let incumbents = Vec::from_iter((0..4).map(|slot| fixture.get_enclave(HOME, slot).unwrap()));

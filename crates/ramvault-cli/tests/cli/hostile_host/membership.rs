@@ -12,7 +12,7 @@ use crate::support::wait_until;
 #[test]
 fn acknowledged_write_survives_three_delayed_and_three_killed_members() {
     for array in [HOME, CACHE] {
-        let fixture = Fixture::start(&create_options(array == CACHE, 256));
+        let fixture = Fixture::start(&create_options(256));
         let volume = fixture.attach();
         write_sectors(&volume, 0..8, 1);
         fixture.wait_until_stable(array);
@@ -42,7 +42,7 @@ fn acknowledged_write_survives_three_delayed_and_three_killed_members() {
 
 #[test]
 fn thirteen_replaced_members_serve_nothing() {
-    let fixture = Fixture::start(&create_options(false, 256));
+    let fixture = Fixture::start(&create_options(256));
     let addresses = fixture.cluster().get_addresses();
     let old_signer = fixture.try_attach(&addresses, REFUSAL_TIMEOUT).unwrap();
     write_sectors(&old_signer, 0..8, 1);

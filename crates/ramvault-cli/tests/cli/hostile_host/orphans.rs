@@ -22,7 +22,7 @@ struct Scenario {
 
 impl Scenario {
     fn start(array: usize) -> Self {
-        let fixture = Fixture::start(&create_options(array == CACHE, SECTOR_COUNT));
+        let fixture = Fixture::start(&create_options(SECTOR_COUNT));
         let executable = crate::support::get_ramvault_path().as_ref();
         let recorder = Recorder::new(executable, fixture.cluster().directory().path(), SECTOR_COUNT, None);
         let scenario = Self { recorder, fixture, array };

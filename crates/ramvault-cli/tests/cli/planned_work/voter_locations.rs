@@ -38,7 +38,6 @@ pub fn create_volume_with_spare_host(directory: &Path, max_refill_rate: Option<N
     fs::write(&path, text.rsplit_once("[[host]]").unwrap().0).unwrap();
     let options = VolumeOptions {
         array_count: 1,
-        cache_geometry: None,
         member_config: MemberConfig { max_refill_rate, ..MemberConfig::default() },
         standby_policy: StandbyPolicy { count: 0, grace_seconds: 3600 },
         ..VolumeOptions::default()

@@ -98,7 +98,7 @@ fn a_crash_loop_shows_its_cause_after_a_standby_has_taken_the_slot() {
 fn create_volume() -> Fleet {
     let fleet = create_fleet(&["a", "b", "c", "d", "e", "f", "g"]);
     fleet.start_daemons().unwrap();
-    run_program(fleet.create_command("create").args(["--arrays=1", "--no-cache", "--sectors=64"])).unwrap();
+    run_program(fleet.create_command("create").args(["--arrays=1", "--sectors=64"])).unwrap();
     fleet
 }
 

@@ -18,7 +18,7 @@ fn create_volume() -> (Fleet, Cluster) {
     let fleet = create_fleet(&["a", "b", "c", "d", "e", "f", "g"]);
     fleet.start_daemons().unwrap();
     // Only slot 0 has a range to scrub, so the member of h6 sends nothing by itself.
-    let arguments = ["--arrays=1", "--no-cache", "--sectors=64", "--grace-seconds=1"];
+    let arguments = ["--arrays=1", "--sectors=64", "--grace-seconds=1"];
     run_program(fleet.create_command("create").args(arguments)).unwrap();
     let cluster = Cluster::open(&fleet.operator_directory).unwrap();
     (fleet, cluster)

@@ -21,7 +21,7 @@ const OBSERVATION_TIME: Duration = Duration::from_secs(3);
 pub fn start_deployment(host_count: usize, options: &[&str]) -> (TestCluster, Vec<TestHost>) {
     // No refill is slower than 16,000 sectors per second.
     let sector_count = if options.contains(&SLOW_REFILL) { "160000" } else { "1000" };
-    let arguments = [&["--arrays", "1", "--no-cache", "--sectors", sector_count], options].concat();
+    let arguments = [&["--arrays", "1", "--sectors", sector_count], options].concat();
     let (cluster, hosts) = TestDeployment::start(&DOMAINS[..host_count], "").create_volume(&arguments);
     cluster.write_marker();
     (cluster, hosts)
@@ -160,9 +160,7 @@ pub fn start_deployment_without(
     std::fs::write(&path, binary).unwrap();
     let mut command = create_command("sign", deployment.directory.path());
     assert_success(command.arg(&path).arg("--release=1").output().unwrap());
-    deployment.create_volume(
-        &[&["--arrays=1", "--no-cache", "--enclave", path.to_str().unwrap()], options].concat(),
-    )
+    deployment.create_volume(&[&["--arrays=1", "--enclave", path.to_str().unwrap()], options].concat())
 }
 
 /// Reboots two hosts of a volume whose enclaves, like those of protocol version 2, refuse `SetMissingMember`.
@@ -231,7 +229,7 @@ fn declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector() {
 
 #[test]
 fn declare_dead_lets_signers_attach_beside_a_lost_home_with_a_dead_host() {
-    let arguments = ["--arrays=2", "--no-cache", "--sectors=64", "--grace-seconds=1"];
+    let arguments = ["--arrays=2", "--sectors=64", "--grace-seconds=1"];
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
     cluster.kill_members(&[0, 1, 2, 3].map(|slot| (1, slot)));
     cluster.wait_for_status(|status| status.arrays[1].state == ArrayState::Lost);

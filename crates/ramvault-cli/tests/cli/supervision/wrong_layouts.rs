@@ -9,7 +9,7 @@ use crate::support::deployment::{TestDeployment, TestHost};
 use crate::support::{Signal, TestCluster, assert_success, create_command, send_signal, wait_until};
 
 const DOMAINS: [&str; 7] = ["a", "b", "c", "d", "e", "f", "g"];
-const VOLUME: [&str; 5] = ["--arrays", "1", "--no-cache", "--sectors", "1000"];
+const VOLUME: [&str; 4] = ["--arrays", "1", "--sectors", "1000"];
 /// A host repeats a request to leave every second.
 const OBSERVATION_TIME: Duration = Duration::from_secs(3);
 
@@ -69,7 +69,7 @@ fn count_records(cluster: &TestCluster) -> u64 {
 
 #[test]
 fn a_voter_that_is_adopted_on_a_standby_while_paused_ends_only_by_a_swap() {
-    let arguments = [&VOLUME[..4], &["96000", "--grace-seconds", "1", "--refill-seconds", "6"]].concat();
+    let arguments = [&VOLUME[..3], &["96000", "--grace-seconds", "1", "--refill-seconds", "6"]].concat();
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
     let slot = usize::from(cluster.cluster().get_layout().get_host_slots("h6")[0].slot);
     let get_member = || cluster.get_status().arrays[0].members[slot].clone();
