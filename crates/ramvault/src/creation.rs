@@ -56,6 +56,26 @@ pub enum CreateError {
     Genesis { array: ArrayName, cause: GenesisError },
 }
 
+/// A volume of an earlier release that this one cannot serve. That release can still migrate it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum UnsupportedVolume {
+    #[error(
+        "the volume has no cache array, which this release requires; with release 0.3.0, run `ramvault upgrade`, then `ramvault migrate` to a new volume that has one"
+    )]
+    NoCacheArray,
+    #[error(
+        "the volume's cache array has spares and no labels, which this release does not support; with release 0.3.0, run `ramvault upgrade`, then `ramvault migrate` to a new volume"
+    )]
+    CacheArrayWithoutLabels,
+}
+
+/// Checks that this release serves a volume whose cache array, if any, has `geometry`. No file's format version shows that.
+pub fn check_cache_geometry(geometry: Option<Geometry>) -> Result<(), UnsupportedVolume> {
+    let label_geometry = geometry.ok_or(UnsupportedVolume::NoCacheArray)?.get_label_geometry();
+    label_geometry.map(drop).ok_or(UnsupportedVolume::CacheArrayWithoutLabels)
+}
+
 /// Verifies every enclave's evidence and generates the volume's keys.
 ///
 /// The host must then hand each array's [`Genesis`], from [`Credential::homes`] and

@@ -65,8 +65,8 @@ pub use ramvault_transport::Address;
 pub use addresses::Addresses;
 pub use affinity::set_thread_cpus;
 pub use creation::{
-    ArraySpec, CreateError, DEFAULT_CACHE_LINE_COUNT, VolumeSpec, create_volume, get_cache_line_count,
-    get_home_sector_count,
+    ArraySpec, CreateError, DEFAULT_CACHE_LINE_COUNT, UnsupportedVolume, VolumeSpec, check_cache_geometry,
+    create_volume, get_cache_line_count, get_home_sector_count,
 };
 pub use credential::{Credential, CredentialError};
 pub use error::{ConnectionFailures, Error};
