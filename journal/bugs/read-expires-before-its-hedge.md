@@ -1,7 +1,5 @@
 # A read expires before it has asked every voter
 
-**Open.** The product is wrong, but it showed only with a short `read_timeout`.
-
 **Found by** the simulator, with seed 2020096828 on b7a330c. The seed also fails on 3f0c260.
 
 **How it shows.** A read with a `read_timeout` of 500 ms fails as `Unavailable` after 827 ms, although a read quorum answers within 1 ms. `ramvault simulate --seed 2020096828 --trace` shows it.
@@ -12,6 +10,6 @@
 
 **Workaround.** Repeat the read.
 
-**Test.** None.
+**Fix.** The hedge waits for at most half of `read_timeout`, and the first retry for at most all of it.
 
-**Not tried.** Limit the hedge to a fraction of `read_timeout`, and the first retry to the deadline.
+**Test.** `a_full_batch_asks_the_remaining_voters_before_its_deadline`.

@@ -1,7 +1,5 @@
 # The simulator counts a pending swap as a lost array
 
-**Open.** The simulator's check is wrong.
-
 **Found by** the simulator, with seed 2020644438 on b7a330c.
 
 **How it shows.** `ramvault simulate --seed 2020644438 --trace` fails with `durability: a sector got more than loss_tolerance faults without the adversary`. That assertion also fails if the run has classified an array as lost, which is the case here.
@@ -14,6 +12,6 @@ Seeds 2021743633 and 2021672517 give up in the same state of a (4, 2) array, at 
 
 Five of 3 million seeds fail in this way: 2020644438, 2021672517, 2021743633, 2022113483 and 2022659270. With a temporary wait of 10 s at the start of `wait_for_recovery`, all five recover and pass the final check of every sector.
 
-**Test.** None.
+**Fix.** `can_deliver_newest_record` also counts the record that a live incumbent keeps, so the run waits for the recovery and then requires it.
 
-**Not tried.** Let `can_deliver_newest_record` also count a live incumbent of the swapped slot.
+**Test.** `an_incumbent_that_keeps_the_record_of_its_swap_is_no_loss`. The five seeds pass on 7d9eefd with this change, including their final check.

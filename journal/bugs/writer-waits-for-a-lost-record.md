@@ -1,7 +1,5 @@
 # A writer waits for a lost record and never asks for it
 
-**Open.** The product is wrong.
-
 **Found by** the simulator, with seed 2000346054 on f30f6d6. It was not tried on real processes.
 
 **How it shows.** Writes neither commit nor fail as `Fenced` for 30 s without faults, although a quorum is up. In the seed, the writer has been superseded. A writer that is still the owner stalls in the same way after a member's leave. No write is acknowledged wrongly.
@@ -10,6 +8,6 @@
 
 **Workaround.** A read or a confirmation at that array, or a new session with one of its members, fetches the record. So a broken connection does not cause the stall: the records must be dropped while the sessions stay up.
 
-**Test.** `a_write_commits_although_the_owner_missed_the_record_after_a_seal`, `a_write_fences_a_writer_that_missed_the_record_after_a_seal` and `seed_2000346054_keeps_every_invariant`, which are expected to fail. `a_read_a_confirmation_or_a_new_session_fences_a_writer_that_missed_the_record` passes.
+**Fix.** `find_retry_time` also retries a member that has answered `Sealed`, with the usual backoff. A member in a later segment answers with its record.
 
-**Not tried.** Let `find_retry_time` also retry a link with `is_sealed`.
+**Test.** `a_write_commits_although_the_owner_missed_the_record_after_a_seal` and `a_write_fences_a_writer_that_missed_the_record_after_a_seal`.

@@ -75,3 +75,51 @@ fn failed_probes_do_not_prolong_the_seal_of_an_abandoned_ballot() {
     assert!(founders[2..].iter().all(|&member| script.get_status(member).is_sealed));
     read_with_read_quorum(&mut script, V1, Duration::from_millis(750));
 }
+
+#[test]
+fn a_full_batch_asks_the_remaining_voters_before_its_deadline() {
+    let mut script = Script::start_with(|config| {
+        config.writer.read_timeout = Duration::from_millis(500);
+        config.writer.limits.fetch_sectors = 1;
+    });
+    let writer = script.writer;
+    // Raises the estimated round trip above `read_timeout`.
+    for _ in 0..10 {
+        let replies = script.hold_messages(move |envelope| envelope.to == writer);
+        let confirmation = script.begin_confirm(writer);
+        script.run_for(Duration::from_millis(1));
+        script.advance_clock(writer, Duration::from_secs(1));
+        script.deliver_held(|_| true);
+        script.release(replies);
+        script.wait_until("the confirmation ends", |cluster| cluster.is_confirmed(writer, confirmation));
+    }
+    read_with_read_quorum(&mut script, V1, Duration::from_millis(500));
+}
+
+#[test]
+fn a_proposer_that_was_often_preempted_does_not_yield_to_its_own_abandoned_ballot() {
+    let mut script = Script::start();
+    let proposer = script.founders[3];
+    let drop_promises = |script: &mut Script| {
+        script.drop_messages(move |envelope| match envelope.get_kind() {
+            MessageKind::Attach => envelope.to != proposer,
+            kind => kind == MessageKind::Promise && envelope.to == proposer,
+        })
+    };
+    for _ in 0..3 {
+        let (rule, segment) = (drop_promises(&mut script), script.get_record(0).segment);
+        let writer = script.begin_attach(0);
+        script.wait_until("another proposer decides", |cluster| cluster.get_record(0).segment > segment);
+        script.kill(writer);
+        script.remove_rule(rule);
+        script.run_for(Duration::from_millis(1));
+    }
+    let (rule, segment) = (drop_promises(&mut script), script.get_record(0).segment);
+    script.begin_attach(0);
+    script.wait_until("the proposer seals", |cluster| cluster.get_status(proposer).is_sealed);
+    // The phase is abandoned after 300 ms.
+    script.run_for(Duration::from_millis(310));
+    assert_eq!(script.get_record(0).segment, segment, "the other voters have not yielded");
+    script.remove_rule(rule);
+    assert!(script.run_until(Duration::from_millis(250), |cluster| cluster.get_record(0).segment > segment));
+}

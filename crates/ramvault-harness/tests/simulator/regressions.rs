@@ -351,29 +351,22 @@ fn create_writer_with_lost_record(end_segment: fn(&mut Cluster)) -> (Cluster, No
     (cluster, writer)
 }
 
-/// Open: journal/bugs/writer-waits-for-a-lost-record.md.
 #[test]
-#[should_panic(expected = "the writer has an open write and is not fenced after 30 s")]
 fn a_write_fences_a_writer_that_missed_the_record_after_a_seal() {
     let (mut cluster, writer) = create_writer_with_lost_record(|cluster| _ = cluster.attach(0));
     let is_fenced = cluster.run_until(Duration::from_secs(30), |cluster| cluster.is_fenced(writer));
     assert!(is_fenced, "the writer has an open write and is not fenced after 30 s");
 }
 
-/// Open: journal/bugs/writer-waits-for-a-lost-record.md.
 #[test]
-#[should_panic(expected = "the owner's write has not committed after 30 s")]
 fn a_write_commits_although_the_owner_missed_the_record_after_a_seal() {
-    let (mut cluster, writer) = create_writer_with_lost_record(|cluster| {
+    let (mut cluster, _) = create_writer_with_lost_record(|cluster| {
         let leaver = cluster.get_members(0)[4];
         cluster.request_leave(leaver, 0, Default::default());
         cluster.wait_until("the member has left", |cluster| !cluster.is_alive(leaver));
     });
     let commit = cluster.get_commit(0);
     let has_committed = cluster.run_until(Duration::from_secs(30), |cluster| cluster.get_commit(0) > commit);
-    // A read delivers the record, so the array has a quorum.
-    assert_eq!(cluster.read(writer, 1), ReadValue::Unwritten);
-    cluster.wait_until("the write commits", |cluster| cluster.get_commit(0) > commit);
     assert!(has_committed, "the owner's write has not committed after 30 s");
 }
 

@@ -38,20 +38,3 @@ fn a_seed_reproduces_its_run() {
     }
     assert!(step_counts.len() > 25, "different seeds must give different runs: {step_counts:?}");
 }
-
-// Any change of the protocol can give the seeds below another schedule. Remove a test that then stops panicking:
-// `regressions` keeps its schedule. They are in this module because `scripts/run-mutations` ignores its failures.
-
-/// Open: journal/bugs/writer-waits-for-a-lost-record.md.
-#[test]
-#[should_panic(expected = "without faults until the signers' operations finish")]
-fn seed_2000346054_keeps_every_invariant() {
-    ramvault_harness::simulator::run_seed(2_000_346_054, Default::default());
-}
-
-/// Open: journal/bugs/simulated-read-expires-during-a-backoff.md.
-#[test]
-#[should_panic(expected = "progress: without faults, sector 0 read as Err(Unavailable")]
-fn seed_2010001799_keeps_every_invariant() {
-    ramvault_harness::simulator::run_seed(2_010_001_799, Default::default());
-}

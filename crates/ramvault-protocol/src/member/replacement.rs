@@ -51,6 +51,11 @@ impl Member {
         }
     }
 
+    /// Returns the newest record that this member can send, which it may not have installed.
+    pub fn get_newest_record(&self) -> &Record {
+        self.replacement.as_ref().map_or(&self.record, |replacement| &replacement.record)
+    }
+
     /// Sends the record to its members. Each answers the `GetRecord`, which has an older segment.
     pub(super) fn handle_replacement_timeout(&mut self) {
         let Some(replacement) = self.replacement.as_mut().filter(|other| is_due(other.deadline, self.now))

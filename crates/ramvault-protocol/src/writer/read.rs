@@ -170,7 +170,7 @@ impl ArrayWriter {
             } else {
                 self.record.get_occupied_slots()
             };
-            let retry_time = self.now + self.get_retry_timeout();
+            let retry_time = self.now + self.get_retry_timeout().min(self.config.read_timeout);
             let mut batch = ReadBatch {
                 gather,
                 reads,
@@ -203,7 +203,8 @@ impl ArrayWriter {
 
     /// The missing answers get as long again as the others took, because they may only be queued behind those.
     fn schedule_hedge(&mut self, index: usize) {
-        let timeout = self.get_hedge_timeout();
+        // After an outage, the estimated round trip can exceed `read_timeout`.
+        let timeout = self.get_hedge_timeout().min(self.config.read_timeout / 2);
         let batch = &mut self.reads.batches[index];
         let unasked = self.record.get_occupied_slots().difference(batch.gather.asked);
         if !unasked.is_empty()

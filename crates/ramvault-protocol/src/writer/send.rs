@@ -70,6 +70,8 @@ impl ArrayWriter {
             || tally.last < tally.sent_through
             || tally.applied < tally.sent_commit
             || tally.protected < tally.sent_through && self.log.commit < tally.sent_through
+            // Each member sends the next record only once, unless it is asked.
+            || tally.is_sealed
             || link.is_spare_memory_full
             || !link.is_voter
             || !self.waiters.stable.is_empty();

@@ -34,7 +34,7 @@ impl Cluster {
         let segment = self.get_record(array).segment;
         let mut nodes = self.nodes.iter().filter(|node| node.is_alive && node.array == array);
         nodes.any(|node| match &node.process {
-            Process::Member { member, .. } => member.record().segment == segment,
+            Process::Member { member, .. } => member.get_newest_record().segment == segment,
             Process::Writer(writer) => writer.record().segment == segment,
         }) || self.network.iter_pending().any(|sent| {
             self.get_array(sent.from) == array

@@ -37,9 +37,11 @@ impl Preemptions {
         }
     }
 
-    /// Returns in how many recent segments the proposer of the promised ballot was preempted.
-    pub fn get_count(&self, now: Timestamp) -> u32 {
-        let count = self.last_request.and_then(|(proposer, _)| self.counts.get(&proposer));
+    /// Returns in how many recent segments the proposer of the promised ballot was preempted. It is 0 for
+    /// `own_slot`, because the other voters already wait for that member.
+    pub fn get_count(&self, now: Timestamp, own_slot: Slot) -> u32 {
+        let request = self.last_request.filter(|&(proposer, _)| proposer != own_slot);
+        let count = request.and_then(|(proposer, _)| self.counts.get(&proposer));
         count.filter(|count| now < count.expiry_time).map_or(0, |count| count.segment_count)
     }
 

@@ -1,5 +1,7 @@
 //! Checks each result that the volume gives a caller.
 
+use std::time::Duration;
+
 use ramvault_protocol::Plaintext;
 use ramvault_protocol::volume::{
     Completion, Outcome, SectorWrite, UnavailableCause, VolumeError, VolumeVersion,
@@ -15,6 +17,14 @@ fn parse_header(plaintext: &Plaintext) -> (u64, VolumeVersion) {
     let header = u128::from_le_bytes(plaintext.header);
     let counter = (header >> 64) as u64 & (u64::MAX >> 1);
     ((header as u32).into(), VolumeVersion { epoch: (header >> 32) as u32, counter })
+}
+
+/// A delayed message is a fault until it arrives. Only a `Prefill` then has an effect for seconds.
+fn waits_for_stale_hold(cluster: &Cluster, request: Request) -> bool {
+    // The hold's 3 s, and the writer's longest retry interval.
+    const MAX_DELAY: Duration = Duration::from_secs(4);
+    matches!(request, Request::WaitErased { .. })
+        && cluster.stale_prefill_time.is_some_and(|time| cluster.get_time() < time + MAX_DELAY)
 }
 
 impl VolumeWorkload {
@@ -51,7 +61,10 @@ impl VolumeWorkload {
             Err(VolumeError::Unavailable(UnavailableCause::OtherOwner { .. })) => false,
             result => matches!(result, Err(VolumeError::Unavailable(_) | VolumeError::OutcomeUnknown(_))),
         };
-        assert!(self.may_time_out || !has_timed_out, "progress: without faults, {request:?} got {result:?}");
+        assert!(
+            self.may_time_out || !has_timed_out || waits_for_stale_hold(cluster, request),
+            "progress: without faults, {request:?} got {result:?}"
+        );
         if let Request::ReadDuringPause { sector } = request {
             self.next_pause_sector = self.next_pause_sector.max(sector + u64::from(result.is_ok()));
             self.coverage.add("reads_during_pauses", result.is_ok().into());
