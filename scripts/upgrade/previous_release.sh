@@ -1,0 +1,120 @@
+#!/usr/bin/env bash
+# The checks of the previous release, `old`, against `new`.
+# shellcheck source=scripts/upgrade/fixtures.sh
+source "${BASH_SOURCE%/*}/fixtures.sh"
+
+upgrade_enclaves_first() {
+  upgrade_enclaves "$new" "$new" 2
+  upgrade_hosts "$new"
+}
+
+# The order of docs/upgrade.md.
+upgrade_hosts_first() {
+  upgrade_hosts "$new"
+  upgrade_enclaves "$new" "$new" 2
+}
+
+# `status` succeeds only once every slot of the dead host has a voter on a standby.
+heal_dead_host() {
+  "$new" assign-standbys --grace-seconds 1
+  kill_host h1
+  wait_until "$new" status
+  start_host "$new" h1
+  wait_until query_status 'all(.arrays[].standbys[]; .is_free)'
+  wait_until "$new" status
+}
+
+# Usage: upgrade_deployment UPGRADE_FUNCTION
+upgrade_deployment() {
+  start_hosts "$old"
+  wait_until "$old" create --arrays 2 --sectors "$SECTOR_COUNT" --enclave initial-enclave
+  "$old" bench --seconds 0 >/dev/null
+  copy_volume "$old" initial.img
+
+  run_under_load "$old" "$1"
+
+  # `bench` checks only its own writes, so the images show that the signers agree on every sector.
+  copy_volume "$old" old-signer.img
+  copy_volume "$new" new-signer.img
+  cmp old-signer.img new-signer.img
+  cmp --ignore-initial=$((LOAD_SECTOR_COUNT * 4096)) initial.img new-signer.img
+  "$new" status --json | jq --exit-status 'all(.arrays[].members[]; .release == 2 and .min_release == 2)' >/dev/null
+  run_under_load "$new" rotate_control_key "$new"
+  run_under_load "$new" heal_dead_host
+  if has_no_enclave; then fail_check "the running enclaves are not found, so their erasure cannot be checked"; fi
+  erase_volume "$new"
+}
+
+check_hosts_first() {
+  upgrade_deployment upgrade_hosts_first
+}
+
+check_enclaves_first() {
+  upgrade_deployment upgrade_enclaves_first
+}
+
+# Only h1 has the new daemon, which adopts a hung member. An old daemon reports its replacement.
+check_move_of_hung_member() {
+  local pid
+  start_hosts "$old"
+  wait_until "$old" create --arrays 1 --sectors 64 --standbys 0 --grace-seconds 1 --enclave initial-enclave
+  wait_until "$new" status --json
+  pid=$(jq 'first(.arrays[0].members[] | select(.host == "h1")).pid' wait.log)
+  kill -STOP "$pid"
+  kill "${host_pids[h1]}"
+  wait "${host_pids[h1]}" || true
+  start_host "$new" h1
+  wait_until query_status 'all(.hosts[]; .error == null)'
+  "$new" move --from h1 --margin 0 --timeout-seconds "$TIMEOUT_SECONDS"
+  erase_volume "$new" --force
+}
+
+# Usage: corrupt_cells PID
+# Overwrites part of one cell in each scrub range of 128. The table is the writable mapping that no core dump includes.
+corrupt_cells() {
+  local table_address index cell_bytes=448
+  table_address=$(awk -F- '/^[0-9a-f]+-/ { start = $1 } /^VmFlags:.* wr.* dd/ { print "0x" start; exit }' "/proc/$1/smaps")
+  for ((index = 0; index < SECTOR_COUNT; index += 128)); do
+    printf corrupt | dd of="/proc/$1/mem" seek=$((table_address + index * cell_bytes + 100)) oflag=seek_bytes \
+      conv=notrunc status=none
+  done
+}
+
+# The same cells of 3 members are corrupt when the upgrade starts.
+check_unreported_damage() {
+  local pid
+  start_hosts "$old"
+  wait_until "$old" create --arrays 1 --sectors "$SECTOR_COUNT" --enclave initial-enclave --scrub-seconds 20
+  "$old" bench --seconds 0 --write-routing always-direct >/dev/null
+  copy_volume "$old" initial.img
+  # A member stops first on a host without memory for a successor.
+  sed --in-place '/^name = /a memory_mib = 1' h?/hosts.toml
+  upgrade_hosts "$new"
+  wait_until "$new" status --json
+  for pid in $(jq '.arrays[0].members[-3:][].pid' wait.log); do
+    corrupt_cells "$pid"
+  done
+  upgrade_enclaves "$new" "$new" 2
+  copy_volume "$new" upgraded.img
+  cmp initial.img upgraded.img
+  erase_volume "$new" --force
+}
+
+# Usage: upgrade_local_cluster HOST_AND_SIGNER OPERATOR
+upgrade_local_cluster() {
+  create_directory "$old" local
+  "$1" up --arrays 2 --sectors "$SECTOR_COUNT" --enclave initial-enclave
+  "$1" bench --seconds 0 >/dev/null
+  run_under_load "$1" upgrade_enclaves "$2" "$new" 2
+  # The other release's signer reads and checks every sector that the first one wrote.
+  "$2" bench --op read --seconds 0 --verify >/dev/null
+  erase_volume "$2"
+}
+
+check_new_operator() {
+  upgrade_local_cluster "$old" "$new"
+}
+
+check_old_operator() {
+  upgrade_local_cluster "$new" "$old"
+}
