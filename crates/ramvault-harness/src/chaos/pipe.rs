@@ -4,6 +4,7 @@ use std::io::{BufWriter, Read, Write};
 use std::sync::mpsc;
 
 use anyhow::Result;
+use ramvault::WriteRouting;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,7 @@ pub(super) enum Request {
     Attach {
         run_id: u64,
         read_cache_sectors: usize,
+        write_routing: WriteRouting,
     },
     Execute {
         id: u64,

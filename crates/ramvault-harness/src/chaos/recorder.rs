@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::{Mutex, MutexGuard};
+use ramvault::WriteRouting;
 
 use super::ledger::Ledger;
 use super::pipe::{Request, read_message, write_messages};
@@ -35,6 +36,7 @@ pub struct Recorder {
     directory: Mutex<PathBuf>,
     sector_count: u64,
     run_id: u64,
+    write_routing: WriteRouting,
 }
 
 /// Dropping it sends SIGKILL, and returns once the signer's open calls are recorded as unknown.
@@ -91,7 +93,12 @@ impl Recorder {
             directory: Mutex::new(directory.to_owned()),
             sector_count,
             run_id: rand::random(),
+            write_routing: WriteRouting::default(),
         }
+    }
+
+    pub fn with_write_routing(self, write_routing: WriteRouting) -> Self {
+        Self { write_routing, ..self }
     }
 
     pub fn sector_count(&self) -> u64 {
@@ -121,7 +128,11 @@ impl Recorder {
         // The cache holds the same share of any volume as the default does of 3 million sectors.
         // Otherwise it would answer every read of a small volume.
         let read_cache_sectors = self.sector_count as usize / 64;
-        requests.send(Request::Attach { run_id: self.run_id, read_cache_sectors })?;
+        requests.send(Request::Attach {
+            run_id: self.run_id,
+            read_cache_sectors,
+            write_routing: self.write_routing,
+        })?;
         thread::spawn(move || write_messages(receiver, input));
 
         let (pid, ledger) = (child.id(), self.ledger.clone());

@@ -35,17 +35,19 @@ fn compute_shards(fixture: &Fixture, array: usize) -> Vec<Vec<u8>> {
 
 #[test]
 fn wait_erased_leaves_no_shard_in_any_member() {
-    for (has_cache, is_discard) in [(false, false), (false, true), (true, false), (true, true)] {
+    for (first_array, is_discard) in [(HOME, false), (HOME, true), (CACHE, false), (CACHE, true)] {
         let Some(fixture) = Fixture::start_with_memory_access(&create_options(256)) else {
             return;
         };
+        let fixture = fixture.route_writes_to(first_array);
         let volume = fixture.attach();
         // The home attaches after `attach` returns, and must do so before its frames are held.
         volume.read(SECTOR).wait().unwrap();
         // Slot 12 misses the write, so it also passes through the buffers of catch-up or a resend.
         let rule = fixture.drop_frames(HOME, Parties::CLIENTS, Parties::from_slots([12]));
         let mut shards_by_array = Vec::new();
-        let home_rules = has_cache.then(|| fixture.proxy().isolate(HOME, Parties::CLIENTS, Action::Hold));
+        let home_rules =
+            (first_array == CACHE).then(|| fixture.proxy().isolate(HOME, Parties::CLIENTS, Action::Hold));
         write_sectors(&volume, SECTOR..SECTOR + 1, 1);
         if let Some(home_rules) = home_rules {
             fixture.wait_until_stable(CACHE);
@@ -184,6 +186,7 @@ fn rollback_leaves_no_shard_in_any_member() {
 
 fn check_rollback(late_member_margin: usize, shards_per_holder: usize) {
     let Some(fixture) = Fixture::start_with_memory_access(&create_options(256)) else { return };
+    let fixture = fixture.route_writes_to(HOME);
     let mut options = create_signer_options(REFUSAL_TIMEOUT);
     options.tuning.late_member_margin = Some(late_member_margin);
     // The holders are fewer than a quorum, so only a long silence of the others would add spares.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use parking_lot::{Mutex, MutexGuard};
-use ramvault::{Addresses, Error, Options, SECTOR_BYTES, Volume, block_on};
+use ramvault::{Addresses, Error, Options, SECTOR_BYTES, Volume, WriteRouting, block_on};
 use ramvault_enclave::control::EnclaveStatus;
 use ramvault_harness::chaos::{
     ChaosOptions, ChaosReport, LoadPlan, Target, Testbed, describe_members, retry_until_ok, run_chaos,
@@ -39,6 +39,7 @@ pub fn report_missing_memory_access() {
 
 pub struct Fixture {
     testbed: Testbed,
+    pub write_routing: WriteRouting,
     _directory: TempDir,
     _guard: MutexGuard<'static, ()>,
 }
@@ -66,7 +67,6 @@ pub fn create_options(sector_count: u64) -> VolumeOptions {
     VolumeOptions { array_count: 1, sector_count, ..VolumeOptions::default() }
 }
 
-/// Without a cache array, so that every operation reaches `HOME`.
 pub fn create_home_options(sector_count: u64, member_config: MemberConfig) -> VolumeOptions {
     VolumeOptions { member_config, ..create_options(sector_count) }
 }
@@ -105,7 +105,13 @@ impl Fixture {
         let directory = tempfile::tempdir().unwrap();
         let enclave_path = Path::new(crate::support::ENCLAVE);
         let testbed = Testbed::start(directory.path(), options, enclave_path, 1).unwrap();
-        Self { testbed, _directory: directory, _guard: guard }
+        Self { testbed, write_routing: WriteRouting::Automatic, _directory: directory, _guard: guard }
+    }
+
+    /// Makes the signers send their writes to `array` first.
+    pub fn route_writes_to(self, array: usize) -> Self {
+        let write_routing = if array == HOME { WriteRouting::AlwaysDirect } else { WriteRouting::Automatic };
+        Self { write_routing, ..self }
     }
 
     /// Returns `None`, and says why, if this process may not access the memory of enclaves.
@@ -122,6 +128,7 @@ impl Fixture {
     }
 
     pub fn try_attach_with_options(&self, addresses: &Addresses, options: Options) -> Result<Volume, Error> {
+        let options = Options { write_routing: self.write_routing, ..options };
         block_on(Volume::attach_with_options(&self.cluster().load_credential().unwrap(), addresses, options))
     }
 

@@ -36,7 +36,8 @@ struct Scenario {
 impl Scenario {
     fn start(scrub_period: Duration) -> Option<Self> {
         let config = MemberConfig { scrub_period, ..MemberConfig::default() };
-        let fixture = Fixture::start_with_memory_access(&create_home_options(SECTOR_COUNT, config))?;
+        let fixture = Fixture::start_with_memory_access(&create_home_options(SECTOR_COUNT, config))?
+            .route_writes_to(HOME);
         let volume = fixture.attach();
         let [old_tables, tables] = [1, 2].map(|generation| {
             write_sectors(&volume, 0..SECTOR_COUNT, generation);

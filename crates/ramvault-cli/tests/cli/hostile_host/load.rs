@@ -63,7 +63,7 @@ fn write_hot_sectors(volume: &Volume, sector_count: u64, rate: u64, duration: Du
 
 fn check_hot_stripes(rate: u64, duration: Duration) {
     for (array, sector_count) in [(HOME, 1), (HOME, 8), (CACHE, 1), (CACHE, 8)] {
-        let fixture = Fixture::start(&create_options(256));
+        let fixture = Fixture::start(&create_options(256)).route_writes_to(array);
         let volume = fixture.attach();
         // A silent member holds `stable` back, so only the replacement of spares can bound the log.
         let paused_processes = fixture.pause_members(array, &[12]).unwrap();

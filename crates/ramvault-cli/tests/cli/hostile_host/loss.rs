@@ -13,10 +13,14 @@ use crate::support::wait_until;
 
 const TIMEOUT: Duration = Duration::from_secs(4);
 
+fn read_with_new_signer(fixture: &Fixture) -> Result<(), Error> {
+    fixture.try_attach(&fixture.cluster().get_addresses(), TIMEOUT)?.read(1).wait().map(drop)
+}
+
 #[test]
 fn an_array_whose_joiners_cannot_finish_their_refill_is_lost() {
     let config = MemberConfig { max_refill_rate: NonZeroU32::new(30), ..MemberConfig::default() };
-    let fixture = Fixture::start(&create_home_options(100_000, config));
+    let fixture = Fixture::start(&create_home_options(100_000, config)).route_writes_to(HOME);
     let addresses = fixture.cluster().get_addresses();
     let volume = fixture.try_attach(&addresses, TIMEOUT).unwrap();
     write_sectors(&volume, 0..8, 1);
@@ -30,14 +34,13 @@ fn an_array_whose_joiners_cannot_finish_their_refill_is_lost() {
     wait_until("status shows the loss", || fixture.cluster().get_status().get_state() == ArrayState::Lost);
     wait_until("the signer sees the loss", || matches!(volume.read(1).wait(), Err(Error::Lost { .. })));
     wait_until("a new signer sees the loss", || {
-        matches!(fixture.try_attach(&addresses, TIMEOUT), Err(Error::Lost { .. }))
+        matches!(read_with_new_signer(&fixture), Err(Error::Lost { .. }))
     });
 }
 
 #[test]
 fn blank_enclaves_beside_paused_incumbents_are_no_loss() {
-    let fixture = Fixture::start(&create_options(256));
-    let addresses = fixture.cluster().get_addresses();
+    let fixture = Fixture::start(&create_options(256)).route_writes_to(HOME);
     write_sectors(&fixture.attach(), 0..8, 1);
     let incumbents = Vec::from_iter((0..4).map(|slot| fixture.get_enclave(HOME, slot).unwrap()));
     let paused_processes = fixture.pause_members(HOME, &[0, 1, 2, 3]).unwrap();
@@ -48,7 +51,7 @@ fn blank_enclaves_beside_paused_incumbents_are_no_loss() {
             && members.iter().all(|member| member.report.connected_members.iter().all(|&slot| slot >= 4))
     });
     assert_eq!(fixture.cluster().get_status().get_state(), ArrayState::Unavailable);
-    assert!(fixture.try_attach(&addresses, TIMEOUT).unwrap_err().is_retryable());
+    assert!(read_with_new_signer(&fixture).unwrap_err().is_retryable());
 
     drop(paused_processes);
     for (slot, incumbent) in (0..).zip(&incumbents) {

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use ramvault::{Addresses, Error};
+use ramvault::Error;
 use ramvault_harness::proxy::{Action, Parties};
 use ramvault_protocol::MemberConfig;
 
@@ -12,7 +12,7 @@ use crate::support::wait_until;
 #[test]
 fn acknowledged_write_survives_three_delayed_and_three_killed_members() {
     for array in [HOME, CACHE] {
-        let fixture = Fixture::start(&create_options(256));
+        let fixture = Fixture::start(&create_options(256)).route_writes_to(array);
         let volume = fixture.attach();
         write_sectors(&volume, 0..8, 1);
         fixture.wait_until_stable(array);
@@ -42,29 +42,35 @@ fn acknowledged_write_survives_three_delayed_and_three_killed_members() {
 
 #[test]
 fn thirteen_replaced_members_serve_nothing() {
-    let fixture = Fixture::start(&create_options(256));
+    check_replaced_members(HOME);
+    check_replaced_members(CACHE);
+}
+
+fn check_replaced_members(array: usize) {
+    let fixture = Fixture::start(&create_options(256)).route_writes_to(array);
     let addresses = fixture.cluster().get_addresses();
     let old_signer = fixture.try_attach(&addresses, REFUSAL_TIMEOUT).unwrap();
     write_sectors(&old_signer, 0..8, 1);
-    fixture.wait_until_stable(HOME);
+    fixture.wait_until_stable(array);
 
     // The old signer sees no replacement. The new one bypasses the proxy.
-    let client_rules = fixture.proxy().isolate(HOME, Parties::CLIENTS, Action::Drop);
+    let client_rules = fixture.proxy().isolate(array, Parties::CLIENTS, Action::Drop);
     let replace_member = |slot| {
-        let old_member = fixture.replace_member(HOME, slot).unwrap();
-        fixture.wait_until_healthy(HOME).unwrap();
+        let old_member = fixture.replace_member(array, slot).unwrap();
+        fixture.wait_until_healthy(array).unwrap();
         old_member
     };
     let (old_members, paused_processes): (Vec<_>, Vec<_>) = (0..13).map(replace_member).unzip();
-    let get_listen_address = |slot| fixture.get_enclave(HOME, slot).unwrap().listen_address().into();
-    let direct_addresses =
-        Addresses { homes: vec![(0..13).map(get_listen_address).collect()], ..Addresses::default() };
+    let get_listen_address = |slot| fixture.get_enclave(array, slot).unwrap().listen_address().into();
+    let mut direct_addresses = addresses.clone();
+    let mut arrays = direct_addresses.homes.iter_mut().chain(&mut direct_addresses.cache);
+    *arrays.nth(array).unwrap() = (0..13).map(get_listen_address).collect();
     write_sectors(&fixture.try_attach(&direct_addresses, TIMEOUT).unwrap(), 0..8, 2);
 
     // Without peer links the old members cannot retire each other.
-    let peer_rule = fixture.drop_frames(HOME, Parties::MEMBERS, Parties::MEMBERS);
+    let peer_rule = fixture.drop_frames(array, Parties::MEMBERS, Parties::MEMBERS);
     for (slot, old_member) in (0..).zip(&old_members) {
-        fixture.redirect_slot(HOME, slot, Parties::ALL, old_member);
+        fixture.redirect_slot(array, slot, Parties::ALL, old_member);
     }
     drop(paused_processes);
     for old_member in &old_members {
@@ -73,7 +79,8 @@ fn thirteen_replaced_members_serve_nothing() {
     let connection_count = fixture.proxy().get_counters().connection_count;
     fixture.proxy().remove_rules(&client_rules);
     let (read, write) = (old_signer.read(0), old_signer.write(1, &create_value(1, 3)));
-    let attach_result = fixture.try_attach(&addresses, REFUSAL_TIMEOUT).map(drop);
+    let attach_result =
+        fixture.try_attach(&addresses, REFUSAL_TIMEOUT).and_then(|volume| volume.read(0).wait());
     assert!(matches!(attach_result, Err(Error::Unavailable { .. })), "{attach_result:?}");
     let (read_result, write_result) = (read.wait(), write.wait());
     assert!(matches!(read_result, Err(Error::Unavailable { .. })), "{read_result:?}");
@@ -84,11 +91,12 @@ fn thirteen_replaced_members_serve_nothing() {
     assert!(fixture.proxy().get_counters().connection_count > connection_count, "no old member was reached");
 
     fixture.proxy().remove_rules(&[peer_rule]);
-    let attach_result = fixture.try_attach(&addresses, REFUSAL_TIMEOUT).map(drop);
+    let attach_result =
+        fixture.try_attach(&addresses, REFUSAL_TIMEOUT).and_then(|volume| volume.read(0).wait());
     assert!(matches!(attach_result, Err(Error::Unavailable { .. })), "{attach_result:?}");
     for (slot, old_member) in (0..).zip(&old_members) {
         old_member.kill();
-        fixture.redirect_slot(HOME, slot, Parties::ALL, &fixture.get_enclave(HOME, slot).unwrap());
+        fixture.redirect_slot(array, slot, Parties::ALL, &fixture.get_enclave(array, slot).unwrap());
     }
     assert_sectors(&fixture.attach(), 0..8, 2);
     assert!(old_signer.read(0).wait().is_err());
@@ -100,7 +108,7 @@ fn writes_pause_at_the_spare_limit_and_three_paused_members_keep_their_slots() {
     const SECTOR_COUNT: u64 = 4 * SPARE_LIMIT;
     const OPEN_WRITE_COUNT: u64 = 256;
     let config = MemberConfig { spare_limit: Some(SPARE_LIMIT), ..MemberConfig::default() };
-    let fixture = Fixture::start(&create_home_options(SECTOR_COUNT, config));
+    let fixture = Fixture::start(&create_home_options(SECTOR_COUNT, config)).route_writes_to(HOME);
     let volume = fixture.attach();
     let slots = fixture.get_status(HOME, 1).unwrap().member.record.slots.clone();
     let paused_processes = fixture.pause_members(HOME, &[0, 6, 12]).unwrap();
@@ -133,7 +141,7 @@ fn writes_pause_at_the_spare_limit_and_three_paused_members_keep_their_slots() {
 fn a_sector_is_readable_while_its_write_pauses_at_the_spare_limit() {
     const SPARE_LIMIT: u64 = 64;
     let config = MemberConfig { spare_limit: Some(SPARE_LIMIT), ..MemberConfig::default() };
-    let fixture = Fixture::start(&create_home_options(4 * SPARE_LIMIT, config));
+    let fixture = Fixture::start(&create_home_options(4 * SPARE_LIMIT, config)).route_writes_to(HOME);
     let volume = fixture.attach();
     let _paused_processes = fixture.pause_members(HOME, &[0, 6, 12]).unwrap();
     write_sectors(&volume, 0..SPARE_LIMIT, 1);

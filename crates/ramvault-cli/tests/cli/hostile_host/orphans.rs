@@ -22,9 +22,10 @@ struct Scenario {
 
 impl Scenario {
     fn start(array: usize) -> Self {
-        let fixture = Fixture::start(&create_options(SECTOR_COUNT));
+        let fixture = Fixture::start(&create_options(SECTOR_COUNT)).route_writes_to(array);
         let executable = crate::support::get_ramvault_path().as_ref();
-        let recorder = Recorder::new(executable, fixture.cluster().directory().path(), SECTOR_COUNT, None);
+        let recorder = Recorder::new(executable, fixture.cluster().directory().path(), SECTOR_COUNT, None)
+            .with_write_routing(fixture.write_routing);
         let scenario = Self { recorder, fixture, array };
         scenario.run_sweep(scenario.recorder.list_fill_operations());
         scenario
