@@ -69,7 +69,8 @@ fn only_force_fences_a_connected_signer() {
 fn status_has_the_documented_json_fields() {
     let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
     let status: Value = serde_json::from_slice(&assert_success(cluster.run(&["status", "--json"]))).unwrap();
-    let [array] = &status["arrays"].as_array().unwrap()[..] else { panic!("{status}") };
+    let [array, cache] = &status["arrays"].as_array().unwrap()[..] else { panic!("{status}") };
+    assert_eq!(cache["role"], "cache");
     assert_eq!(
         [&array["role"], &array["state"], &array["loss_tolerance"]],
         [&json!("home"), &json!("healthy"), &json!(3)]

@@ -218,16 +218,17 @@ fn down_erases_the_members_on_standbys() {
 
 #[test]
 fn slots_without_a_standby_are_named_and_a_spare_machine_covers_them() {
-    // Each host has room for its 3 or 2 members of 5 MiB, and no more. The last one is not listed yet.
-    let memory_mib = [15, 15, 15, 10, 10, 15];
+    // Each host has room for its home members of 5 MiB and its cache members of 4, and no more.
+    // The last one is not listed yet.
+    let memory_mib = [27, 23, 23, 22, 22, 27];
     let ip = crate::support::deployment::allocate_loopback_ip();
     let configure_host = |index: usize| (ip, format!("memory_mib = {}", memory_mib[index]));
     let deployment = TestDeployment::start_with(&DOMAINS[..6], configure_host);
     let path = deployment.directory.path().join("hosts.toml");
     let text = std::fs::read_to_string(&path).unwrap();
     std::fs::write(&path, text.rsplit_once("[[host]]").unwrap().0).unwrap();
-    let output = deployment.run_create(&VOLUME);
-    let warning = "no standby for 13 of 13 slots";
+    let output = deployment.run_create(&[&VOLUME[..], &["--cache-lines=1"]].concat());
+    let warning = "no standby for 26 of 26 slots";
     assert!(String::from_utf8_lossy(&output.stderr).contains(warning), "{output:?}");
     let (cluster, mut hosts) = (TestCluster::adopt(deployment.directory), deployment.hosts);
     assert!(get_status_text(&cluster).contains(warning));
@@ -283,7 +284,7 @@ fn standbys_leave_the_relay_its_port_and_give_theirs_to_a_move() {
     run_in_namespaces(|| {
         let fleet = create_fleet(&DOMAINS[..8]);
         let path = fleet.operator_directory.join("hosts.toml");
-        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("27500", "27403")).unwrap();
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("27500", "27405")).unwrap();
         fleet.start_daemons().unwrap();
         run_program(fleet.create_command("create").args(VOLUME)).unwrap();
         let cluster = Cluster::open(&fleet.operator_directory).unwrap();
@@ -296,14 +297,18 @@ fn standbys_leave_the_relay_its_port_and_give_theirs_to_a_move() {
             });
             status.unwrap()
         };
-        let list_standby_hosts =
-            || Vec::from_iter(wait_for_hosts().arrays[0].standbys.iter().map(|standby| standby.host.clone()));
-        // The other hosts have two members, and no port to spare.
-        assert_eq!(list_standby_hosts(), ["h5", "h6", "h7"]);
-        assert!(wait_for_hosts().hosts.iter().all(|host| host.relay_port == Some(27403)));
+        let list_standby_hosts = || {
+            let standbys = wait_for_hosts().arrays.into_iter().flat_map(|array| array.standbys);
+            let mut names = Vec::from_iter(standbys.map(|standby| standby.host));
+            names.sort();
+            names
+        };
+        // The other hosts have four members, and no port to spare.
+        assert_eq!(list_standby_hosts(), ["h2", "h3", "h4", "h5", "h6", "h7"]);
+        assert!(wait_for_hosts().hosts.iter().all(|host| host.relay_port == Some(27405)));
 
-        run_program(fleet.create_command("move").args(["--from", "h0", "--to", "h5,h6"])).unwrap();
-        assert_eq!(list_standby_hosts(), ["h7"]);
+        run_program(fleet.create_command("move").args(["--from", "h0", "--to", "h2,h3,h5,h6"])).unwrap();
+        assert_eq!(list_standby_hosts(), ["h4", "h7"]);
         wait_until("the array is healthy", || cluster.get_status().is_healthy());
     });
 }

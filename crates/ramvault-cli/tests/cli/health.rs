@@ -447,7 +447,7 @@ fn status_names_the_spare_limit_only_while_writes_pause() {
         String::from_utf8_lossy(&cluster.run(&["status"]).stdout)
             .contains("array 0 pauses writes at its spare limit of 1; resume")
     };
-    let (volume, pid) = (cluster.attach(), cluster.get_pid(0, 0));
+    let (volume, pid) = (cluster.attach_for_direct_writes(), cluster.get_pid(0, 0));
     assert!(!has_warning());
     send_signal(pid, Signal::STOP);
     volume.write(0, b"value").wait().unwrap();
@@ -460,7 +460,7 @@ fn status_names_the_spare_limit_only_while_writes_pause() {
 fn a_reboot_that_blocks_a_joiners_refill_is_reported_as_a_loss() {
     let arguments = ["--arrays=1", "--sectors=160000", "--refill-seconds=10"];
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
-    cluster.attach().write(0, b"value").wait().unwrap();
+    cluster.attach_for_direct_writes().write(0, b"value").wait().unwrap();
     let members = cluster.wait_until_healthy().arrays.remove(0).members;
     let count_members =
         |index: &usize| members.iter().filter(|member| member.host == format!("h{index}")).count();

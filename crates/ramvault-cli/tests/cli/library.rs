@@ -266,7 +266,7 @@ fn a_write_whose_message_outlasts_the_orphan_timeout_commits() {
     let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
     let mut addresses = cluster.cluster().get_addresses();
     // Slot 0 holds the write for over a second before any other.
-    for address in &mut addresses.homes[0][1..] {
+    for address in &mut addresses.cache.as_mut().unwrap()[1..] {
         *address = start_slow_link(address.as_tcp().unwrap()).into();
     }
     let timeout = crate::support::TIMEOUT;

@@ -60,7 +60,7 @@ fn metrics_pass_promtool_and_cover_every_name_in_the_alert_rules() {
 
 const ALERT_SECTOR_COUNT: u64 = 64;
 
-/// Returns a cluster of one array, and a scrape that raises no alert.
+/// Returns a cluster of one home array, and a scrape that raises no alert.
 fn start_without_alerts() -> (TestCluster, String) {
     let sector_count = ALERT_SECTOR_COUNT.to_string();
     let cluster = TestCluster::start_with(&["--arrays=1", "--spare-limit=70", "--sectors", &sector_count]);
@@ -80,7 +80,8 @@ fn wait_for_alert(cluster: &TestCluster, before: &str, name: &str) {
 #[test]
 fn paused_members_raise_their_alerts() {
     let (cluster, before) = start_without_alerts();
-    let (volume, pids) = (cluster.attach(), [0, 1, 2, 3].map(|slot| cluster.get_pid(0, slot)));
+    let (volume, pids) =
+        (cluster.attach_for_direct_writes(), [0, 1, 2, 3].map(|slot| cluster.get_pid(0, slot)));
     send_signal(pids[0], Signal::STOP);
     for sector in 0..ALERT_SECTOR_COUNT {
         volume.write(sector, b"value").wait().unwrap();
@@ -119,9 +120,9 @@ fn refused_connections_restarts_and_a_loss_raise_their_alerts() {
 #[test]
 fn a_sector_that_is_damaged_beyond_parity_raises_its_alerts() {
     let (cluster, before) = start_without_alerts();
-    assert_success(cluster.write_sector(0, b"value"));
+    cluster.attach_for_direct_writes().write(0, b"value").wait().unwrap();
     cluster.wait_for_status(|status| {
-        let mut reports = status.iter_members().map(|member| &member.report);
+        let mut reports = status.arrays[0].members.iter().map(|member| &member.report);
         reports.all(|report| report.last > 0 && report.stable == report.last && report.spare_count == 0)
     });
     let geometry = cluster.cluster().get_layout().arrays[0].genesis.geometry;

@@ -11,13 +11,13 @@ use crate::support::deployment::{TestDeployment, allocate_loopback_ip};
 use crate::support::privileges::{run_in_namespaces, skip_test};
 use crate::support::{assert_success, get_ramvault_path};
 
-/// Each volume needs 220 MiB, half of it for spares that are not resident.
+/// Each volume needs 272 MiB, 111 of them for spares that are not resident.
 const SPARE_VOLUME: [&str; 4] = ["--sectors", "10000", "--spare-limit", "10000"];
 /// Room for one volume. The value does not fall as memory is used.
 const LIMIT_MACHINE: &str =
-    r#"echo "MemAvailable: 290000 kB" >/run/meminfo && mount --bind /run/meminfo /proc/meminfo"#;
+    r#"echo "MemAvailable: 344000 kB" >/run/meminfo && mount --bind /run/meminfo /proc/meminfo"#;
 const LIMIT_CGROUP: &str = "mount -t tmpfs tmpfs /sys/fs/cgroup && mkdir /sys/fs/cgroup/memory &&
-    echo 296960000 | tee /sys/fs/cgroup/memory.max >/sys/fs/cgroup/memory/memory.limit_in_bytes";
+    echo 352256000 | tee /sys/fs/cgroup/memory.max >/sys/fs/cgroup/memory/memory.limit_in_bytes";
 const CREATE_FIRST: &str = r#""$@" --dir /run/first"#;
 const CREATE_SECOND: &str = r#""$@" --dir /run/second"#;
 const STOP_DAEMON: &str = r#"pid=$(grep -lx ramvault /proc/[0-9]*/comm | cut -d/ -f3) && kill -KILL $pid &&
@@ -27,7 +27,15 @@ const STOP_DAEMON: &str = r#"pid=$(grep -lx ramvault /proc/[0-9]*/comm | cut -d/
 fn run_steps(steps: &[&str], arguments: &[&str]) -> Option<Output> {
     check_isolation().inspect_err(|error| skip_test(&format!("{error:#}"))).ok()?;
     let mut command = create_isolated_command("sh");
-    command.args(["-c", &steps.join(" && "), "sh", get_ramvault_path(), "up", "--arrays", "1"]);
+    command.args([
+        "-c",
+        &steps.join(" && "),
+        "sh",
+        get_ramvault_path(),
+        "up",
+        "--arrays=1",
+        "--cache-lines=1",
+    ]);
     Some(command.args(arguments).output().unwrap())
 }
 
@@ -82,7 +90,7 @@ fn volumes_that_are_created_at_once_do_not_share_memory() {
 /// Creates the second volume in new network and PID namespaces, after `steps`. Each volume finds the machine's real
 /// `MemTotal`, and of the locks that its own `/proc` lists, only those of this test whose line has `lock_pattern`.
 fn assert_second_container_refused(steps: &[&str], lock_pattern: &str) {
-    let limit_machine = r#"grep MemTotal /proc/meminfo >/run/meminfo && echo "MemAvailable: 290000 kB" >>/run/meminfo &&
+    let limit_machine = r#"grep MemTotal /proc/meminfo >/run/meminfo && echo "MemAvailable: 344000 kB" >>/run/meminfo &&
         mount --bind /run/meminfo /proc/meminfo && mount --bind /dev/null /proc/locks"#;
     let list_files =
         r#"cat /proc/[0-9]*/fdinfo/* 2>/dev/null | awk '/^lock:/ { print " " $7 " " }' >/run/files"#;
@@ -125,8 +133,8 @@ fn the_enclaves_of_a_stopped_daemon_take_no_memory_from_its_own_volume() {
         let _socket = UnixDatagram::bind_addr(&name).unwrap();
         hosts[1].start();
         let status = cluster
-            .wait_for_status(|status| (1..290_000 * 1024).contains(&status.hosts[1].available_memory_bytes));
-        assert_eq!(status.hosts[1].available_memory_bytes, 289_999 * 1024);
+            .wait_for_status(|status| (1..344_000 * 1024).contains(&status.hosts[1].available_memory_bytes));
+        assert_eq!(status.hosts[1].available_memory_bytes, 343_999 * 1024);
     });
 }
 

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::process::Command;
 
 use ramvault_harness::fleet::run_program;
-use ramvault_host::{Build, Cluster, ClusterDirectory, StandbyPolicy, VolumeOptions};
+use ramvault_host::{ArrayRole, ArrayStatus, Build, Cluster, ClusterDirectory, StandbyPolicy, VolumeOptions};
 use ramvault_protocol::MemberConfig;
 
 use super::{SECTOR_COUNT, SEVEN_DOMAINS, sign_second_release, stop_command};
@@ -14,8 +14,9 @@ use crate::support::enclave::read_process_number;
 use crate::support::privileges::run_in_namespaces;
 use crate::support::{ENCLAVE, TestCluster, assert_refusal, assert_success, wait_until};
 
-/// A member has 21.7 MiB of table and counters, 42.7 of spares and 4 of overhead: 68.5 in all.
-const VOLUME: [&str; 6] = ["--arrays", "1", "--sectors", "50000", "--spare-limit", "50000"];
+/// A home member has 21.7 MiB of table and counters, 42.7 of spares and 4 of overhead: 68.5 in all. A cache
+/// member has only the overhead.
+const VOLUME: [&str; 6] = ["--arrays=1", "--cache-lines=1", "--sectors", "50000", "--spare-limit", "50000"];
 
 /// Affects only the calling test's mount namespace. The value does not fall as memory is used.
 fn set_available_memory(mib: u64) {
@@ -58,8 +59,8 @@ fn a_daemon_transfers_verifies_and_restores_a_build_without_holding_it_in_memory
 #[test]
 fn placement_reserves_memory_for_the_daemon_and_for_refills() {
     run_in_namespaces(|| {
-        // Three members leave 5 MiB.
-        set_available_memory(211);
+        // Three members of each array leave 5 MiB.
+        set_available_memory(223);
         let deployment = TestDeployment::start(&SEVEN_DOMAINS[..5], "");
         assert_refusal(deployment.run_create(&VOLUME), "does not fit in memory");
     });
@@ -68,11 +69,11 @@ fn placement_reserves_memory_for_the_daemon_and_for_refills() {
 #[test]
 fn the_shared_code_of_members_is_no_room_for_standbys() {
     run_in_namespaces(|| {
-        const AVAILABLE_MIB: usize = 120;
+        const AVAILABLE_MIB: usize = 132;
         set_available_memory(AVAILABLE_MIB as u64);
         let (cluster, hosts) = TestDeployment::start(&SEVEN_DOMAINS, "").create_volume(&[
-            "--arrays",
-            "3",
+            "--arrays=3",
+            "--cache-lines=1",
             "--sectors",
             "21000",
             "--spare-limit",
@@ -80,10 +81,13 @@ fn the_shared_code_of_members_is_no_room_for_standbys() {
         ]);
         let status = cluster.wait_for_reports();
         for host in &hosts {
-            let members = status.iter_members().map(|member| &member.host);
-            let standbys =
-                status.arrays.iter().flat_map(|array| &array.standbys).map(|standby| &standby.host);
-            let planned_mib = 13 * members.chain(standbys).filter(|name| **name == host.name).count();
+            let compute_planned_mib = |array: &ArrayStatus| {
+                let members = array.members.iter().map(|member| &member.host);
+                let standbys = array.standbys.iter().map(|standby| &standby.host);
+                let member_mib = if array.role == ArrayRole::Home { 13 } else { 4 };
+                member_mib * members.chain(standbys).filter(|name| **name == host.name).count()
+            };
+            let planned_mib: usize = status.arrays.iter().map(compute_planned_mib).sum();
             // The fixed value hides the heaps of the members, for which one more standby is allowed.
             assert!(
                 planned_mib <= AVAILABLE_MIB - 32 + 13,
@@ -98,14 +102,16 @@ fn the_shared_code_of_members_is_no_room_for_standbys() {
 #[test]
 fn successors_get_neither_the_spares_nor_the_unwritten_tables_of_members() {
     run_in_namespaces(|| {
-        // Beyond its reserve, a host has 213 MiB: room for three members, or for two and a second table.
-        set_available_memory(249);
+        // Beyond its reserve and its cache members, a host has 213 MiB: room for three members,
+        // or for two and a second table.
+        set_available_memory(261);
         let arguments = [&VOLUME[..], &["--standbys", "0"]].concat();
         let (cluster, _hosts) = TestDeployment::start(&SEVEN_DOMAINS[..5], "").create_volume(&arguments);
         assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster), "--margin", "2"]));
         let status = cluster.wait_for_status(|status| status.is_healthy());
         for host in &status.hosts {
-            let members = Vec::from_iter(status.iter_members().filter(|member| member.host == host.name));
+            let members =
+                Vec::from_iter(status.arrays[0].members.iter().filter(|member| member.host == host.name));
             let has_stopped_first = members.iter().any(|member| member.stop_first_cause.is_some());
             assert_eq!(has_stopped_first, members.len() == 3, "{}", host.name);
         }
@@ -116,14 +122,16 @@ fn successors_get_neither_the_spares_nor_the_unwritten_tables_of_members() {
 #[test]
 fn a_successor_starts_only_with_memory_for_its_spares() {
     run_in_namespaces(|| {
-        // Beyond its reserve, a host has 180 MiB: room for two members and a table, but not for three members.
-        set_available_memory(215);
+        // Beyond its reserve and its cache members, a host has 180 MiB: room for two members and a table,
+        // but not for three members.
+        set_available_memory(223);
         let arguments = [&VOLUME[..], &["--standbys", "0"]].concat();
         let (cluster, _hosts) = TestDeployment::start(&SEVEN_DOMAINS, "").create_volume(&arguments);
         assert_success(cluster.run(&["upgrade", &sign_second_release(&cluster)]));
         let status = cluster.wait_for_status(|status| status.is_healthy());
         for host in &status.hosts {
-            let members = Vec::from_iter(status.iter_members().filter(|member| member.host == host.name));
+            let members =
+                Vec::from_iter(status.arrays[0].members.iter().filter(|member| member.host == host.name));
             let has_stopped_first = members.iter().any(|member| member.stop_first_cause.is_some());
             assert_eq!(has_stopped_first, members.len() == 2, "{}", host.name);
         }
@@ -132,15 +140,16 @@ fn a_successor_starts_only_with_memory_for_its_spares() {
 
 #[test]
 fn a_successor_returns_the_memory_of_a_standby_before_that_starts() {
-    // An enclave takes 5.3 MiB. Only h0 has room for a second one, and so it has the only standby.
+    // A home enclave takes 5.3 MiB, and a cache enclave 4. Only h0 has room for two of each, and so for standbys.
     let domains = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l", "m"];
     let ip = crate::support::deployment::allocate_loopback_ip();
-    let configure_host = |index| (ip, format!("memory_mib = {}", if index == 0 { 11 } else { 6 }));
+    let configure_host = |index| (ip, format!("memory_mib = {}", if index == 0 { 19 } else { 10 }));
     let TestDeployment { directory, mut hosts } = TestDeployment::start_with(&domains, configure_host);
     let options = VolumeOptions {
         array_count: 1,
         sector_count: SECTOR_COUNT.into(),
-        // No copy finishes during the test.
+        cache_line_count: 1,
+        // No copy of the home finishes during the test.
         member_config: MemberConfig { max_refill_rate: NonZeroU32::new(1), ..MemberConfig::default() },
         standby_policy: StandbyPolicy { count: 1, grace_seconds: 1 },
         ..VolumeOptions::default()
@@ -161,11 +170,11 @@ fn a_successor_returns_the_memory_of_a_standby_before_that_starts() {
     let (incumbent_pid, successor_pid) = (cluster.get_pid(0, 0), successor_pid.unwrap());
 
     hosts[1].kill();
-    let mut pids = Vec::new();
     wait_until("the standby starts", || {
-        pids = hosts[0].directory().find_enclaves("h0").unwrap();
-        pids.iter().any(|pid| ![incumbent_pid, successor_pid].contains(pid))
+        let member = &cluster.get_status().arrays[0].members[1];
+        member.host == "h0" && member.pid.is_some()
     });
+    let pids = hosts[0].directory().find_enclaves("h0").unwrap();
     assert!(pids.contains(&incumbent_pid) && !pids.contains(&successor_pid), "{pids:?}");
     wait_until("the slot occupies it", || cluster.get_status().arrays[0].count_occupied_standbys() == 1);
 }

@@ -40,13 +40,19 @@ impl TestCluster {
         cluster
     }
 
+    /// Writes one sector to a home, and one to the cache array.
     pub fn write_marker(&self) {
+        let volume = self.attach_for_direct_writes();
+        volume.write(6, MARKER).wait().unwrap();
+        ramvault::block_on(volume.close()).unwrap();
         assert_success(self.write_sector(7, MARKER));
     }
 
     #[track_caller]
     pub fn assert_marker(&self) {
-        assert!(assert_success(self.run(&["read", "7", "--force"])).starts_with(MARKER));
+        for sector in ["6", "7"] {
+            assert!(assert_success(self.run(&["read", sector, "--force"])).starts_with(MARKER));
+        }
     }
 
     pub fn get_host_path(&self) -> PathBuf {

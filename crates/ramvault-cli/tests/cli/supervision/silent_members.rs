@@ -27,8 +27,10 @@ pub fn start_deployment(host_count: usize, options: &[&str]) -> (TestCluster, Ve
     (cluster, hosts)
 }
 
+/// Returns the slots of the home array.
 pub fn list_slots(cluster: &TestCluster, host: &str) -> Vec<usize> {
-    cluster.cluster().get_layout().get_host_slots(host).iter().map(|id| id.slot.into()).collect()
+    let slots = cluster.cluster().get_layout().get_host_slots(host);
+    slots.iter().filter(|id| id.array == 0).map(|id| id.slot.into()).collect()
 }
 
 pub fn list_pids(cluster: &TestCluster, host: &str) -> Vec<u32> {
@@ -43,10 +45,10 @@ pub fn limit_memory(host: &TestHost) {
 }
 
 fn write_stable_sector(cluster: &TestCluster) {
-    assert_success(cluster.write_sector(8, b"lost"));
+    cluster.attach_for_direct_writes().write(8, b"lost").wait().unwrap();
     wait_until("no spare could replace a shard", || {
         let is_at_rest = |report: &MemberReport| report.stable == report.last && report.stable >= 2;
-        cluster.get_status().iter_members().all(|member| is_at_rest(&member.report))
+        cluster.get_status().arrays[0].members.iter().all(|member| is_at_rest(&member.report))
     });
 }
 
@@ -356,7 +358,7 @@ fn declare_dead_refuses_a_paused_member_on_a_dropped_standby() {
 #[test]
 fn standbys_end_a_pause_at_the_spare_limit_although_the_paused_members_host_answers() {
     let (cluster, _hosts) = start_deployment(7, &["--grace-seconds=1", "--spare-limit=16"]);
-    let (volume, pids) = (cluster.attach(), list_pids(&cluster, "h0"));
+    let (volume, pids) = (cluster.attach_for_direct_writes(), list_pids(&cluster, "h0"));
     send_signals(&pids, Signal::STOP);
     for sector in 100..164 {
         volume.write(sector, b"value").wait().unwrap();
@@ -369,7 +371,7 @@ fn standbys_end_a_pause_at_the_spare_limit_although_the_paused_members_host_answ
 #[test]
 fn a_successor_ends_a_pause_at_the_spare_limit_in_an_array_without_standbys() {
     let (cluster, _hosts) = start_deployment(5, &["--standbys=0", "--grace-seconds=1", "--spare-limit=16"]);
-    let (volume, pids) = (cluster.attach(), list_pids(&cluster, "h0"));
+    let (volume, pids) = (cluster.attach_for_direct_writes(), list_pids(&cluster, "h0"));
     send_signals(&pids, Signal::STOP);
     for sector in 100..164 {
         volume.write(sector, b"value").wait().unwrap();
@@ -386,7 +388,7 @@ fn killing_the_paused_members_ends_a_pause_at_the_spare_limit_without_more_memor
     hosts[0].kill_daemon();
     hosts[0].start();
     cluster.wait_for_status(|status| status.is_healthy());
-    let (volume, pids) = (cluster.attach(), list_pids(&cluster, "h0"));
+    let (volume, pids) = (cluster.attach_for_direct_writes(), list_pids(&cluster, "h0"));
     send_signals(&pids, Signal::STOP);
     std::thread::scope(|scope| {
         scope.spawn(|| (100..164).for_each(|sector| _ = volume.write(sector, b"value").wait().unwrap()));
@@ -413,6 +415,7 @@ fn a_pause_at_the_spare_limit_ends_without_memory_for_a_standby_or_a_successor()
     let options = ramvault::Options {
         operation_timeout: Duration::from_secs(18),
         attach_timeout: TIMEOUT,
+        write_routing: ramvault::WriteRouting::AlwaysDirect,
         ..Default::default()
     };
     let volume = cluster.attach_with_options(options).unwrap();

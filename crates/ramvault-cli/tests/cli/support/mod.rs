@@ -12,7 +12,7 @@ use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use ramvault::{Error, Options, Volume, block_on};
+use ramvault::{Error, Options, Volume, WriteRouting, block_on};
 use ramvault_host::{ArrayStatus, Cluster, ClusterStatus};
 pub use rustix::process::Signal;
 use rustix::process::{Pid, kill_process};
@@ -200,8 +200,22 @@ impl TestCluster {
 
     /// Attaches as a signer, fencing any other.
     pub fn attach(&self) -> Volume {
-        let options = Options { attach_timeout: TIMEOUT, operation_timeout: TIMEOUT, ..Options::default() };
+        self.attach_with_routing(WriteRouting::Automatic)
+    }
+
+    fn attach_with_routing(&self, write_routing: WriteRouting) -> Volume {
+        let options = Options {
+            attach_timeout: TIMEOUT,
+            operation_timeout: TIMEOUT,
+            write_routing,
+            ..Options::default()
+        };
         self.attach_with_options(options).unwrap()
+    }
+
+    /// The signer's writes bypass the cache array.
+    pub fn attach_for_direct_writes(&self) -> Volume {
+        self.attach_with_routing(WriteRouting::AlwaysDirect)
     }
 
     pub fn attach_with_options(&self, options: Options) -> Result<Volume, Error> {
