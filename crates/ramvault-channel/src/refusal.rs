@@ -29,6 +29,4 @@ pub enum Refusal {
     MalformedFrame,
     #[error("unsupported protocol version: the dialer offers {offered}, the listener supports {supported}")]
     UnsupportedVersion { offered: VersionRange, supported: VersionRange },
-    #[error("incompatible build: the peer claims protocol version 1, but its messages predate release 0.1.0")]
-    PrereleaseFormat,
 }

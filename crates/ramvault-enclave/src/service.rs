@@ -10,7 +10,7 @@ use ramvault_protocol::{
     ArrayId, Destination, Identity, Member, MemberSetup, MemoryPlan, Message, NodeKey, Peer, PrefillKind,
     PrefillStage, Role, Segment, Slot, SlotSet, Timestamp, Transmit,
 };
-use ramvault_transport::{Address, DIAL_TEST_VERSION, Endpoint, EndpointEvent, EndpointSetup, Listener};
+use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
 use crate::control::{Assignment, EnclaveStatus, MAX_POLLING_TIME, MemoryLock, RequestError};
 use crate::join_lease::JoinLease;
@@ -212,14 +212,6 @@ impl Service {
         {
             self.member.record_partial_message(time);
         }
-        // An enclave that started beside its incumbent knows that this is alive.
-        if self.may_join() && self.listener_takeover.is_none() {
-            let is_version_1 =
-                |(_, member): &(_, Identity)| self.endpoint.get_session_version(member.key) == Some(1);
-            let slots =
-                self.member.record().iter_members().filter(is_version_1).map(|(slot, _)| slot).collect();
-            self.member.set_version_1_slots(now, slots);
-        }
         self.endpoint.handle_timeout(now);
         self.flush_output(now);
         if self.get_member_deadline().is_some_and(|deadline| deadline <= now) {
@@ -265,9 +257,6 @@ impl Service {
                 }
                 if matches!(message.body, Body::Inquire { .. } | Body::Attach(_)) {
                     self.member.set_owner_connected(self.is_owner_connected());
-                    let owner = self.member.record().owner;
-                    let version = owner.and_then(|owner| self.endpoint.get_session_version(owner.key));
-                    self.member.set_owner_version(version);
                 }
                 if matches!(
                     message.body,
@@ -421,7 +410,7 @@ impl Service {
             has_tag_check: true,
             is_port_blocked: self.listener_takeover.is_some(),
             can_test_successor: (self.member.record().owner)
-                .is_some_and(|owner| self.endpoint.get_session_version(owner.key) >= Some(DIAL_TEST_VERSION)),
+                .is_some_and(|owner| self.endpoint.has_session(owner.key)),
             has_unreachable_successor: self.member.has_unreachable_successor(),
             lease_challenge: (self.join_lease.is_required && self.may_join()).then_some(now),
         }

@@ -128,7 +128,7 @@ pub struct ArrayProbe {
     pub is_owner_connected: bool,
     /// Whether `is_owner_connected` is only assumed, because members of protocol version 1 do not report it.
     pub is_owner_unreported: bool,
-    /// `None` before `CheckPeers`. It is also true if too few members' releases support the check.
+    /// `None` before `CheckPeers`.
     pub has_peer_quorum: Option<bool>,
     pub lifecycle: Lifecycle,
     /// Unlike the other fields, a finished import is proof, also without a quorum.
@@ -140,7 +140,7 @@ pub struct ArrayProbe {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LabelCheckReport {
-    /// The sectors that have yet to pass. It is also 0 if no voter's release supports the check.
+    /// The sectors that have yet to pass.
     pub remaining_count: u32,
     pub unreadable_sector: Option<SectorIndex>,
 }

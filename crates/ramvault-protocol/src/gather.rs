@@ -1,7 +1,5 @@
 //! Collects a read quorum's shards and decodes them. Reads, refill, repair and scrub all use it.
 
-mod label;
-
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -155,13 +153,7 @@ impl Gather {
 
     pub fn resolve(&self, code: &mut ErasureCode, index: usize) -> Resolution {
         let Some(version) = self.find_newest_version(index) else { return Resolution::Unknown };
-        let resolution = self.decode(code, index, version);
-        if !resolution.is_complete()
-            && let Some(label) = self.decode_damaged_label(code, index, version)
-        {
-            return Resolution::Decoded(version, label);
-        }
-        resolution
+        self.decode(code, index, version)
     }
 
     /// Returns the same answers for only the label of the sector at `index`.

@@ -35,7 +35,7 @@ pub enum Lifecycle {
     },
 }
 
-/// What a record proves about the earlier ones. A node of protocol version 4 or below turns it into `Unknown`.
+/// What a record proves about the earlier ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LifecycleHistory {
     #[default]

@@ -1,11 +1,11 @@
 //! The messages of the array protocol. The session binds them to an array id.
 //!
-//! Adjacent releases must understand each other, so a released message never changes: its version
-//! moves to a module of its own, with conversions (`docs/compatibility.md`).
+//! Adjacent releases must understand each other, so the bytes of a released version never change
+//! (`docs/compatibility.md`).
 
 mod compact_entries;
 mod encoding;
-mod version1;
+pub mod since_version_6;
 
 use std::sync::Arc;
 
@@ -106,6 +106,7 @@ pub enum Body {
         probe_id: u64,
         progress: Progress,
         is_writer_silent: bool,
+        /// Ignored. Protocol version 5 has this field.
         silent_slots: SlotSet,
         is_damaged: bool,
     },
@@ -185,73 +186,72 @@ pub enum Body {
         needs_promise: bool,
     },
 
-    /// The owner's answer to a `GetRecord` of its own segment, once a read quorum has answered it. Since version 3.
+    /// The owner's answer to a `GetRecord` of its own segment, once a read quorum has answered it.
     OwnerHasQuorum,
-    /// The owner's last message, when it closes the volume. Since version 3.
+    /// The owner's last message, when it closes the volume.
     OwnerHasDetached,
-    /// The owner has begun to copy the volume to another. Since version 3.
+    /// The owner has begun to copy the volume to another.
     OwnerHasStartedExport,
 
-    /// A joiner asks for an answer once no shard of `restarted_slots` can complete a gather. Since version 3.
+    /// A joiner asks for an answer once no shard of `restarted_slots` can complete a gather.
     RefillCheck {
         request_id: u64,
         restarted_slots: SlotSet,
     },
-    /// `needs_gather` is set by a joiner whose own check was answered, and which lacks a range. Since version 3.
+    /// `needs_gather` is set by a joiner whose own check was answered, and which lacks a range.
     RefillCheckReply {
         request_id: u64,
         needs_gather: bool,
     },
-    /// A candidate's `Blank` for joiners: no host seems to run the member of `slot`. Since version 3.
+    /// A candidate's `Blank` for joiners: no host seems to run the member of `slot`.
     IncumbentIsMissing {
         slot: Slot,
     },
 
-    /// The `Fetch` of a repair that a `RepairHint` has caused. An earlier version than 4 gets a `Fetch`.
+    /// The `Fetch` of a repair that a `RepairHint` has caused.
     FetchSuspect(Fetch),
-    /// The decoder is still receiving its sources' replies for `range`. Since version 4.
+    /// The decoder is still receiving its sources' replies for `range`.
     RefillPending {
         range: u32,
     },
 
-    /// A joiner asks which ranges the members of `silent_slots` have fetched in this segment. Since version 5.
+    /// A joiner asks which ranges the members of `silent_slots` have fetched in this segment.
     GetServedRanges {
         request_id: u64,
         silent_slots: SlotSet,
     },
-    /// Bit `range % 64` of word `range / 64` is set for each such range. Since version 5.
+    /// Bit `range % 64` of word `range / 64` is set for each such range.
     ServedRanges {
         request_id: u64,
         bitmap: Vec<u64>,
     },
 
-    /// A standby signer asks the owner, through a member, which arrays it cannot use. Since version 5.
+    /// A standby signer asks the owner, through a member, which arrays it cannot use.
     OwnerQuery(OwnerQuery),
-    /// The owner's answer, which the member passes on. Since version 5.
+    /// The owner's answer, which the member passes on.
     OwnerReport {
         query: OwnerQuery,
         /// Indexes in the volume's layout.
         unavailable_arrays: Vec<u32>,
     },
 
-    /// A standby's `FetchLabels` for the member of `slot`, which the receiver asks in its place. Since version 5.
+    /// Ignored. This variant and the next keep the indexes that the later ones have in protocol version 5.
     FetchPeerLabels {
         slot: Slot,
         fetch: Fetch,
     },
-    /// That member's answer. Since version 5.
     PeerLabels {
         slot: Slot,
         request_id: u64,
         shards: ShardBatch,
     },
 
-    /// Asks for a page of the sectors whose version the receiver does not know. Since version 5.
+    /// Asks for a page of the sectors whose version the receiver does not know.
     GetUnknownSectors {
         first_sector: SectorIndex,
     },
     UnknownSectors(UnknownSectors),
-    /// A `CatchUp` whose reply may omit the writes of those sectors. Since version 5.
+    /// A `CatchUp` whose reply may omit the writes of those sectors.
     PartialCatchUp {
         request_id: u64,
         after: Version,
@@ -287,32 +287,9 @@ pub struct OwnerQuery {
 }
 
 impl Body {
-    fn requires_version_3(&self) -> bool {
-        matches!(
-            self,
-            Self::OwnerHasQuorum
-                | Self::OwnerHasDetached
-                | Self::OwnerHasStartedExport
-                | Self::RefillCheck { .. }
-                | Self::RefillCheckReply { .. }
-                | Self::IncumbentIsMissing { .. }
-        )
-    }
-
-    fn requires_version_5(&self) -> bool {
-        matches!(
-            self,
-            Self::GetServedRanges { .. }
-                | Self::ServedRanges { .. }
-                | Self::OwnerQuery(_)
-                | Self::OwnerReport { .. }
-                | Self::FetchPeerLabels { .. }
-                | Self::PeerLabels { .. }
-                | Self::GetUnknownSectors { .. }
-                | Self::UnknownSectors(_)
-                | Self::PartialCatchUp { .. }
-                | Self::PartialCatchUpReply { .. }
-        )
+    /// Returns the first protocol version that has this message. An earlier session drops it.
+    fn get_min_version(&self) -> u16 {
+        MIN_PROTOCOL_VERSION
     }
 
     /// Returns the sender's progress, if this message reports it.
@@ -342,16 +319,11 @@ pub struct Presence {
     pub is_owner_connected: bool,
     /// Whether fewer than a read quorum answer this member, and the owner has not reported one either.
     pub lacks_quorum: bool,
-    /// Whether it has proven that its refill cannot finish. In version 2, any unfinished refill sets it.
+    /// Whether it has proven that its refill cannot finish.
     pub is_missing_ranges: bool,
-    /// Whether it answers the `FetchLabels` of any signer. Protocol version 3 implies that.
-    #[serde(skip)]
-    pub answers_label_checks: bool,
-    /// Whether a read quorum has answered this member since the previous check of its peers. `None` before version 5.
-    #[serde(skip)]
+    /// Whether a read quorum has answered this member since the previous check of its peers.
     pub has_peer_quorum: Option<bool>,
-    /// As in an [`Ack`]. It follows `has_peer_quorum`, and is false below protocol version 5.
-    #[serde(skip)]
+    /// As in an [`Ack`].
     pub is_spare_memory_full: bool,
 }
 
@@ -376,9 +348,9 @@ pub struct PrefillPosition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attach {
     pub epoch: Epoch,
-    /// That of the receiver's last `Presence`. A signer of protocol version 1 has none.
+    /// That of the receiver's last `Presence`. A request without one is void.
     pub challenge: Option<Timestamp>,
-    /// Whether the request is void while the owner may be a signer of protocol version 1.
+    /// Ignored. Protocol version 5 has this byte.
     pub spares_version_1_owner: bool,
     /// The request is void under any other lifecycle.
     pub lifecycle: Lifecycle,
@@ -388,8 +360,7 @@ pub struct Attach {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeLifecycle {
     pub lifecycle: Lifecycle,
-    /// That of the receiver's last `Presence`. Protocol version 3 and later have it, after the rest of the message.
-    #[serde(skip)]
+    /// That of the receiver's last `Presence`. A request without one is void.
     pub challenge: Option<Timestamp>,
 }
 
@@ -421,7 +392,7 @@ pub struct Ack {
     /// The first and last sequence number of the first run that was sent and has not arrived.
     pub gap: Option<(Version, Version)>,
     pub is_spare_memory_full: bool,
-    /// Whether the member, as a proposer, counts shards to choose `start`. One of protocol version 1 does not.
+    /// Always true. A writer of protocol version 5 would otherwise send every spare.
     pub counts_shards: bool,
 }
 

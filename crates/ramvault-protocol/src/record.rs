@@ -106,7 +106,7 @@ pub struct Occupancy {
 pub struct Owner {
     pub key: NodeKey,
     pub epoch: Epoch,
-    /// False if the signer, or a member that passed the record on, has protocol version 1.
+    /// Only members of protocol version 5 read it. Every new owner has it set.
     #[serde(default)]
     pub is_version_2: bool,
 }
@@ -122,10 +122,10 @@ pub struct Record {
     pub min_release: Release,
     #[serde(default)]
     pub lifecycle: Lifecycle,
-    /// The slot that this record gives to a candidate. A member of protocol version 1 drops it.
+    /// The slot that this record gives to a candidate.
     #[serde(default)]
     pub swapped_slot: Option<Slot>,
-    /// Protocol version 5 has it, after the rest of the message.
+    /// It is encoded after the rest of the message.
     #[serde(skip)]
     pub history: LifecycleHistory,
 }

@@ -58,13 +58,11 @@ const DATA: u8 = 2;
 const HAS_PRIMARY: u8 = 4;
 /// The spare follows the primary, if there is one.
 const HAS_SPARE: u8 = 8;
-/// An item without shards has the label's bytes from a damaged cell. Only protocol version 3 sets this bit.
-const HAS_UNVERIFIED_LABEL: u8 = 16;
-/// An item without shards has the version and the bytes of its label. Versions up to 3 ignore this bit.
+/// An item without shards has the version and the bytes of its label.
 const HAS_LABEL: u8 = 32;
 /// Together with `HAS_LABEL`: the version is a discard, so no bytes follow it.
 const HAS_EMPTY_LABEL: u8 = 64;
-/// The sender has proven the sector lost, and has applied no write of it since. Versions up to 3 ignore this bit.
+/// The sender has proven the sector lost, and has applied no write of it since.
 const IS_LOST: u8 = 128;
 
 impl Item {
@@ -111,13 +109,10 @@ impl Item {
 pub struct ShardBatch {
     items: SecretBytes,
     bytes: SecretBytes,
-    /// In a `FetchReply` since protocol version 3: how often the sender has lost a shard again that it may once have
+    /// In a `FetchReply`: how often the sender has lost a shard again that it may once have
     /// reported as lacking. Otherwise 0.
     #[serde(skip)]
     pub recurrence_count: u64,
-    /// Set in a `FetchReply` of an earlier protocol version.
-    #[serde(skip)]
-    pub lacks_recurrence_count: bool,
 }
 
 /// Encodes only the items, for a message whose shards follow its last field.
@@ -139,7 +134,6 @@ impl ShardBatch {
     pub fn with_capacity(sector_count: usize, byte_count: usize) -> Self {
         Self {
             recurrence_count: 0,
-            lacks_recurrence_count: false,
             items: SecretBytes::with_capacity(sector_count * ITEM_BYTES),
             bytes: SecretBytes::with_capacity(byte_count),
         }
@@ -298,20 +292,6 @@ impl ShardBatch {
         self.set_item(index, Item { offset: self.bytes.len(), kind, ..item });
         self.bytes.extend_from_slice(&version.0.to_le_bytes());
         self.bytes.extend_from_slice(label.unwrap_or_default());
-    }
-
-    pub(crate) fn get_unverified_label(&self, label_geometry: Geometry, index: usize) -> Option<&[u8]> {
-        let Item { offset, kind, .. } = self.get_item(index);
-        self.bytes
-            .get(offset..offset + label_geometry.shard_bytes())
-            .filter(|_| kind & HAS_UNVERIFIED_LABEL != 0)
-    }
-
-    /// Appends a lost sector as a member of protocol version 3 does.
-    #[cfg(test)]
-    pub(crate) fn push_unverified_label(&mut self, sector: SectorIndex, version: Version, label: &[u8]) {
-        self.push_item(sector, version, DATA | HAS_UNVERIFIED_LABEL);
-        self.bytes.extend_from_slice(label);
     }
 
     /// Returns the item at `index` as a batch of labels would have it.

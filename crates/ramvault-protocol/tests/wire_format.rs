@@ -16,16 +16,10 @@ use ramvault_protocol::{
     VolumeId,
 };
 
-/// One line per message, in variant order: the variant's name and the hexadecimal encoding.
-const FIXTURE_1: &str = include_str!("fixtures/messages-1.txt");
-/// The same messages in version 2, and then those that version 1 cannot express.
-const FIXTURE_2: &str = include_str!("fixtures/messages-2.txt");
-/// The same messages in version 3, in which `ChangeLifecycle` has a challenge.
-const FIXTURE_3: &str = include_str!("fixtures/messages-3.txt");
-/// The same messages in version 4, and then its own.
-const FIXTURE_4: &str = include_str!("fixtures/messages-4.txt");
-/// The same messages in version 5, and then its own.
+/// One line per message: the variant's name and the hexadecimal encoding.
 const FIXTURE_5: &str = include_str!("fixtures/messages-5.txt");
+/// The same messages in version 6, and then its own.
+const FIXTURE_6: &str = include_str!("fixtures/messages-6.txt");
 
 fn create_shard_batch() -> ShardBatch {
     let contents = [
@@ -58,8 +52,8 @@ fn create_record() -> Arc<Record> {
     })
 }
 
-/// Returns one message of each variant of version 1. Fields of one type differ in value, so that a swap shows.
-fn create_version_1_messages() -> Vec<Message> {
+/// Returns the messages of writes, reads, seals and refills. Fields of one type differ in value, so that a swap shows.
+fn create_core_messages() -> Vec<Message> {
     let progress = Progress {
         is_voter: true,
         last: Version(25),
@@ -73,7 +67,7 @@ fn create_version_1_messages() -> Vec<Message> {
     let sectors = vec![SectorIndex(1), SectorIndex(u32::MAX)];
     let entries = vec![Arc::new(Entry { version: Version(400), shards: create_shard_batch() })];
     let mut fetched_shards = create_shard_batch();
-    fetched_shards.lacks_recurrence_count = true;
+    fetched_shards.recurrence_count = 83;
     let bodies = [
         Body::GetRecord,
         Body::Record(create_record()),
@@ -127,14 +121,15 @@ fn create_version_1_messages() -> Vec<Message> {
     bodies.into_iter().map(|body| Message { segment: Segment(7), body }).collect()
 }
 
-/// Returns the new variants, and the old ones with each new field set.
-fn create_version_2_messages() -> Vec<Message> {
-    let mut messages = create_version_1_messages();
+/// Returns every variant, and each field with a value other than its default.
+fn create_version_5_messages() -> Vec<Message> {
+    let mut messages = create_core_messages();
     let progress = Progress { last: Version(25), ..Progress::default() };
     let (challenge, volume_id) = (Duration::new(81, 82), VolumeId(ArrayId([0x33; 32])));
     let retirement = Lifecycle::Retired { successor: Some(volume_id) };
     let owner = Some(Owner { key: NodeKey([0x22; 32]), epoch: 9, is_version_2: true });
     let ballot = Ballot { round: 31, proposer: Slot(12) };
+    let query = ramvault_protocol::message::OwnerQuery { standby: NodeKey([0x44; 32]), stamp: 85 };
     let bodies = [
         Body::Record(Arc::new(Record {
             owner,
@@ -149,8 +144,7 @@ fn create_version_2_messages() -> Vec<Message> {
             is_owner_connected: true,
             lacks_quorum: false,
             is_missing_ranges: true,
-            answers_label_checks: false,
-            has_peer_quorum: None,
+            has_peer_quorum: Some(true),
             is_spare_memory_full: false,
         }),
         Body::Attach(Attach {
@@ -162,7 +156,7 @@ fn create_version_2_messages() -> Vec<Message> {
         Body::WrongLifecycle,
         Body::ChangeLifecycle(ChangeLifecycle {
             lifecycle: Lifecycle::Retired { successor: None },
-            challenge: None,
+            challenge: Some(challenge),
         }),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2 },
         Body::Ack(Ack { stamp: 51, progress, gap: None, is_spare_memory_full: false, counts_shards: true }),
@@ -175,11 +169,7 @@ fn create_version_2_messages() -> Vec<Message> {
             is_damaged: true,
         },
         Body::Promise { ballot, last: Version(42), protected: Version(41), accepted: None, is_damaged: true },
-        Body::FetchLabels(Fetch {
-            request_id: 1000,
-            position: Version(41),
-            sectors: [SectorIndex(1)].into(),
-        }),
+        Body::FetchLabels(create_fetch()),
         Body::Prefill(PrefillRequest {
             slot: Slot(12),
             stage: PrefillStage::Promised,
@@ -190,65 +180,14 @@ fn create_version_2_messages() -> Vec<Message> {
             }),
         }),
         Body::PrefillReply { progress, hold: Some(Version(41)), needs_promise: true },
-    ];
-    messages.extend(bodies.map(|body| Message { segment: Segment(7), body }));
-    messages
-}
-
-fn create_version_3_messages() -> Vec<Message> {
-    let mut messages = create_version_2_messages();
-    messages.push(Message { segment: Segment(7), body: Body::OwnerHasQuorum });
-    messages.extend(
-        [
-            Body::OwnerHasDetached,
-            Body::OwnerHasStartedExport,
-            Body::RefillCheck { request_id: 84, restarted_slots: SlotSet::from_iter([Slot(2)]) },
-            Body::RefillCheckReply { request_id: 84, needs_gather: true },
-            Body::IncumbentIsMissing { slot: Slot(2) },
-        ]
-        .map(|body| Message { segment: Segment(7), body }),
-    );
-    for message in &mut messages {
-        if let Body::FetchReply { shards, .. } = &mut message.body {
-            (shards.recurrence_count, shards.lacks_recurrence_count) = (83, false);
-        }
-        if let Body::Presence(presence) = &mut message.body {
-            presence.answers_label_checks = true;
-        }
-        if let Body::ChangeLifecycle(request) = &mut message.body {
-            request.challenge = Some(Duration::new(81, 82));
-        }
-    }
-    messages
-}
-
-fn create_fetch() -> Fetch {
-    Fetch { request_id: 1000, position: Version(41), sectors: [SectorIndex(1)].into() }
-}
-
-fn create_version_4_messages() -> Vec<Message> {
-    let mut messages = create_version_3_messages();
-    messages.push(Message { segment: Segment(7), body: Body::FetchSuspect(create_fetch()) });
-    messages.push(Message { segment: Segment(7), body: Body::RefillPending { range: 5 } });
-    messages
-}
-
-fn create_version_5_messages() -> Vec<Message> {
-    let mut messages = create_version_4_messages();
-    for message in &mut messages {
-        match &mut message.body {
-            Body::Presence(presence) => presence.has_peer_quorum = Some(true),
-            Body::Record(record)
-            | Body::Accept { record, .. }
-            | Body::Promise { accepted: Some((_, record)), .. } => {
-                let source = VolumeId(ArrayId([0x33; 32]));
-                Arc::make_mut(record).history = LifecycleHistory::ImportFinished { source };
-            }
-            _ => {}
-        }
-    }
-    let query = ramvault_protocol::message::OwnerQuery { standby: NodeKey([0x44; 32]), stamp: 85 };
-    let bodies = [
+        Body::OwnerHasQuorum,
+        Body::OwnerHasDetached,
+        Body::OwnerHasStartedExport,
+        Body::RefillCheck { request_id: 84, restarted_slots: SlotSet::from_iter([Slot(2)]) },
+        Body::RefillCheckReply { request_id: 84, needs_gather: true },
+        Body::IncumbentIsMissing { slot: Slot(2) },
+        Body::FetchSuspect(create_fetch()),
+        Body::RefillPending { range: 5 },
         Body::GetServedRanges { request_id: 85, silent_slots: SlotSet::from_iter([Slot(2)]) },
         Body::ServedRanges { request_id: 85, bitmap: vec![5] },
         Body::OwnerQuery(query),
@@ -272,18 +211,23 @@ fn create_version_5_messages() -> Vec<Message> {
         },
     ];
     messages.extend(bodies.map(|body| Message { segment: Segment(7), body }));
+    for message in &mut messages {
+        if let Body::Record(record)
+        | Body::Accept { record, .. }
+        | Body::Promise { accepted: Some((_, record)), .. } = &mut message.body
+        {
+            Arc::make_mut(record).history = LifecycleHistory::ImportFinished { source: volume_id };
+        }
+    }
     messages
 }
 
-#[test]
-fn an_earlier_version_gets_a_fetch_for_a_suspect_sector() {
-    let create_message = |body| Message { segment: Segment(7), body };
-    for version in 1..=3 {
-        let mut bytes = SecretBytes::default();
-        assert_eq!(create_message(Body::RefillPending { range: 5 }).encode_head(version, &mut bytes), None);
-        create_message(Body::FetchSuspect(create_fetch())).encode_head(version, &mut bytes).unwrap();
-        assert_eq!(Message::decode_version(version, &bytes), Ok(create_message(Body::Fetch(create_fetch()))));
-    }
+fn create_version_6_messages() -> Vec<Message> {
+    create_version_5_messages()
+}
+
+fn create_fetch() -> Fetch {
+    Fetch { request_id: 1000, position: Version(41), sectors: [SectorIndex(1)].into() }
 }
 
 fn format_line(version: u16, message: &Message) -> String {
@@ -297,13 +241,9 @@ fn format_line(version: u16, message: &Message) -> String {
 
 #[test]
 fn every_message_keeps_its_encoding() {
-    for (version, messages, fixture) in [
-        (1, create_version_1_messages(), FIXTURE_1),
-        (2, create_version_2_messages(), FIXTURE_2),
-        (3, create_version_3_messages(), FIXTURE_3),
-        (4, create_version_4_messages(), FIXTURE_4),
-        (5, create_version_5_messages(), FIXTURE_5),
-    ] {
+    for (version, messages, fixture) in
+        [(5, create_version_5_messages(), FIXTURE_5), (6, create_version_6_messages(), FIXTURE_6)]
+    {
         let actual: String = messages.iter().map(|message| format_line(version, message)).collect();
         assert!(
             actual == fixture,
@@ -314,8 +254,7 @@ fn every_message_keeps_its_encoding() {
 
 #[test]
 fn the_fixture_lists_every_variant() {
-    for (version, fixture) in [(1, FIXTURE_1), (2, FIXTURE_2), (3, FIXTURE_3), (4, FIXTURE_4), (5, FIXTURE_5)]
-    {
+    for (version, fixture) in [(5, FIXTURE_5), (6, FIXTURE_6)] {
         // Segment 7, the first variant index beyond the fixture, and zeros for any fields.
         let names = BTreeSet::from_iter(fixture.lines().filter_map(|line| line.split(' ').next()));
         for field_bytes in 0..256 {

@@ -8,11 +8,9 @@ use ramvault_channel::{
     ArrayPolicy, FrameKind, HandshakeError, Initiator, LocalNode, MAX_FRAME_BYTES, MAX_HANDSHAKE_FRAME_BYTES,
     OpenError, Opener, Refusal, Session, accept_hello, decode_refusal, encode_refusal,
 };
-use ramvault_protocol::message::Body;
 use ramvault_protocol::{Message, NodeKey, Peer, Slot, Timestamp};
 
 use crate::dialer::AddressHint;
-use crate::format_check::FormatCheck;
 use crate::peer_delay::PeerDelay;
 use crate::sender::SendHalf;
 use crate::{Address, EndpointEvent, TransportCounters};
@@ -116,8 +114,6 @@ pub(crate) struct Connection {
     pub(crate) created_at: Timestamp,
     phase: Phase,
     session: Option<(Remote, Opener)>,
-    /// Set until a peer of protocol version 1 has shown that it has the released format.
-    format_check: Option<FormatCheck>,
     keepalive_interval: Duration,
     handshake_deadline: Timestamp,
     /// Whether another dial of its slot waits for this handshake to end.
@@ -142,7 +138,6 @@ impl Connection {
             created_at: now,
             phase: Phase::AwaitingHello,
             session: None,
-            format_check: None,
             keepalive_interval: LISTENER_KEEPALIVE_INTERVAL,
             handshake_deadline: now + HANDSHAKE_TIMEOUT,
             is_superseded: false,
@@ -298,12 +293,7 @@ impl Connection {
             Phase::AwaitingWelcome(initiator) if is_queue_empty => {
                 self.sender.queue_cleartext(initiator.get_hello())
             }
-            Phase::Established => {
-                if self.format_check.is_some() {
-                    FormatCheck::queue_request(&mut self.sender);
-                }
-                self.queue_probe();
-            }
+            Phase::Established => self.queue_probe(),
             _ => {}
         }
         // Each copy is answered with a `Welcome` or with hints, so copies must not outpace the answers.
@@ -338,9 +328,9 @@ impl Connection {
             (_, Phase::AwaitingWelcome(initiator)) => {
                 match initiator.accept_welcome(&context.node, &mut context.policy, frame) {
                     Ok(session) => {
-                        self.install_session(session, context);
+                        self.install_session(session);
                         (self.phase, self.retry_count) = (Phase::Established, 0);
-                        effects.is_newly_established = self.format_check.is_none();
+                        effects.is_newly_established = true;
                         self.record_answer(now, context);
                         // The probe confirms the session to the listener.
                         self.send_retry(now, context);
@@ -370,7 +360,7 @@ impl Connection {
     fn handle_hello(&mut self, frame: &[u8], context: &mut Context, effects: &mut Effects) {
         match accept_hello(&context.node, &mut context.policy, context.advertised_address.as_bytes(), frame) {
             Ok((session, welcome)) => {
-                self.install_session(session, context);
+                self.install_session(session);
                 self.sender.queue_cleartext(&welcome);
                 self.phase = Phase::AwaitingConfirmation { hello: frame.to_vec(), welcome };
                 self.retry_count = 0;
@@ -385,9 +375,7 @@ impl Connection {
         }
     }
 
-    fn install_session(&mut self, session: Session, context: &Context) {
-        let has_signer = session.slot.is_none() || context.node.get_slot().is_none();
-        self.format_check = (session.version == 1 && has_signer).then(FormatCheck::default);
+    fn install_session(&mut self, session: Session) {
         let advertised_address =
             str::from_utf8(&session.application_data).ok().and_then(|text| text.parse().ok());
         self.sender.set_sealer(session.sealer, session.version);
@@ -420,25 +408,6 @@ impl Connection {
             }
             (self.phase, self.retry_count) = (Phase::Established, 0);
             effects.is_newly_established = true;
-        }
-        if let Some(check) = &mut self.format_check {
-            let body = match &*payload {
-                [CONTENT_MESSAGE, bytes @ ..] => {
-                    Message::decode_version(1, bytes).ok().map(|message| message.body)
-                }
-                _ => None,
-            };
-            let is_signer = remote.slot.is_some();
-            if body == Some(Body::GetRecord) {
-                self.format_check = None;
-                effects.is_newly_established |= is_signer;
-            } else if is_signer || matches!(body, Some(Body::Attach(_))) {
-                // Nobody may be fenced yet: a signer does not use the session, and a member ignores an attach.
-                if !check.repeat_request(now, &mut self.sender) {
-                    self.refuse_peer(Refusal::PrereleaseFormat, effects);
-                }
-                return;
-            }
         }
         (self.retry_count, self.retry_at) = (0, now + self.keepalive_interval);
         self.last_received_at = now;

@@ -18,7 +18,6 @@ use ramvault_protocol::{Genesis, Message, NodeKey, Peer, Release, Slot, Timestam
 
 use self::io::Link;
 pub use self::offload::SendJob;
-pub use self::reachability::DIAL_TEST_VERSION;
 use self::routing::Route;
 use self::streams::{SIGNAL_INDEX, Streams};
 use crate::connection::Context;

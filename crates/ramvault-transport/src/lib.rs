@@ -7,7 +7,6 @@ mod address;
 mod connection;
 mod dialer;
 mod endpoint;
-mod format_check;
 mod peer_delay;
 mod reader;
 mod sender;
@@ -17,7 +16,7 @@ mod stream;
 
 pub use address::{Address, AddressError};
 pub use connection::MAX_SESSION_SILENCE;
-pub use endpoint::{DIAL_TEST_VERSION, Endpoint, EndpointEvent, EndpointSetup, SendJob};
+pub use endpoint::{Endpoint, EndpointEvent, EndpointSetup, SendJob};
 pub use ramvault_channel::{FrameKind, MAX_FRAME_BYTES, Preamble, Refusal};
 pub use reader::{FrameReader, ReadError, ReadOutcome};
 pub use socket::{Listener, connect_socket};

@@ -20,7 +20,7 @@ use crate::checks::handshake::{Input, Target, check_handshake};
 use crate::checks::member::{MAX_STEPS, Step, run_steps};
 use crate::checks::message::check_message;
 
-/// The variants of `message::Body` in protocol version 1.
+/// The first variants of `message::Body`, which `draw_message` chooses from.
 const MESSAGE_KIND_COUNT: usize = 25;
 const INTEGER_LIMITS: [u64; 7] = [255, 256, (1 << 32) - 2, (1 << 32) - 1, 1 << 63, u64::MAX - 1, u64::MAX];
 

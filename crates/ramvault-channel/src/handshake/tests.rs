@@ -191,7 +191,9 @@ fn accepts_the_recorded_hellos_of_protocol_version_1() {
     };
     let founder_keys = [0, 1, 2, 3, 4].map(|index| NodeKey([index; 32]));
     let genesis = keys.create_genesis(Geometry::new(4, 1, 32).unwrap(), 64, &founder_keys);
-    let (listener, mut policy) = (keys.create_member(Slot(0), 1), ArrayPolicy::new(&genesis));
+    // The handshake is the same in every protocol version, and the recorded hellos offer version 1.
+    let listener = keys.create_member(Slot(0), 1).with_versions(VersionRange { min: 1, max: 1 });
+    let mut policy = ArrayPolicy::new(&genesis);
     let accept_line = |line| {
         let (session, _) = accept_hello(&listener, &mut policy, b"", &hex::decode(line).unwrap()).unwrap();
         assert_eq!((session.version, &session.application_data[..]), (1, &b"data"[..]));

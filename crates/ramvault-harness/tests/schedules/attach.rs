@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use ramvault_harness::simulator::ReadValue::Written;
 use ramvault_harness::simulator::{Cluster, MessageKind, NodeId};
-use ramvault_protocol::message::Body;
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayProbe};
 
 use crate::script::*;
@@ -123,32 +122,5 @@ fn a_probe_tells_a_partition_of_the_members_from_one_of_the_standby() {
     };
     script.wait_until("the probe reports the owner", |cluster| get_probe(cluster, standby) == Some(expected));
     script.write(writer, SECTOR, V2);
-    script.resume_service(Written(V2));
-}
-
-#[test]
-fn a_signer_that_lacks_home_0_spares_an_owner_of_protocol_version_1() {
-    let mut script = Script::start();
-    let requests = script.hold_messages(match_kind(MessageKind::Attach));
-    let old_signer = script.begin_attach(0);
-    script.wait_until_held("the old signer asks", |_| true);
-    for mut envelope in script.remove_rule(requests) {
-        let Body::Attach(attach) = &mut envelope.message.body else { unreachable!() };
-        attach.challenge = None;
-        script.deliver(envelope);
-    }
-    let later_requests = script.drop_messages(match_kind(MessageKind::Attach));
-    script.wait_until("the old signer attaches", |cluster| cluster.is_attached(old_signer));
-    script.remove_rule(later_requests);
-
-    let standby = script.start_writer(0);
-    script.submit(standby, ArrayCommand::SpareVersion1Owner);
-    script.submit(standby, ArrayCommand::Attach { epoch: None });
-    script.run_for(SETTLING_TIME);
-    assert!(!script.is_attached(standby));
-    script.write(old_signer, SECTOR, V2);
-
-    script.attach(0);
-    script.wait_until("the standby replaces an owner of version 2", |cluster| cluster.is_attached(standby));
     script.resume_service(Written(V2));
 }

@@ -6,9 +6,8 @@ use ramvault_harness::simulator::ReadValue::{Discarded, Written};
 use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, MessageKind, NodeId, RuleId};
 use ramvault_protocol::PrefillKind::{self, Standby, Successor};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{CellLayout, LeaveRefusal, PROTOCOL_VERSION, PrefillStage, Role, SlotSet, Version};
+use ramvault_protocol::{CellLayout, LeaveRefusal, PrefillStage, Role, SlotSet, Version};
 
-use crate::old_sessions::deliver_held_in_version;
 use crate::script::*;
 
 const FIRST_SHARD_BIT: usize = 8 * CellLayout::HEADER_BYTES;
@@ -436,71 +435,6 @@ fn an_incumbent_stays_until_the_record_that_replaces_it_would_survive_three_cras
     script.remove_rule(rule);
     script.finish_swap(successor);
     script.resume_service(Written(V1));
-}
-
-/// The last three members learn of a swap of slot 0, and die. The incumbent gets the record only as protocol
-/// version 1 encodes it, from slot 12.
-fn run_swap_with_version_1_record(kind: PrefillKind, incumbent_version: u16) {
-    let mut script = Script::start();
-    script.allow_version_1_records(0);
-    let (incumbent, segment) = (script.founders[0], script.get_record(0).segment);
-    let (sender, informed) = (script.founders[12], script.founders[10..].to_vec());
-    let rule = script.hold_messages(move |envelope| {
-        matches!(&envelope.message.body, Body::Record(record) if record.segment > segment)
-            && !informed.contains(&envelope.to)
-    });
-    let uninformed = script.founders[1..10].to_vec();
-    let proposals = script.drop_messages(move |envelope| {
-        envelope.get_kind() == MessageKind::Prepare && uninformed.contains(&envelope.from)
-    });
-    let partition = (kind == Standby).then(|| script.isolate(&[incumbent]));
-    let candidate = script.add_candidate(0, kind);
-    if kind == Successor {
-        script.wait_until_stage(candidate, PrefillStage::Ready);
-        script.request_handover(incumbent, 2);
-    }
-    script.wait_until("the record is decided", |cluster| cluster.get_record(0).segment > segment);
-    assert!(script.get_record(0).swapped_slot.is_some());
-    partition.into_iter().for_each(|rule| _ = script.remove_rule(rule));
-    script.run_for(Duration::from_millis(5));
-    let mut envelope = script.take_held(|_| true).pop().unwrap();
-    (envelope.from, envelope.to, envelope.message.segment) = (incumbent, sender, segment);
-    envelope.message.body = Body::GetRecord;
-    script.deliver(envelope);
-    script.run_for(Duration::from_millis(5));
-    deliver_held_in_version(&mut script, 1, |envelope| (envelope.from, envelope.to) == (sender, incumbent));
-    if incumbent_version < 5 {
-        // Those releases install a record without `swapped_slot` at once, and exit.
-        script.kill(incumbent);
-    }
-    script.run_for(Duration::from_millis(5));
-    script.kill_last_slots();
-    script.remove_rule(rule);
-    script.remove_rule(proposals);
-    assert!(
-        script.run_until(SETTLING_TIME, |cluster| cluster.get_status(candidate).role == Role::Voter),
-        "no survivor has learned the record"
-    );
-    script.finish_swap(candidate);
-    script.wait_until("the incumbent exits", |cluster| !cluster.is_alive(incumbent));
-    script.resume_service(Written(V1));
-}
-
-#[test]
-fn a_handover_survives_three_crashes_after_a_member_of_version_1_relays_its_record() {
-    run_swap_with_version_1_record(Successor, PROTOCOL_VERSION);
-}
-
-#[test]
-fn a_standby_swap_survives_three_crashes_after_a_member_of_version_1_relays_its_record() {
-    run_swap_with_version_1_record(Standby, PROTOCOL_VERSION);
-}
-
-/// Open: journal/bugs/version-1-record-hid-a-swap.md.
-#[test]
-#[should_panic(expected = "no survivor has learned the record")]
-fn a_swap_of_a_voter_of_version_4_survives_three_crashes_beside_a_member_of_version_1() {
-    run_swap_with_version_1_record(Standby, 4);
 }
 
 /// Only the laggard keeps `stable` below the write, and it could catch up during the seal.

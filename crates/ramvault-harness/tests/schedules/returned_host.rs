@@ -3,7 +3,7 @@
 use ramvault_harness::simulator::ReadValue::{Corrupt, Written};
 use ramvault_harness::simulator::{Corruption, FIRST_RELEASE, NodeId};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{CellLayout, PrefillKind, PrefillStage, Role, Slot, SlotSet};
+use ramvault_protocol::{CellLayout, PrefillKind, PrefillStage, Role};
 
 use crate::script::*;
 
@@ -55,7 +55,7 @@ fn the_successor_of_a_member_that_its_host_saw_exit_joins_without_a_prefill() {
 }
 
 #[test]
-fn a_planned_enclave_joins_without_an_observed_exit_only_beside_a_member_of_version_1() {
+fn a_planned_enclave_joins_only_after_an_observed_exit() {
     let mut script = Script::start();
     let founder = script.founders[0];
     script.kill(founder);
@@ -65,20 +65,19 @@ fn a_planned_enclave_joins_without_an_observed_exit_only_beside_a_member_of_vers
     script.set_dead_members(node, &[], PrefillKind::Successor);
     script.run_for(SETTLING_TIME);
     assert_eq!(script.get_status(node).role, Role::Prefilling);
-    script.report_version_1_member(node, SlotSet::from_iter([Slot(1)]));
+    script.set_dead_members(node, &[founder], PrefillKind::Successor);
     script.wait_until_role(node, Role::Voter);
     script.resume_service(Written(V1));
 }
 
 #[test]
-fn a_silent_member_outlasts_a_blank_enclave_beside_a_member_of_version_1() {
+fn a_silent_member_outlasts_a_blank_enclave() {
     let mut script = Script::start();
     let founder = script.founders[0];
     script.isolate(&[founder]);
     let node = script.start_clone(0, 0, FIRST_RELEASE);
     script.set_dead_members(node, &[], PrefillKind::Successor);
-    script.report_version_1_member(node, (1..13).map(Slot).collect());
-    // Members of version 1 serve no candidate. One that has filled could replace the founder without a loss.
+    // A candidate that has filled could replace the founder without a loss.
     script.drop_messages(|envelope| matches!(envelope.message.body, Body::Prefill(_)));
     script.run_for(SETTLING_TIME);
     assert!(
@@ -118,56 +117,6 @@ fn a_corrupt_cell_and_candidates_for_three_cut_off_members_cost_no_sector() {
     script.run_for(SETTLING_TIME);
     founders[4..7].iter().for_each(|&member| script.kill(member));
     script.resume_service(Written(V1));
-}
-
-/// Starts an enclave for each of slots 0 to 2. The next `legacy_count` members serve no candidate, as in version 1.
-fn start_beside_version_1_members(
-    script: &mut Script,
-    legacy_count: u8,
-    is_declared_dead: bool,
-) -> [NodeId; 3] {
-    let founders = script.founders.clone();
-    let nodes = [0, 1, 2].map(|slot| {
-        let node = script.start_clone(0, slot, FIRST_RELEASE);
-        let dead_members = if is_declared_dead { &founders[slot..=slot] } else { &[] };
-        script.set_dead_members(node, dead_members, PrefillKind::Successor);
-        script.set_route(0, slot, node);
-        script.report_version_1_member(node, (3..3 + legacy_count).map(Slot).collect());
-        node
-    });
-    let legacy_members = founders[3..][..legacy_count.into()].to_vec();
-    let segment = script.get_record(0).segment;
-    script.drop_messages(move |envelope| {
-        let is_unlisted = nodes.contains(&envelope.from) && envelope.message.segment == segment;
-        legacy_members.contains(&envelope.to)
-            && match envelope.message.body {
-                Body::Fetch(_) | Body::CatchUp { .. } | Body::Refill { .. } => is_unlisted,
-                ref body => matches!(body, Body::Prefill(_)),
-            }
-    });
-    nodes
-}
-
-/// Returns whether three slots refill after a reboot.
-fn refill_beside_version_1_member(legacy_count: u8, is_declared_dead: bool) -> bool {
-    let mut script = Script::start();
-    script.founders.clone()[..3].iter().for_each(|&node| script.kill(node));
-    let nodes = start_beside_version_1_members(&mut script, legacy_count, is_declared_dead);
-    script.run_until(std::time::Duration::from_secs(120), |cluster| {
-        nodes.iter().all(|&node| cluster.get_status(node).role == Role::Voter)
-    })
-}
-
-/// Open bug: journal/bugs/legacy-member-blocks-refill-after-reboot.md.
-#[test]
-#[should_panic(expected = "the slots stay down without an operator")]
-fn three_rebooted_slots_refill_beside_a_member_of_version_1() {
-    assert!(refill_beside_version_1_member(1, false), "the slots stay down without an operator");
-}
-
-#[test]
-fn three_slots_that_are_declared_dead_refill_beside_a_member_of_version_1() {
-    assert!([1, 10].into_iter().all(|legacy_count| refill_beside_version_1_member(legacy_count, true)));
 }
 
 #[test]

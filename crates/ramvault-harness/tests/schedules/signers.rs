@@ -1,7 +1,6 @@
 //! A counter is spent once, whether signers or threads compete for it.
 
 mod labels;
-mod peer_labels;
 mod takeover;
 
 use std::collections::BTreeSet;
@@ -9,14 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ramvault_codec::SecretBytes;
-use ramvault_harness::simulator::{Cluster, Corruption, MessageKind};
+use ramvault_harness::simulator::{Cluster, MessageKind};
 use ramvault_protocol::volume::{
     Operation, Outcome, SectorWrite, VolumeConfig, VolumeError, VolumeStatus, WriteRouting,
 };
 
-use crate::old_sessions::deliver_held_in_version;
-use crate::script::{SECTOR, SETTLING_TIME, SHARD_BIT, SLOT_COUNT, match_kind};
-use crate::scripted_signer::{CACHE_ARRAY, LINE_COUNT, Signer, start_volume_cluster};
+use crate::script::{SECTOR, SETTLING_TIME, SLOT_COUNT, match_kind};
+use crate::scripted_signer::{CACHE_ARRAY, Signer, start_volume_cluster};
 
 /// Ends the faults, and requires a new signer to find `expected` and advance it.
 fn resume_service(mut cluster: Cluster, expected: u8) {
@@ -212,25 +210,6 @@ fn a_read_succeeds_as_soon_as_a_partition_has_healed() {
     // The volume would refuse the read after this time.
     let result = signer.wait_for_result(&mut cluster, read, Duration::from_millis(100));
     assert!(matches!(result, Some(Ok(_))), "the read failed without a fault: {result:?}");
-}
-
-#[test]
-fn an_attach_finds_damage_that_only_members_of_version_2_have() {
-    let mut cluster = start_volume_cluster();
-    Signer::attach(&mut cluster).update_counter(&mut cluster, 1);
-    cluster.run_for(SETTLING_TIME);
-    let (line, expected) = (LINE_COUNT - 1, cluster.get_record(CACHE_ARRAY).owner);
-    let older_members = cluster.get_members(CACHE_ARRAY)[..7].to_vec();
-    cluster.declare_sector_lost(CACHE_ARRAY, line);
-    older_members.iter().for_each(|&member| cluster.corrupt(member, line, Corruption::FlipBit(SHARD_BIT)));
-    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
-    let writer = standby.get_writers()[CACHE_ARRAY];
-    cluster.hold_messages(move |envelope| envelope.to == writer && older_members.contains(&envelope.from));
-    for _ in 0..4_000 {
-        standby.run_until(&mut cluster, Duration::from_millis(1), |_| false);
-        deliver_held_in_version(&mut cluster, 2, |_| true);
-    }
-    assert_eq!(cluster.get_record(CACHE_ARRAY).owner, expected, "the signer with the only copy was fenced");
 }
 
 #[test]

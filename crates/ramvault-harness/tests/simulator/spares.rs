@@ -5,7 +5,7 @@ use std::time::Duration;
 use ramvault_harness::simulator::MessageKind::{CatchUp, Write};
 use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, NodeId, ReadValue, RuleId};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{CellLayout, Content, Slot};
+use ramvault_protocol::{CellLayout, Content};
 
 /// The margin of a home array, the margin of a cache array with spares, and a cache array without.
 const SHAPES: [((usize, usize), usize); 3] = [((10, 3), 0), ((10, 3), 2), ((7, 6), 2)];
@@ -121,32 +121,6 @@ fn a_write_without_three_members_survives_the_loss_of_its_three_largest_holders(
         let successor = cluster.attach(0);
         assert_eq!(cluster.read(successor, 0), ReadValue::Written(2), "{shape:?}");
     }
-}
-
-#[test]
-fn beside_a_member_of_version_1_a_commit_needs_a_write_quorum_of_spares() {
-    let mut config = create_config(SHAPES[0]);
-    config.version_1_slots.insert(Slot(12));
-    let (mut cluster, writer, members) = start_cluster(config);
-    assert_eq!(count_shards_of_write(&mut cluster, writer, 2), (13, 13));
-
-    // Seven members acknowledge both shards and five their primary, which would commit by the count.
-    let queue = cluster.hold_messages(|sent| sent.get_kind() == Write);
-    let acks = cluster.hold_messages(move |sent| sent.to == writer);
-    let (commit, token) = (cluster.get_commit(0), cluster.begin_write(writer, 0, 3));
-    cluster.run_for(Duration::from_millis(1));
-    cluster.release(queue);
-    cluster.run_for(Duration::from_millis(1));
-    let sent_acks = cluster.remove_rule(acks);
-    for mut sent in sent_acks.iter().filter(|sent| sent.from != members[12]).cloned() {
-        if let (Body::Ack(ack), true) = (&mut sent.message.body, members[7..].contains(&sent.from)) {
-            ack.progress.protected = commit;
-        }
-        cluster.deliver(sent);
-    }
-    assert!(!cluster.is_committed(writer, token));
-    sent_acks.into_iter().filter(|sent| sent.from == members[7]).for_each(|sent| cluster.deliver(sent));
-    assert!(cluster.is_committed(writer, token));
 }
 
 #[test]

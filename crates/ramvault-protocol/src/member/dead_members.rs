@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::{Member, PrefillKind, Role};
 use crate::message::Body;
-use crate::{NodeKey, Segment, SlotSet, Timestamp};
+use crate::{NodeKey, Segment, Timestamp};
 
 /// A granted `Join` discards the filled table, so the swap gets this much time first.
 const SWAP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -15,34 +15,18 @@ pub(super) struct DeadMembers {
     keys: Vec<NodeKey>,
     /// How the enclave replaces any other member.
     prefill_kind: PrefillKind,
-    version_1_slots: SlotSet,
-    /// The value of `set_incumbent`. It applies only to a member that may be alive.
-    incumbent: Option<(Segment, u8)>,
     /// Since when the enclave has waited for its promised swap with a dead member, and in which segment.
     swap_wait: Option<(Timestamp, Segment)>,
 }
 
 impl Member {
     /// Makes an enclave that has no shards a joiner while its slot is vacant or its member is one of `keys`, and
-    /// otherwise a candidate of `prefill_kind`. It replaces `start_prefill`, and follows any `set_incumbent`.
+    /// otherwise a candidate of `prefill_kind`. It replaces `start_prefill` and `set_incumbent`.
     pub fn set_dead_members(&mut self, now: Timestamp, keys: Vec<NodeKey>, prefill_kind: PrefillKind) {
         self.now = now;
-        let (version_1_slots, incumbent) = match &self.dead_members {
-            Some(previous) => (previous.version_1_slots, previous.incumbent),
-            None => (SlotSet::default(), self.incumbent),
-        };
-        self.dead_members =
-            Some(DeadMembers { keys, prefill_kind, version_1_slots, incumbent, swap_wait: None });
+        self.incumbent = None;
+        self.dead_members = Some(DeadMembers { keys, prefill_kind, swap_wait: None });
         self.choose_join_method();
-    }
-
-    /// Names the slots whose members have protocol version 1. Those serve no candidate, so an enclave
-    /// without shards replaces the member that `set_incumbent` named as a joiner.
-    pub fn set_version_1_slots(&mut self, now: Timestamp, slots: SlotSet) {
-        if let Some(state) = self.dead_members.as_mut().filter(|state| state.version_1_slots != slots) {
-            (self.now, state.version_1_slots) = (now, slots);
-            self.choose_join_method();
-        }
     }
 
     /// Returns whether the record lists a member in this enclave's slot that is not known to be dead.
@@ -68,17 +52,8 @@ impl Member {
     }
 
     pub(super) fn choose_join_method(&mut self) {
-        let Some(DeadMembers { prefill_kind, version_1_slots, incumbent, .. }) = self.dead_members else {
-            return;
-        };
-        let may_be_alive = self.may_have_live_incumbent();
-        // Only a command has checked the margin, which voters of version 1 ignore. A standby starts for silence alone.
-        let join_segment = self.record.slots[self.slot.index()].join_segment;
-        let is_planned = incumbent.is_some_and(|(planned_segment, _)| join_segment <= planned_segment);
-        let has_version_1_member = !version_1_slots.is_empty();
-        let must_join = has_version_1_member && is_planned && prefill_kind == PrefillKind::Successor;
-        self.incumbent = incumbent.filter(|_| may_be_alive && must_join);
-        if may_be_alive && !must_join {
+        let Some(DeadMembers { prefill_kind, .. }) = self.dead_members else { return };
+        if self.may_have_live_incumbent() {
             self.start_prefill(prefill_kind);
         } else if self.role == Role::Prefilling && self.refill.is_none() {
             (self.role, self.prefill) = (Role::Blank, None);

@@ -23,7 +23,8 @@ impl Member {
         ChangeLifecycle { lifecycle, challenge }: ChangeLifecycle,
     ) {
         self.expire_lifecycle_request();
-        let expiry_time = challenge.unwrap_or(self.now).min(self.now) + REQUEST_LIFETIME;
+        let Some(challenge) = challenge else { return };
+        let expiry_time = challenge.min(self.now) + REQUEST_LIFETIME;
         if !self.record.lifecycle.can_change_to(lifecycle) {
             self.counters.refused_messages += 1;
         } else if self.reasons.lifecycle.map_or(self.now, |pending| pending.expiry_time) < expiry_time

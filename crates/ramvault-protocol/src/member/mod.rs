@@ -21,7 +21,6 @@ mod lifecycle_request;
 mod memory_plan;
 mod owner_request;
 mod partial_catch_up;
-mod peer_labels;
 mod peers;
 mod prefill;
 mod proposal_reasons;
@@ -118,17 +117,14 @@ pub struct Member {
     peers: peers::Peers,
     writer: replication::WriterLink,
     is_owner_connected: bool,
-    /// See `set_owner_version`.
-    can_owner_report_quorum: bool,
     detached_owner: Option<crate::NodeKey>,
     is_migration_source: bool,
     /// When the current series of peer checks for a signer began, and when the last one did.
     peer_check_times: Option<(Timestamp, Timestamp)>,
     /// The voters whose `ProbeReply` has arrived since the last peer check. Each shows a round trip.
     linked_voters: crate::SlotSet,
-    /// When the owner last reported that a read quorum answers it, or answered although it cannot report that.
+    /// When the owner last reported that a read quorum answers it.
     owner_quorum_time: Option<Timestamp>,
-    forwarded_fetches: VecDeque<peer_labels::ForwardedFetch>,
     acceptor: acceptor::Acceptor,
     proposer: proposer::Proposer,
     reasons: proposal_reasons::Reasons,
@@ -213,13 +209,11 @@ impl Member {
             record,
             writer: replication::WriterLink::new(now),
             is_owner_connected: true,
-            can_owner_report_quorum: true,
             detached_owner: None,
             is_migration_source: false,
             peer_check_times: None,
             linked_voters: Default::default(),
             owner_quorum_time: None,
-            forwarded_fetches: VecDeque::new(),
             acceptor: acceptor::Acceptor::default(),
             proposer: proposer::Proposer::default(),
             reasons: proposal_reasons::Reasons::default(),
@@ -360,7 +354,6 @@ impl Member {
         let is_retired_by =
             |record: &Record| matches!(from, Peer::Member(member) if member.release < record.min_release);
         let is_retired_build = is_retired_by(&self.record);
-        self.record_owner_activity(from.key());
         match body {
             // A replaced member whose peers have all been replaced too reaches the others only with this message.
             Body::Record(record)
@@ -414,7 +407,6 @@ impl Member {
             Body::GetRecord => {}
             Body::OwnerQuery(query) => self.forward_owner_query(key, query.stamp),
             Body::FetchLabels(fetch) if !self.record.is_owner(key) => self.handle_label_check(key, fetch),
-            Body::FetchPeerLabels { slot, fetch } => self.forward_label_check(key, slot, fetch),
             _ if !self.record.is_owner(key) => self.counters.refused_messages += 1,
             Body::ChangeLifecycle(lifecycle) => self.handle_lifecycle_request(lifecycle),
             body @ Body::OwnerReport { query, .. } => self.send(Destination::Node(query.standby), body),
@@ -495,8 +487,7 @@ impl Member {
     fn handle_shard_reply(&mut self, from: Slot, body: Body) -> Option<Body> {
         match body {
             Body::FetchReply { request_id, shards, .. } => {
-                self.handle_tag_check_reply(from, request_id, &shards);
-                self.forward_peer_labels(from, request_id, &shards);
+                self.handle_tag_check_reply(from, request_id);
                 self.handle_fetch_reply(from, request_id, shards)
             }
             Body::FetchDeclined { request_id, .. } => self.handle_fetch_declined(from, request_id),

@@ -4,20 +4,16 @@ use std::time::Duration;
 
 use super::Member;
 use crate::message::{Attach, Body, OwnerQuery, Presence};
-use crate::{Destination, Lifecycle, Message, NodeKey, Owner, Record, Segment, Timestamp, Transmit};
+use crate::{Destination, Lifecycle, NodeKey, Owner, Record, Timestamp};
 
 /// How long after its challenge a request may still fence the owner. A signer repeats its request, with
 /// a newer challenge, at least once a second, so an older request is from one that has given up.
 const ATTACH_LIFETIME: Duration = Duration::from_secs(3);
 
-/// The first protocol version with `OwnerHasQuorum`.
-const QUORUM_REPORT_VERSION: u16 = 3;
-
 /// A signer's request to become the owner.
 #[derive(Clone, Copy)]
 pub(super) struct OwnerRequest {
     pub owner: Owner,
-    spares_version_1_owner: bool,
     lifecycle: Lifecycle,
     expiry_time: Timestamp,
 }
@@ -25,11 +21,7 @@ pub(super) struct OwnerRequest {
 impl OwnerRequest {
     /// Returns true if the record after `record` may grant the request.
     pub fn is_valid(&self, record: &Record, now: Timestamp) -> bool {
-        let has_version_1_owner = record.owner.is_some_and(|owner| !owner.is_version_2);
-        now < self.expiry_time
-            && self.owner.epoch > record.get_epoch()
-            && self.lifecycle == record.lifecycle
-            && !(self.spares_version_1_owner && has_version_1_owner)
+        now < self.expiry_time && self.owner.epoch > record.get_epoch() && self.lifecycle == record.lifecycle
     }
 }
 
@@ -39,31 +31,13 @@ impl Member {
         self.is_owner_connected = is_connected;
     }
 
-    /// Tells the member the protocol version of its owner's session, if there is one.
-    pub fn set_owner_version(&mut self, version: Option<u16>) {
-        self.can_owner_report_quorum = version.is_none_or(|version| version >= QUORUM_REPORT_VERSION);
-    }
-
-    /// An owner that cannot report its quorum may have one, unless it hangs.
-    pub(super) fn record_owner_activity(&mut self, sender: NodeKey) {
-        if !self.can_owner_report_quorum && self.record.is_owner(sender) {
-            self.owner_quorum_time = Some(self.now);
-        }
-    }
-
     pub(super) fn handle_inquiry(&mut self, key: NodeKey, should_check_peers: bool) {
         let is_owner_idle = self.writer.last_message_time + self.config.orphan_timeout <= self.now;
         if let Some(owner) =
             self.record.owner.filter(|_| (is_owner_idle || should_check_peers) && self.is_owner_connected)
         {
             // An unanswered message makes the transport find out whether the owner's machine is still there.
-            let destination = Destination::Node(owner.key);
-            self.send(destination, Body::GetRecord);
-            if should_check_peers && !self.can_owner_report_quorum {
-                // Such an owner answers only a message of another segment, and segment 0 has no owner.
-                let message = Message { segment: Segment(0), body: Body::GetRecord };
-                self.outbox.push_back(Transmit { destination, message });
-            }
+            self.send(Destination::Node(owner.key), Body::GetRecord);
         }
         let (mut lacks_quorum, mut has_peer_quorum) = (false, false);
         if should_check_peers {
@@ -96,12 +70,11 @@ impl Member {
     pub(super) fn handle_attach(&mut self, key: NodeKey, attach: Attach) {
         self.send_presence(key, false, false);
         // The challenge also dates a request that waited in a socket while this member was paused.
-        let sent_after = attach.challenge.map_or(self.now, |challenge| challenge.min(self.now));
+        let Some(challenge) = attach.challenge else { return };
         let request = OwnerRequest {
-            owner: Owner { key, epoch: attach.epoch, is_version_2: attach.challenge.is_some() },
-            spares_version_1_owner: attach.spares_version_1_owner,
+            owner: Owner { key, epoch: attach.epoch, is_version_2: true },
             lifecycle: attach.lifecycle,
-            expiry_time: sent_after + ATTACH_LIFETIME,
+            expiry_time: challenge.min(self.now) + ATTACH_LIFETIME,
         };
         if attach.lifecycle != self.record.lifecycle {
             self.refuse_attach(key);
@@ -132,7 +105,6 @@ impl Member {
             challenge: self.now,
             is_owner_connected: self.record.owner.is_some() && self.is_owner_connected,
             lacks_quorum,
-            answers_label_checks: true,
             is_spare_memory_full: self.storage.spare_count() >= self.spare_limit,
             has_peer_quorum: Some(has_peer_quorum),
             is_missing_ranges: self.is_refill_blocked(),

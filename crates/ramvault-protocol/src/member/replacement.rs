@@ -8,7 +8,7 @@ use std::sync::Arc;
 use super::Member;
 use crate::backoff::{compute_backoff, is_due};
 use crate::message::Body;
-use crate::{Destination, NodeKey, Record, Slot, Timestamp};
+use crate::{Destination, NodeKey, Record, Timestamp};
 
 pub(super) struct Replacement {
     /// The newest known record. It gives this member's slot to another.
@@ -19,19 +19,11 @@ pub(super) struct Replacement {
     attempt_count: u32,
 }
 
-/// Protocol version 1 drops `swapped_slot` together with `is_version_2`. Without both, a swap looks like a join.
-fn may_swap_slot(record: &Record, slot: Slot) -> bool {
-    let occupancy = record.slots[slot.index()];
-    let has_new_member = occupancy.member.is_some() && occupancy.join_segment == record.segment;
-    let may_lack_field = !record.owner.is_some_and(|owner| owner.is_version_2);
-    record.swapped_slot.map_or(has_new_member && may_lack_field, |swapped_slot| swapped_slot == slot)
-}
-
 impl Member {
-    /// Installs a decided record from `sender`, unless it may swap this voter out and too few members know that.
+    /// Installs a decided record from `sender`, unless it swaps this voter out and too few members know that.
     pub(super) fn handle_record(&mut self, sender: NodeKey, record: Arc<Record>) {
         let is_replaced =
-            self.is_voter() && record.can_follow(&self.record) && may_swap_slot(&record, self.slot);
+            self.is_voter() && record.can_follow(&self.record) && record.swapped_slot == Some(self.slot);
         if !is_replaced {
             return self.learn_record(record);
         }

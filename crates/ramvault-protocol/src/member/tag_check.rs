@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use super::Member;
 use crate::message::{Body, Fetch, MAX_FETCH_SECTORS};
-use crate::{Record, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::{Record, SectorIndex, Slot, SlotSet, Timestamp, Version};
 
-/// The open requests to one peer. An answer has 2 KiB, or from an older peer the whole shards.
+/// The open requests to one peer. An answer has 2 KiB.
 const MAX_OPEN_LABEL_REQUESTS: usize = 8;
-const MAX_OPEN_SHARD_REQUESTS: usize = 2;
 
 /// A distant peer gets one open `FetchLabels` for each such part of its round trip, up to the limit.
 const LABEL_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
@@ -20,29 +19,18 @@ const MAX_DISTANT_LABEL_REQUESTS: usize = 128;
 /// A peer fails the check after this many timeouts without an answer.
 const MAX_TIMEOUT_COUNT: u32 = 6;
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Method {
-    #[default]
-    Untested,
-    /// The peer answers `FetchLabels`.
-    Labels,
-    /// The peer may have an older protocol version, which ignores that request. Version 1 reports no damage.
-    Shards,
-}
-
 #[derive(Default)]
 struct PeerCheck {
-    method: Method,
     next_range: u32,
     open_ranges: BTreeSet<u32>,
     deadline: Timestamp,
     timeout_count: u32,
-    /// The time to its first answer with `Method::Labels`, which no queue of this check has delayed.
+    /// The time to its first answer, which no queue of this check has delayed.
     round_trip: Duration,
 }
 
 pub(super) struct TagCheck {
-    /// Each range has two ids from this one on: that of its `FetchLabels`, and that of its `Fetch`.
+    /// Each range has one id, from this one on.
     first_request_id: u64,
     start_time: Timestamp,
     open_peers: BTreeMap<Slot, PeerCheck>,
@@ -74,7 +62,7 @@ impl Member {
 
     pub(super) fn start_tag_check(&mut self, slots: SlotSet) {
         let first_request_id = self.create_request_id();
-        self.request_count += 2 * u64::from(self.count_check_ranges());
+        self.request_count += u64::from(self.count_check_ranges());
         let mut check = TagCheck {
             first_request_id,
             start_time: self.now,
@@ -87,13 +75,10 @@ impl Member {
 
     /// Fills the peer's window, or records that it has answered for every range.
     fn advance_peer_check(&mut self, check: &mut TagCheck, slot: Slot, mut peer: PeerCheck) {
-        let limit = match peer.method {
-            Method::Shards => MAX_OPEN_SHARD_REQUESTS,
-            _ => (peer.round_trip.div_duration_f32(LABEL_REQUEST_INTERVAL) as usize)
-                .clamp(MAX_OPEN_LABEL_REQUESTS, MAX_DISTANT_LABEL_REQUESTS),
-        };
+        let limit = (peer.round_trip.div_duration_f32(LABEL_REQUEST_INTERVAL) as usize)
+            .clamp(MAX_OPEN_LABEL_REQUESTS, MAX_DISTANT_LABEL_REQUESTS);
         while peer.open_ranges.len() < limit && peer.next_range < self.count_check_ranges() {
-            self.request_check_range(check, slot, peer.method, peer.next_range);
+            self.request_check_range(check, slot, peer.next_range);
             peer.open_ranges.insert(peer.next_range);
             peer.next_range += 1;
         }
@@ -104,35 +89,28 @@ impl Member {
         check.open_peers.insert(slot, peer);
     }
 
-    fn request_check_range(&mut self, check: &TagCheck, slot: Slot, method: Method, range: u32) {
-        let request_id = check.first_request_id + 2 * u64::from(range) + u64::from(method == Method::Shards);
+    fn request_check_range(&mut self, check: &TagCheck, slot: Slot, range: u32) {
+        let request_id = check.first_request_id + u64::from(range);
         let sectors = (range * MAX_FETCH_SECTORS as u32..self.ranges.sector_count()).take(MAX_FETCH_SECTORS);
         let fetch = Fetch { request_id, position: Version(0), sectors: sectors.map(SectorIndex).collect() };
-        self.send_to_slot(
-            slot,
-            if method == Method::Shards { Body::Fetch(fetch) } else { Body::FetchLabels(fetch) },
-        );
+        self.send_to_slot(slot, Body::FetchLabels(fetch));
     }
 
     /// Ignores the answer to any other request.
-    pub(super) fn handle_tag_check_reply(&mut self, from: Slot, request_id: u64, shards: &ShardBatch) {
-        let id_count = 2 * u64::from(self.count_check_ranges());
+    pub(super) fn handle_tag_check_reply(&mut self, from: Slot, request_id: u64) {
+        let id_count = u64::from(self.count_check_ranges());
         let Some(mut check) = self.tag_check.take_if(|check| {
             (check.first_request_id..check.first_request_id + id_count).contains(&request_id)
         }) else {
             return;
         };
         if let Some(mut peer) = check.open_peers.remove(&from) {
-            let index = request_id - check.first_request_id;
-            if index.is_multiple_of(2) && peer.method != Method::Labels {
-                (peer.method, peer.round_trip) = (Method::Labels, self.now.saturating_sub(check.start_time));
+            if peer.round_trip.is_zero() {
+                peer.round_trip = self.now.saturating_sub(check.start_time);
             }
-            peer.open_ranges.remove(&((index / 2) as u32));
+            peer.open_ranges.remove(&((request_id - check.first_request_id) as u32));
             peer.timeout_count = 0;
-            let reports_damage = peer.method == Method::Labels && !shards.lacks_recurrence_count;
-            if reports_damage || (0..shards.len()).all(|index| shards.is_intact(index)) {
-                self.advance_peer_check(&mut check, from, peer);
-            }
+            self.advance_peer_check(&mut check, from, peer);
             if check.get_result().is_some() {
                 self.add_request();
             }
@@ -149,15 +127,8 @@ impl Member {
             if peer.timeout_count > MAX_TIMEOUT_COUNT {
                 continue;
             }
-            if peer.method == Method::Untested {
-                peer = PeerCheck {
-                    method: Method::Shards,
-                    timeout_count: peer.timeout_count,
-                    ..PeerCheck::default()
-                };
-            }
             for &range in peer.open_ranges.iter().take(MAX_OPEN_LABEL_REQUESTS) {
-                self.request_check_range(&check, slot, peer.method, range);
+                self.request_check_range(&check, slot, range);
             }
             self.advance_peer_check(&mut check, slot, peer);
         }

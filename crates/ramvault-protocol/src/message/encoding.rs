@@ -5,12 +5,13 @@ use std::sync::Arc;
 use ramvault_codec::SecretBytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Body, MAX_MESSAGE_BYTES, Message, version1};
+use super::since_version_6::run_in_version;
+use super::{Body, MAX_MESSAGE_BYTES, Message};
 
 /// The version of [`Message`].
-pub const PROTOCOL_VERSION: u16 = 5;
+pub const PROTOCOL_VERSION: u16 = 6;
 /// The oldest version that a session may have.
-pub const MIN_PROTOCOL_VERSION: u16 = 1;
+pub const MIN_PROTOCOL_VERSION: u16 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MessageError {
@@ -49,27 +50,14 @@ impl Message {
     /// Appends the start of the encoding to `output`, and returns the rest: a reply's shards, which a
     /// transport can encrypt from where they are. Returns `None` if `version` cannot express the message.
     pub fn encode_head(&self, version: u16, output: &mut SecretBytes) -> Option<&[u8]> {
-        match version {
-            1 => append_value(&version1::Message::downgrade(self.clone())?, output),
-            2 if self.body.requires_version_3() => return None,
-            2..=4 if self.body.requires_version_5() => return None,
-            2 | 3 if matches!(self.body, Body::RefillPending { .. }) => return None,
-            2 | 3 if let Body::FetchSuspect(fetch) = &self.body => {
-                append_value(&Self { segment: self.segment, body: Body::Fetch(fetch.clone()) }, output)
-            }
-            _ => append_value(self, output),
+        if version < self.body.get_min_version() {
+            return None;
         }
-        if let (3.., Body::ChangeLifecycle(request)) = (version, &self.body) {
-            append_value(&request.challenge, output);
-        }
-        if let (3.., Body::FetchReply { shards, .. }) = (version, &self.body) {
-            append_value(&shards.recurrence_count, output);
-        }
-        if let (5.., Body::Presence(presence)) = (version, &self.body) {
-            append_value(&(presence.has_peer_quorum, presence.is_spare_memory_full), output);
-        }
-        if let (5.., body_with_record!(record)) = (version, &self.body) {
-            append_value(&record.history, output);
+        run_in_version(version, || append_value(self, output));
+        match &self.body {
+            Body::FetchReply { shards, .. } => append_value(&shards.recurrence_count, output),
+            body_with_record!(record) => append_value(&record.history, output),
+            _ => {}
         }
         Some(match &self.body {
             reply_with!(shards) => shards.get_shard_bytes(),
@@ -86,36 +74,19 @@ impl Message {
         if bytes.len() > MAX_MESSAGE_BYTES {
             return Err(MessageError::TooLarge { byte_count: bytes.len() });
         }
-        let (mut message, mut tail) = match version {
-            1 => take_value(bytes).map(|(message, tail)| (version1::Message::upgrade(message), tail))?,
-            _ => take_value::<Self>(bytes)?,
-        };
-        if let (3.., Body::ChangeLifecycle(request)) = (version, &mut message.body) {
-            (request.challenge, tail) = take_value(tail)?;
+        let (mut message, mut tail) = run_in_version(version, || take_value::<Self>(bytes))?;
+        if version < message.body.get_min_version() {
+            return Err(MessageError::Malformed {
+                cause: format!("{:?} in version {version}", message.body),
+            });
         }
-        if let (3.., Body::FetchReply { shards, .. }) = (version, &mut message.body) {
-            (shards.recurrence_count, tail) = take_value(tail)?;
-        }
-        if let (5.., Body::Presence(presence)) = (version, &mut message.body) {
-            ((presence.has_peer_quorum, presence.is_spare_memory_full), tail) = take_value(tail)?;
-        }
-        if let (5.., body_with_record!(record)) = (version, &mut message.body) {
-            (Arc::make_mut(record).history, tail) = take_value(tail)?;
-        }
-        if let Body::FetchReply { shards, .. } = &mut message.body {
-            shards.lacks_recurrence_count = version < 3;
-        }
-        if let Body::Presence(presence) = &mut message.body {
-            presence.answers_label_checks = version >= 3;
+        match &mut message.body {
+            Body::FetchReply { shards, .. } => (shards.recurrence_count, tail) = take_value(tail)?,
+            body_with_record!(record) => (Arc::make_mut(record).history, tail) = take_value(tail)?,
+            _ => {}
         }
         match &mut message.body {
             reply_with!(shards) => shards.set_shard_bytes(tail),
-            body if (body.requires_version_3() && version < 3)
-                || (body.requires_version_5() && version < 5)
-                || (matches!(body, Body::FetchSuspect(_) | Body::RefillPending { .. }) && version < 4) =>
-            {
-                return Err(MessageError::Malformed { cause: format!("{body:?} in version {version}") });
-            }
             _ if tail.is_empty() => {}
             _ => return Err(MessageError::Malformed { cause: format!("{} trailing bytes", tail.len()) }),
         }

@@ -60,8 +60,12 @@ impl ArrayWriter {
     fn create_attach_request(&self) -> Option<Attach> {
         let Request { fixed_epoch, min_epoch, lifecycle } = self.get_request()?;
         let epoch = fixed_epoch.unwrap_or(self.record.get_epoch().saturating_add(1).max(min_epoch));
-        let spares_version_1_owner = self.spares_version_1_owner;
-        self.has_read_quorum().then_some(Attach { epoch, challenge: None, spares_version_1_owner, lifecycle })
+        self.has_read_quorum().then_some(Attach {
+            epoch,
+            challenge: None,
+            spares_version_1_owner: false,
+            lifecycle,
+        })
     }
 
     /// Sends each slot an `Attach` if it has given a challenge, and otherwise an `Inquire`.
@@ -74,7 +78,7 @@ impl ArrayWriter {
         for index in 0..self.links.len() {
             let link = &mut self.links[index];
             let challenge = link.presence.map(|presence| presence.challenge);
-            let request = request.filter(|_| challenge.is_some() || link.is_version_1);
+            let request = request.filter(|_| challenge.is_some());
             if request.is_some() && link.is_inquiring {
                 link.retry_now(self.now);
             }

@@ -104,8 +104,8 @@ impl ArrayWriter {
             blank,
             vacant: slots.difference(self.record.get_occupied_slots()).difference(blank),
             late: late.intersection(voters),
-            version_1: self.select_slots(|link| link.is_version_1),
-            version_2: self.find_version_2_slots(),
+            version_1: SlotSet::default(),
+            version_2: SlotSet::default(),
             is_spare_memory_full: self.is_spare_memory_full(),
             slot_count,
         }
@@ -115,7 +115,6 @@ impl ArrayWriter {
     fn find_unfilled_slots(&self, members: MemberStates) -> SlotSet {
         let stalled =
             self.select_slots(|link| link.presence.is_some_and(|presence| presence.is_missing_ranges));
-        let stalled = stalled.difference(members.version_1.union(members.version_2));
         members.blank.union(members.vacant).union(members.refilling.intersection(stalled))
     }
 

@@ -70,7 +70,6 @@ impl ArrayWriter {
         if tally.acknowledged_stamp < tally.sent_stamp {
             link.record_request(self.now);
         }
-        link.counts_shards = ack.counts_shards;
 
         // A slot that is vacant or refilling is down already, so one shard in every member is enough too.
         self.raise_commit(self.find_durable_version().max(self.find_version_held_by_all()));
@@ -78,15 +77,7 @@ impl ArrayWriter {
         self.raise_stable(ack.progress.stable);
     }
 
-    /// A proposer of protocol version 1 keeps only what a write quorum holds with spares, or what all members hold.
-    pub(super) fn can_count_shards(&self) -> bool {
-        self.iter_links().all(|(_, link)| link.counts_shards)
-    }
-
     fn find_durable_version(&self) -> Version {
-        if !self.can_count_shards() {
-            return self.find_quorum_value(self.geometry.write_quorum(), |tally| tally.protected);
-        }
         let tallies = self.iter_links().filter(|(_, link)| link.is_voter).map(|(_, link)| &link.tally);
         let positions = tallies.map(|tally| LogPosition { last: tally.last, protected: tally.protected });
         find_durable_version(self.geometry, positions)

@@ -4,7 +4,7 @@ use super::ArrayWriter;
 use crate::backoff::{compute_backoff, find_earliest};
 use crate::gather::Gather;
 use crate::message::Body;
-use crate::{LabelCheckReport, SectorIndex, ShardBatch, Slot, SlotSet, Timestamp, Version};
+use crate::{LabelCheckReport, SectorIndex, ShardBatch, Slot, Timestamp, Version};
 
 /// The owner is still serving, so few requests are open at a time.
 const MAX_OPEN_CHECKS: usize = 8;
@@ -24,41 +24,8 @@ pub(super) struct LabelCheck {
 }
 
 impl ArrayWriter {
-    /// A member of an earlier protocol version answers only the owner.
-    fn find_older_slots(&self) -> SlotSet {
-        self.select_slots(|link| {
-            link.is_version_1 || link.presence.is_some_and(|presence| !presence.answers_label_checks)
-        })
-    }
-
-    /// Whether the newer voters have too few cells for a label, and one of them may be able to fetch the others'.
-    fn should_forward_checks(&self) -> bool {
-        // Beside members of protocol version 1, the check also runs for an owner that is dead.
-        let owner_sessions =
-            self.select_slots(|link| link.presence.is_some_and(|presence| presence.is_owner_connected));
-        let has_forwarder = !self.find_version_5_voters().is_empty();
-        self.find_reachable_voters().difference(self.find_older_slots()).len() < self.geometry.data_count()
-            && ((has_forwarder && !owner_sessions.is_empty()) || self.is_first_answer_pending())
-    }
-
-    /// A read quorum, or else every voter that can answer beside older members.
-    fn count_required_answers(&self) -> usize {
-        let (older_slots, quorum) = (self.find_older_slots(), self.geometry.read_quorum());
-        if older_slots.is_empty() || !self.has_read_quorum() || self.should_forward_checks() {
-            return quorum;
-        }
-        quorum.min(self.find_reachable_voters().difference(older_slots).len())
-    }
-
-    fn can_check_labels(&self) -> bool {
-        self.count_required_answers() > 0
-    }
-
     pub(super) fn describe_label_check(&self) -> Option<LabelCheckReport> {
         let check = self.label_check.as_ref()?;
-        if !self.can_check_labels() {
-            return Some(LabelCheckReport::default());
-        }
         let open_count: usize = check.open_checks.iter().map(|open| open.gather.request.sectors.len()).sum();
         Some(LabelCheckReport {
             remaining_count: self.sector_count - check.next_sector + open_count as u32,
@@ -67,11 +34,8 @@ impl ArrayWriter {
     }
 
     pub(super) fn drive_label_check(&mut self) {
-        if !self.can_check_labels() {
-            return;
-        }
-        let Some(mut check) = self.label_check.take() else { return };
         let geometry = self.geometry.get_label_geometry().unwrap_or(self.geometry);
+        let Some(mut check) = self.label_check.take() else { return };
         while check.open_checks.len() < MAX_OPEN_CHECKS && check.next_sector < self.sector_count {
             let sectors = (check.next_sector..self.sector_count).take(self.config.limits.fetch_sectors);
             check.next_sector += sectors.len() as u32;
@@ -84,29 +48,16 @@ impl ArrayWriter {
                 unreadable_sector: None,
             });
         }
-        let required_count = self.count_required_answers();
-        let slots = self.record.get_occupied_slots().difference(self.find_older_slots());
-        let forwarders =
-            Vec::from_iter(self.find_version_5_voters().iter().filter(|_| self.should_forward_checks()));
+        let slots = self.record.get_occupied_slots();
         for open in &mut check.open_checks {
             if open.retry_time <= self.now {
                 // Members may have repaired their cells since, or the owner may have written the sector.
-                if open.gather.get_answered_slots().len() >= required_count {
+                if open.gather.has_quorum() {
                     let sectors = open.gather.request.sectors.clone();
                     open.gather = Gather::new(geometry, self.create_stamp(), Version(0), sectors);
                 }
                 for slot in slots.difference(open.gather.get_answered_slots()).iter() {
                     self.send_to_slot(slot, Body::FetchLabels(open.gather.request.clone()));
-                }
-                // Each retry takes another forwarder, because one may be cut off from its peers.
-                let older_slots = self.find_older_slots().difference(open.gather.get_answered_slots());
-                let first_index = open.retry_count as usize % forwarders.len().max(1);
-                for (slot, &forwarder) in older_slots.iter().zip(forwarders.iter().cycle().skip(first_index))
-                {
-                    self.send_to_slot(
-                        forwarder,
-                        Body::FetchPeerLabels { slot, fetch: open.gather.request.clone() },
-                    );
                 }
                 open.retry_time = self.now + compute_backoff(self.get_stall_timeout(), open.retry_count);
                 open.retry_count = open.retry_count.saturating_add(1);
@@ -117,21 +68,18 @@ impl ArrayWriter {
     }
 
     pub(super) fn handle_label_check_reply(&mut self, slot: Slot, request_id: u64, shards: ShardBatch) {
-        let required_count = self.count_required_answers();
         let Some(check) = &mut self.label_check else { return };
+        let code = self.label_code.as_mut().unwrap_or(&mut self.code);
         let position = check.open_checks.iter().position(|open| open.gather.request.request_id == request_id);
         let Some(position) = position else { return };
         let OpenCheck { gather, unreadable_sector, .. } = &mut check.open_checks[position];
-        if !gather.add_reply(slot, shards) || gather.get_answered_slots().len() < required_count {
+        if !gather.add_reply(slot, shards) || !gather.has_quorum() {
             return;
         }
-        let code = self.label_code.as_mut().unwrap_or(&mut self.code);
         // Intact cells count whatever their versions, because the owner may be writing the sector.
-        // With fewer answers than a label needs, any damage holds the attach back until it is repaired.
-        let required_intact_count = self.geometry.data_count().min(gather.get_answered_slots().len());
         let is_unreadable = |&index: &usize| {
             gather.iter_replies().filter(|(_, shards)| shards.is_intact(index)).count()
-                < required_intact_count
+                < self.geometry.data_count()
                 && !gather.resolve(code, index).is_complete()
         };
         *unreadable_sector =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::ArrayWriter;
 use crate::backoff::{compute_backoff, find_earliest};
 use crate::message::{Body, ChangeLifecycle};
-use crate::{ArrayEvent, Lifecycle, Slot, SlotSet, Timestamp};
+use crate::{ArrayEvent, Lifecycle, Slot, Timestamp};
 
 /// How long one command keeps the writer asking. A volume that has failed or given up sends no further one.
 const COMMAND_LIFETIME: Duration = Duration::from_secs(1);
@@ -25,10 +25,6 @@ impl ArrayWriter {
         if self.has_started_export && self.is_attached() {
             self.send_to_slot(slot, Body::OwnerHasStartedExport);
         }
-    }
-
-    pub(super) fn find_version_2_slots(&self) -> SlotSet {
-        self.select_slots(|link| link.presence.is_some_and(|presence| !presence.answers_label_checks))
     }
 
     pub(super) fn start_lifecycle_change(&mut self, lifecycle: Lifecycle) {
@@ -63,19 +59,9 @@ impl ArrayWriter {
             request.inquiry_count = request.inquiry_count.saturating_add(1);
         }
         self.send_deadline = find_earliest([self.send_deadline, Some(request.inquiry_time)]);
-        // A member of protocol version 1 never gets the record. With too many of them the seal could not end.
-        let version_2_voters = self.select_slots(|link| link.is_voter && link.presence.is_some());
-        let is_supported = version_2_voters.len() >= self.geometry.read_quorum()
-            && self.select_slots(|link| link.is_version_1).is_empty();
-        if is_supported {
-            // A request never expires in protocol version 2, and such a member may have been silent in the probe.
-            let current_voters = version_2_voters.difference(self.find_version_2_slots());
-            let receivers = if current_voters.len() > self.geometry.loss_tolerance() {
-                current_voters
-            } else {
-                version_2_voters
-            };
-            receivers.iter().for_each(|slot| self.send_lifecycle_request(slot));
+        let voters = self.select_slots(|link| link.is_voter && link.presence.is_some());
+        if voters.len() >= self.geometry.read_quorum() {
+            voters.iter().for_each(|slot| self.send_lifecycle_request(slot));
         }
         for slot in self.record.get_occupied_slots().iter().filter(|_| is_due) {
             self.send_to_slot(slot, Body::Inquire { should_check_peers: false });

@@ -41,13 +41,9 @@ pub(super) struct Link {
     pub has_answered: bool,
     /// Never reverts for one member, so it outlives a segment.
     pub is_voter: bool,
-    /// From its last acknowledgment. It also outlives a segment.
-    pub counts_shards: bool,
     /// It outlives a segment and precedes the attach, or each of those would add a window of writes.
     pub is_spare_memory_full: bool,
     pub presence: Option<Presence>,
-    /// Whether the member answered as one of protocol version 1, which sends no `Presence`.
-    pub is_version_1: bool,
     /// Whether the last message was an `Inquire`.
     pub is_inquiring: bool,
     is_disconnected: bool,

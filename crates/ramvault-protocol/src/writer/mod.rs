@@ -62,7 +62,6 @@ pub struct ArrayWriter {
     now: Timestamp,
 
     state: attach::State,
-    spares_version_1_owner: bool,
     has_started_export: bool,
     record: Arc<Record>,
     links: Vec<link::Link>,
@@ -112,7 +111,6 @@ impl ArrayWriter {
             nonces: ChaCha20Rng::from_seed(derive_key(&seed, KeyPurpose::SectorNonces)),
             now,
             state: attach::State::Idle,
-            spares_version_1_owner: false,
             has_started_export: false,
             links: vec![link::Link::default(); record.slots.len()],
             record,
@@ -178,7 +176,7 @@ impl ArrayWriter {
                 self.has_started_export = true;
                 self.record.get_occupied_slots().iter().for_each(|slot| self.announce_export(slot));
             }
-            ArrayCommand::SpareVersion1Owner => self.spares_version_1_owner = true,
+            ArrayCommand::SpareVersion1Owner => {}
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= MAX_ENTRY_WRITES, "an entry cannot hold {} writes", writes.len());
                 for (sector, value) in &writes {
@@ -219,9 +217,6 @@ impl ArrayWriter {
             (None, _) => {}
             (Some(slot), body) => {
                 self.links[slot.index()].record_answer(body.get_progress());
-                if matches!(body, Body::Presence(_) | Body::Status { .. }) {
-                    self.availability.record_inquiry_answer(slot);
-                }
                 match body {
                     Body::Ack(ack) if self.is_attached() => self.handle_ack(slot, &ack),
                     Body::FetchReply { request_id, shards, .. } if !self.is_attached() => {
@@ -230,12 +225,8 @@ impl ArrayWriter {
                     Body::FetchReply { request_id, shards, .. } => {
                         self.handle_read_reply(slot, request_id, shards)
                     }
-                    Body::PeerLabels { slot: peer, request_id, shards }
-                        if peer.index() < self.links.len() =>
-                    {
-                        self.handle_label_check_reply(peer, request_id, shards)
-                    }
                     Body::Presence(presence) => {
+                        self.availability.record_inquiry_answer(slot);
                         let (is_attached, link) = (self.is_attached(), &mut self.links[slot.index()]);
                         link.presence = Some(presence);
                         if !is_attached {
@@ -251,7 +242,6 @@ impl ArrayWriter {
                     }
                     Body::Sealed => self.links[slot.index()].tally.is_sealed = true,
                     Body::WrongLifecycle => self.handle_wrong_lifecycle(slot),
-                    Body::Status { .. } => self.links[slot.index()].is_version_1 = true,
                     _ => {}
                 }
             }

@@ -10,14 +10,9 @@ use super::Endpoint;
 use crate::dialer::AddressHint;
 use crate::socket::{Carrier, connect_socket};
 
-/// The first protocol version with dial tests.
-pub const DIAL_TEST_VERSION: u16 = 5;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// Exceeds `REQUEST_INTERVAL` and the longest handshake together.
 const RESULT_LIFETIME: Duration = Duration::from_secs(5);
-/// How long a failed test counts under a client below `DIAL_TEST_VERSION`, which could never pass it. A standby's
-/// host needs a few seconds to see that client, and to withdraw a handover request that relied on the test.
-const FAILURE_LIFETIME: Duration = Duration::from_secs(30);
 
 /// What a member knows about one enclave that it has a session with.
 #[derive(Default)]
@@ -29,8 +24,6 @@ pub(super) struct DialTestState {
     first_request_time: Option<Timestamp>,
     /// The requests of `RESULT_LIFETIME` had no success, and none has had one since.
     has_failed: bool,
-    /// Since when the client has been one below `DIAL_TEST_VERSION`, with a session.
-    older_client_since: Option<Timestamp>,
 }
 
 /// Marks a client's link that closes as soon as its handshake has authenticated the listener.
@@ -41,21 +34,15 @@ pub(super) struct DialTest {
 
 impl Endpoint {
     /// Returns whether `client` has a session with this member, and has not recently shown that it can open one with
-    /// the enclave `key`. Calls repeat the test. A client below [`DIAL_TEST_VERSION`] is not tested, nor is an
-    /// enclave that will take over this member's address. A failed test counts until one succeeds, because a client
-    /// that has paused or restarts will return, or until an older client has been connected for `FAILURE_LIFETIME`.
+    /// the enclave `key`. Calls repeat the test. An enclave that will take over this member's address is not
+    /// tested. A failed test counts until one succeeds, because a client that has paused or restarts will return.
     pub fn is_unreachable_for_client(&mut self, now: Timestamp, client: NodeKey, key: NodeKey) -> bool {
-        let Some(client_index) = (self.routes.iter())
-            .rfind(|route| route.key == client && route.remote.version >= DIAL_TEST_VERSION)
-            .map(|route| route.link_index)
+        let Some(client_index) =
+            self.routes.iter().rfind(|route| route.key == client).map(|route| route.link_index)
         else {
-            let has_older_client = self.has_session(client);
             let route = self.routes.iter_mut().find(|route| route.key == key);
             return route.is_some_and(|route| {
                 let state = &mut route.dial_test;
-                state.older_client_since = has_older_client.then(|| state.older_client_since.unwrap_or(now));
-                state.has_failed &=
-                    state.older_client_since.is_none_or(|since| now < since + FAILURE_LIFETIME);
                 state.first_request_time = None;
                 state.has_failed
             });
@@ -68,7 +55,6 @@ impl Endpoint {
             return false;
         }
         let state = &mut route.dial_test;
-        state.older_client_since = None;
         let is_reached =
             state.last_success.is_some_and(|(other, time)| other == client && now < time + RESULT_LIFETIME);
         state.has_failed |= now >= *state.first_request_time.get_or_insert(now) + RESULT_LIFETIME;

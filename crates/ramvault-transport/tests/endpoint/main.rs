@@ -7,7 +7,6 @@ mod reachability;
 mod relay;
 mod slow_peers;
 mod successors;
-mod version_1;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

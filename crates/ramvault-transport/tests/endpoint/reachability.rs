@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use ramvault_channel::{LocalNode, VersionRange};
+use ramvault_channel::LocalNode;
 use ramvault_protocol::Slot;
-use ramvault_transport::DIAL_TEST_VERSION;
 
 use crate::network::{Network, SLOT_COUNT, bind_loopback};
 
@@ -20,15 +19,6 @@ fn add_successor(network: &mut Network, address_index: Option<usize>) -> usize {
     network.get_node(successor).endpoint.set_incumbent_address(incumbent_address);
     network.deliver_message(successor, ramvault_protocol::Destination::Member(Slot(0), key), 0, 1);
     successor
-}
-
-/// Adds a second client, below `DIAL_TEST_VERSION`.
-fn connect_older_client(network: &mut Network) -> usize {
-    let versions = VersionRange { min: 1, max: DIAL_TEST_VERSION - 1 };
-    let node = LocalNode::client(&network.keys.credential_key).with_versions(versions);
-    let older_client = network.add_node(node, None, network.addresses.clone());
-    network.wait_until(|network| network.get_node(0).endpoint.get_status().client_count == 2);
-    older_client
 }
 
 fn is_unreachable(network: &mut Network, client: usize, successor: usize) -> bool {
@@ -84,37 +74,12 @@ fn another_enclave_at_the_successors_address_does_not_pass_its_dial_test() {
 }
 
 #[test]
-fn a_dial_test_needs_a_connected_client_of_version_5_and_another_address() {
+fn a_dial_test_needs_a_connected_client_and_another_address() {
     let mut network = Network::start();
     let (client, successor) = (network.connect_client(), add_successor(&mut network, Some(0)));
     assert!(!is_unreachable(&mut network, client, successor));
 
     let successor = add_successor(&mut network, Some(1));
-    let older_client = connect_older_client(&mut network);
-    assert!(!is_unreachable(&mut network, older_client, successor));
     let absent_client = network.add_node(LocalNode::client(&network.keys.credential_key), None, vec![]);
-    assert!(!is_unreachable(&mut network, absent_client, successor));
-}
-
-#[test]
-fn a_failed_dial_test_expires_only_after_30_s_under_an_older_client() {
-    let mut network = Network::start();
-    let (client, successor) = (network.connect_client(), add_successor(&mut network, Some(1)));
-    let older_client = connect_older_client(&mut network);
-    let absent_client = network.add_node(LocalNode::client(&network.keys.credential_key), None, vec![]);
-    // Each of these owners restarts the 30 s.
-    for previous_client in [client, absent_client, client] {
-        assert_stays_unreachable(&mut network, previous_client, successor);
-        for elapsed_seconds in 0..20 {
-            assert!(
-                is_unreachable(&mut network, older_client, successor),
-                "expired after {elapsed_seconds} s"
-            );
-            network.advance_time(Duration::from_secs(1));
-        }
-    }
-    // It could never pass the test that its predecessor has failed.
-    network.advance_time(Duration::from_secs(10));
-    assert!(!is_unreachable(&mut network, older_client, successor));
     assert!(!is_unreachable(&mut network, absent_client, successor));
 }

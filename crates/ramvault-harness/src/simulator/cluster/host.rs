@@ -97,11 +97,6 @@ impl Cluster {
         self.get_member_mut(id).0.set_owner_connected(is_connected);
     }
 
-    /// Tells the member the protocol `version` of its owner's session. The messages are not converted.
-    pub fn set_owner_version(&mut self, id: NodeId, version: u16) {
-        self.get_member_mut(id).0.set_owner_version(Some(version));
-    }
-
     /// Passes on a request that the release key has signed.
     pub fn request_min_release(&mut self, id: NodeId, min_release: Release) {
         self.trace(format_args!("{} min_release {min_release}", self.nodes[id.0]));
@@ -156,11 +151,6 @@ impl Cluster {
     pub fn set_dead_members(&mut self, id: NodeId, dead_members: &[NodeId], kind: PrefillKind) {
         let keys = dead_members.iter().map(|node| node.get_key()).collect();
         self.call_member(id, |member, now| member.set_dead_members(now, keys, kind));
-    }
-
-    /// Acts as the transport of `id` does once the members of `slots` have sessions of protocol version 1.
-    pub fn report_version_1_member(&mut self, id: NodeId, slots: SlotSet) {
-        self.call_member(id, |member, now| member.set_version_1_slots(now, slots));
     }
 
     /// Returns `None` unless `id` is a live candidate.
@@ -332,11 +322,6 @@ impl Cluster {
     /// Exempts a sector from durability, so that it can be corrupted on more members than parity covers.
     pub fn declare_sector_lost(&mut self, array: usize, sector: u32) {
         self.arrays[array].oracle.add_lost_sector(SectorIndex(sector));
-    }
-
-    /// Lets nodes hold and send copies of decided records as protocol version 1 encodes them.
-    pub fn allow_version_1_records(&mut self, array: usize) {
-        self.arrays[array].oracle.allows_version_1_records = true;
     }
 
     fn get_member_mut(&mut self, id: NodeId) -> (&mut Member, usize) {

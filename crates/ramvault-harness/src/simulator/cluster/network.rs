@@ -56,6 +56,14 @@ pub struct Envelope {
 }
 
 impl Envelope {
+    /// Returns what a session of protocol `version` delivers, which lacks the later messages and fields.
+    pub fn convert_to_version(self, version: u16) -> Option<Self> {
+        let mut bytes = ramvault_codec::SecretBytes::default();
+        let tail = self.message.encode_head(version, &mut bytes)?;
+        bytes.extend_from_slice(tail);
+        Some(Self { message: Message::decode_version(version, &bytes).unwrap(), ..self })
+    }
+
     pub fn get_kind(&self) -> MessageKind {
         MessageKind::from_body(&self.message.body)
     }

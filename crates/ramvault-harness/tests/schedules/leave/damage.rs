@@ -85,10 +85,9 @@ fn a_leave_at_margin_0_keeps_a_sector_with_an_undetected_corrupt_cell() {
     assert_eq!(script.read(writer, SECTOR), Written(V1), "the leave has lost the sector");
 }
 
-/// Protocol version 1 cannot report damage, so the leaver reads that member's cells.
 #[test]
-fn a_damaged_member_of_version_1_counts_as_down() {
-    for version in [3, 1] {
+fn a_damaged_member_of_every_protocol_version_counts_as_down() {
+    for version in [5, 6] {
         let mut script = Script::start();
         let (writer, leaver, damaged) = (script.writer, script.founders[0], script.founders[3]);
         block_repair(&mut script, damaged);
@@ -109,7 +108,7 @@ fn a_damaged_member_of_version_1_counts_as_down() {
 #[test]
 fn a_leave_counts_unread_corrupt_cells_of_every_protocol_version() {
     const LAST_SECTOR: u32 = 1_299;
-    for (version, margin) in [(3, 2), (3, 1), (2, 0), (1, 1)] {
+    for (version, margin) in [(6, 2), (6, 1), (5, 0), (5, 1)] {
         let mut script = Script::start_with(|config| config.sector_counts = vec![LAST_SECTOR + 1]);
         let founders = script.founders.clone();
         let (leaver, damaged) = (founders[0], &founders[10 + usize::from(margin)..]);
@@ -120,7 +119,6 @@ fn a_leave_counts_unread_corrupt_cells_of_every_protocol_version() {
                 envelope.to == member && envelope.get_kind() == MessageKind::FetchReply
             }));
         }
-        script.drop_messages(move |envelope| version < 3 && envelope.get_kind() == MessageKind::FetchLabels);
         script.hold_messages(move |envelope| envelope.to == leaver);
         let try_leave = |script: &mut Script| {
             for _ in 0..3_000 {

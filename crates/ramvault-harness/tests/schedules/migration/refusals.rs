@@ -1,16 +1,12 @@
 //! What a migration refuses, what it does about unreadable sectors, and a retirement without a successor.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use ramvault_harness::simulator::{ClusterConfig, Corruption, Envelope, MessageKind, NodeId};
-use ramvault_protocol::message::{Attach, Body, ChangeLifecycle};
+use ramvault_protocol::message::{Body, ChangeLifecycle};
 use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
-use ramvault_protocol::volume::{
-    ArrayName, InvalidArgument, Overload, SectorContent, VolumeError, WriteRouting,
-};
-use ramvault_protocol::{Lifecycle, Message, Slot};
+use ramvault_protocol::volume::{InvalidArgument, SectorContent, VolumeError, WriteRouting};
+use ramvault_protocol::{Lifecycle, Message};
 
 use super::signer::spend_all;
 use super::testbed::{CAPACITY, SOURCE, Testbed};
@@ -37,25 +33,6 @@ fn assert_refusal(testbed: &mut Testbed, target: usize, expected: MigrationError
     let epochs = [SOURCE, target].map(|volume| list_epochs(testbed, volume));
     assert_eq!(testbed.migrate(target), Err(expected));
     assert_eq!([SOURCE, target].map(|volume| list_epochs(testbed, volume)), epochs, "a signer was fenced");
-}
-
-/// Runs `run_test` while the messages that match `is_version_1` pass through the encoding of version 1.
-fn run_with_version_1<T>(
-    testbed: &mut Testbed,
-    is_version_1: impl Fn(&Envelope) -> bool + 'static,
-    run_test: impl FnOnce(&mut Testbed) -> T,
-) -> T {
-    let rule = testbed.world.borrow_mut().cluster.hold_messages(is_version_1);
-    testbed.convert_held_message = Some(|message| {
-        let mut bytes = ramvault_codec::SecretBytes::default();
-        let tail = message.encode_head(1, &mut bytes)?.to_vec();
-        bytes.extend_from_slice(&tail);
-        Some(Message::decode_version(1, &bytes).unwrap())
-    });
-    let value = run_test(testbed);
-    testbed.convert_held_message = None;
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
-    value
 }
 
 #[test]
@@ -118,80 +95,6 @@ fn a_migration_that_may_not_fence_spares_a_signer_that_attaches_to_the_target_af
     assert_eq!(list_epochs(&testbed, TARGET).into_iter().max(), Some(1));
     testbed.migrate(TARGET).unwrap();
     testbed.assert_migrated(TARGET);
-}
-
-#[test]
-fn a_member_of_protocol_version_1_stops_a_migration_and_a_retirement() {
-    for (volume, side) in [(SOURCE, Side::Source), (TARGET, Side::Target)] {
-        let mut testbed = start_testbed(true, 1, 0);
-        let member = list_members(&testbed, volume, 0)[4];
-        let (array, slots) = (ArrayName::Home(0), [Slot(4)].into_iter().collect());
-        run_with_version_1(
-            &mut testbed,
-            move |envelope| envelope.from == member && envelope.get_kind() == MessageKind::Presence,
-            |testbed| {
-                assert_refusal(testbed, TARGET, MigrationError::OutdatedMembers { side, array, slots });
-                let result = testbed
-                    .run_signer(volume, async |signer| signer.connection.change_lifecycle(RETIRED).await);
-                assert_eq!(result, Err(InvalidArgument::OutdatedMembers { array, slots }.into()));
-            },
-        );
-        testbed.migrate(TARGET).unwrap();
-        testbed.assert_migrated(TARGET);
-    }
-}
-
-#[test]
-fn a_source_member_of_protocol_version_2_stops_a_migration() {
-    let mut testbed = start_testbed(true, 1, 0);
-    let member = list_members(&testbed, SOURCE, 2)[0];
-    let (array, slots) = (ArrayName::Cache, [Slot(0)].into_iter().collect());
-    (testbed.world.borrow_mut().cluster).hold_messages(move |envelope| {
-        envelope.from == member && envelope.get_kind() == MessageKind::Presence
-    });
-    testbed.convert_held_message = Some(|message| {
-        let mut bytes = ramvault_codec::SecretBytes::default();
-        message.encode_head(2, &mut bytes)?;
-        Some(Message::decode_version(2, &bytes).unwrap())
-    });
-    assert_refusal(
-        &mut testbed,
-        TARGET,
-        MigrationError::OutdatedMembers { side: Side::Source, array, slots },
-    );
-    let migration = super::online::start_migration(&mut testbed, TARGET);
-    let (step, cause) = (Step::Probe(Side::Source), InvalidArgument::OutdatedMembers { array, slots }.into());
-    assert_eq!(
-        testbed.wait_for_result(&migration.result),
-        Ok((Err(MigrationError::Interrupted { step, cause }), Vec::new()))
-    );
-}
-
-#[test]
-fn protocol_version_1_cannot_attach_a_retired_or_importing_array() {
-    let mut testbed = start_testbed(false, 1, 0);
-    let migration = testbed.run_migration_until(TARGET, Step::Activate);
-    testbed.kill(migration.process);
-    let array_count = testbed.world.borrow().cluster.get_array_count();
-    for array in 0..array_count {
-        let cluster = &mut testbed.world.borrow_mut().cluster;
-        let (record, writer) = (cluster.get_record(array).clone(), cluster.start_writer(array));
-        let record_message = Message { segment: record.segment, body: Body::Record(record.clone()) };
-        assert_eq!(record_message.encode_head(1, &mut Default::default()), None);
-        // Such a signer cannot learn the segment. Here it guesses right.
-        let attach = Attach {
-            epoch: record.get_epoch() + 1,
-            challenge: None,
-            spares_version_1_owner: false,
-            lifecycle: Lifecycle::Active,
-        };
-        for member in cluster.get_members(array) {
-            let message = Message { segment: record.segment, body: Body::Attach(attach) };
-            cluster.deliver(Envelope { from: writer, to: member, message });
-        }
-        cluster.run_for(Duration::from_secs(1));
-        assert_eq!(*cluster.get_record(array), record);
-    }
 }
 
 #[test]
@@ -280,37 +183,6 @@ fn a_member_that_missed_the_activation_does_not_turn_a_signer_away() {
     testbed.run_for(Duration::from_millis(100));
     testbed.world.borrow_mut().cluster.release(attaches);
     assert_eq!(testbed.wait_for_result(&result), Ok(()));
-}
-
-/// They could not accept the record, and the array would stay sealed.
-#[test]
-fn members_of_version_1_that_join_after_the_attach_hold_a_retirement_back() {
-    let mut testbed = start_testbed(true, 1, 0);
-    let founders = list_members(&testbed, SOURCE, 2);
-    let has_attached = Rc::new(Cell::new(false));
-    let (world, signer_has_attached) = (testbed.world.clone(), has_attached.clone());
-    let (_, result) = testbed.start_signer(SOURCE, async move |signer| {
-        signer_has_attached.set(true);
-        signer.sleep(2 * SETTLING_TIME).await;
-        let (first, second) =
-            (signer.connection.change_lifecycle(RETIRED), signer.connection.change_lifecycle(RETIRED));
-        assert_eq!(second.await, Err(VolumeError::Overloaded(Overload::LifecycleChange)));
-        assert!(matches!(first.await, Err(VolumeError::OutcomeUnknown(_))));
-        assert_eq!(world.borrow().get_lifecycles(SOURCE), [Lifecycle::Active; 3]);
-        spend_all(signer).await
-    });
-    testbed.wait_until("the signer attaches", |_| has_attached.get());
-    for slot in 0..2 {
-        testbed.world.borrow_mut().cluster.restart_member(2, slot);
-        testbed.run_for(SETTLING_TIME / 2);
-    }
-    let is_version_1 = move |envelope: &Envelope| {
-        envelope.get_kind() == MessageKind::Presence && !founders.contains(&envelope.from)
-    };
-    assert_eq!(
-        run_with_version_1(&mut testbed, is_version_1, |testbed| testbed.wait_for_result(&result)),
-        Ok(())
-    );
 }
 
 #[track_caller]

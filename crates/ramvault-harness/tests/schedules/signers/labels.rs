@@ -63,13 +63,6 @@ fn a_lost_line_fails_only_its_sector_if_its_label_is_lost() {
     assert_only_the_damaged_sector_fails(Geometry::CACHE, [SHARD_BIT; DAMAGED_COUNT]);
 }
 
-/// Open: nothing else records which sector the line hides (`journal/bugs/damaged-line-blocked-every-home.md`).
-#[test]
-#[should_panic(expected = "an intact sector is unreadable")]
-fn a_lost_line_without_a_label_fails_only_its_sector() {
-    assert_only_the_damaged_sector_fails(Geometry::STANDARD, [SHARD_BIT; DAMAGED_COUNT]);
-}
-
 /// Open, for the same reason.
 #[test]
 #[should_panic(expected = "an intact home is unreadable")]
@@ -93,29 +86,24 @@ fn start_with_unreadable_label(geometry: Geometry) -> (Cluster, Signer) {
 
 #[test]
 fn an_attach_that_cannot_read_a_line_does_not_fence_the_signer_that_has_it() {
-    // Release 0.1.0 created cache arrays with the standard geometry, which has no labels.
-    for geometry in [Geometry::CACHE, Geometry::STANDARD] {
-        let (mut cluster, mut owner) = start_with_unreadable_label(geometry);
-        let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
-        standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
-        assert_eq!(owner.read_counter(&mut cluster).1, 1);
-        standby.volume.handle_timeout(VolumeConfig::default().attach_timeout);
-        let expected = VolumeError::Unavailable(UnavailableCause::UnreadableLine { index: LINE });
-        assert_eq!(standby.volume.get_status(), &VolumeStatus::Failed(expected));
+    let (mut cluster, mut owner) = start_with_unreadable_label(Geometry::CACHE);
+    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    assert_eq!(owner.read_counter(&mut cluster).1, 1);
+    standby.volume.handle_timeout(VolumeConfig::default().attach_timeout);
+    let expected = VolumeError::Unavailable(UnavailableCause::UnreadableLine { index: LINE });
+    assert_eq!(standby.volume.get_status(), &VolumeStatus::Failed(expected));
 
-        let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
-        standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
-        owner.update_counter(&mut cluster, 2);
-        assert_eq!(standby.read_counter(&mut cluster).1, 2);
-    }
+    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    standby.run_until(&mut cluster, SETTLING_TIME, |_| false);
+    owner.update_counter(&mut cluster, 2);
+    assert_eq!(standby.read_counter(&mut cluster).1, 2);
 }
 
 #[test]
-fn an_attach_checks_the_labels_beside_a_member_of_version_2() {
-    for (geometry, version) in
-        [Geometry::CACHE, Geometry::STANDARD].into_iter().flat_map(|geometry| [(geometry, 3), (geometry, 2)])
-    {
-        let (mut cluster, _owner) = start_with_unreadable_label(geometry);
+fn an_attach_checks_the_labels_beside_a_member_of_every_version() {
+    for version in [5, 6] {
+        let (mut cluster, _owner) = start_with_unreadable_label(Geometry::CACHE);
         let (expected, member) =
             (cluster.get_record(CACHE_ARRAY).owner, cluster.get_members(CACHE_ARRAY)[12]);
         cluster.hold_messages(move |envelope| envelope.from == member);
@@ -208,7 +196,6 @@ fn the_label_of_a_lost_line_survives_refills() {
     assert!(matches!(result, Some(Ok(_))), "an intact sector is unreadable: {result:?}");
 }
 
-/// Members of protocol version 3 send the label of a damaged cell only to signers, so a joiner stays without it.
 #[test]
 fn a_voter_without_the_label_of_a_lost_line_adds_no_margin() {
     let (mut cluster, _) = start_with_damaged_line(Geometry::CACHE, [BODY_BIT; DAMAGED_COUNT]);
@@ -242,36 +229,4 @@ fn a_voter_without_the_label_of_a_lost_line_adds_no_margin() {
     assert!(!try_leave(&mut cluster), "a member has left although its peers lack the label");
     cluster.remove_rule(repair_block);
     assert!(try_leave(&mut cluster), "the member stays although the joiner can restore the label");
-}
-
-/// Open bug: journal/bugs/new-signer-ignored-version-3-labels.md.
-#[test]
-#[should_panic(expected = "the upgrade waits for a write of the lost line")]
-fn a_member_of_version_3_hands_over_beside_a_lost_line() {
-    let (mut cluster, _) = start_with_damaged_line(Geometry::CACHE, [BODY_BIT; DAMAGED_COUNT]);
-    let incumbent = cluster.get_members(CACHE_ARRAY)[0];
-    // Version 3 reports a sector that is proven lost as damage too.
-    cluster.hold_messages(|envelope| {
-        matches!(envelope.message.body, Body::ProbeReply { .. } | Body::Promise { .. })
-    });
-    let release = cluster.get_record(CACHE_ARRAY).min_release;
-    let successor =
-        cluster.start_candidate(CACHE_ARRAY, 0, release, ramvault_protocol::PrefillKind::Successor);
-    for _ in 0..2_000 {
-        cluster.request_handover(incumbent, 0);
-        cluster.run_for(Duration::from_millis(5));
-        for mut envelope in cluster.take_held(|_| true) {
-            if let Body::ProbeReply { is_damaged, .. } | Body::Promise { is_damaged, .. } =
-                &mut envelope.message.body
-            {
-                *is_damaged = cluster.get_member(envelope.from).is_damaged();
-            }
-            cluster.deliver(envelope);
-        }
-    }
-    assert_eq!(
-        cluster.get_status(successor).role,
-        Role::Voter,
-        "the upgrade waits for a write of the lost line"
-    );
 }
