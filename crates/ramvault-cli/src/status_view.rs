@@ -18,10 +18,9 @@ const MAX_LISTED_ARRAYS: usize = 16;
 
 pub fn format_summary(status: &ClusterStatus) -> String {
     let home_count = status.arrays.iter().filter(|array| array.role == ArrayRole::Home).count();
-    let cache = if home_count < status.arrays.len() { " and a cache array" } else { "" };
     let voter_count = status.iter_members().filter(|member| member.is_voter()).count();
     format!(
-        "{}: {} sectors ({}) on {}{cache}; {voter_count} of {} enclaves vote",
+        "{}: {} sectors ({}) on {} and a cache array; {voter_count} of {} enclaves vote",
         status.get_state(),
         HumanCount(status.capacity),
         HumanBytes(status.capacity * ramvault::SECTOR_BYTES as u64),
@@ -140,8 +139,7 @@ fn format_lifecycles(status: &ClusterStatus) -> Vec<String> {
 fn format_host_row(status: &ClusterStatus, host: &HostStatus) -> String {
     let members = || status.iter_members().filter(|member| member.host == host.name);
     let voters = format!("{}/{}", members().filter(|member| member.is_voter()).count(), members().count());
-    // Only hosts of release 0.1.0 answer without a version.
-    let version = host.version.as_deref().unwrap_or(if host.error.is_none() { "0.1.0" } else { "-" });
+    let version = host.version.as_deref().unwrap_or("-");
     let generation = host.layout_generation.map_or("-".to_owned(), |generation| generation.to_string());
     format!("{:16} {:16} {version:10} {generation:>10} {voters:>7}", host.name, host.domain)
 }

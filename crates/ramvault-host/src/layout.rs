@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{StandbyLayout, StandbyPolicy};
 
-/// Home arrays are numbered from 0. The cache array, if there is one, is last.
+/// Home arrays are numbered from 0. The cache array is last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SlotId {
     pub array: usize,
@@ -79,7 +79,6 @@ pub struct MemberLayout {
     pub address: SocketAddr,
     pub certificate: ReleaseCertificate,
     /// Set only in a local cluster on a large machine.
-    /// Release 0.1.0 refuses a layout whose `cpu_affinity` has this shape, so the key differs.
     #[serde(default, rename = "cpu_set", skip_serializing_if = "Option::is_none")]
     pub cpu_affinity: Option<crate::CpuAffinity>,
     /// Set when `host` or `certificate` changes: see [`Layout::get_leave_margin`].

@@ -34,12 +34,6 @@ pub fn close_log() {
     WORKER_GUARD.lock().take();
 }
 
-/// Returns `path` and the paths that rotation gives it, newest first.
-pub(crate) fn list_log_paths(path: &Path) -> impl Iterator<Item = PathBuf> {
-    let rotated_paths = (1..=ROTATED_FILE_COUNT).map(|index| path.with_added_extension(index.to_string()));
-    std::iter::once(path.to_owned()).chain(rotated_paths)
-}
-
 /// Opens the file for each line, so the log continues after the file or its directory was moved or deleted.
 struct LogFile {
     path: PathBuf,

@@ -44,22 +44,20 @@ pub struct HostStatus {
     /// Why the host did not answer.
     pub error: Option<String>,
     pub pid: Option<u32>,
-    /// Absent, like `layout_generation`, if the host did not answer or is of release 0.1.0.
+    /// Absent, like `layout_generation`, if the host did not answer.
     pub version: Option<String>,
     /// Also absent while the host has no layout.
     pub layout_generation: Option<u64>,
     /// A drain is under way or has finished, so the host starts no member.
     #[serde(default)]
     pub is_drained: bool,
-    #[serde(default)]
-    pub supports_standbys: bool,
     /// Its free standbys on whose ports another process listens.
     #[serde(default)]
     pub blocked_standbys: Vec<SocketAddr>,
     /// Where its relay listens, if it has one.
     pub relay_port: Option<u16>,
     pub available_memory_bytes: u64,
-    /// The available memory plus what the host's slots hold. Earlier releases do not report it.
+    /// The available memory plus what the host's slots hold.
     pub memory_capacity_bytes: Option<u64>,
     /// Used by the host process and all its enclaves so far, including those that have exited.
     pub cpu_seconds: f64,
@@ -115,9 +113,6 @@ pub struct SlotStatus {
     /// Why the last start failed, while starts keep failing.
     pub crash_loop_cause: Option<String>,
     pub resident_bytes: u64,
-    /// The enclave's build cannot ask to leave, and exits with its host.
-    #[serde(default)]
-    pub is_legacy: bool,
     #[serde(default)]
     pub pending_leave: Option<PendingLeave>,
     /// Why the host stopped the slot's last member before it started the successor.
@@ -149,9 +144,6 @@ pub struct MemberReport {
     /// It has proven that its refill cannot finish.
     pub is_refill_blocked: bool,
     pub is_signer_connected: bool,
-    /// A signer is connected, and it or the member is too old to test a successor's address. A slot on a standby
-    /// then stays there.
-    pub lacks_dial_test: bool,
     /// The signer's session ended in silence, so it may be paused or cut off.
     pub has_signer_timed_out: bool,
     /// The signer has said that it closed the volume, or none has attached.
@@ -177,11 +169,10 @@ pub struct MemberReport {
     /// It is blank, and its host knows that the listed member may still run elsewhere.
     pub may_have_incumbent: bool,
     /// It is blank, and the listed member's exit was observed or declared. A candidate's host only assumes that.
-    /// It is valid only with `supports_standbys`.
     pub is_incumbent_dead: bool,
-    /// Its build can fill on a standby.
+    /// Only commands of release 0.3.0 read it.
     pub supports_standbys: bool,
-    /// Its build makes its peers check all their cells before it leaves. Older hosts and enclaves report false.
+    /// False for an enclave below protocol version 5.
     pub has_tag_check: bool,
     /// Protocol and transport events since the enclave started. Zero counts are omitted.
     pub counters: BTreeMap<String, u64>,
@@ -224,7 +215,6 @@ impl From<EnclaveStatus> for MemberReport {
             refill_progress: compute_refill_progress(member),
             is_refill_blocked: member.is_refill_blocked,
             is_signer_connected: status.is_owner_connected,
-            lacks_dial_test: status.is_owner_connected && !status.can_test_successor,
             has_signer_timed_out: status.has_owner_timed_out,
             has_signer_detached: member.has_owner_detached || record.owner.is_none(),
             is_migration_source: member.is_migration_source,
@@ -266,7 +256,6 @@ impl SlotStatus {
             restart_count: 0,
             crash_loop_cause: None,
             resident_bytes: 0,
-            is_legacy: false,
             pending_leave: None,
             stop_first_cause: None,
             disconnected_hosts: Vec::new(),
@@ -318,7 +307,6 @@ impl HostStatus {
                 version: report.version.clone(),
                 layout_generation: report.layout_generation,
                 is_drained: report.is_drained,
-                supports_standbys: report.supports_standbys,
                 blocked_standbys: report.blocked_standbys.clone(),
                 relay_port: report.relay_port,
                 available_memory_bytes: report.available_memory_bytes,
@@ -429,10 +417,9 @@ impl ClusterStatus {
     }
 
     /// Returns whether enough members have reported that a working signer has a session with one of them.
-    /// It has one with a read quorum of the cache array, or of each home that works without one.
+    /// It has one with a read quorum of the cache array.
     pub fn can_rule_out_signer(&self) -> bool {
-        let has_cache = self.arrays.iter().any(|array| array.role == ArrayRole::Cache);
-        self.arrays.iter().filter(|array| !has_cache || array.role == ArrayRole::Cache).any(|array| {
+        self.arrays.iter().filter(|array| array.role == ArrayRole::Cache).any(|array| {
             let read_quorum = array.count_healthy() as i32 - array.loss_tolerance;
             let silent = array
                 .members

@@ -25,17 +25,16 @@ pub(crate) struct VolumeIdentity {
 
 pub(crate) struct ArrayIdentity {
     pub genesis: Genesis,
-    /// A signer can work with this array alone: it is the cache array, or the volume has none.
-    pub is_deciding: bool,
+    /// Only the cache array admits and fences signers.
+    pub is_cache: bool,
     addresses: Vec<SocketAddr>,
 }
 
 impl VolumeIdentity {
     pub fn from_layout(layout: &Layout) -> Self {
-        let has_cache = layout.arrays.iter().any(|array| array.role == ArrayRole::Cache);
         let describe_array = |array: &ArrayLayout| ArrayIdentity {
             genesis: array.genesis.clone(),
-            is_deciding: !has_cache || array.role == ArrayRole::Cache,
+            is_cache: array.role == ArrayRole::Cache,
             addresses: (array.members.iter().map(|member| member.address))
                 .chain(array.standbys.iter().map(|standby| standby.address))
                 .collect(),
@@ -47,7 +46,7 @@ impl VolumeIdentity {
         let mut lists = addresses.into_iter().flat_map(|lists| lists.homes.into_iter().chain(lists.cache));
         let describe_array = |genesis: &Genesis| ArrayIdentity {
             genesis: genesis.clone(),
-            is_deciding: credential.cache().is_none_or(|cache| cache == genesis),
+            is_cache: credential.cache().is_none_or(|cache| cache == genesis),
             addresses: lists.next().iter().flatten().filter_map(|address| address.as_tcp()).collect(),
         };
         Self { arrays: credential.homes().iter().chain(credential.cache()).map(describe_array).collect() }

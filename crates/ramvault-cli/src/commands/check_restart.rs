@@ -5,7 +5,6 @@ use ramvault_host::{Cluster, ClusterStatus};
 
 use crate::arguments::ClusterArguments;
 use crate::output::format_count;
-use crate::progress::create_spinner;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -26,11 +25,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let get_name = |name: &String| Ok(cluster.deployment().get_host(name)?.name.as_str());
     let names = arguments.hosts.iter().map(get_name).collect::<anyhow::Result<Vec<_>>>()?;
     let status = cluster.get_status();
-    // The wait for a scrub is long, so an unsafe restart fails before it.
-    check_margin(&cluster, &status, &names, arguments.margin)?;
-    let spinner = create_spinner("waiting for the scrub");
-    let status = cluster.wait_for_restart_status(&names, status).context("unsafe")?;
-    drop(spinner);
     println!("safe: {}", check_margin(&cluster, &status, &names, arguments.margin)?);
     Ok(())
 }

@@ -46,17 +46,7 @@ pub(super) fn format_occupied_standbys(status: &ClusterStatus) -> Vec<String> {
             ))
         })
     });
-    let is_waiting = |array: &ArrayStatus| {
-        array
-            .members
-            .iter()
-            .any(|member| member.report.lacks_dial_test && array.find_standby(member).is_some())
-    };
-    let wait_note = status.arrays.iter().any(is_waiting).then(|| {
-        "the signer or the enclaves are of an earlier release, so slots return only once the signer closes or restarts"
-            .to_owned()
-    });
-    hosts.into_iter().map(format_line).chain(wait_note).chain(failures).collect()
+    hosts.into_iter().map(format_line).chain(failures).collect()
 }
 
 pub fn format_standby_warning(status: &ClusterStatus) -> Option<String> {

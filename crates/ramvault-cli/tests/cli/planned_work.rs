@@ -8,7 +8,6 @@ mod voter_locations;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::time::Duration;
 
 use crate::support::deployment::{TestDeployment, TestHost};
@@ -347,70 +346,6 @@ fn a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs() {
     delete_drain_files(&hosts[0]);
     hosts[0].start();
     assert_drained(&cluster);
-}
-
-#[test]
-#[should_panic(expected = "the drain has ended without a reboot")]
-fn a_drain_outlasts_the_deletion_of_both_files_beside_hosts_that_keep_no_record() {
-    let (cluster, mut hosts) = start_deployment(5);
-    assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
-    hosts.iter_mut().for_each(TestHost::kill_daemon);
-    delete_drain_files(&hosts[0]);
-    // Hosts of earlier releases never write this file.
-    for host in &mut hosts[1..] {
-        std::fs::remove_file(get_drained_peers_path(host)).ok();
-        host.start();
-    }
-    hosts[0].start();
-    let host_path = hosts[0].directory().get_host_path("h0");
-    wait_until("h0 has resolved its drain", || {
-        ["undrained", "drain.json"].iter().any(|name| host_path.join(name).exists())
-    });
-    // The daemon writes `undrained` just before it changes its state.
-    hosts[0].kill_daemon();
-    hosts[0].start();
-    assert_drained(&cluster);
-}
-
-fn drain_with_earlier_command(cluster: &TestCluster, host_name: &str) {
-    // Without this field's name, the announcement has only the slots.
-    let mut binary = std::fs::read(crate::support::get_ramvault_path()).unwrap();
-    let offsets =
-        Vec::from_iter((0..binary.len()).filter(|&offset| binary[offset..].starts_with(b"drained_h")));
-    assert!(!offsets.is_empty());
-    offsets.into_iter().for_each(|offset| binary[offset] = b'X');
-    // A child writes the file, because a concurrent test's fork could keep a descriptor open for writing.
-    let (path, mut installer) = (cluster.directory().join("previous"), Command::new("sh"));
-    installer.args(["-c", r#"cat >"$0" && chmod u+x "$0""#]).arg(&path);
-    assert_success(crate::support::run_with_input(&mut installer, &binary));
-    let mut command = Command::new(path);
-    command.args(["restart-host", host_name, "--drain", "--margin", "0", "--dir"]).arg(cluster.directory());
-    assert_success(command.output().unwrap());
-}
-
-#[test]
-fn the_other_hosts_record_the_drain_of_an_earlier_releases_command() {
-    let (cluster, mut hosts) = start_deployment(5);
-    drain_with_earlier_command(&cluster, "h0");
-    hosts[0].kill_daemon();
-    delete_drain_files(&hosts[0]);
-    hosts[0].start();
-    assert_drained(&cluster);
-}
-
-#[test]
-fn the_other_hosts_record_an_earlier_commands_drain_of_a_host_with_only_standbys() {
-    let (cluster, mut hosts) = voter_locations::start_with_healed_host();
-    drain_with_earlier_command(&cluster, "h6");
-    hosts[6].kill_daemon();
-    delete_drain_files(&hosts[6]);
-    hosts[6].start();
-    let status = cluster.wait_for_status(|status| {
-        status.hosts[6].is_drained
-            || status.iter_members().any(|member| member.host == "h6" && member.pid.is_some())
-    });
-    assert!(status.hosts[6].is_drained, "the drained host has started an enclave");
-    assert!(hosts[0].directory().get_host_path("h0").join("drained_peers.json").exists());
 }
 
 /// Returns with h0 drained and stopped, and with no file of its drain or its layout.

@@ -138,12 +138,12 @@ fn an_upgrade_waits_for_all_voters_and_refuses_a_wrong_build() {
 }
 
 #[test]
-fn a_build_of_protocol_version_1_is_refused_for_a_cache_array_without_spares() {
+fn a_build_below_protocol_version_5_is_refused() {
     let cluster = TestCluster::start(1, 64);
-    let path = cluster.directory().join("version-1");
-    crate::support::compile_fake_enclave(&path, 1, 1);
+    let path = cluster.directory().join("version-4");
+    crate::support::compile_fake_enclave(&path, 1, 4);
     let output = cluster.run(&["upgrade", &sign_binary(&cluster, &path, "2")]);
-    assert_refusal(output, "cannot serve this volume's cache array");
+    assert_refusal(output, "this command needs version 5 or later");
     assert!(cluster.get_status().iter_members().all(|member| member.restart_count == 0));
 }
 
@@ -155,7 +155,7 @@ fn a_build_that_does_not_start_costs_no_slot_and_is_reverted() {
     std::fs::copy("/bin/false", &broken_path).unwrap();
     assert_refusal(
         cluster.run(&["upgrade", &sign_binary(&cluster, &broken_path, "2")]),
-        "failed a trial run",
+        "fails with --protocol-versions",
     );
     assert!(cluster.get_status().iter_members().all(|member| member.restart_count == 0));
 

@@ -50,7 +50,7 @@ fn flip_bit(path: &Path, step: &Step) -> io::Result<()> {
 /// Returns the number of damaged files. Damaged keys or a damaged drain would need an operator.
 fn damage_files(machine: &Machine, step: &Step) -> Result<usize> {
     let builds = fs::read_dir(machine.directory.join("builds")).into_iter().flatten().flatten();
-    let host_paths = ["state.json", "votes.json", "standbys.json", "enclaves.json"]
+    let host_paths = ["state.json", "votes.json", "standbys.json"]
         .map(|name| get_state_path(machine).with_file_name(name));
     let mut file_count = 0;
     for path in builds.map(|build| build.path().join("ramvault-enclave")).chain(host_paths) {

@@ -10,9 +10,6 @@ use crate::placement::Candidate;
 use crate::status::Presence;
 use crate::{ClusterStatus, HostConfig, Layout, SlotId};
 
-/// Bounds the shared part of a member's resident memory, for a daemon that reports no capacity.
-const MAX_CODE_BYTES: u64 = 8 << 20;
-
 /// Returns the memory of one member, by array.
 pub(super) fn compute_member_bytes(layout: &Layout, get_bytes: fn(MemoryPlan) -> u64) -> Vec<u64> {
     layout.arrays.iter().map(|array| array.compute_member_bytes(get_bytes)).collect()
@@ -42,10 +39,7 @@ pub(super) fn describe_target(
     status: &ClusterStatus,
 ) -> Candidate {
     let reported = status.hosts.iter().find(|other| other.name == host.name);
-    let members = status.iter_members().filter(|member| member.host == host.name);
-    let private_bytes: u64 = members.map(|member| member.resident_bytes.saturating_sub(MAX_CODE_BYTES)).sum();
-    let capacity_bytes = reported
-        .map(|host| host.memory_capacity_bytes.unwrap_or(host.available_memory_bytes + private_bytes));
+    let capacity_bytes = reported.and_then(|host| host.memory_capacity_bytes);
     let mut candidate = create_candidate(host, capacity_bytes.unwrap_or(0));
     let relay_port = reported.and_then(|status| status.relay_port);
     if host.get_port_range().zip(relay_port).is_some_and(|(ports, port)| ports.contains(&port)) {

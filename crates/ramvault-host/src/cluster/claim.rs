@@ -52,11 +52,7 @@ impl HostSet {
     pub fn publish_first_layout(&self, layout: Arc<Layout>, creation_id: u64) -> Result<()> {
         let apply_layout = move |client: &HostClient| {
             let (layout, creation_id) = (layout.clone(), Some(creation_id));
-            client.send_request::<()>(Request::ApplyLayout {
-                layout,
-                creation_id,
-                checked_slots: Some(Vec::new()),
-            })
+            client.send_request::<()>(Request::ApplyLayout { layout, creation_id })
         };
         let result = self.run_on_hosts(|_| true, apply_layout).map(drop);
         result.context(

@@ -1,7 +1,5 @@
 //! Decides the next generation of the layout with the hosts, and publishes it.
 
-mod legacy_hosts;
-
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use super::{Cluster, STATUS_TIMEOUT, is_reachable};
 use crate::agreement::{Acceptor, Ballot, BallotOutcome, Phase, Vote, is_acceptor, run_ballot};
 use crate::control::{ChangeRequest, REQUEST_TIMEOUT, Request, generate_random_id, query_hosts};
-use crate::{ClusterStatus, Layout, SlotId};
+use crate::{ClusterStatus, Layout};
 
 /// Covers a reinstalled host's recovery of its votes, which it tries every 5 s.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -35,7 +33,7 @@ impl Cluster {
         }
     }
 
-    /// Release 0.1.0 stores neither a signature nor a checksum, so only the hosts' copies can reveal damage.
+    /// An endorsed layout may have neither a signature nor a checksum, so only the hosts' copies can reveal damage.
     fn check_unsigned_layout(&self) -> Result<()> {
         let layout = self.get_layout();
         if layout.signature.is_some() {
@@ -90,27 +88,12 @@ impl Cluster {
         Ok(())
     }
 
-    /// Sends `layout` to every host that `status` reached. A host that fails fetches it later, so that is
-    /// no error, except from release 0.1.0, which would then end its members unchecked.
-    pub(super) fn publish_layout(
-        &self,
-        layout: Arc<Layout>,
-        status: &ClusterStatus,
-        checked_slots: Vec<SlotId>,
-    ) -> Result<()> {
-        self.check_legacy_hosts(&layout, status)?;
+    /// Sends `layout` to every host that `status` reached. A host that fails fetches it later.
+    pub(super) fn publish_layout(&self, layout: Arc<Layout>, status: &ClusterStatus) {
         let clients = self.hosts.create_clients(|host| is_reachable(status, &host.name));
-        let is_legacy: Vec<_> =
-            clients.iter().map(|client| is_legacy_host(status, &client.host.name)).collect();
-        let results = query_hosts(clients, REQUEST_TIMEOUT, move |client| {
-            let (layout, checked_slots) = (layout.clone(), Some(checked_slots.clone()));
-            client.send_request::<()>(Request::ApplyLayout { layout, creation_id: None, checked_slots })
+        query_hosts(clients, REQUEST_TIMEOUT, move |client| {
+            client.send_request::<()>(Request::ApplyLayout { layout: layout.clone(), creation_id: None })
         });
-        results
-            .into_iter()
-            .zip(is_legacy)
-            .filter(|(_, is_legacy)| *is_legacy)
-            .try_for_each(|(result, _)| result)
     }
 
     /// Returns the decided layout after it has published and adopted it. Without `layout`, there may be none.
@@ -124,17 +107,14 @@ impl Cluster {
         loop {
             // Each ballot signs again, because the key may have been rotated since the last one.
             layout.iter_mut().try_for_each(|layout| self.hosts.keyring.sign_layout(Arc::make_mut(layout)))?;
-            // An acceptor applies `base`, and a host of release 0.1.0 then fetches it from there.
-            self.check_legacy_hosts(base, status)?;
             let mut errors = Vec::new();
             let request_votes = |phase| self.request_votes(base, phase, status, &mut errors);
-            let confirm_votes =
-                |phase: &Phase, names: &[String]| self.confirm_votes(base, phase, names, status);
+            let confirm_votes = |phase: &Phase, names: &[String]| self.confirm_votes(base, phase, names);
             match run_ballot(base, ballot, layout.clone(), request_votes, confirm_votes) {
                 BallotOutcome::Undecided => return Ok(None),
                 BallotOutcome::Decided(decided) => {
                     // Saved last, so that the directory never has a generation that no host knows.
-                    self.publish_layout(decided.clone(), status, Vec::new())?;
+                    self.publish_layout(decided.clone(), status);
                     return self.adopt_layout(decided.clone()).map(|()| Some(decided));
                 }
                 BallotOutcome::NoMajority { round }
@@ -166,11 +146,7 @@ impl Cluster {
         let clients = self
             .hosts
             .create_clients(|host| is_acceptor(base, &host.name) && is_reachable(status, &host.name));
-        // Release 0.1.0 cannot vote. It takes the first layout of each generation, as it always has.
-        let (legacy_clients, clients): (Vec<_>, _) =
-            clients.into_iter().partition(|client| is_legacy_host(status, &client.host.name));
-        let mut votes: Vec<_> =
-            legacy_clients.into_iter().map(|client| (client.host.name, Vote::Granted(None))).collect();
+        let mut votes = Vec::new();
         let request = ChangeRequest::CastVote { base: base.clone(), phase };
         let timeout = compute_vote_timeout(base, clients.len());
         let results = query_hosts(clients, timeout, move |client| {
@@ -186,23 +162,14 @@ impl Cluster {
     }
 
     /// Returns those of `names` that still have their vote in `phase`.
-    fn confirm_votes(
-        &self,
-        base: &Layout,
-        phase: &Phase,
-        names: &[String],
-        status: &ClusterStatus,
-    ) -> Vec<String> {
-        let clients = self
-            .hosts
-            .create_clients(|host| names.contains(&host.name) && !is_legacy_host(status, &host.name));
+    fn confirm_votes(&self, base: &Layout, phase: &Phase, names: &[String]) -> Vec<String> {
+        let clients = self.hosts.create_clients(|host| names.contains(&host.name));
         let timeout = compute_vote_timeout(base, clients.len());
         let results = query_hosts(clients, timeout, |client| {
             Ok((client.host.name.clone(), client.send_request::<Acceptor>(Request::GetVotes)?))
         });
         let confirmed = results.into_iter().flatten().filter(|(_, acceptor)| acceptor.has_vote(base, phase));
-        let legacy_names = names.iter().filter(|name| is_legacy_host(status, name)).cloned();
-        confirmed.map(|(name, _)| name).chain(legacy_names).collect()
+        confirmed.map(|(name, _)| name).collect()
     }
 
     fn check_vote(&self, base: &Layout, vote: Vote) -> Result<Vote> {
@@ -238,11 +205,6 @@ fn check_volume_exists(status: &ClusterStatus) -> Result<()> {
 fn compute_vote_timeout(base: &Layout, host_count: usize) -> Duration {
     let total_bytes = 2 * host_count * serde_json::to_vec(base).expect("a layout serializes").len();
     REQUEST_TIMEOUT.min(VOTE_TIMEOUT + Duration::from_secs((total_bytes / MIN_LINK_BYTES_PER_SECOND) as u64))
-}
-
-/// Returns whether the host answered as release 0.1.0, which ends a member as soon as a layout changes its slot.
-pub(super) fn is_legacy_host(status: &ClusterStatus, host_name: &str) -> bool {
-    status.hosts.iter().any(|host| host.name == host_name && host.error.is_none() && host.version.is_none())
 }
 
 pub(super) fn draw_backoff(maximum: Duration) -> Duration {

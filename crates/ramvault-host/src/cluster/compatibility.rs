@@ -1,27 +1,16 @@
 //! Refuses a build that could not open a session with the running ones.
 
-mod trial;
-
 use std::collections::BTreeMap;
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use ramvault_channel::{Measurement, ReleaseCertificate, VersionRange};
-use ramvault_protocol::Release;
-use trial::run_trial_enclave;
+use ramvault_protocol::{MIN_PROTOCOL_VERSION, Release};
 
 use super::{Cluster, is_reachable};
 use crate::ClusterStatus;
 use crate::system::query_program;
 
 const VERSIONS_OPTION: &str = "--protocol-versions";
-/// The versions of a build that lacks that option.
-const FIRST_RELEASE_VERSIONS: VersionRange = VersionRange { min: 1, max: 1 };
-
-/// Returns false also for a build that this machine cannot run.
-pub(super) fn is_first_release(path: &Path) -> bool {
-    matches!(query_program(path, &[VERSIONS_OPTION]), Ok(None))
-}
 
 impl Cluster {
     /// The cluster directory has the build of `certificate`.
@@ -33,9 +22,8 @@ impl Cluster {
         let (layout, versions) =
             (self.get_layout(), self.read_protocol_versions(certificate.release, certificate.measurement)?);
         ensure!(
-            versions != FIRST_RELEASE_VERSIONS
-                || layout.arrays.iter().all(|array| array.genesis.geometry.has_spares()),
-            "release {} supports only protocol version 1, which cannot serve this volume's cache array",
+            versions.max >= MIN_PROTOCOL_VERSION,
+            "release {} supports protocol versions {versions}, and this command needs version {MIN_PROTOCOL_VERSION} or later",
             certificate.release
         );
         // A build that no voter runs may be the mistake that this upgrade reverts.
@@ -64,12 +52,9 @@ impl Cluster {
         let path = self.directory().get_executable_path(measurement);
         let output = query_program(&path, &[VERSIONS_OPTION])
             .with_context(|| format!("cannot run {} to read its protocol versions", path.display()))?;
-        let Some(output) = output else {
-            run_trial_enclave(&path, measurement).with_context(|| {
-                format!("release {release} failed a trial run on this machine, so no member was stopped")
-            })?;
-            return Ok(FIRST_RELEASE_VERSIONS);
-        };
+        let output = output.with_context(|| {
+            format!("release {release} fails with {VERSIONS_OPTION}, so no member was stopped")
+        })?;
         let parse_range = || {
             let (min, max) = output.trim().split_once(' ')?;
             Some(VersionRange { min: min.parse().ok()?, max: max.parse().ok()? })

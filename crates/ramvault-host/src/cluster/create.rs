@@ -128,23 +128,13 @@ impl Cluster {
         }
         options.standby_policy.validate()?;
         build.check_signer(&directory.load_public_key(KeyKind::Release)?)?;
-        let (mut options, placement) = hosts.plan_placement(options)?;
+        let (options, placement) = hosts.plan_placement(options)?;
         let host_bytes = options.compute_host_bytes(&placement)?;
         let (layout, creation_id) = hosts.run_with_claim(|creation_id| {
             let mut slot_counts = BTreeMap::new();
             placement.iter().flatten().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
             hosts.check_reachability(&slot_counts, &Default::default())?;
             directory.store_executable(build.executable())?;
-            // Release 0.1.0 knows no geometry without spares. The one with spares has the same slots and less memory.
-            let path = directory.get_executable_path(build.certificate().measurement);
-            if let Some(geometry) = options.cache_geometry.filter(|geometry| !geometry.has_spares())
-                && super::compatibility::is_first_release(&path)
-            {
-                let (data_count, shard_bytes) =
-                    (Geometry::STANDARD.data_count(), Geometry::STANDARD.shard_bytes());
-                options.cache_geometry =
-                    Some(Geometry::new(data_count, geometry.loss_tolerance(), shard_bytes)?);
-            }
             progress("uploading the build", 0, 1);
             hosts.distribute_build(build.certificate().measurement, |_| true)?;
             hosts.claim_memory(creation_id, &host_bytes)?;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::{Cluster, POLL_INTERVAL};
 use crate::control::{ChangeRequest, HostReport, Request};
-use crate::{ArrayRole, ArrayState, ArrayStatus, ClusterStatus, SlotId, SlotStatus};
+use crate::{ArrayState, ArrayStatus, ClusterStatus, SlotId, SlotStatus};
 
 impl Cluster {
     /// Has blank enclaves replace the present members of `slots`, and returns once the array has admitted them or is lost.
@@ -14,7 +14,6 @@ impl Cluster {
         let (start, status, layout) = (Instant::now(), self.get_status(), self.get_layout());
         self.check_standby_hosts(&layout, &status)?;
         let answers = self.collect_slot_answers(&status)?;
-        let has_cache = layout.arrays.iter().any(|array| array.role == ArrayRole::Cache);
         let mut declarations = Vec::new();
         for &id in slots {
             ensure!(layout.has_slot(id), "the volume has no {id}");
@@ -25,10 +24,8 @@ impl Cluster {
                 find_silent_occupancy(array, &answers, id)?,
                 self.hosts.create_client(host),
             ));
-            let loss_tolerance = layout.arrays[id.array].genesis.geometry.loss_tolerance();
             ensure!(
-                array.state <= ArrayState::Degraded
-                    || (!has_cache && completes_loss(array, slots, loss_tolerance)),
+                array.state <= ArrayState::Degraded,
                 "array {} has only {} reachable voters, too few to refill from",
                 id.array,
                 array.count_voters()
@@ -66,15 +63,6 @@ impl Cluster {
         )?;
         Ok(reports.into_iter().flat_map(|report| report.slots).collect())
     }
-}
-
-/// Returns whether the array is lost by `slots` together with earlier exits. Without a cache array, signers attach
-/// the other homes only while they see that. With no earlier exit, a partition is the likelier cause.
-fn completes_loss(array: &ArrayStatus, slots: &[SlotId], loss_tolerance: usize) -> bool {
-    let has_exited = |member: &SlotStatus| member.report.is_blank && !member.report.may_have_incumbent;
-    let dead_members =
-        array.members.iter().filter(|member| has_exited(member) || slots.contains(&member.get_id()));
-    array.members.iter().any(has_exited) && dead_members.count() > loss_tolerance
 }
 
 /// Returns the join segment of the member of `id`, or refuses if anything shows that it is alive or needed.

@@ -19,13 +19,6 @@ use crate::{ArrayLayout, ClusterDirectory, Deployment, LOCAL_HOST_NAME, Layout};
 
 const HOST_EXIT_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Lets each host repeat the check for a signer at the moment at which it erases.
-struct SignerCheck {
-    max_epoch: Epoch,
-    /// The hosts of release 0.1.0, which lack the request.
-    legacy_hosts: BTreeSet<String>,
-}
-
 impl Cluster {
     /// Erases the volume, even a partly created one, and then removes its credential. Unless `is_forced`,
     /// it erases nothing while a signer may be connected or a migration unfinished.
@@ -107,7 +100,7 @@ fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Optio
     hosts.volume_id = Some(layout.volume_id);
     let volume = VolumeIdentity::from_layout(&layout);
     let cluster = Cluster::new(hosts, Arc::new(layout));
-    let signer_check = if is_forced {
+    let max_epoch = if is_forced {
         // The newest layout names the hosts that must be erased.
         cluster.get_status();
         None
@@ -123,7 +116,7 @@ fn erase_on_hosts(directory: &ClusterDirectory, is_forced: bool) -> Result<Optio
         "hosts {unlisted_hosts:?} have slots or standbys but are not in hosts.toml; nothing was erased. List them, or pass \
          --force to erase the other hosts"
     );
-    cluster.hosts.erase_hosts(volume.list_array_ids(), signer_check)?;
+    cluster.hosts.erase_hosts(volume.list_array_ids(), max_epoch)?;
     ensure!(
         unlisted_hosts.is_empty(),
         "hosts {unlisted_hosts:?} were not erased, because they are not in hosts.toml; list them and run `down` \
@@ -141,16 +134,11 @@ fn confirm_erasure(volume: &VolumeIdentity, directory: &ClusterDirectory) -> Res
     if volume.check_no_member_answers()? { Ok(()) } else { directory.remove_volume_files(None) }
 }
 
-fn check_volume_is_unused(cluster: &Cluster, volume: &VolumeIdentity) -> Result<SignerCheck> {
-    let mut legacy_hosts = BTreeSet::new();
-    let usage = Usage::wait_for_no_signer(volume, || {
-        let status = cluster.get_status();
-        let hosts = status.hosts.iter().filter(|host| host.error.is_none() && host.version.is_none());
-        legacy_hosts = hosts.map(|host| host.name.clone()).collect();
-        Ok(Usage::from_status(&status))
-    })?;
+/// Returns the highest epoch, with which each host repeats the check for a signer at the moment at which it erases.
+fn check_volume_is_unused(cluster: &Cluster, volume: &VolumeIdentity) -> Result<Epoch> {
+    let usage = Usage::wait_for_no_signer(volume, || Ok(Usage::from_status(&cluster.get_status())))?;
     usage.check_no_migration(volume, cluster.directory(), || cluster.probe_lifecycle())?;
-    Ok(SignerCheck { max_epoch: usage.get_max_epoch(), legacy_hosts })
+    Ok(usage.get_max_epoch())
 }
 
 impl HostSet {
@@ -185,17 +173,15 @@ impl HostSet {
     }
 
     /// Returns once every host has reported that it erased its slots, and that it runs no enclave.
-    fn erase_hosts(&self, array_ids: Vec<ArrayId>, signer_check: Option<SignerCheck>) -> Result<()> {
+    fn erase_hosts(&self, array_ids: Vec<ArrayId>, max_epoch: Option<Epoch>) -> Result<()> {
         self.run_on_every_host(move |client| {
             let create_request = |max_epoch| {
                 Request::Change(ChangeRequest::EraseArrays { array_ids: array_ids.clone(), max_epoch })
             };
-            if let Some(check) =
-                signer_check.as_ref().filter(|check| !check.legacy_hosts.contains(&client.host.name))
-            {
-                client.send_request::<()>(create_request(Some(check.max_epoch)))?;
+            if max_epoch.is_some() {
+                client.send_request::<()>(create_request(max_epoch))?;
             }
-            // Only `EraseVolume` ends a local host, and is known to release 0.1.0. A host without a layout needs the other.
+            // Only `EraseVolume` ends a local host. A host without a layout needs the other.
             let request = create_request(None);
             let result = client.send_request::<()>(Request::EraseVolume);
             result.or_else(|error| client.send_request(request).map_err(|_| error))

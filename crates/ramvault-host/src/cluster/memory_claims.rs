@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 
 use super::{Cluster, HostSet, is_reachable};
-use crate::control::{ChangeRequest, HostClient, HostReport, Request, generate_random_id};
+use crate::control::{ChangeRequest, HostClient, Request, generate_random_id};
 use crate::{ClusterStatus, Layout};
 
 impl HostSet {
@@ -16,13 +16,8 @@ impl HostSet {
         }
         let send_claims = |claims: BTreeMap<String, u64>| {
             let send_claim = move |client: &HostClient| {
-                let report: HostReport =
-                    client.send_request(Request::GetStatus { known_generation: u64::MAX })?;
-                if !report.supports_memory_claims {
-                    return Ok(());
-                }
                 let bytes = claims.get(&client.host.name).copied().unwrap_or(0);
-                client.send_request(Request::Change(ChangeRequest::ClaimMemory { claim_id, bytes }))
+                client.send_request::<()>(Request::Change(ChangeRequest::ClaimMemory { claim_id, bytes }))
             };
             self.run_on_hosts(|host| host_bytes.contains_key(&host.name), send_claim).map(drop)
         };

@@ -16,7 +16,6 @@ mod relocate;
 mod replace;
 mod restart;
 mod rotate;
-mod scrub_monitor;
 mod standbys;
 mod unlisted_hosts;
 mod upgrade;

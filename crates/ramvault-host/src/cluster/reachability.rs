@@ -18,7 +18,7 @@ impl HostSet {
     /// Fails unless the hosts of `new_slot_counts` and those of `peer_names` reach the ports that the former will
     /// give their new slots, and the former reach the running members of the latter.
     ///
-    /// A host that does not answer takes no part, and neither does one of release 0.1.0, which cannot probe.
+    /// A host that does not answer takes no part.
     pub(super) fn check_reachability(
         &self,
         new_slot_counts: &BTreeMap<String, usize>,
@@ -83,7 +83,7 @@ fn list_probers_and_voters(clients: Vec<HostClient>) -> (BTreeSet<String>, Targe
     });
     let (mut probers, mut members) = (BTreeSet::new(), Targets::new());
     for (name, report) in reports.into_iter().flatten() {
-        probers.extend(report.version.map(|_| name.clone()));
+        probers.insert(name.clone());
         let voters = report.slots.iter().filter(|slot| slot.is_voter());
         members.insert(name, voters.map(|slot| Probe { address: slot.address, greeting: None }).collect());
     }

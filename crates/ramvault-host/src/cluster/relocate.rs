@@ -9,7 +9,7 @@ use ramvault_transport::MAX_SESSION_SILENCE;
 
 use super::capacity::{compute_member_bytes, describe_target};
 use super::margin::get_attainable_margin;
-use super::replace::{Replacement, has_no_member, has_session, is_down, supports_prefill};
+use super::replace::{Replacement, has_no_member, has_session, is_down};
 use super::standbys::may_have_unseen_enclave;
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
 use crate::control::{HostReport, Request};
@@ -99,7 +99,7 @@ impl Cluster {
             self.hosts
                 .distribute_build(measurement, |host| targets.values().any(|name| *name == host.name))?;
         }
-        self.publish_layout(layout.clone(), &status, Vec::new())?;
+        self.publish_layout(layout.clone(), &status);
 
         let mut move_slot = |layout: &mut Layout, slot: SlotId, status: &ClusterStatus| -> Result<()> {
             let target = self.hosts.create_client(self.deployment().get_host(queue.take_target(slot))?);
@@ -124,7 +124,7 @@ impl Cluster {
             for &id in &slots {
                 let margin = get_attainable_margin(&next_layout, &status, id, options.margin);
                 // The member may be alive behind a partition, so it stays listed until its successor has filled.
-                let prefill = supports_prefill(&status, id.array).then_some(PrefillKind::Successor);
+                let prefill = Some(PrefillKind::Successor);
                 let member = next_layout.get_member_mut(id);
                 (member.leave_margin, member.join_margin, member.prefill) = (Some(margin), None, prefill);
             }
@@ -187,7 +187,6 @@ impl Cluster {
         }
         let is_moved = |&(id, member): &(SlotId, &MemberLayout)| {
             let is_blocked = unreachable_addresses.contains(&member.address)
-                || status.arrays[id.array].members[usize::from(id.slot)].report.lacks_dial_test
                 || status.arrays[id.array].standbys.iter().any(|standby| {
                     standby.slot == Some(id.slot) && standby.layout_host_crash_loop_cause.is_some()
                 });
@@ -347,19 +346,10 @@ impl Cluster {
         target_names: &[String],
     ) -> Result<BTreeMap<SlotId, String>> {
         let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
-        // It drops the standbys from its layout, so its enclave would remove a member that runs on one.
-        let is_too_old = |name: &str| {
-            layout.iter_standbys().next().is_some()
-                && status.hosts.iter().any(|host| host.name == name && host.has_old_build())
-        };
         for name in target_names {
             let name = &self.deployment().get_host(name)?.name;
             ensure!(name != source, "host {name} is both the source and a target");
             ensure!(is_reachable(status, name), "target host {name} is unreachable; see `ramvault status`");
-            ensure!(
-                !is_too_old(name),
-                "the daemon of target host {name} predates standbys; install this release there"
-            );
             ensure!(
                 !is_drained(status, name),
                 "target host {name} is drained; see `ramvault restart-host --undrain`"
@@ -370,11 +360,7 @@ impl Cluster {
             let is_available = is_reachable(status, &host.name) && !is_drained(status, &host.name);
             // A slot on a standby moves only if it cannot return to its own host.
             let is_own_host = slots.iter().any(|&id| layout.get_member(id).host == host.name);
-            host.name != source
-                && !is_own_host
-                && is_available
-                && !is_too_old(&host.name)
-                && (is_named || target_names.is_empty())
+            host.name != source && !is_own_host && is_available && (is_named || target_names.is_empty())
         };
         let hosts = self.deployment().hosts.iter().filter(is_target);
         let candidates: Vec<_> =
@@ -467,13 +453,6 @@ fn check_source(status: &ClusterStatus, source: &str, is_dead: bool) -> Result<(
             array.state <= ArrayState::Degraded,
             "array {index} has only {} reachable voters, too few to refill from; bring unreachable hosts back first",
             array.count_voters()
-        );
-        // Without a prefill, a successor removes the member that may have a damaged sector's last needed shard.
-        ensure!(
-            array.loss_tolerance >= 0 || supports_prefill(status, index),
-            "array {index} has only {} voters without damaged sectors; bring unreachable hosts back, or write those \
-             sectors first",
-            array.count_healthy()
         );
     }
     Ok(())

@@ -8,12 +8,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use ramvault_protocol::{PrefillKind, Release};
 
-use super::commit::{CONFLICT_MESSAGE, is_legacy_host};
+use super::commit::CONFLICT_MESSAGE;
 use super::margin::get_attainable_margin;
-use super::scrub_monitor::ScrubMonitor;
 use super::{Cluster, CrashLoopMonitor, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostReport, Request};
-use crate::{ArrayStatus, ClusterStatus, HostStatus, Layout, MemberState, SlotId, SlotStatus};
+use crate::{ArrayStatus, ClusterStatus, Layout, MemberState, SlotId, SlotStatus};
 
 /// How long a successor may make no progress while its array receives messages that it cannot decode.
 const INCOMPATIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,44 +51,26 @@ pub(super) fn has_no_member(status: &ClusterStatus, member: &SlotStatus) -> bool
 /// A daemon that was started from another directory does not know its predecessor's enclaves, but their peers do.
 pub(super) fn has_session(status: &ClusterStatus, member: &SlotStatus) -> bool {
     status.arrays[member.array].members.iter().any(|peer| {
-        peer.has_answered()
-            && peer.is_voter()
-            && !peer.is_legacy
-            && !peer.report.disconnected_slots.contains(&member.slot)
+        peer.has_answered() && peer.is_voter() && !peer.report.disconnected_slots.contains(&member.slot)
     })
 }
 
 /// Returns whether waiting for the member to vote is pointless. It may be a voter that is paused or cut off.
-/// A host of release 0.1.0 would end a member that is only slow to answer.
 pub(super) fn is_down(status: &ClusterStatus, member: &SlotStatus) -> bool {
-    let asks_permission = is_reachable(status, &member.host) && !is_legacy_host(status, &member.host);
-    member.crash_loop_cause.is_some() || (!member.is_voter() && asks_permission && !member.is_legacy)
-}
-
-/// Hosts and enclaves from before standbys cannot take part in a prefill.
-pub(super) fn supports_prefill(status: &ClusterStatus, array: usize) -> bool {
-    !status.arrays[array].members.iter().any(SlotStatus::has_old_build)
-        && !status.hosts.iter().any(HostStatus::has_old_build)
-}
-
-/// Without memory for a successor, a daemon of release 0.2.0 stops a voter although the layout does not name it.
-fn stops_unnamed_voters(status: &ClusterStatus, host_name: &str) -> bool {
-    let host = status.hosts.iter().find(|host| host.name == host_name);
-    host.and_then(|host| host.version.as_ref()).is_some_and(|version| version.starts_with("0.2."))
+    member.crash_loop_cause.is_some() || (!member.is_voter() && is_reachable(status, &member.host))
 }
 
 /// Returns how the successor of `member` fills before it joins.
 fn choose_prefill(status: &ClusterStatus, member: &SlotStatus, is_moved: bool) -> Option<PrefillKind> {
     let may_vote =
         member.pid.is_some() && member.report.state == MemberState::Unreachable && !is_empty(status, member);
-    let kind = match member.is_voter() {
+    match member.is_voter() {
         true => Some(PrefillKind::Successor),
         // It may be a voter that is paused, or that a probe has missed. Its host starts the successor once it answers.
         false if !is_moved && may_vote => Some(PrefillKind::Successor),
         // No copy may reach it, so it leaves without waiting for one. On the same host it would keep its port.
         false => (is_moved && !is_empty(status, member)).then_some(PrefillKind::Standby),
-    };
-    kind.filter(|_| supports_prefill(status, member.array))
+    }
 }
 
 /// Returns the members of `array` beside which all others have settled.
@@ -107,15 +88,12 @@ fn select_slots(
     pending: &BTreeSet<SlotId>,
     has_margin: impl Fn(&SlotStatus) -> bool,
 ) -> Vec<SlotId> {
-    // A host of release 0.1.0 that missed a layout would later restart its slot on top of the next one.
-    let are_hosts_reachable = status.iter_members().all(|member| is_reachable(status, &member.host));
     let is_pending = |member: &&SlotStatus| pending.contains(&member.get_id());
     let down = status
         .iter_members()
         .filter(is_pending)
         .filter(|member| is_down(status, member) && has_margin(member));
-    let arrays = status.arrays.iter().filter(|_| are_hosts_reachable);
-    let next = arrays.filter_map(|array| iter_replaceable(layout, array).find(is_pending));
+    let next = status.arrays.iter().filter_map(|array| iter_replaceable(layout, array).find(is_pending));
     BTreeSet::from_iter(down.chain(next).map(SlotStatus::get_id)).into_iter().collect()
 }
 
@@ -127,7 +105,6 @@ fn select_unnamed_voters(layout: &Layout, status: &ClusterStatus, release: Relea
             let planned = layout.get_member(member.get_id());
             let leave = member.pending_leave.as_ref();
             member.is_voter()
-                && !member.is_legacy
                 && member.release != release
                 && planned.certificate.release == release
                 && leave.is_some_and(|leave| leave.successor.is_none())
@@ -180,38 +157,18 @@ impl Cluster {
         let mut pending: BTreeSet<_> = slots.iter().copied().collect();
         let (mut generation, mut last_change) = (base_generation, Instant::now());
         let (mut joiners, mut crash_loops) = (JoinerMonitor::default(), CrashLoopMonitor::default());
-        let mut scrubs = ScrubMonitor::default();
         loop {
             let (status, base) = (self.get_status(), self.get_layout());
             ensure!(base.generation == generation, CONFLICT_MESSAGE);
             release.map_or(Ok(()), |release| check_min_release(&status, release))?;
-            scrubs.record_status(&base, &status);
             let get_member = |id: SlotId| &status.arrays[id.array].members[usize::from(id.slot)];
-            let may_stop = |id: SlotId| scrubs.may_stop_member(&status, get_member(id));
-            let may_stop_at_commit = |id: SlotId| {
-                !supports_prefill(&status, id.array)
-                    || (release.is_some() && stops_unnamed_voters(&status, &get_member(id).host))
-            };
-            let stopping_first = slots.iter().map(|&id| get_member(id)).filter(|member| {
-                let lacks_successor =
-                    member.pending_leave.as_ref().is_some_and(|leave| leave.successor.is_none());
-                lacks_successor || (pending.contains(&member.get_id()) && may_stop_at_commit(member.get_id()))
-            });
-            let scrub_obstacle = scrubs.find_obstacle(&status, stopping_first);
-            let step = if scrub_obstacle.is_some() { "waiting for the scrub" } else { "replacing members" };
-            progress(step, (slots.len() - pending.len()) as u64, slots.len() as u64);
-            // Without a prefill the successor removes a silent member, and voters of 0.1.0 ignore its margin.
+            progress("replacing members", (slots.len() - pending.len()) as u64, slots.len() as u64);
             let mut selected = select_slots(&base, &status, &pending, |member| {
-                self.plan_join_margin(&base, &status, member, margin).is_ok_and(|join_margin| {
-                    supports_prefill(&status, member.array)
-                        || is_empty(&status, member)
-                        || status.arrays[member.array].loss_tolerance >= join_margin.into()
-                })
+                self.plan_join_margin(&base, &status, member, margin).is_ok()
             });
-            selected.retain(|&id| !may_stop_at_commit(id) || may_stop(id));
             if let Some(release) = release {
                 let mut unnamed = select_unnamed_voters(&base, &status, release);
-                unnamed.retain(|&id| may_stop(id) && selected.iter().all(|other| other.array != id.array));
+                unnamed.retain(|&id| selected.iter().all(|other| other.array != id.array));
                 limit_untested_release(&mut selected, &base, &status, release);
                 selected.extend(unnamed);
             }
@@ -231,11 +188,6 @@ impl Cluster {
                     planned.join_margin = join_margin.ok().or(planned.leave_margin);
                     planned.prefill =
                         choose_prefill(&status, member, planned.host != base.get_member(id).host);
-                    // A host without memory for the successor stops a named voter. `select_unnamed_voters` names it later.
-                    let may_vote = member.has_answered() || planned.prefill == Some(PrefillKind::Successor);
-                    if release.is_some() && may_vote && !may_stop(id) {
-                        planned.abandoned_join_segment = base.get_member(id).abandoned_join_segment;
-                    }
                     pending.remove(&id);
                 }
                 self.commit_layout(&base, layout, &status)?;
@@ -256,12 +208,8 @@ impl Cluster {
             }
             crash_loops.check_members(blockers.iter().copied())?;
             joiners.check_progress(&status)?;
-            self.replace_legacy_members(&base, &status, &scrubs)?;
             if last_change.elapsed() >= timeout {
-                // The host of a voter that waits for the scrub would blame an older command.
-                let blocker =
-                    blockers.iter().find(|member| scrub_obstacle.is_none() || member.pending_leave.is_none());
-                let cause = blocker.map(|member| self.describe_blocker(&status, member)).or(scrub_obstacle);
+                let cause = blockers.first().map(|member| self.describe_blocker(&status, member));
                 let cause = cause.as_deref().unwrap_or("a host does not answer");
                 bail!(
                     "stopped after {timeout:?} with {} members left to replace, because {cause}; run the command again \
@@ -291,32 +239,6 @@ impl Cluster {
         let others = status.arrays[member.array].members.iter().filter(is_silent).map(|other| other.slot);
         let slots = Vec::from_iter(BTreeSet::from_iter(others.chain([member.slot])));
         self.plan_margin(layout, status, member.array, &slots, margin)
-    }
-
-    /// An enclave of release 0.1.0 cannot ask to leave, so a newer host ends it on this check alone.
-    fn replace_legacy_members(
-        &self,
-        layout: &Layout,
-        status: &ClusterStatus,
-        scrubs: &ScrubMonitor,
-    ) -> Result<()> {
-        let replaceable = status.arrays.iter().flat_map(|array| iter_replaceable(layout, array));
-        let has_legacy_members = status.iter_members().any(|member| member.is_legacy);
-        // After a move the status shows the successor, so the build on the previous host is unknown.
-        let is_displaced = |member: &SlotStatus| {
-            let slot_hosts = &status.arrays[member.array].slot_hosts;
-            !member.is_voter() && slot_hosts.list_slots(|host| host != member.host).contains(&member.slot)
-        };
-        let is_selected = |member: &&SlotStatus| {
-            let lacks_prefill = layout.get_member(member.get_id()).prefill.is_none();
-            // A displaced member reports no scrub. The command that moved its slot has waited for one.
-            let may_stop = is_displaced(member) || scrubs.may_stop_member(status, member);
-            may_stop
-                && !is_settled(layout, member)
-                && (has_legacy_members || (lacks_prefill && is_displaced(member)))
-        };
-        let slots: Vec<_> = replaceable.filter(is_selected).map(SlotStatus::get_id).collect();
-        if slots.is_empty() { Ok(()) } else { self.publish_layout(self.get_layout(), status, slots) }
     }
 
     fn describe_blocker(&self, status: &ClusterStatus, member: &SlotStatus) -> String {

@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use serde::de::DeserializeOwned;
 
-use super::commit::{draw_backoff, is_legacy_host};
-use super::scrub_monitor::ScrubMonitor;
+use super::commit::draw_backoff;
 use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{
     ChangeRequest, DrainedHost, HostClient, HostReport, LEASE_DURATION, Request, query_hosts,
@@ -57,7 +56,7 @@ impl Cluster {
         let client = &self.create_maintenance_client(name)?;
         let (name, start) = (&client.host.name, Instant::now());
         let (mut is_requested, mut must_back_off) = (false, false);
-        let (mut drained_slots, mut scrubs) = (DrainedSlots::default(), ScrubMonitor::default());
+        let mut drained_slots = DrainedSlots::default();
         loop {
             let mut status = self.get_status();
             drained_slots.remove_unknown_hosts(&mut status, name);
@@ -72,13 +71,6 @@ impl Cluster {
                 true => find_shortage(&status, name, &margins),
                 false => Some(DRAIN_QUORUM_MESSAGE.to_owned()),
             };
-            scrubs.record_status(&self.get_layout(), &status);
-            // A silent member leaves once it answers. After the request, it has passed this check and may be exiting.
-            let leaving = status.iter_members().filter(|member| {
-                member.host == *name && (member.has_answered() || (member.pid.is_some() && !is_requested))
-            });
-            let scrub_obstacle = scrubs.find_obstacle(&status, leaving);
-            let shortage = shortage.or(scrub_obstacle.inspect(|_| progress("waiting for the scrub", 0, 1)));
             if shortage.is_some() {
                 must_back_off = true;
                 if std::mem::take(&mut is_requested) {
@@ -123,7 +115,8 @@ impl Cluster {
     fn announce_reboot(&self, client: &HostClient, status: &ClusterStatus) -> Result<()> {
         let name = &client.host.name;
         let report: HostReport = client.send_request(Request::GetStatus { known_generation: u64::MAX })?;
-        let drained_host = report.boot_id.map(|boot_id| DrainedHost { name: name.clone(), boot_id });
+        let boot_id = report.boot_id.with_context(|| format!("host {name} reports no boot_id"))?;
+        let drained_host = DrainedHost { name: name.clone(), boot_id };
         let members = status.iter_members().filter(|member| member.host == *name);
         let request =
             ChangeRequest::AnnounceReboot { slots: members.map(SlotStatus::get_id).collect(), drained_host };
@@ -134,9 +127,7 @@ impl Cluster {
         let errors = results.iter().filter_map(|result| Some(format!("{:#}", result.as_ref().err()?)));
         let cause = Vec::from_iter(errors).join("; ");
         let names = BTreeSet::from_iter(results.into_iter().flatten());
-        // Earlier releases record nothing, and must not block the drains of their upgrade.
-        let has_recorded =
-            |host: &str| host != name && (names.contains(host) || is_legacy_host(status, host));
+        let has_recorded = |host: &str| host != name && names.contains(host);
         ensure!(
             self.get_layout().has_drain_quorum(status.iter_members(), has_recorded),
             "host {name} is not drained, so do not reboot it: too few other hosts have recorded the drain: {cause}"
@@ -149,13 +140,7 @@ impl Cluster {
     }
 
     fn create_maintenance_client(&self, name: &str) -> Result<HostClient> {
-        let client = self.hosts.create_client(self.deployment().get_host(name)?);
-        ensure!(
-            !is_legacy_host(&self.get_status(), &client.host.name),
-            "host {name} runs release 0.1.0, whose enclaves exit with it; run `ramvault check-restart {name}`, \
-             and restart its service if that is safe"
-        );
-        Ok(client)
+        Ok(self.hosts.create_client(self.deployment().get_host(name)?))
     }
 
     /// Covers every array, because the host may still run a member whose slot has moved.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use ramvault_protocol::MemoryPlan;
 
 use super::capacity::{compute_member_bytes, describe_target, has_foreign_slot};
@@ -13,9 +13,7 @@ use super::{Cluster, is_drained, is_reachable};
 use crate::control::{ChangeRequest, Request};
 use crate::placement::{Candidate, Planner};
 use crate::status::Presence;
-use crate::{
-    ArrayStatus, ClusterStatus, HostConfig, Layout, SlotStatus, StandbyLayout, StandbyPolicy, StandbyStatus,
-};
+use crate::{ArrayStatus, ClusterStatus, HostConfig, Layout, StandbyLayout, StandbyPolicy, StandbyStatus};
 
 /// The settings that [`Cluster::assign_standbys`] changes. `None` keeps the layout's value.
 #[derive(Clone, Copy, Debug, Default)]
@@ -41,11 +39,8 @@ impl Cluster {
         let (status, base) = (self.settle_layout()?, self.get_layout());
         let policy = options.apply_to(base.standby_policy);
         policy.validate()?;
-        if let Some(obstacle) = find_obstacle(&base, &status).filter(|_| policy.count > 0) {
-            bail!("cannot assign standbys: {obstacle}");
-        }
         // A host that has lost its layout gets it even if nothing changes.
-        self.publish_layout(base.clone(), &status, Vec::new())?;
+        self.publish_layout(base.clone(), &status);
         let (layout, new_hosts) = self.plan_standbys(&base, &status, policy, None);
         let mut port_counts = BTreeMap::new();
         new_hosts.iter().for_each(|(_, host)| *port_counts.entry(host.clone()).or_default() += 1);
@@ -76,8 +71,8 @@ impl Cluster {
         Ok(())
     }
 
-    /// Like [`Self::assign_standbys`], at the end of a command that has placed members. It adds none where hosts
-    /// or enclaves are too old, and leaves `retired_host` without any.
+    /// Like [`Self::assign_standbys`], at the end of a command that has placed members. It leaves
+    /// `retired_host` without any.
     pub(super) fn refresh_standbys(
         &self,
         policy: Option<StandbyPolicy>,
@@ -88,10 +83,7 @@ impl Cluster {
         }
         let (status, base) = (self.get_status(), self.get_layout());
         let policy = policy.unwrap_or(base.standby_policy);
-        let (layout, mut new_hosts) = self.plan_standbys(&base, &status, policy, retired_host);
-        if find_obstacle(&base, &status).is_some() {
-            new_hosts.clear();
-        }
+        let (layout, new_hosts) = self.plan_standbys(&base, &status, policy, retired_host);
         self.commit_standbys(&base, layout, new_hosts, &status)
             .context("the members are in place, but not their standbys; run `ramvault assign-standbys`")
     }
@@ -119,9 +111,9 @@ impl Cluster {
         }
         self.remove_excess_standbys(base, &mut layout, status);
         let is_eligible = |host: &&HostConfig| {
-            let has_support =
-                status.hosts.iter().any(|other| other.name == host.name && other.supports_standbys);
-            has_support && !is_drained(status, &host.name) && Some(host.name.as_str()) != retired_host
+            is_reachable(status, &host.name)
+                && !is_drained(status, &host.name)
+                && Some(host.name.as_str()) != retired_host
         };
         let member_bytes = compute_member_bytes(&layout, MemoryPlan::get_total_bytes);
         let create_candidate = |host| describe_standby_host(host, &member_bytes, &layout, status);
@@ -273,12 +265,8 @@ impl Cluster {
         let is_free = |array: &ArrayStatus, standby: &StandbyLayout| {
             array.find_occupant(standby).is_none() && !may_have_unseen_occupant(status, array, &standby.host)
         };
-        for (array, array_status) in layout.arrays.iter_mut().zip(&status.arrays) {
-            let has_old_build = array_status.members.iter().any(SlotStatus::has_old_build);
-            array.standbys.retain(|standby| {
-                !member_addresses.contains(&standby.address)
-                    && (!has_old_build || !is_free(array_status, standby))
-            });
+        for array in &mut layout.arrays {
+            array.standbys.retain(|standby| !member_addresses.contains(&standby.address));
         }
         let member_bytes = compute_member_bytes(layout, MemoryPlan::get_total_bytes);
         // Other hosts keep their standbys, although their available memory varies, as during an upgrade.
@@ -370,19 +358,6 @@ fn may_have_unseen_occupant(status: &ClusterStatus, array: &ArrayStatus, host_na
 pub(super) fn may_have_unseen_enclave(status: &ClusterStatus, array: &ArrayStatus, host_name: &str) -> bool {
     status.hosts.iter().any(|host| host.name == host_name && host.error.is_some())
         || may_have_unseen_occupant(status, array, host_name)
-}
-
-/// An older host would drop the standbys from its layout, and an older enclave would replace a silent member.
-fn find_obstacle(layout: &Layout, status: &ClusterStatus) -> Option<String> {
-    let mut hosts = status.hosts.iter().filter(|host| host.has_old_build());
-    if let Some(host) = hosts.find(|host| layout.find_host_ip(&host.name).is_some()) {
-        return Some(format!(
-            "the daemon of host {} predates them; install this release there, and restart it",
-            host.name
-        ));
-    }
-    let member = status.iter_members().find(|member| member.has_old_build())?;
-    Some(format!("the build of {} predates them; run `ramvault upgrade` first", member.get_id()))
 }
 
 fn describe_standby_host(

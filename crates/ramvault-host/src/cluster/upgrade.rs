@@ -3,10 +3,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use ramvault_channel::ReleaseCertificate;
-use ramvault_protocol::Release;
 
-use super::commit::{CONFLICT_MESSAGE, is_legacy_host};
+use super::commit::CONFLICT_MESSAGE;
 use super::replace::{Replacement, check_min_release, is_empty};
 use super::{Cluster, POLL_INTERVAL, Progress, is_reachable};
 use crate::control::{HostClient, Request};
@@ -19,24 +17,6 @@ pub struct UpgradeOptions {
     pub margin: Option<u8>,
     /// The longest wait for one member to become a voter.
     pub timeout: Duration,
-}
-
-/// The loss may be false, so the blank slots' voters may return. A host of release 0.1.0 would then end them all at
-/// once. And a build that does not start would hide a real loss.
-fn may_upgrade_blank_slots(status: &ClusterStatus, release: Release) -> bool {
-    !status.hosts.iter().any(|host| is_legacy_host(status, &host.name))
-        && status
-            .iter_members()
-            .any(|member| member.is_voter() && member.has_answered() && member.release == release)
-}
-
-/// A daemon before 0.3.0 does not kill a replaced member, which cannot learn of its replacement once `min_release`
-/// excludes it. If a loss is false, such members return and block their slots.
-fn has_host_that_keeps_retired_members(status: &ClusterStatus) -> bool {
-    status.hosts.iter().any(|host| {
-        is_legacy_host(status, &host.name)
-            || host.version.as_ref().is_some_and(|version| version.starts_with("0.2."))
-    })
 }
 
 impl Cluster {
@@ -58,7 +38,7 @@ impl Cluster {
             );
         }
 
-        // A host stops a voter first only if the layout names its occupancy, which earlier commands omit.
+        // A host stops a voter first only if the layout names its occupancy.
         let find_outdated_occupancy = |status: &ClusterStatus, id: SlotId| {
             let array = &status.arrays[id.array];
             array
@@ -86,7 +66,7 @@ impl Cluster {
 
         progress("uploading the build", 0, 1);
         self.hosts.distribute_build(certificate.measurement, |host| is_reachable(&status, &host.name))?;
-        self.publish_layout(layout.clone(), &status, Vec::new())?;
+        self.publish_layout(layout.clone(), &status);
         // Raising `min_release` cuts off any member that still runs an older build.
         let replacement = Replacement {
             slots: &slots,
@@ -108,9 +88,7 @@ impl Cluster {
                 Ok(())
             },
         );
-        let result = result.and_then(|()| self.upgrade_blank_slots(&lost_arrays, certificate));
-        let is_raise_deferred = !lost_arrays.is_empty() && has_host_that_keeps_retired_members(&status);
-        let result = result.and_then(|()| match options.keep_min_release || is_raise_deferred {
+        let result = result.and_then(|()| match options.keep_min_release {
             true => Ok(()),
             false => self.raise_min_release(build, &lost_arrays, options.timeout, progress),
         });
@@ -119,37 +97,9 @@ impl Cluster {
             lost_arrays.is_empty(),
             "arrays {lost_arrays:?} are lost, so they were not upgraded and keep their min_release; all other arrays \
              run release {release}{}",
-            match (options.keep_min_release, is_raise_deferred) {
-                (true, _) => "",
-                (false, true) =>
-                    " and keep their min_release until `upgrade` runs with no daemon older than 0.3.0",
-                (false, false) => " and refuse older ones",
-            }
+            if options.keep_min_release { "" } else { " and refuse older ones" }
         );
         Ok(slots.len())
-    }
-
-    /// Under a newer host, a blank enclave of protocol version 2 does not show signers the loss. No occupancy is
-    /// named, because that would hide the loss under an older host.
-    pub(super) fn upgrade_blank_slots(
-        &self,
-        lost_arrays: &[usize],
-        certificate: &ReleaseCertificate,
-    ) -> Result<()> {
-        if lost_arrays.is_empty() {
-            return Ok(());
-        }
-        let (status, base) = (self.get_status(), self.get_layout());
-        if !may_upgrade_blank_slots(&status, certificate.release) {
-            return Ok(());
-        }
-        let mut layout = Layout::clone(&base);
-        for member in status.iter_members().filter(|member| lost_arrays.contains(&member.array)) {
-            if member.report.is_blank && is_empty(&status, member) {
-                layout.get_member_mut(member.get_id()).certificate = certificate.clone();
-            }
-        }
-        if layout.has_same_plan(&base) { Ok(()) } else { self.commit_layout(&base, layout, &status) }
     }
 
     /// One command can raise `min_release` while another gives a slot an older build, which could never join.

@@ -37,8 +37,7 @@ pub(crate) enum ChangeRequest {
     AnnounceReboot {
         slots: Vec<SlotId>,
         /// The receiver saves it until that host reports the end of its drain.
-        #[serde(default)]
-        drained_host: Option<DrainedHost>,
+        drained_host: DrainedHost,
     },
     /// `bool`, whether the host has a candidate for `slot`: that may replace the member of `join_segment` unfilled.
     DeclareDead { slot: SlotId, join_segment: u64 },

@@ -70,22 +70,11 @@ pub(crate) enum Request {
     /// `()`, then the executable as a second message.
     GetBuild { measurement: Measurement },
     /// `Vec<Founder>`: starts blank enclaves for a new volume.
-    StartFounders {
-        slots: Vec<SlotId>,
-        certificate: ReleaseCertificate,
-        #[serde(default)]
-        creation_id: u64,
-    },
+    StartFounders { slots: Vec<SlotId>, certificate: ReleaseCertificate, creation_id: u64 },
     /// `SocketAddr`: where the slot will be advertised once a layout moves it here.
     ReserveSlot { slot: SlotId },
-    /// `()`. The layout is decided, or is the first one of `creation_id`. The members that it replaces leave later,
-    /// except those of release 0.1.0 in `checked_slots`, for which the command has just checked the array.
-    ApplyLayout {
-        layout: Arc<Layout>,
-        creation_id: Option<u64>,
-        /// A command of release 0.1.0 omits it, and has checked every slot that a new generation changes.
-        checked_slots: Option<Vec<SlotId>>,
-    },
+    /// `()`. The layout is decided, or is the first one of `creation_id`. The members that it replaces leave later.
+    ApplyLayout { layout: Arc<Layout>, creation_id: Option<u64> },
     /// `Acceptor`: the host's votes on the next generation.
     GetVotes,
     /// See [`ChangeRequest`].
@@ -185,13 +174,8 @@ pub(crate) struct HostReport {
     /// The other hosts whose drains this one has recorded, each with the boot of its drain.
     #[serde(default)]
     pub drained_peers: BTreeMap<String, String>,
-    #[serde(default)]
-    pub supports_standbys: bool,
-    #[serde(default)]
-    pub supports_memory_claims: bool,
-    /// Without it, the host counts `GetSlotStatuses` as a refused connection, which raises an alert.
-    #[serde(default)]
-    pub supports_slot_statuses: bool,
+    #[serde(flatten, skip_deserializing)]
+    pub capabilities: Capabilities,
     pub relay_port: Option<u16>,
     pub newer_layout: Option<Arc<Layout>>,
     pub version: Option<String>,
@@ -203,4 +187,15 @@ pub(crate) struct HostReport {
     #[serde(default)]
     pub blocked_standbys: Vec<SocketAddr>,
     pub slots: Vec<SlotStatus>,
+}
+
+/// Commands and daemons of release 0.3.0 take a host that omits these flags for an older one.
+#[derive(Clone, Default)]
+pub(crate) struct Capabilities;
+
+impl Serialize for Capabilities {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let names = ["supports_standbys", "supports_memory_claims", "supports_slot_statuses"];
+        serializer.collect_map(names.map(|name| (name, true)))
+    }
 }

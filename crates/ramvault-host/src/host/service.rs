@@ -235,15 +235,8 @@ impl Service {
                 to_value(self.supervisor.start_founders(&slots, &certificate)?)
             }
             Request::ReserveSlot { slot } => to_value(self.supervisor.reserve_slot(slot)?),
-            Request::ApplyLayout { layout, creation_id, checked_slots } => {
-                let is_new = self.get_layout().is_some_and(|current| current.generation < layout.generation);
-                let list_slots = || layout.iter_members().map(|(id, _)| id).filter(|_| is_new).collect();
-                let checked_slots = checked_slots.unwrap_or_else(list_slots);
-                self.accept_layout(layout, creation_id)?;
-                if !checked_slots.is_empty() {
-                    self.supervisor.replace_legacy_members(&checked_slots)?;
-                }
-                Ok(Value::Null)
+            Request::ApplyLayout { layout, creation_id } => {
+                to_value(self.accept_layout(layout, creation_id)?)
             }
             Request::GetVotes => to_value(&*self.acceptor.lock()),
             Request::Change(request) => Ok(self.handle_change(request, volume_id)?),
@@ -277,9 +270,8 @@ impl Service {
                 return Ok(self.supervisor.declare_dead_member(slot, join_segment).into());
             }
             ChangeRequest::AnnounceReboot { slots, drained_host } => {
-                self.record_reboot(slots.clone());
-                let hosts = drained_host.map_or_else(|| self.find_drained_peers(&slots), |host| vec![host]);
-                hosts.into_iter().try_for_each(|host| self.record_drained_peer(host))?;
+                self.record_reboot(slots);
+                self.record_drained_peer(drained_host)?;
             }
             ChangeRequest::EraseArrays { array_ids, max_epoch } => {
                 max_epoch.map_or(Ok(()), |epoch| self.supervisor.check_no_signer(epoch))?;

@@ -46,7 +46,7 @@ pub(crate) struct ReportedLayouts(pub Vec<(String, Arc<Layout>)>);
 impl ReportedLayouts {
     pub fn find_newest(&self, volume_id: ArrayId) -> Option<Arc<Layout>> {
         let layouts = self.0.iter().map(|(_, layout)| layout).filter(|layout| layout.volume_id == volume_id);
-        // A host of release 0.1.0 drops the signature and the standbys.
+        // An endorsed copy may lack the signature and the standbys.
         layouts.max_by_key(|layout| (layout.generation, layout.signature.is_some())).cloned()
     }
 

@@ -99,15 +99,6 @@ pub(crate) struct SlotActivity {
     /// Set while the slot's enclave lacks ranges.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fill_progress: Option<FillProgress>,
-    /// Whether the owner has a session with the slot's member.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub has_signer: Option<bool>,
-    /// Whether the member hands over only to a successor that the owner can reach.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub can_test_successor: bool,
-    /// The layout describes another enclave than the member, as during an upgrade. Only its own host needs this.
-    #[serde(skip)]
-    pub is_outdated: bool,
     /// That of the enclave's record.
     #[serde(default)]
     pub min_release: ramvault_protocol::Release,

@@ -139,21 +139,6 @@ impl Round<'_> {
         releases.into_iter().rev().nth(layout.members.len() / 2)
     }
 
-    /// A member and a signer below protocol version 5 cannot test the path to a successor. The slot then stays
-    /// while that signer is connected, unless it has dialed the successor by itself, or a `move` has named the
-    /// member. An `upgrade` names it too, but replaces it on the standby.
-    fn may_return(&self, id: SlotId) -> bool {
-        let find_activity = |host: &str| self.heartbeats.get(host)?.find_slot(id);
-        let has_signer = |host: &str| find_activity(host).is_some_and(|slot| slot.has_signer == Some(true));
-        let named_segment = self.layout.get_member(id).abandoned_join_segment;
-        let is_moved = |slot: &SlotActivity| {
-            named_segment.is_some() && slot.join_segment == named_segment && !slot.is_outdated
-        };
-        !has_signer(self.host_name)
-            || find_activity(self.host_name).is_some_and(|slot| slot.can_test_successor || is_moved(slot))
-            || has_signer(&self.layout.get_member(id).host)
-    }
-
     fn is_free(&self, standby: &StandbyLayout) -> bool {
         self.heartbeats.get(&standby.host).is_some_and(|heartbeat| {
             !heartbeat.is_drained && heartbeat.slots.iter().all(|slot| slot.port != standby.address.port())
@@ -241,9 +226,7 @@ impl Watch {
             let is_member = round.find_stage(round.host_name, id).is_some_and(Stage::is_member);
             let ready_since = self.timers.get(&id).and_then(|timer| timer.ready_since);
             activation.state = match is_member {
-                true if ready_since.is_some_and(|time| now >= time + RETURN_DELAY)
-                    && round.may_return(id) =>
-                {
+                true if ready_since.is_some_and(|time| now >= time + RETURN_DELAY) => {
                     ActivationState::Returning
                 }
                 false if live_slots.contains(&id) || round.has_rival(id) => ActivationState::Cancelled,

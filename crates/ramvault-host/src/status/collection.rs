@@ -83,21 +83,18 @@ impl StatusSources<'_> {
     /// Waits only for the hosts and enclaves that answered in `reports`. Silence is no evidence of a loss.
     fn refresh_slots(&self, reports: &mut [(&HostConfig, Result<HostReport>)]) {
         let answered = reports.iter().filter_map(|(host, report)| Some((host, report.as_ref().ok()?)));
-        let requests = BTreeMap::from_iter(answered.map(|(host, report)| {
-            (host.name.clone(), report.supports_slot_statuses.then(|| list_silent_slots(report)))
-        }));
+        let requests = BTreeMap::from_iter(
+            answered.map(|(host, report)| (host.name.clone(), list_silent_slots(report))),
+        );
         let clients = self.clients.iter().filter(|client| requests.contains_key(&client.host.name));
         let clients = clients.cloned().collect();
         let own_slots = self
             .own_host
-            .and_then(|host| Some(host.get_slot_statuses(requests.get(&host.get_config().name)?.as_ref()?)));
-        let results =
-            query_hosts(clients, STATUS_TIMEOUT, move |client| match requests[&client.host.name].clone() {
-                Some(silent_slots) => client.send_request(Request::GetSlotStatuses { silent_slots }),
-                None => client
-                    .send_request(Request::GetStatus { known_generation: u64::MAX })
-                    .map(|report: HostReport| report.slots),
-            });
+            .and_then(|host| Some(host.get_slot_statuses(requests.get(&host.get_config().name)?)));
+        let results = query_hosts(clients, STATUS_TIMEOUT, move |client| {
+            client
+                .send_request(Request::GetSlotStatuses { silent_slots: requests[&client.host.name].clone() })
+        });
         let answered = reports.iter_mut().map(|(_, report)| report).filter(|report| report.is_ok());
         for (report, result) in answered.zip(results.into_iter().chain(own_slots.map(Ok))) {
             match result {

@@ -108,20 +108,6 @@ impl ArrayStatus {
     }
 }
 
-impl SlotStatus {
-    /// Returns whether the enclave is known to predate prefill and standbys.
-    pub(crate) fn has_old_build(&self) -> bool {
-        self.is_legacy || (self.has_answered() && !self.report.supports_standbys)
-    }
-}
-
-impl HostStatus {
-    /// Returns whether the daemon is known to predate prefill and standbys.
-    pub(crate) fn has_old_build(&self) -> bool {
-        self.error.is_none() && !self.supports_standbys
-    }
-}
-
 impl ClusterStatus {
     /// Returns the members that would find no free standby if their host alone died.
     pub fn list_slots_without_standby(&self) -> Vec<&SlotStatus> {

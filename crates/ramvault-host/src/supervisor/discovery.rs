@@ -60,7 +60,7 @@ pub(super) struct FoundEnclave {
 }
 
 impl FoundEnclave {
-    /// Returns `None` for a build before release 0.3.0. Anyone can take a name, so the listener's process counts.
+    /// Returns `None` if it could not publish one. Anyone can take a name, so the listener's process counts.
     pub fn find_array_id(&self) -> Option<ArrayId> {
         self.array_socket_names.iter().find_map(|name| {
             let pid = get_peer_credentials(connect_socket(name).ok()?).ok()?.pid;

@@ -56,7 +56,6 @@ pub struct Enclave {
 /// What the response to a request means.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RequestKind {
-    Supervise,
     /// Up to the assignment. An enclave that refuses one holds no shards, and is killed.
     Boot,
     Status,
@@ -78,9 +77,6 @@ struct State {
     /// The lowest challenge that gets the next `RenewJoinLease`.
     lease_renewal_time: Timestamp,
     is_adopted: bool,
-    /// Of an adopted enclave, since the machine's boot.
-    process_start_time: Option<Duration>,
-    has_searched_log: bool,
     /// The last `LimitRefill`.
     refill_limit: Option<u32>,
     /// That of its assignment, or what an adopted enclave or an earlier host process has published.
@@ -95,7 +91,6 @@ struct State {
     sent_addresses: Vec<Option<SocketAddr>>,
     /// In the order of their responses. The socket's buffer bounds their number.
     pending_requests: VecDeque<RequestKind>,
-    is_legacy: bool,
     is_founder: bool,
     /// Whether this host process started it beside an incumbent.
     is_successor: bool,
@@ -138,14 +133,11 @@ impl Enclave {
         // A successor dials all its peers, so nobody needs its first port.
         let port = if is_successor { 0 } else { self.listen_address.port() };
         let requests = [
-            (
-                RequestKind::Supervise,
-                Request::Supervise { socket_name: self.socket_name.clone(), supports_join_leases: true },
-            ),
-            (RequestKind::Boot, Request::Listen(SocketAddr::new(self.listen_address.ip(), port).into())),
-            (RequestKind::Boot, Request::GetBootKey),
+            Request::Supervise { socket_name: self.socket_name.clone(), supports_join_leases: true },
+            Request::Listen(SocketAddr::new(self.listen_address.ip(), port).into()),
+            Request::GetBootKey,
         ];
-        if !requests.iter().all(|(kind, request)| self.send_request(&mut state, *kind, request, &[])) {
+        if !requests.iter().all(|request| self.send_request(&mut state, RequestKind::Boot, request, &[])) {
             self.process.send_kill_signal();
         }
     }
@@ -163,7 +155,6 @@ impl Enclave {
         let mut state = enclave.state.lock();
         (state.is_assignment_sent, state.is_adopted) = (true, true);
         state.published_array_id = published_array_id;
-        state.process_start_time = enclave.process.read_start_time();
         let request = Request::Supervise { socket_name: None, supports_join_leases: true };
         enclave.send_request(&mut state, RequestKind::Other, &request, &[enclave_log.as_fd()]);
         enclave.send_status_request(&mut state);
@@ -237,24 +228,6 @@ impl Enclave {
             && self.state.lock().status_requested_at.is_some_and(|time| time < successor.started_at)
     }
 
-    /// Calls `search_log` once with the start time of the process, if nothing else names the enclave's array.
-    pub(super) fn recover_array_id(&self, search_log: impl FnOnce(Duration) -> Option<ArrayId>) {
-        let mut state = self.state.lock();
-        let is_unknown = state.status.is_none() && state.published_array_id.is_none();
-        if let Some(start_time) = state.process_start_time.filter(|_| is_unknown && !state.has_searched_log) {
-            state.has_searched_log = true;
-            drop(state);
-            let array_id = search_log(start_time);
-            self.state.lock().published_array_id = array_id;
-        }
-    }
-
-    /// Returns whether the last `SetMissingMember` named the member that `status` lists for its slot.
-    pub(super) fn is_incumbent_missing(&self, status: &EnclaveStatus) -> bool {
-        let incumbent = status.member.record.slots.get(status.slot.index()).and_then(|slot| slot.member);
-        incumbent.is_some_and(|member| self.state.lock().missing_member == Some(Some(member.key)))
-    }
-
     pub(super) fn is_adopted(&self) -> bool {
         self.state.lock().is_adopted
     }
@@ -267,18 +240,8 @@ impl Enclave {
         self.state.lock().is_successor
     }
 
-    /// Returns whether the enclave was killed. Its build would join at once, at a port that no signer knows.
-    pub(super) fn kill_if_legacy_successor(&self) -> bool {
-        self.is_successor() && self.is_legacy() && self.kill_if_unassigned()
-    }
-
     pub(super) fn may_hold_shards(&self) -> bool {
         self.state.lock().is_assignment_sent
-    }
-
-    /// Returns whether the build predates `Request::Supervise` and `Request::Leave`.
-    pub(super) fn is_legacy(&self) -> bool {
-        self.state.lock().is_legacy
     }
 
     /// Returns the array that its last status or its assignment named, or that was published before its adoption.
@@ -324,10 +287,7 @@ impl Enclave {
             state.dead_members = dead_members;
             return self.send_assignment(&mut state);
         }
-        let may_join = state
-            .status
-            .as_ref()
-            .is_none_or(|(_, status)| status.supports_standbys && status.member.role != Role::Voter);
+        let may_join = state.status.as_ref().is_none_or(|(_, status)| status.member.role != Role::Voter);
         if let Some(keys) = dead_members.filter(|keys| may_join && state.dead_members.as_ref() != Some(keys))
         {
             let request =
@@ -370,7 +330,7 @@ impl Enclave {
             Some((_, status)) => RefillProgress::from_status(status),
             None => Some(RefillProgress::default()),
         };
-        progress.filter(|_| !state.is_legacy && !state.is_founder)
+        progress.filter(|_| !state.is_founder)
     }
 
     /// Returns `None` without a status, and once the enclave has every range.
@@ -502,12 +462,8 @@ impl Enclave {
 
     fn send_assignment(&self, state: &mut State) {
         let (Some((key, evidence)), Some(array)) = (&state.attestation, &state.array) else { return };
-        if state.is_successor && state.is_legacy {
-            return;
-        }
         let slot = self.label.id.slot;
         let member = &array.members[usize::from(slot)];
-        // A command plans no prefill while the array has a member of protocol version 1.
         let incumbent_join_segment = member.abandoned_join_segment.filter(|_| member.prefill.is_none());
         let prefill = match state.is_successor {
             true => Some(PrefillKind::Successor),

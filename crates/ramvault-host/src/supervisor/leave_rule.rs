@@ -14,8 +14,7 @@ use crate::{Layout, SlotId};
 
 /// No array has this margin.
 const UNATTAINABLE_MARGIN: u8 = u8::MAX;
-const UNNAMED_VOTER_OBSTACLE: &str = "it has no successor, and no command has named it, which older commands \
-    never do; run `upgrade` with the `ramvault` command of this host's release";
+const UNNAMED_VOTER_OBSTACLE: &str = "it has no successor, and no command has named it; run `upgrade` again";
 
 /// What the layout permits for the previous enclave of a slot.
 pub(super) struct LeaveTerms {
@@ -62,8 +61,7 @@ impl SlotTable {
         let (cause, successor) = (slot.get_leave_cause(enclave)?, self.describe_successor(slot, enclave));
         let terms = self.leave_terms.get(&slot.id);
         let is_foreign = enclave.get_array_id() != terms.map(|terms| terms.array_id);
-        // Only a running command ends a legacy enclave.
-        let is_permitted = successor.is_some() || enclave.is_legacy() || self.may_vacate_slot(enclave);
+        let is_permitted = successor.is_some() || self.may_vacate_slot(enclave);
         let obstacle = match is_voter(enclave) {
             true if is_foreign => {
                 Some("it votes in an array that the host's layout does not list".to_owned())

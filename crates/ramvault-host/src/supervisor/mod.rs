@@ -1,9 +1,8 @@
 //! The enclaves of one host.
 //!
-//! The supervisor kills an enclave that may hold shards only to erase the volume, once a record has replaced it,
-//! or on a command's request for one that cannot leave. Otherwise it asks the member to leave, and the array decides.
+//! The supervisor kills an enclave that may hold shards only to erase the volume, or once a record has replaced it.
+//! Otherwise it asks the member to leave, and the array decides.
 
-mod array_records;
 mod build_store;
 mod clones;
 mod dead_members;
@@ -101,7 +100,6 @@ impl Supervisor {
             ip,
             launcher: Launcher::new(directory, &config.name, lifetime, requires_memory_lock)?,
             monitor: Monitor::new()?,
-            array_records: array_records::ArrayRecords::new(directory, &config.name),
             table: Mutex::new(SlotTable {
                 memory_limit_bytes: config.get_memory_limit_bytes(),
                 ..SlotTable::default()
@@ -245,24 +243,6 @@ impl Supervisor {
     pub(crate) fn count_running_enclaves(&self) -> Result<usize> {
         self.shared.adopt_enclaves()?;
         Ok(self.shared.table.lock().slots.values().map(|slot| slot.enclaves.len()).sum())
-    }
-
-    /// Kills those enclaves of `slots` that have a pending leave and cannot ask their array, and returns
-    /// once they have exited. The caller has just checked the margin.
-    pub(crate) fn replace_legacy_members(&self, slots: &[SlotId]) -> Result<()> {
-        self.shared.check_builds();
-        let (table, mut enclaves) = (self.shared.table.lock(), Vec::new());
-        for slot in slots.iter().filter_map(|id| table.slots.get(id)) {
-            for enclave in slot.enclaves.iter().filter(|enclave| enclave.is_legacy()) {
-                match table.get_pending_leave(slot, enclave).map(|leave| leave.obstacle) {
-                    Some(Some(obstacle)) => bail!("{} is not replaced: {obstacle}", slot.id),
-                    Some(None) => enclaves.push(enclave.clone()),
-                    None => {}
-                }
-            }
-        }
-        drop(table);
-        kill_enclaves(&enclaves).map(drop)
     }
 
     pub(crate) fn raise_min_release(&self, slots: &[SlotId], order: &MinReleaseOrder) {

@@ -27,14 +27,6 @@ impl Process {
         Ok(Self { pid: pid.as_raw_pid() as u32, pidfd: pidfd_open(pid, PidfdFlags::empty())? })
     }
 
-    /// Returns the time from the machine's boot to the start of the process, rounded down to a clock tick.
-    pub fn read_start_time(&self) -> Option<Duration> {
-        let text = std::fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
-        // Field 22. The name in field 2 may contain spaces.
-        let tick_count: u64 = text.rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()?;
-        Some(Duration::from_millis(tick_count * 1000 / rustix::param::clock_ticks_per_second()))
-    }
-
     pub fn send_kill_signal(&self) {
         // It fails if the process has exited.
         pidfd_send_signal(&self.pidfd, Signal::KILL).ok();

@@ -151,12 +151,6 @@ impl Supervisor {
                     Some(enclave) => enclave.get_fill_progress(),
                     None => Some(FillProgress { range_count: 0, is_waiting: true }),
                 },
-                has_signer: member
-                    .and_then(|enclave| enclave.read_last_status(|status| status.is_owner_connected)),
-                can_test_successor: member.is_some_and(|enclave| {
-                    enclave.read_last_status(|status| status.can_test_successor) == Some(true)
-                }),
-                is_outdated: member.is_some_and(|enclave| slot.get_leave_cause(enclave).is_some()),
                 stall_report: member
                     .and_then(|enclave| enclave.read_last_status(StallReport::from_status)?),
             })

@@ -34,10 +34,7 @@ impl Supervisor {
         let wait_for_answer = |enclave: &Arc<Enclave>| {
             let timeout =
                 if silent_slots.contains(&enclave.label.id) { Duration::ZERO } else { STATUS_TIMEOUT };
-            let mut status = enclave.wait_for_status(start, start + timeout)?;
-            // A build of protocol version 2 refuses `SetMissingMember`.
-            status.may_have_incumbent &= !enclave.is_incumbent_missing(&status);
-            Some((Arc::as_ptr(enclave), status))
+            Some((Arc::as_ptr(enclave), enclave.wait_for_status(start, start + timeout)?))
         };
         let mut answers: HashMap<_, _> = enclaves.iter().filter_map(wait_for_answer).collect();
 

@@ -58,7 +58,6 @@ impl SlotState {
             && !matches!(self.replacement_method, ReplacementMethod::StopFirst { .. })
             && !target.is_served_by(enclave)
             && enclave.get_array_id().is_none_or(|actual| actual == *array_id)
-            && !enclave.is_legacy()
             && may_vote(enclave)
     }
 
@@ -84,9 +83,7 @@ impl SlotState {
     /// Its successor decodes from the other members, and takes the slot only if `enclave` is then still silent.
     /// It may be of another build, but not of another array.
     fn is_hung_enclave(&self, enclave: &Enclave) -> bool {
-        self.get_target().is_some_and(|target| target.may_share_array(enclave))
-            && enclave.is_unresponsive()
-            && !enclave.is_legacy()
+        self.get_target().is_some_and(|target| target.may_share_array(enclave)) && enclave.is_unresponsive()
     }
 
     pub fn should_start_successor(&self) -> bool {
@@ -112,7 +109,7 @@ impl SlotTable {
     /// Returns `None` if `enclave` leaves without waiting for a successor.
     pub fn describe_successor(&self, slot: &SlotState, enclave: &Enclave) -> Option<SuccessorStatus> {
         if matches!(slot.intent, Intent::Vacate) {
-            let needs_successor = may_vote(enclave) && !enclave.is_legacy() && !self.may_vacate_slot(enclave);
+            let needs_successor = may_vote(enclave) && !self.may_vacate_slot(enclave);
             // Only the successor's own host knows more.
             return needs_successor.then(SuccessorStatus::default);
         }
@@ -132,9 +129,6 @@ impl SlotTable {
     /// Decides for each slot that lacks a successor whether one starts beside the incumbent.
     pub fn choose_replacement_methods(&mut self) {
         for slot in self.slots.values_mut() {
-            if slot.enclaves.iter().any(|enclave| enclave.kill_if_legacy_successor()) {
-                slot.stop_first("the new build cannot fill before it joins".to_owned());
-            }
             // The next successor needs a new check of the memory.
             if slot.replacement_method == ReplacementMethod::Prefill
                 && (slot.enclaves.len() == 1 || slot.enclaves.iter().any(|enclave| enclave.is_unresponsive()))

@@ -189,10 +189,9 @@ impl SlotTable {
     ) -> Option<SlotStatus> {
         let enclave = slot.get_member_enclave();
         let label = enclave.map(|enclave| enclave.label).or(slot.get_target().map(|target| target.label))?;
-        let is_legacy = enclave.is_some_and(|enclave| enclave.is_legacy());
         let mut pending_leave = enclave.and_then(|enclave| self.get_pending_leave(slot, enclave));
         if let Some(leave) = pending_leave.as_mut().filter(|leave| leave.obstacle.is_none()) {
-            leave.obstacle = describe_obstacle(is_legacy, answer.as_ref());
+            leave.obstacle = describe_obstacle(answer.as_ref());
         }
         Some(SlotStatus {
             array: slot.id.array,
@@ -204,7 +203,6 @@ impl SlotTable {
             restart_count: slot.start_count.saturating_sub(1),
             crash_loop_cause: self.get_crash_loop_cause(slot).map(str::to_owned),
             resident_bytes: 0,
-            is_legacy,
             pending_leave,
             stop_first_cause: match &slot.replacement_method {
                 ReplacementMethod::StopFirst { cause } => Some(cause.clone()),
@@ -216,11 +214,8 @@ impl SlotTable {
     }
 }
 
-fn describe_obstacle(is_legacy: bool, answer: Option<&EnclaveStatus>) -> Option<String> {
+fn describe_obstacle(answer: Option<&EnclaveStatus>) -> Option<String> {
     let Some(answer) = answer else { return Some("the enclave does not answer".to_owned()) };
-    if is_legacy {
-        return Some("its build cannot ask to leave, so only a running command can replace it".to_owned());
-    }
     if answer.has_unreachable_successor {
         return Some("the signer cannot reach its successor; a connected signer repeats the test".to_owned());
     }

@@ -14,7 +14,6 @@ use parking_lot::{Condvar, Mutex, MutexGuard, RwLock};
 use ramvault_channel::ReleaseCertificate;
 
 use self::start_order::{EmptySlot, StartOrder};
-use super::array_records::ArrayRecords;
 use super::discovery::FoundEnclave;
 use super::enclave::Enclave;
 use super::launcher::Launcher;
@@ -38,7 +37,6 @@ pub(super) struct Shared {
     pub ip: IpAddr,
     pub launcher: Launcher,
     pub monitor: Monitor,
-    pub array_records: ArrayRecords,
     pub table: Mutex<SlotTable>,
     pub table_changed: Condvar,
     /// Held from before a process starts or is found until `monitor` has it. `table` stays free meanwhile,
@@ -209,8 +207,7 @@ impl Shared {
     fn adopt_enclave(&self, found: FoundEnclave) -> Result<()> {
         let (id, release) = (found.label.id, found.label.release);
         let context = || format!("cannot adopt the enclave of {id}");
-        let array_id =
-            found.find_array_id().or_else(|| self.array_records.load_array_ids().remove(&found.socket_name));
+        let array_id = found.find_array_id();
         let enclave = Arc::new(Enclave::adopt(found, array_id, self.ip).with_context(context)?);
         let mut table = self.table.lock();
         self.monitor.add_enclave(&enclave, &self.launcher).with_context(context)?;

@@ -1,15 +1,11 @@
 //! An enclave that hangs before it votes must block neither an upgrade nor the next start in its slot.
 
 use std::fs;
-use std::process::Command;
-use std::time::Duration;
 
 use super::fixture::{create_distinct_build, is_running};
 use super::silent_members::start_deployment;
 use crate::support::deployment::TestHost;
-use crate::support::{
-    ENCLAVE, Signal, TestCluster, assert_success, create_command, send_signal, wait_until, wait_with_timeout,
-};
+use crate::support::{ENCLAVE, Signal, TestCluster, assert_success, send_signal, wait_until};
 
 const SLOW_OPTIONS: [&str; 3] = ["--standbys=0", "--grace-seconds=1", "--refill-seconds=10"];
 
@@ -49,23 +45,6 @@ fn a_successor_that_hangs_is_started_again() {
     wait_for_voter(&cluster, 2, incumbent_pid);
     assert!(!is_running(hung_pid));
     cluster.assert_marker();
-}
-
-/// See journal/bugs/hung-enclave-stays-beside-older-daemons.md.
-#[test]
-#[should_panic(expected = "timed out waiting until the hung successor has exited")]
-fn a_hung_successor_is_killed_beside_daemons_that_report_no_seals() {
-    let (cluster, mut hosts) = start_deployment(5, &SLOW_OPTIONS);
-    // A host recognizes a daemon of release 0.2.0 by the absence of this field.
-    let path = cluster.directory().join("previous-daemon");
-    fs::copy(create_command("host", cluster.directory()).get_program(), &path).unwrap();
-    let arguments = ["--in-place", "s/memory_capacity_bytes/Xemory_capacity_bytes/g"];
-    assert_success(Command::new("sed").env("LC_ALL", "C").args(arguments).arg(&path).output().unwrap());
-    hosts[1..].iter_mut().for_each(|host| host.restart_with_executable(&path));
-    cluster.wait_until_healthy();
-    let hung_pid = interrupt_upgrade(&cluster, &hosts[0]);
-    // It counts as hung after 12 s.
-    wait_with_timeout("the hung successor has exited", Duration::from_secs(30), || !is_running(hung_pid));
 }
 
 #[test]

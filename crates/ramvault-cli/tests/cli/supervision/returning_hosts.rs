@@ -10,9 +10,9 @@ use ramvault_host::{Cluster, ClusterStatus, SlotStatus};
 use ramvault_transport::MAX_SESSION_SILENCE;
 
 use super::fixture::{create_distinct_build, is_running};
-use super::silent_members::{list_slots, start_deployment, start_deployment_without};
+use super::silent_members::start_deployment;
 use crate::support::privileges::{create_fleet, run_expected_failure_in_namespaces, run_in_namespaces};
-use crate::support::{Signal, TIMEOUT, assert_success, send_signal, wait_until, wait_with_timeout};
+use crate::support::{Signal, TIMEOUT, send_signal, wait_until, wait_with_timeout};
 
 fn create_volume() -> (Fleet, Cluster) {
     let fleet = create_fleet(&["a", "b", "c", "d", "e", "f", "g"]);
@@ -350,23 +350,4 @@ fn a_dead_host_heals_although_each_heartbeat_takes_over_a_second() {
         let status = cluster.get_status();
         status.is_healthy() && !has_returned(&status)
     });
-}
-
-#[test]
-fn a_move_includes_the_healed_slots_that_an_older_release_keeps_from_returning() {
-    let (cluster, mut hosts) =
-        start_deployment_without(b"can_test", 7, &["--sectors=64", "--grace-seconds=1"]);
-    let volume = cluster.attach();
-    hosts[6].kill();
-    let slot = list_slots(&cluster, "h6")[0];
-    let status = cluster.wait_for_status(|status| {
-        volume.write(1, b"value").wait().ok();
-        let member = &status.arrays[0].members[slot];
-        status.is_healthy() && member.host != "h6" && member.report.is_signer_connected
-    });
-    hosts[6].start();
-    cluster.wait_for_status(|status| status.hosts[6].error.is_none());
-    let source = &status.arrays[0].members[slot].host;
-    assert_success(cluster.run(&["move", "--from", source, "--margin=1", "--timeout-seconds=60"]));
-    assert!(cluster.wait_until_healthy().iter_members().all(|member| member.host != *source));
 }

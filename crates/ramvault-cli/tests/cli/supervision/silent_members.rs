@@ -145,7 +145,7 @@ fn a_fourth_loss_beside_a_filled_successor_is_reported() {
     });
 }
 
-/// Creates a volume whose build lacks the feature that the string `name` stands for, as an earlier release does.
+/// Creates a volume whose build lacks the feature that the string `name` stands for.
 pub fn start_deployment_without(
     name: &[u8],
     host_count: usize,
@@ -165,16 +165,6 @@ pub fn start_deployment_without(
     deployment.create_volume(&[&["--arrays=1", "--enclave", path.to_str().unwrap()], options].concat())
 }
 
-/// Reboots two hosts of a volume whose enclaves, like those of protocol version 2, refuse `SetMissingMember`.
-fn lose_array_of_previous_release() -> (TestCluster, Vec<TestHost>) {
-    // The compiler may compare the request's name in words of 8 bytes.
-    let (cluster, mut hosts) = start_deployment_without(b"SetMissi", 5, &["--sectors=64"]);
-    hosts[..2].iter_mut().for_each(TestHost::kill);
-    hosts[..2].iter_mut().for_each(TestHost::start);
-    wait_until("the array is lost", || cluster.get_status().get_state() == ArrayState::Lost);
-    (cluster, hosts)
-}
-
 /// After the power loss, each candidate knows only the first record, whose occupancy the `move` has named.
 #[test]
 fn a_power_loss_after_a_move_of_every_slot_is_reported() {
@@ -188,20 +178,6 @@ fn a_power_loss_after_a_move_of_every_slot_is_reported() {
     wait_until("a signer learns of the loss", || {
         matches!(cluster.attach_with_options(Default::default()), Err(ramvault::Error::Lost { .. }))
     });
-}
-
-#[test]
-fn status_reports_a_loss_among_enclaves_of_the_previous_release() {
-    let (cluster, _hosts) = lose_array_of_previous_release();
-    assert!(String::from_utf8_lossy(&cluster.run(&["status"]).stdout).contains("lost"));
-}
-
-#[test]
-#[should_panic(expected = "the signer does not learn of the loss")]
-fn a_signer_learns_of_a_loss_among_enclaves_of_the_previous_release() {
-    let (cluster, _hosts) = lose_array_of_previous_release();
-    let result = cluster.attach_with_options(Default::default());
-    assert!(matches!(result, Err(ramvault::Error::Lost { .. })), "the signer does not learn of the loss");
 }
 
 #[test]
@@ -230,24 +206,6 @@ fn declare_dead_refills_slots_whose_candidates_cannot_decode_a_sector() {
 }
 
 #[test]
-fn declare_dead_lets_signers_attach_beside_a_lost_home_with_a_dead_host() {
-    let arguments = ["--arrays=2", "--sectors=64", "--grace-seconds=1"];
-    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
-    cluster.kill_members(&[0, 1, 2, 3].map(|slot| (1, slot)));
-    cluster.wait_for_status(|status| status.arrays[1].state == ArrayState::Lost);
-    let name = cluster.cluster().get_layout().arrays[1].members[0].host.clone();
-    hosts.iter_mut().find(|host| host.name == name).unwrap().kill();
-    wait_until("a standby of the slot knows the record", || {
-        let member = &cluster.get_status().arrays[1].members[0];
-        member.report.is_blank && !member.report.connected_members.is_empty()
-    });
-    assert_success(cluster.run(&["declare-dead", "--array=1", "--slots=0"]));
-    wait_until("a signer attaches the intact home", || {
-        cluster.attach_with_options(Default::default()).is_ok()
-    });
-}
-
-#[test]
 fn declare_dead_refuses_to_complete_the_loss_of_a_cache_array() {
     let arguments = ["--arrays=1", "--sectors=64", "--grace-seconds=1"];
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
@@ -271,24 +229,6 @@ fn declare_dead_refuses_to_complete_the_loss_of_a_cache_array() {
     silent_host.start();
     cluster.wait_until_healthy();
     cluster.assert_marker();
-}
-
-/// Open: see journal/bugs/declare-dead-refuses-a-loss-by-reboots.md.
-#[test]
-#[should_panic(expected = "too few to refill from")]
-fn declare_dead_restores_a_loss_by_reboots_beside_a_dead_standby_host() {
-    let (cluster, mut hosts) = start_deployment(7, &[]);
-    let slots = [list_slots(&cluster, "h0"), list_slots(&cluster, "h1")].concat();
-    hosts[..2].iter_mut().for_each(|host| host.kill());
-    hosts[..2].iter_mut().for_each(|host| host.start());
-    let status = cluster.wait_for_status(|status| status.arrays[0].state == ArrayState::Lost);
-    let has_standby = |name: &str| status.arrays[0].standbys.iter().any(|standby| standby.host == name);
-    hosts[2..].iter_mut().find(|host| has_standby(&host.name)).unwrap().kill();
-    cluster.wait_for_status(|status| {
-        slots.iter().all(|&slot| status.arrays[0].members[slot].report.may_have_incumbent)
-    });
-    let slots = Vec::from_iter(slots.iter().map(usize::to_string)).join(",");
-    assert_success(cluster.run(&["declare-dead", "--array=0", "--slots", &slots]));
 }
 
 #[test]

@@ -12,34 +12,12 @@ use crate::support::{Signal, TestCluster, assert_success, send_signal, wait_unti
 /// With a grace period of 1 s, a successor starts after 12 s, and its slot would return 2 s after it has filled.
 const RETURN_TIME: Duration = Duration::from_secs(20);
 
-/// Its enclaves, like those of release 0.2.0, do not publish their array.
+/// Its enclaves cannot publish their array, as if another process had taken that socket name.
 fn start_unidentified_deployment(host_count: usize, options: &[&str]) -> (TestCluster, Vec<TestHost>) {
     let options = [&["--sectors=1000"], options].concat();
     let (cluster, hosts) = start_deployment_without(b"ramvault-array/", host_count, &options);
     cluster.write_marker();
     (cluster, hosts)
-}
-
-fn get_records_path(host: &TestHost) -> std::path::PathBuf {
-    host.directory().get_host_path(&host.name).join("enclaves.json")
-}
-
-/// Which of a stopped daemon's files name the arrays of its enclaves.
-#[derive(Clone, Copy, PartialEq)]
-enum ArraySource {
-    Records,
-    /// As after a daemon of release 0.2.0.
-    Log,
-    None,
-}
-
-fn remove_other_sources(host: &TestHost, source: ArraySource) {
-    let log_path = host.directory().get_log_path(&host.name);
-    for (other, path) in [(ArraySource::Records, get_records_path(host)), (ArraySource::Log, log_path)] {
-        if other != source && path.exists() {
-            std::fs::remove_file(path).unwrap();
-        }
-    }
 }
 
 /// Reboots `host`, pauses the candidate of its only slot, and returns that process's id.
@@ -57,18 +35,12 @@ fn pause_candidate(cluster: &TestCluster, host: &mut TestHost) -> u32 {
 }
 
 /// Returns the id of a paused member of which the new daemon of `host` has no status.
-fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost, source: ArraySource) -> u32 {
-    wait_until("the host has recorded its enclaves", || {
-        let text = std::fs::read_to_string(get_records_path(host)).unwrap_or_default();
-        source != ArraySource::Records
-            || text.matches("ramvault/").count() == list_slots(cluster, &host.name).len()
-    });
+fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost) -> u32 {
     let pid = list_pids(cluster, &host.name)[0];
     // Otherwise `write_marker` is refused.
     wait_until("no member reports a signer", || !cluster.get_status().is_signer_connected());
     send_signal(pid, Signal::STOP);
     host.kill_daemon();
-    remove_other_sources(host, source);
     host.start();
     cluster.write_marker();
     pid
@@ -77,8 +49,7 @@ fn adopt_paused_member(cluster: &TestCluster, host: &mut TestHost, source: Array
 #[test]
 fn a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port() {
     let (cluster, mut hosts) = start_unidentified_deployment(7, &["--grace-seconds=1"]);
-    let (slot, pid) =
-        (list_slots(&cluster, "h6")[0], adopt_paused_member(&cluster, &mut hosts[6], ArraySource::None));
+    let (slot, pid) = (list_slots(&cluster, "h6")[0], adopt_paused_member(&cluster, &mut hosts[6]));
     std::thread::sleep(RETURN_TIME);
     assert_ne!(cluster.wait_until_healthy().arrays[0].members[slot].host, "h6");
     assert!(is_running(pid), "the host has killed an enclave whose array is unknown");
@@ -151,7 +122,6 @@ fn a_standby_takes_the_slot_of_an_unidentified_enclave_in_an_idle_array() {
     });
     send_signal(pid, Signal::STOP);
     hosts[6].kill_daemon();
-    remove_other_sources(&hosts[6], ArraySource::None);
     hosts[6].start();
     wait_until("a standby has the slot", || {
         let status = cluster.get_status();
@@ -184,7 +154,7 @@ fn a_paused_member_that_was_replaced_does_not_block_the_next_standby() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=1"]);
     let slot = list_slots(&cluster, "h6")[0];
     limit_memory(&hosts[6]);
-    adopt_paused_member(&cluster, &mut hosts[6], ArraySource::None);
+    adopt_paused_member(&cluster, &mut hosts[6]);
     let standby_host = cluster.wait_until_healthy().arrays[0].members[slot].host.clone();
     hosts.iter_mut().find(|host| host.name == standby_host).unwrap().kill();
     cluster.wait_until_healthy();
@@ -192,8 +162,8 @@ fn a_paused_member_that_was_replaced_does_not_block_the_next_standby() {
 }
 
 /// Asserts that the hung process has ended, and that the slot's next voter has its port and its shards.
-fn assert_healing_without_a_standby(cluster: &TestCluster, hosts: &mut [TestHost], source: ArraySource) {
-    let (slot, pid) = (list_slots(cluster, "h0")[0], adopt_paused_member(cluster, &mut hosts[0], source));
+fn assert_healing_without_a_standby(cluster: &TestCluster, hosts: &mut [TestHost]) {
+    let (slot, pid) = (list_slots(cluster, "h0")[0], adopt_paused_member(cluster, &mut hosts[0]));
     wait_with_timeout("the hung enclave has freed its port", RETURN_TIME, || !is_running(pid));
     wait_until("its successor votes", || {
         let status = cluster.get_status();
@@ -210,26 +180,15 @@ fn assert_healing_without_a_standby(cluster: &TestCluster, hosts: &mut [TestHost
 #[test]
 fn the_slot_of_an_unidentified_enclave_heals_without_a_standby() {
     let (cluster, mut hosts) = start_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, ArraySource::None);
+    assert_healing_without_a_standby(&cluster, &mut hosts);
 }
 
 #[test]
-fn the_slot_of_a_hung_enclave_of_the_previous_release_heals_without_a_standby() {
+fn a_hung_enclave_of_an_unknown_array_is_not_killed_for_its_successor() {
     let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, ArraySource::Records);
-}
-
-#[test]
-fn the_slot_of_an_enclave_that_hung_under_the_previous_daemon_heals_without_a_standby() {
-    let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, ArraySource::Log);
-}
-
-#[test]
-#[should_panic(expected = "timed out waiting until the hung enclave has freed its port")]
-fn the_slot_of_a_hung_enclave_that_no_file_names_heals_without_a_standby() {
-    let (cluster, mut hosts) = start_unidentified_deployment(5, &["--standbys=0", "--grace-seconds=1"]);
-    assert_healing_without_a_standby(&cluster, &mut hosts, ArraySource::None);
+    let pid = adopt_paused_member(&cluster, &mut hosts[0]);
+    std::thread::sleep(RETURN_TIME);
+    assert!(is_running(pid), "the host has killed an enclave that may vote in another volume");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::Path;
-use std::process::{Child, Command, Output};
+use std::process::{Child, Output};
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use ramvault_host::{ClusterDirectory, PortReservation};
@@ -27,18 +27,6 @@ impl TestHost {
     pub fn start_with_environment(&mut self, variables: &[(&str, &Path)]) {
         let mut command = create_command("host", self.directory.path());
         command.args(["--name", &self.name]).envs(variables.iter().copied());
-        self.spawn_daemon(&mut command);
-    }
-
-    /// Replaces the daemon with one that runs `executable`.
-    pub fn restart_with_executable(&mut self, executable: &Path) {
-        self.kill_daemon();
-        let mut command = Command::new(executable);
-        command.args(["host", "--name", &self.name, "--dir"]).arg(self.directory.path());
-        self.spawn_daemon(&mut command);
-    }
-
-    fn spawn_daemon(&mut self, command: &mut Command) {
         self.process = Some(command.spawn().unwrap());
         wait_until("the host listens", || TcpStream::connect(self.address.address()).is_ok());
     }

@@ -11,7 +11,6 @@ fn create_voter(host: &str, pid: u32, release: u32) -> SlotStatus {
         restart_count: 0,
         crash_loop_cause: None,
         resident_bytes: 0,
-        is_legacy: false,
         pending_leave: None,
         stop_first_cause: None,
         disconnected_hosts: Vec::new(),

@@ -22,7 +22,7 @@ const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const FORCE_HINT: &str = "nothing was erased. Pass --force to erase the volume anyway";
 
 impl Cluster {
-    /// Asks the members directly, because a host of release 0.1.0 does not pass their lifecycle on.
+    /// Asks the members directly, because their hosts may be silent.
     pub(super) fn probe_lifecycle(&self) -> Result<Lifecycle> {
         match block_on(Volume::probe(&self.load_credential()?, &self.get_addresses())) {
             Ok(_) => Ok(Lifecycle::Active),
@@ -49,10 +49,10 @@ impl Usage {
             let has_shards = array.members.iter().any(|member| !is_erased(member) && !member.report.is_blank);
             // A blank enclave cannot answer for a member that may run elsewhere, even if the array seems lost.
             let may_hide_member = |report: &MemberReport| {
-                // An enclave of release 0.1.0 is blank whatever its host knows of the listed member.
-                let is_incumbent_dead = report.is_incumbent_dead && report.supports_standbys;
                 report.is_blank
-                    && (report.may_have_incumbent || has_silent_host || (has_shards && !is_incumbent_dead))
+                    && (report.may_have_incumbent
+                        || has_silent_host
+                        || (has_shards && !report.is_incumbent_dead))
             };
             let get_report = |member: &SlotStatus| {
                 (member.has_answered() && !may_hide_member(&member.report)).then(|| member.report.clone())
@@ -158,9 +158,9 @@ impl Usage {
         }
     }
 
-    /// Returns whether a deciding array has a read quorum of members without a report that `is_proof`.
+    /// Returns whether the cache array has a read quorum of members without a report that `is_proof`.
     fn has_unproven_quorum(&self, volume: &VolumeIdentity, is_proof: fn(&MemberReport) -> bool) -> bool {
-        volume.arrays.iter().zip(&self.0).filter(|(array, _)| array.is_deciding).any(|(array, reports)| {
+        volume.arrays.iter().zip(&self.0).filter(|(array, _)| array.is_cache).any(|(array, reports)| {
             let unproven = reports.iter().filter(|report| !report.as_ref().is_some_and(is_proof));
             unproven.count() >= array.genesis.geometry.read_quorum()
         })
@@ -227,30 +227,7 @@ mod tests {
     }
 
     #[test]
-    fn blank_enclaves_of_the_first_release_do_not_answer_for_cut_off_members() {
-        let directory =
-            ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1"));
-        let volume = VolumeIdentity::from_layout(&load_json(&directory.get_layout_path()).unwrap());
-        let is_permitted = |supports_standbys: bool| {
-            let members = Vec::from_iter((0..13).map(|slot| {
-                serde_json::json!({
-                    "array": 0, "slot": slot, "host": "h0", "address": "127.0.0.1:1", "pid": 1, "release": 1,
-                    "restart_count": 0, "resident_bytes": 0, "join_segments": vec![0; 13], "is_blank": slot < 4,
-                    "is_incumbent_dead": slot < 4, "supports_standbys": supports_standbys,
-                })
-            }));
-            let array = serde_json::json!({"role": "home", "state": "lost", "loss_tolerance": -1, "members": members});
-            let status =
-                serde_json::json!({"capacity": 1, "hosts": [], "arrays": vec![array; volume.arrays.len()]});
-            let usage = Usage::from_status(&serde_json::from_value(status).unwrap());
-            usage.find_signer_obstacle(&volume).is_none()
-        };
-        assert!(is_permitted(true));
-        assert!(!is_permitted(false), "four blank enclaves of release 0.1.0 ruled out a signer");
-    }
-
-    #[test]
-    fn older_blank_and_sealed_members_prove_nothing() {
+    fn blank_and_sealed_members_prove_nothing() {
         let directory =
             ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1"));
         let volume = VolumeIdentity::from_layout(&load_json(&directory.get_layout_path()).unwrap());
@@ -258,7 +235,6 @@ mod tests {
             let reports = Vec::from_iter((0..13).map(|slot| reports.get(slot).copied().cloned()));
             Usage(vec![reports; volume.arrays.len()])
         };
-        // The fields that an older release omits have their defaults.
         let voter = MemberReport {
             state: MemberState::Voter,
             lifecycle: Some(Lifecycle::Active.into()),

@@ -10,7 +10,7 @@ use super::Service;
 use crate::control::{DrainedHost, HostClient, HostReport, Request, query_hosts};
 use crate::files::{load_json, remove_path, save_json_with_checksum};
 use crate::status::STATUS_TIMEOUT;
-use crate::{Layout, SlotId, SlotStatus};
+use crate::{Layout, SlotStatus};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct DrainedPeers {
@@ -21,7 +21,7 @@ pub(super) struct DrainedPeers {
     announcement_count: u64,
 }
 
-/// Returns the hosts that answered, with their reports. Every release knows this request.
+/// Returns the hosts that answered, with their reports.
 fn collect_reports(clients: Vec<HostClient>) -> BTreeMap<String, HostReport> {
     let results = query_hosts(clients, STATUS_TIMEOUT, |client| {
         let report = client.send_request(Request::GetStatus { known_generation: u64::MAX })?;
@@ -53,19 +53,6 @@ impl Service {
         self.drained_peers.lock().boot_ids.clone()
     }
 
-    /// An earlier release's command announces only the slots, so this asks the hosts that may run them.
-    pub(super) fn find_drained_peers(&self, slots: &[SlotId]) -> Vec<DrainedHost> {
-        let Some(layout) = self.get_layout() else { return Vec::new() };
-        let mut clients = self.create_peer_clients();
-        let may_run_slot = |name: &str, id: SlotId| {
-            let has_standby = || layout.arrays[id.array].standbys.iter().any(|standby| standby.host == name);
-            layout.has_slot(id) && (layout.get_member(id).host == name || has_standby())
-        };
-        clients.retain(|client| slots.iter().any(|&id| may_run_slot(&client.host.name, id)));
-        let drained = collect_reports(clients).into_iter().filter(|(_, report)| report.is_drained);
-        drained.filter_map(|(name, report)| Some(DrainedHost { name, boot_id: report.boot_id? })).collect()
-    }
-
     pub(super) fn record_drained_peer(&self, host: DrainedHost) -> Result<()> {
         if host.name == self.config.name {
             return Ok(());
@@ -77,8 +64,7 @@ impl Service {
         self.save_drained_peers()
     }
 
-    /// Removes the records of the hosts that report the end of their drain. That needs nothing new from the
-    /// command or the daemon that ended it, so no record is left by an earlier release.
+    /// Removes the records of the hosts that report the end of their drain.
     pub fn expire_drained_peers(&self) {
         let (boot_ids, announcement_count) = {
             let peers = self.drained_peers.lock();

@@ -13,7 +13,7 @@ use ramvault_enclave::control::PeerAnswer;
 use ramvault_protocol::{Role, Slot, SlotSet};
 
 use super::Service;
-use crate::control::HostReport;
+use crate::control::{Capabilities, HostReport};
 use crate::probe::{MAX_PROBE_COUNT, Probe, ProbeFailure, ProbePorts, probe_members};
 use crate::status::{OwnHost, StatusSources};
 use crate::system::get_available_memory;
@@ -110,9 +110,7 @@ impl OwnHost for Service {
             is_drained: self.is_drained(),
             boot_id: Some(self.boot_id.clone()),
             drained_peers: self.get_drained_peers(),
-            supports_standbys: true,
-            supports_memory_claims: true,
-            supports_slot_statuses: true,
+            capabilities: Capabilities,
             relay_port: self.relay.get_port(),
             slots,
             unreachable_addresses,

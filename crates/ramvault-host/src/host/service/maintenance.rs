@@ -279,12 +279,6 @@ impl Service {
         let output = query_program(program, &["restart-host", "--help"])
             .with_context(|| format!("cannot run the installed binary {}", program.display()))?;
         ensure!(output.is_some(), "the installed binary {} cannot adopt running enclaves", program.display());
-        if let Some(member) = self.supervisor.get_statuses().iter().find(|member| member.is_legacy) {
-            anyhow::bail!(
-                "{} runs release 0.1.0, which exits with its host; `upgrade` it first",
-                member.get_id()
-            );
-        }
         Ok(())
     }
 

@@ -261,9 +261,12 @@ impl Service {
         let results = query_hosts(self.create_peer_clients(), STATUS_TIMEOUT, |client| {
             client.send_request::<HostReport>(Request::GetStatus { known_generation: u64::MAX })
         });
-        // A daemon that does not report its capacity does not report `is_sealed` either.
-        let reports = results.into_iter().flatten().filter(|report| report.memory_capacity_bytes.is_some());
-        reports.flat_map(|report| report.slots).chain(self.supervisor.get_statuses()).collect()
+        results
+            .into_iter()
+            .flatten()
+            .flat_map(|report| report.slots)
+            .chain(self.supervisor.get_statuses())
+            .collect()
     }
 
     /// A successor fills over connections that it dials, so its stage does not show that signers can reach it.

@@ -70,7 +70,7 @@ impl Service {
     /// Ends what has expired, and retries what a fault interrupted. It waits for no other host.
     pub fn refresh_local_state(&self) {
         self.refresh_reservations();
-        let guard = self.change_lock.lock();
+        let _guard = self.change_lock.lock();
         self.expire_drain();
         if let Err(error) = self.restore_drain_files() {
             tracing::error!(error = format!("{error:#}"), "cannot save the drain");
@@ -78,8 +78,6 @@ impl Service {
         if self.is_layout_unsaved.load(Relaxed) {
             self.save_layout();
         }
-        drop(guard);
-        self.supervisor.save_array_ids();
     }
 
     /// Returns a client for each other host. It reads `hosts.toml` again, so that a new host needs no restart here.

@@ -30,9 +30,6 @@ fn create_activity(id: SlotId, port: u16, stage: Stage) -> SlotActivity {
         join_segment: None,
         stall_report: None,
         fill_progress: None,
-        has_signer: None,
-        can_test_successor: false,
-        is_outdated: false,
         min_release: 0,
     }
 }
@@ -275,30 +272,6 @@ fn a_host_that_reboots_within_each_grace_period_gets_a_standby() {
 }
 
 #[test]
-fn a_slot_returns_under_an_older_signer_only_if_that_has_dialed_the_successor() {
-    let mut simulation = Simulation::new();
-    simulation.kill_host(0);
-    simulation.run_seconds(GRACE_SECONDS + 1);
-    simulation.set_stage(3, 0, Stage::Voter);
-    simulation.set_stage(0, 0, Stage::Ready);
-    for (reached_hosts, can_test_successor, expected) in [
-        (&["3"][..], false, Active),
-        (&["3"], true, Returning),
-        (&["0", "3"], false, Returning),
-        (&[], false, Returning),
-    ] {
-        for (host, heartbeat) in &mut simulation.heartbeats {
-            for activity in &mut heartbeat.slots {
-                activity.has_signer = Some(reached_hosts.contains(&host.as_str()));
-                activity.can_test_successor = can_test_successor;
-            }
-        }
-        simulation.run_seconds(RETURN_DELAY.as_secs() + 1);
-        assert_eq!(simulation.list_activations(), [(3, 0, expected)], "{reached_hosts:?}");
-    }
-}
-
-#[test]
 fn a_host_shares_the_repair_budget_with_the_arrays_that_fill_elsewhere() {
     let mut simulation = Simulation::new();
     let get_counts = |simulation: &Simulation, host_name: &str| {
@@ -365,27 +338,5 @@ fn only_a_later_voter_of_another_host_excludes_a_hung_member() {
     // The hung member's own occupancy, a replaced member that is cut off, and an adopted enclave that has not answered.
     for join_segment in [Some(4), Some(3), None] {
         assert!(!has_remote_voter(3, Stage::Voter, join_segment), "{join_segment:?}");
-    }
-}
-
-#[test]
-fn a_move_but_no_upgrade_takes_a_slot_from_its_standby_under_an_older_signer() {
-    let mut simulation = Simulation::new();
-    simulation.kill_host(0);
-    simulation.run_seconds(GRACE_SECONDS + 1);
-    simulation.set_stage(3, 0, Stage::Voter);
-    simulation.set_stage(0, 0, Stage::Ready);
-    for (named_segment, is_outdated, expected) in [
-        (None, false, Active),
-        (Some(4), false, Active),
-        (Some(5), true, Active),
-        (Some(5), false, Returning),
-    ] {
-        simulation.layout.arrays[0].members[0].abandoned_join_segment = named_segment;
-        let activity = simulation.heartbeats.get_mut("3").unwrap().slots.last_mut().unwrap();
-        (activity.has_signer, activity.join_segment, activity.is_outdated) =
-            (Some(true), Some(5), is_outdated);
-        simulation.run_seconds(RETURN_DELAY.as_secs() + 1);
-        assert_eq!(simulation.list_activations(), [(3, 0, expected)], "{named_segment:?}, {is_outdated}");
     }
 }

@@ -6,18 +6,15 @@ use ramvault_enclave::control::{MAX_BATCH_REQUESTS, Request};
 use rustix::io::ioctl_fionread;
 
 use super::{Enclave, RequestKind, State};
-use crate::supervisor::leave_rule::create_cancellation;
 
 impl Enclave {
     /// Returns true if the enclave has answered nothing since `start_time`, and will exit if it resumes.
     pub(in crate::supervisor) fn abort_if_silent(&self, start_time: Instant) -> bool {
-        // An older build refuses `Abort`.
-        let requests = [create_cancellation(), Request::Abort];
         // The lock keeps the monitor thread from reading, and other threads from sending a newer `GetStatus`.
         let mut state = self.state.lock();
         self.is_silent_since(&state, start_time)
-            && state.pending_requests.len() + requests.len() <= MAX_BATCH_REQUESTS
-            && requests.iter().all(|request| self.send_request(&mut state, RequestKind::Other, request, &[]))
+            && state.pending_requests.len() < MAX_BATCH_REQUESTS
+            && self.send_request(&mut state, RequestKind::Other, &Request::Abort, &[])
             // Only a check after the write shows that `Abort` is queued behind the `GetStatus`.
             && self.is_silent_since(&state, start_time)
     }

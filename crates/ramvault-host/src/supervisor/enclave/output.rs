@@ -4,7 +4,7 @@ use std::process::ExitStatus;
 use std::time::Instant;
 
 use ramvault_channel::Evidence;
-use ramvault_enclave::control::{MAX_LINE_BYTES, RequestError, Response};
+use ramvault_enclave::control::{MAX_LINE_BYTES, Response};
 
 use super::{Enclave, RequestKind, State};
 use crate::SlotId;
@@ -44,12 +44,9 @@ impl Enclave {
             Response::Status(status) => {
                 (state.status_requested_at, state.is_unresponsive) = (None, false);
                 state.status = Some((Instant::now(), status));
-                if let Some(request) = state.leave_request.take().filter(|_| !state.is_legacy) {
+                if let Some(request) = state.leave_request.take() {
                     self.send_request(state, RequestKind::Other, &request, &[]);
                 }
-            }
-            Response::Refused(RequestError::Malformed { .. }) if kind == RequestKind::Supervise => {
-                state.is_legacy = true;
             }
             Response::Refused(error) => self.handle_refusal(state, kind, error.to_string()),
         }
@@ -58,7 +55,7 @@ impl Enclave {
     fn handle_refusal(&self, state: &mut State, kind: RequestKind, cause: String) {
         let SlotId { array, slot } = self.label.id;
         tracing::warn!(array, slot, pid = self.pid(), cause, "request refused");
-        if matches!(kind, RequestKind::Supervise | RequestKind::Boot) {
+        if kind == RequestKind::Boot {
             state.refusal.get_or_insert(cause);
             state.certificate = None;
             self.process.send_kill_signal();
