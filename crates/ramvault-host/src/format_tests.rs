@@ -1,16 +1,17 @@
-//! A volume outlives many releases, so each must open the files of format version 1.
+//! The files of release 0.3.0 must open, and those with a deleted feature must be refused.
 
 use std::path::Path;
 
 use ramvault::Addresses;
-use ramvault_channel::PlatformKey;
+use ramvault_channel::{ControlKey, PlatformKey};
 use tempfile::TempDir;
 
-use crate::files::{load_json, write_atomically};
-use crate::{Build, Cluster, KeyKind, LOCAL_HOST_NAME, Layout};
+use crate::control::{KeySet, Keyring, PublicKey};
+use crate::files::{load_json, save_json_with_checksum, write_atomically};
+use crate::{Build, Cluster, ClusterDirectory, Host, KeyKind, LOCAL_HOST_NAME, Layout};
 
 /// Copies the fixture, because git does not keep the owner-only mode that keys need.
-pub(crate) fn open_fixture() -> (Cluster, TempDir) {
+fn copy_fixture(name: &str) -> TempDir {
     fn copy_tree(source: &Path, target: &Path) {
         if source.is_file() {
             return write_atomically(target, &std::fs::read(source).unwrap(), 0o600).unwrap();
@@ -20,8 +21,63 @@ pub(crate) fn open_fixture() -> (Cluster, TempDir) {
         }
     }
     let directory = tempfile::tempdir().unwrap();
-    copy_tree(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1"), directory.path());
+    copy_tree(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name), directory.path());
+    directory
+}
+
+fn open_fixture() -> (Cluster, TempDir) {
+    let directory = copy_fixture("release-0.3.0");
     (Cluster::open(directory.path()).unwrap(), directory)
+}
+
+/// Asserts that a command and the daemon name `step`, and leave the layout's files unchanged.
+fn assert_refusal(directory: &ClusterDirectory, step: &str) {
+    let paths = [directory.get_layout_path(), directory.get_host_state_path(LOCAL_HOST_NAME)];
+    let read_files = || paths.each_ref().map(|path| std::fs::read(path).unwrap());
+    let expected = read_files();
+    for error in [Cluster::open(directory.path()).err(), Host::start(directory, LOCAL_HOST_NAME, None).err()]
+    {
+        let message = format!("{:#}", error.expect("the directory was accepted"));
+        assert!(message.contains("with release 0.3.0") && message.contains(step), "{message}");
+    }
+    assert_eq!(read_files(), expected);
+}
+
+#[test]
+fn a_shared_control_key_is_refused_until_it_is_rotated() {
+    let root = copy_fixture("format-1");
+    let directory = ClusterDirectory::new(root.path());
+    assert_refusal(&directory, "rotate-key");
+
+    // After a rotation, a host still has the shared `control.key` beside its saved chain.
+    let file = directory.load_key_file(KeyKind::Control).unwrap();
+    let mut chain = file.get_key_chain();
+    let shared = chain.get_current().clone();
+    let control_key = PublicKey::from_secret(&ControlKey::generate());
+    let rotated = KeySet { generation: 1, control_key, is_shared: false, ..shared.clone() };
+    assert!(chain.append_successors(&[rotated.sign_with(&ControlKey::from_bytes(file.secret_key))]));
+    let saved = serde_json::json!({"installed_key": shared.control_key, "key_chain": chain});
+    save_json_with_checksum(&directory.get_host_path(LOCAL_HOST_NAME).join("keys.json"), &saved, 0o600)
+        .unwrap();
+    assert_eq!(Keyring::load_for_host(&directory, LOCAL_HOST_NAME).unwrap().get_chain(), chain);
+}
+
+#[test]
+fn a_cache_array_with_spares_and_a_missing_one_are_refused() {
+    let root = copy_fixture("format-1");
+    let directory = ClusterDirectory::new(root.path());
+    std::fs::remove_file(directory.get_key_path(KeyKind::Control)).unwrap();
+    assert!(directory.generate_key(KeyKind::Control).unwrap());
+    assert_refusal(&directory, "has spares and no labels");
+
+    let mut layout = Layout::load(&directory.get_layout_path()).unwrap();
+    layout.arrays.pop();
+    save_json_with_checksum(&directory.get_layout_path(), &layout, 0o600).unwrap();
+    assert_refusal(&directory, "has no cache array");
+    // Without `hosts.toml`, a failure of this test contacts no daemon.
+    std::fs::remove_file(directory.get_deployment_path()).unwrap();
+    assert!(Cluster::erase(&directory, true).unwrap_err().to_string().contains("migrate"));
+    assert!(directory.get_credential_path().exists());
 }
 
 #[test]
@@ -36,7 +92,7 @@ fn the_credential_keeps_its_array_ids_and_sector_homes() {
     let volume_layout = credential.create_layout();
     let locations = (0..48).map(|sector| volume_layout.locate_sector(sector).unwrap());
     let homes: String = locations.map(|location| location.home.to_string()).collect();
-    assert_eq!(homes, "101001101010101010010101100101101010011010101001");
+    assert_eq!(homes, "010101101010011010010101100101011001011001010110");
     assert_eq!(volume_layout.locate_sector(999).unwrap().index.0, 499);
 }
 

@@ -52,7 +52,7 @@ pub(crate) struct SecretKeyFile {
 }
 
 impl SecretKeyFile {
-    /// A key of control protocol 1 has no chain, and starts one.
+    /// A shared key of release 0.1.0 has no chain, and starts one.
     pub fn get_key_chain(&self) -> KeyChain {
         let get_public_key = || PublicKey::from_secret(&ControlKey::from_bytes(self.secret_key));
         self.key_chain.clone().unwrap_or_else(|| KeyChain::new(get_public_key(), None))
@@ -137,7 +137,7 @@ impl ClusterDirectory {
             (KeyKind::Control, Some(key_chain)) => {
                 return save_json(&path, &KeyChainFile { key_chain }, 0o644);
             }
-            // A key of control protocol 1 has no public file.
+            // A shared key of release 0.1.0 has no public file.
             (KeyKind::Control, None) | (KeyKind::Status, _) => return Ok(()),
         };
         save_json(&path, &PublicKeyFile { public_key }, 0o644)

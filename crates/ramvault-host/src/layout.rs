@@ -190,8 +190,13 @@ impl Layout {
         (self.standby_policy, &self.arrays) == (other.standby_policy, &other.arrays)
     }
 
-    /// Checks what indexing relies on.
+    /// Checks a layout that another process has sent.
     pub(crate) fn validate(&self) -> Result<()> {
+        self.check_sizes().and_then(|()| self.check_geometry())
+    }
+
+    /// Checks what indexing relies on.
+    fn check_sizes(&self) -> Result<()> {
         ensure!(!self.arrays.is_empty(), "the layout has no arrays");
         for (index, array) in self.arrays.iter().enumerate() {
             let (actual, expected) = (array.members.len(), array.genesis.geometry.slot_count());

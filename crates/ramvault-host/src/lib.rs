@@ -28,6 +28,7 @@ mod status;
 mod supervisor;
 mod system;
 mod threads;
+mod unsupported;
 mod volume_identity;
 
 pub use affinity::{CpuAffinity, SignerCpus};

@@ -51,6 +51,7 @@ pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<LocalPrep
     );
     let has_volume = !directory.find_enclaves(LOCAL_HOST_NAME)?.is_empty();
     if has_volume {
+        directory.check_geometry(LOCAL_HOST_NAME)?;
         let layout = directory.find_local_layout().with_context(|| {
             format!(
                 "enclaves of {shown_path} are running, but their layout is missing; if their directory was moved, \

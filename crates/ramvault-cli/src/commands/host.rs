@@ -44,9 +44,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let proxy = arguments.hostile.map(start_proxy).transpose()?;
     let host = match proxy {
         // Enclaves are reachable only through the proxy, so they end with this process as it does.
-        Some(proxy) => Host::start(&directory, &name, Some(Arc::new(proxy)))?,
-        None => Host::start_daemon(&directory, &name)?,
+        Some(proxy) => Host::start(&directory, &name, Some(Arc::new(proxy))),
+        None => Host::start_daemon(&directory, &name),
     };
+    // `restart-host` refers the operator to the log.
+    let host =
+        host.inspect_err(|error| tracing::error!(error = format!("{error:#}"), "the host cannot start"))?;
     host.wait_for_exit_request();
     Ok(())
 }

@@ -37,6 +37,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let status = cluster.get_status();
         let has_reader = write_output(format_output(&status, &arguments)?.as_bytes())?;
         if !arguments.watch || !has_reader {
+            status.check_releases()?;
             ensure!(status.get_state() == ArrayState::Healthy, "the cluster is {}", status.get_state());
             ensure!(status.is_healthy(), "all members vote, but a host that holds slots does not answer");
             return status.find_deployment_fault().map_or(Ok(()), |fault| Err(anyhow!(fault)));

@@ -12,7 +12,7 @@ const HOST_COUNT: usize = 5;
 
 /// Spreads array 0 over the hosts "0" to "4", which get 3, 3, 3, 2 and 2 votes.
 fn create_base() -> Layout {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1/layout.json");
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/release-0.3.0/layout.json");
     let mut layout: Layout = load_json(&path).unwrap();
     for (index, member) in layout.arrays[0].members.iter_mut().enumerate() {
         member.host = (index % HOST_COUNT).to_string();

@@ -25,6 +25,7 @@ impl Cluster {
     /// Completes the generation that an interrupted command may have left accepted, so that a plan starts from it.
     pub(super) fn settle_layout(&self) -> Result<ClusterStatus> {
         let status = self.get_status();
+        status.check_releases()?;
         check_volume_exists(&status)?;
         self.check_unsigned_layout()?;
         match self.decide_layout(&self.get_layout(), None, &status)? {

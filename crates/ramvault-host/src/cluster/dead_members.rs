@@ -12,6 +12,7 @@ impl Cluster {
     /// Has blank enclaves replace the present members of `slots`, and returns once the array has admitted them or is lost.
     pub fn declare_dead_members(&self, slots: &[SlotId], timeout: Duration) -> Result<()> {
         let (start, status, layout) = (Instant::now(), self.get_status(), self.get_layout());
+        status.check_releases()?;
         self.check_standby_hosts(&layout, &status)?;
         let answers = self.collect_slot_answers(&status)?;
         let mut declarations = Vec::new();

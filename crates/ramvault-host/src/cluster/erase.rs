@@ -26,6 +26,7 @@ impl Cluster {
     /// If a host does not answer, the others are still erased, and the files stay for another attempt.
     /// Returns whether there was a volume. In a local cluster, hold [`ClusterDirectory::lock_local_cluster`].
     pub fn erase(directory: &ClusterDirectory, is_forced: bool) -> Result<bool> {
+        directory.check_geometry(LOCAL_HOST_NAME)?;
         let path = directory.get_deployment_path();
         let layout = if path.exists() && !Deployment::load(&path)?.local {
             erase_on_hosts(directory, is_forced)?
@@ -136,7 +137,10 @@ fn confirm_erasure(volume: &VolumeIdentity, directory: &ClusterDirectory) -> Res
 
 /// Returns the highest epoch, with which each host repeats the check for a signer at the moment at which it erases.
 fn check_volume_is_unused(cluster: &Cluster, volume: &VolumeIdentity) -> Result<Epoch> {
-    let usage = Usage::wait_for_no_signer(volume, || Ok(Usage::from_status(&cluster.get_status())))?;
+    let usage = Usage::wait_for_no_signer(volume, || {
+        let status = cluster.get_status();
+        status.check_releases().map(|()| Usage::from_status(&status))
+    })?;
     usage.check_no_migration(volume, cluster.directory(), || cluster.probe_lifecycle())?;
     Ok(usage.get_max_epoch())
 }

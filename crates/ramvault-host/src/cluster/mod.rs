@@ -74,7 +74,9 @@ impl Cluster {
                 directory.path().display()
             )
         })?;
-        Ok(Self::new(HostSet::load(&directory, Some(layout.volume_id))?, layout))
+        let hosts = HostSet::load(&directory, Some(layout.volume_id))?;
+        layout.check_geometry()?;
+        Ok(Self::new(hosts, layout))
     }
 
     fn new(hosts: HostSet, layout: Arc<Layout>) -> Self {

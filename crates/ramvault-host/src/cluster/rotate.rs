@@ -16,8 +16,7 @@ use serde::de::DeserializeOwned;
 use super::{Cluster, HostSet};
 use crate::agreement::is_majority;
 use crate::control::{
-    Access, ChannelError, Claim, Digest, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey, Request,
-    get_requester, query_hosts,
+    Access, Claim, Digest, KeySet, MAX_ENDORSED_DIGEST_COUNT, PublicKey, Request, get_requester, query_hosts,
 };
 use crate::files::{remove_path, save_json, try_lock_file};
 use crate::keys::PendingRotation;
@@ -88,11 +87,6 @@ impl HostSet {
     /// exchanges the committed rotations with each host.
     fn query_claims(&self) -> Result<(u64, Vec<String>)> {
         let (claims, errors) = self.broadcast_request::<Option<Claim>>(|| Request::GetRotationClaim);
-        let is_old_host =
-            |error: &&anyhow::Error| matches!(error.downcast_ref(), Some(ChannelError::OldHost));
-        if let Some(error) = errors.iter().find(is_old_host) {
-            bail!("{error:#}");
-        }
         self.keyring.select_key(Access::Change)?;
         let errors = describe_errors(&errors);
         ensure!(!claims.is_empty(), "no host answers: {}", errors.join("; "));
@@ -129,19 +123,18 @@ impl HostSet {
         layouts.into_iter().flatten().collect()
     }
 
-    /// Generates and saves the keys of `kinds`. A cluster without a status key gets one.
+    /// Generates and saves the keys of `kinds`.
     fn begin_rotation(&self, kinds: &[KeyKind], endorsed_digests: Vec<Digest>) -> Result<PendingRotation> {
         let (current, current_key) =
             (self.keyring.get_current_keys(), self.keyring.select_key(Access::Change)?);
         let replaces_control = kinds.contains(&KeyKind::Control);
         let control_key = if replaces_control { ControlKey::generate() } else { current_key.clone() };
-        let status_key =
-            (kinds.contains(&KeyKind::Status) || current.status_key.is_none()).then(ControlKey::generate);
+        let status_key = kinds.contains(&KeyKind::Status).then(ControlKey::generate);
         let key_set = KeySet {
             generation: current.generation.saturating_add(1),
             control_key: PublicKey::from_secret(&control_key),
             status_key: status_key.as_ref().map(PublicKey::from_secret).or(current.status_key),
-            is_shared: current.is_shared && !replaces_control,
+            is_shared: false,
             endorsed_digests,
             author: get_requester(),
             signature: None,
@@ -174,11 +167,6 @@ impl HostSet {
     }
 
     fn commit_rotation(&self, pending: &PendingRotation) -> Result<()> {
-        // Until now the hosts may have proved themselves with the shared key.
-        let platform_key = self.keyring.get_verified_platform_key().context(
-            "keys/platform.pub is missing or is not the hosts' key; without it, no host could be authenticated \
-             after the rotation",
-        )?;
         if !self.is_committed(&pending.key_set) {
             self.commit_on_hosts(&pending.key_set).map_err(|error| {
                 // Tells the loser of a race what to do.
@@ -194,7 +182,7 @@ impl HostSet {
             &control_key,
             status_key.as_ref(),
             self.keyring.get_chain(),
-            Some(platform_key),
+            self.keyring.get_verified_platform_key(),
         )
     }
 

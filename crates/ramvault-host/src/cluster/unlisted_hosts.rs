@@ -13,6 +13,7 @@ use crate::{ClusterStatus, Layout, SlotId};
 impl Cluster {
     /// Fails unless `hosts.toml` lists every host on which a member may vote.
     pub fn check_member_hosts(&self, status: &ClusterStatus) -> Result<()> {
+        status.check_releases()?;
         let layout = self.get_layout();
         self.check_standby_hosts(&layout, status)?;
         (0..layout.arrays.len()).try_for_each(|array| self.check_array_hosts(&layout, &layout, status, array))

@@ -13,7 +13,6 @@ use anyhow::{Result, anyhow, ensure};
 use ramvault_channel::{ControlStatement, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::channel::Protocol;
 use super::ticket::Ticket;
 use super::{
     Access, ChannelError, ControlChannel, Digest, Envelope, HANDSHAKE_TIMEOUT, KeySet, Keyring, PublicKey,
@@ -38,7 +37,7 @@ struct HostHello {
     host_name: String,
     key_generation: u64,
     key_sets: Vec<KeySet>,
-    /// By the platform key, and by the control key if the host holds it.
+    /// The first is by the platform key. Release 0.3.0 may add one by the control key.
     signatures: Vec<Signature>,
 }
 
@@ -104,8 +103,7 @@ fn encode_request_fields(handshake_hash: &[u8], envelope_digest: Digest, request
 /// A channel to a host that has proved its identity.
 pub(super) struct HostConnection {
     channel: ControlChannel,
-    /// `None` for a host of control protocol 1.
-    key_generation: Option<u64>,
+    key_generation: u64,
 }
 
 impl HostConnection {
@@ -118,23 +116,18 @@ impl HostConnection {
     ) -> Result<Self> {
         let ticket_key = has_ticket.then(|| keyring.select_key(Access::Read)).transpose()?;
         let known_generation = keyring.get_current_keys().generation;
-        let preshared_key = keyring.get_preshared_key();
-        let (mut channel, protocol) = ControlChannel::connect(
+        let mut channel = ControlChannel::connect(
             address,
-            preshared_key.map(|key| key.expose_bytes()),
             ticket_key.map(|key| Ticket::create(&key, host_name)),
             known_generation,
             timeout,
         )?;
-        if protocol == Protocol::Preshared {
-            return Ok(Self { channel, key_generation: None });
-        }
         let hello: HostHello = channel.receive_json_up_to(MAX_HELLO_BYTES)?;
         keyring.append_key_sets(&hello.key_sets);
         let fields = [channel.handshake_hash(), hello.host_name.as_bytes()].concat();
         keyring.verify_host(&hello.signatures, &fields)?;
         ensure!(hello.host_name == host_name, "this address belongs to host {}", hello.host_name);
-        Ok(Self { channel, key_generation: Some(hello.key_generation) })
+        Ok(Self { channel, key_generation: hello.key_generation })
     }
 
     /// Signs the request with a key that has `access`, and returns the channel for its response. `timeout` covers both.
@@ -148,22 +141,16 @@ impl HostConnection {
         let Self { mut channel, key_generation } = self;
         channel.reset_timeout(timeout);
         let bytes = serde_json::to_vec(envelope)?;
-        let mut result = Ok(());
-        match key_generation {
-            None => ensure!(envelope.request.is_in_protocol_1(), ChannelError::OldHost),
-            Some(key_generation) => {
-                let key = keyring.select_key(access)?;
-                let (requester, envelope_digest) = (get_requester(), Digest::compute(&bytes));
-                let fields = encode_request_fields(channel.handshake_hash(), envelope_digest, &requester);
-                result = channel.send_json(&CallerHello {
-                    key_sets: keyring.get_key_sets_after(key_generation),
-                    requester,
-                    key: PublicKey::from_secret(&key),
-                    envelope_digest,
-                    signature: key.sign_bytes(ControlStatement::Request, &fields),
-                });
-            }
-        }
+        let key = keyring.select_key(access)?;
+        let (requester, envelope_digest) = (get_requester(), Digest::compute(&bytes));
+        let fields = encode_request_fields(channel.handshake_hash(), envelope_digest, &requester);
+        let result = channel.send_json(&CallerHello {
+            key_sets: keyring.get_key_sets_after(key_generation),
+            requester,
+            key: PublicKey::from_secret(&key),
+            envelope_digest,
+            signature: key.sign_bytes(ControlStatement::Request, &fields),
+        });
         result
             .and_then(|()| channel.send_bytes(&bytes))
             .map_err(|error| find_refusal(&mut channel, error))?;
@@ -189,22 +176,14 @@ pub(crate) fn accept_request(
     keyring: &Keyring,
     admission: &dyn Admission,
 ) -> Result<(ControlChannel, Caller, Envelope), ChannelError> {
-    let preshared_key = keyring.get_preshared_key().map(|key| key.expose_bytes());
     let handle_ticket = |ticket: Ticket| {
         if let Some(timestamp) = ticket.verify_timestamp(host_name, keyring) {
             admission.record_ticket(timestamp);
         }
     };
-    let (mut channel, protocol) =
-        ControlChannel::accept(stream, preshared_key, HANDSHAKE_TIMEOUT, handle_ticket)?;
-    let result = match protocol {
-        Protocol::Preshared => receive_preshared_request(&mut channel, keyring, admission),
-        Protocol::Signed { known_generation } => {
-            send_host_hello(&mut channel, host_name, keyring, known_generation)?;
-            receive_signed_request(&mut channel, keyring, admission)
-        }
-    };
-    let result = result.and_then(|(caller, envelope)| {
+    let (mut channel, known_generation) = ControlChannel::accept(stream, HANDSHAKE_TIMEOUT, handle_ticket)?;
+    send_host_hello(&mut channel, host_name, keyring, known_generation)?;
+    let result = receive_signed_request(&mut channel, keyring, admission).and_then(|(caller, envelope)| {
         caller.check_access(keyring, &envelope.request).map(|()| (caller, envelope))
     });
     let refusal = match &result {
@@ -227,12 +206,11 @@ pub(super) fn send_host_hello(
 ) -> Result<(), ChannelError> {
     let fields = [channel.handshake_hash(), host_name.as_bytes()].concat();
     let platform_key = keyring.select_key(Access::Peer).ok();
-    let keys = platform_key.iter().chain(keyring.get_preshared_key());
     channel.send_json(&HostHello {
         host_name: host_name.to_owned(),
         key_generation: keyring.get_current_keys().generation,
         key_sets: keyring.get_key_sets_after(known_generation),
-        signatures: keys.map(|key| key.sign_bytes(ControlStatement::Host, &fields)).collect(),
+        signatures: platform_key.iter().map(|key| key.sign_bytes(ControlStatement::Host, &fields)).collect(),
     })
 }
 
@@ -251,20 +229,6 @@ fn finish_authentication(
     }
     channel.reset_timeout(REQUEST_TIMEOUT);
     Ok(MAX_ENVELOPE_BYTES)
-}
-
-fn receive_preshared_request(
-    channel: &mut ControlChannel,
-    keyring: &Keyring,
-    admission: &dyn Admission,
-) -> Result<(Caller, Envelope), ChannelError> {
-    // A replayed first handshake message gets this far, so only the first chunk proves the key.
-    let first_chunk = channel.receive_chunk()?;
-    let max_bytes = finish_authentication(channel, Access::Change, admission)?;
-    let envelope = serde_json::from_slice(&channel.complete_message(first_chunk, max_bytes)?)?;
-    let key = PublicKey::from_secret(keyring.get_preshared_key().ok_or(ChannelError::Handshake)?);
-    let requester = "unknown (control protocol 1)".to_owned();
-    Ok((Caller { requester, key }, envelope))
 }
 
 fn receive_signed_request(

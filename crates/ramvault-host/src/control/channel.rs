@@ -1,17 +1,13 @@
 //! An encrypted connection to a host's control port.
 //!
-//! The caller opens with the first message of protocol 1, Noise `NNpsk0` with a key that every host
-//! holds, and marks it with a payload. A host of protocol 1 ignores the payload and completes that handshake.
-//! A newer host answers by starting Noise `NN`, and `authentication` then identifies both sides.
-//!
-//! A caller whose connection was evicted opens the next one with a `ticket`, and then continues in the same way.
+//! The caller opens with a frame of padding, or with a `ticket` if its last connection was evicted. The host answers
+//! by starting Noise `NN`, and `authentication` then identifies both sides.
 
 use std::io::{self, Cursor, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ramvault_channel::generate_random_bytes;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::SendFlags;
@@ -20,13 +16,10 @@ use serde::de::DeserializeOwned;
 
 use super::ticket::Ticket;
 
-const PRESHARED_PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
-const PRESHARED_PROLOGUE: &[u8] = b"ramvault host control 1";
-/// The length of both handshake messages of protocol 1: an ephemeral key and a tag.
-const PRESHARED_MESSAGE_BYTES: usize = 48;
-const SIGNED_PATTERN: &str = "Noise_NN_25519_AESGCM_SHA256";
-const SIGNED_PROLOGUE: &[u8] = b"ramvault host control 2";
-const SIGNED_MARKER: &[u8] = b"2";
+/// The first frame without a ticket. Release 0.3.0 requires this length, and ignores the content.
+const OPENING_FRAME: [u8; 49] = [0; 49];
+const NOISE_PATTERN: &str = "Noise_NN_25519_AESGCM_SHA256";
+const NOISE_PROLOGUE: &[u8] = b"ramvault host control 2";
 const MAX_HANDSHAKE_MESSAGE_BYTES: usize = 128;
 const MAX_FRAME_BYTES: usize = u16::MAX as usize;
 const MAX_CHUNK_BYTES: usize = MAX_FRAME_BYTES - 16;
@@ -38,7 +31,7 @@ pub(crate) enum ChannelError {
     #[error("no response within the timeout")]
     Timeout,
     #[error(
-        "the control handshake failed; the two sides may have different platform keys (see keys/platform.key on the host), or different control keys if one runs release 0.1.0"
+        "the control handshake failed; the two sides may have different platform keys (see keys/platform.key on the host), or one runs release 0.1.0, which must be upgraded to 0.3.0 first"
     )]
     Handshake,
     /// The host closed the connection without an answer to the first frame.
@@ -53,8 +46,6 @@ pub(crate) enum ChannelError {
     TooLarge { max_bytes: usize },
     #[error("the request of {requester:?} with key {key_fingerprint} is refused: {reason}")]
     Unauthorized { requester: String, key_fingerprint: String, reason: &'static str },
-    #[error("the host runs an older `ramvault`, which lacks this request; upgrade it first")]
-    OldHost,
     #[error("malformed control message: {0}")]
     Malformed(#[from] serde_json::Error),
     #[error(transparent)]
@@ -148,14 +139,6 @@ fn read_handshake(state: &mut snow::HandshakeState, frame: &[u8]) -> Result<Vec<
     Ok(buffer[..length].to_vec())
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Protocol {
-    /// Protocol 1. Both sides have proved the pre-shared key.
-    Preshared,
-    /// Protocol 2 or 3. Neither side is authenticated yet. `known_generation` is that of the caller's key chain.
-    Signed { known_generation: u64 },
-}
-
 pub(crate) struct ControlChannel {
     stream: DeadlineStream,
     session: snow::TransportState,
@@ -165,57 +148,41 @@ pub(crate) struct ControlChannel {
 impl ControlChannel {
     pub(super) fn connect(
         address: SocketAddr,
-        preshared_key: Option<&[u8; 32]>,
         ticket: Option<Ticket>,
         known_generation: u64,
         timeout: Duration,
-    ) -> Result<(Self, Protocol), ChannelError> {
+    ) -> Result<Self, ChannelError> {
         let deadline = Instant::now() + timeout;
         let mut stream = DeadlineStream::new(TcpStream::connect_timeout(&address, timeout)?, deadline)?;
-        // Nobody can complete the handshake of protocol 1 with a random key.
-        let random_key = generate_random_bytes();
-        let mut state = create_preshared_builder(preshared_key.unwrap_or(&random_key))?.build_initiator()?;
-        match &ticket {
-            Some(ticket) => stream.write_frame(&ticket.0)?,
-            None => stream.write_handshake(&mut state, SIGNED_MARKER)?,
-        }
+        stream.write_frame(ticket.as_ref().map_or(&OPENING_FRAME, |ticket| &ticket.0))?;
         let frame = stream.read_frame().map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof => ChannelError::Closed,
             _ => error.into(),
         })?;
-        if frame.len() == PRESHARED_MESSAGE_BYTES && ticket.is_none() {
-            read_handshake(&mut state, &frame)?;
-            return Ok((Self::new(stream, state)?, Protocol::Preshared));
-        }
-        let mut state = create_signed_builder()?.build_responder()?;
+        let mut state = create_noise_builder()?.build_responder()?;
         read_handshake(&mut state, &frame)?;
         stream.write_handshake(&mut state, &known_generation.to_be_bytes())?;
-        Ok((Self::new(stream, state)?, Protocol::Signed { known_generation }))
+        Self::new(stream, state)
     }
 
-    /// Without `preshared_key`, it refuses callers of protocol 1. It calls `handle_ticket` before it answers.
+    /// Also returns the generation of the caller's key chain. It calls `handle_ticket` before it answers.
     pub(super) fn accept(
         stream: impl Into<Arc<TcpStream>>,
-        preshared_key: Option<&[u8; 32]>,
         timeout: Duration,
         handle_ticket: impl FnOnce(Ticket),
-    ) -> Result<(Self, Protocol), ChannelError> {
+    ) -> Result<(Self, u64), ChannelError> {
         let mut stream = DeadlineStream::new(stream, Instant::now() + timeout)?;
         let frame = stream.read_frame()?;
         if let Ok(bytes) = frame[..].try_into() {
             handle_ticket(Ticket(bytes));
-        } else if frame.len() != PRESHARED_MESSAGE_BYTES + SIGNED_MARKER.len() {
-            let key = preshared_key.ok_or(ChannelError::Handshake)?;
-            let mut state = create_preshared_builder(key)?.build_responder()?;
-            read_handshake(&mut state, &frame)?;
-            stream.write_handshake(&mut state, &[])?;
-            return Ok((Self::new(stream, state)?, Protocol::Preshared));
+        } else if frame.len() != OPENING_FRAME.len() {
+            return Err(ChannelError::Handshake);
         }
-        let mut state = create_signed_builder()?.build_initiator()?;
+        let mut state = create_noise_builder()?.build_initiator()?;
         stream.write_handshake(&mut state, &[])?;
         let payload = read_handshake(&mut state, &stream.read_frame()?)?;
         let known_generation = u64::from_be_bytes(*payload.first_chunk().ok_or(ChannelError::Handshake)?);
-        Ok((Self::new(stream, state)?, Protocol::Signed { known_generation }))
+        Ok((Self::new(stream, state)?, known_generation))
     }
 
     fn new(stream: DeadlineStream, state: snow::HandshakeState) -> Result<Self, ChannelError> {
@@ -272,12 +239,7 @@ impl ControlChannel {
         self.receive_bytes_up_to(MAX_MESSAGE_BYTES)
     }
 
-    pub(super) fn receive_bytes_up_to(&mut self, max_bytes: usize) -> Result<Vec<u8>, ChannelError> {
-        let first_chunk = self.receive_chunk()?;
-        self.complete_message(first_chunk, max_bytes)
-    }
-
-    pub(super) fn receive_chunk(&mut self) -> Result<Vec<u8>, ChannelError> {
+    fn receive_chunk(&mut self) -> Result<Vec<u8>, ChannelError> {
         let frame = self.stream.read_frame()?;
         let mut chunk = vec![0; frame.len()];
         let length = self.session.read_message(&frame, &mut chunk)?;
@@ -285,13 +247,8 @@ impl ControlChannel {
         Ok(chunk)
     }
 
-    /// Receives the rest of the message that starts with `chunk`.
-    pub(super) fn complete_message(
-        &mut self,
-        mut chunk: Vec<u8>,
-        max_bytes: usize,
-    ) -> Result<Vec<u8>, ChannelError> {
-        let mut message = Vec::new();
+    pub(super) fn receive_bytes_up_to(&mut self, max_bytes: usize) -> Result<Vec<u8>, ChannelError> {
+        let (mut message, mut chunk) = (Vec::new(), self.receive_chunk()?);
         while !chunk.is_empty() {
             if message.len() + chunk.len() > max_bytes {
                 return Err(ChannelError::TooLarge { max_bytes });
@@ -346,34 +303,8 @@ impl Read for MessageReader<'_> {
     }
 }
 
-#[cfg(test)]
-impl ControlChannel {
-    /// Acts as a command or a host that knows only protocol 1.
-    pub(super) fn run_preshared_handshake(
-        stream: TcpStream,
-        key: &ramvault_channel::ControlKey,
-        is_initiator: bool,
-    ) -> Result<Self, ChannelError> {
-        let mut stream = DeadlineStream::new(stream, Instant::now() + super::REQUEST_TIMEOUT)?;
-        let builder = create_preshared_builder(key.expose_bytes())?;
-        let mut state = if is_initiator { builder.build_initiator()? } else { builder.build_responder()? };
-        while !state.is_handshake_finished() {
-            if state.is_my_turn() {
-                stream.write_handshake(&mut state, &[])?;
-            } else {
-                read_handshake(&mut state, &stream.read_frame()?)?;
-            }
-        }
-        Self::new(stream, state)
-    }
-}
-
-fn create_preshared_builder(key: &[u8; 32]) -> Result<snow::Builder<'_>, snow::Error> {
-    snow::Builder::new(PRESHARED_PATTERN.parse()?).prologue(PRESHARED_PROLOGUE)?.psk(0, key)
-}
-
-fn create_signed_builder() -> Result<snow::Builder<'static>, snow::Error> {
-    snow::Builder::new(SIGNED_PATTERN.parse()?).prologue(SIGNED_PROLOGUE)
+fn create_noise_builder() -> Result<snow::Builder<'static>, snow::Error> {
+    snow::Builder::new(NOISE_PATTERN.parse()?).prologue(NOISE_PROLOGUE)
 }
 
 #[test]

@@ -106,7 +106,7 @@ impl HostClient {
         connection.with_context(|| format!("every address failed: {}", failures.join("; ")))
     }
 
-    /// It starts without a ticket, unless `has_ticket`, because older hosts count one as a refused connection.
+    /// It starts without a ticket, unless `has_ticket`, because one costs a signature and up to three verifications.
     fn connect_to_address(&self, address: SocketAddr, has_ticket: bool) -> Result<HostConnection> {
         let connect = |has_ticket| {
             HostConnection::connect(address, &self.host.name, &self.keyring, has_ticket, HANDSHAKE_TIMEOUT)

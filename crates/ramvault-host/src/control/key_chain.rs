@@ -37,7 +37,7 @@ pub(crate) struct KeySet {
     pub generation: u64,
     pub control_key: PublicKey,
     pub status_key: Option<PublicKey>,
-    /// `control_key` is derived from the symmetric key of control protocol 1, which every host holds.
+    /// Every host holds the secret of `control_key`, as in release 0.1.0. Rotated chains start with such a set.
     pub is_shared: bool,
     /// Values that stay valid although `control_key` has not signed them.
     pub endorsed_digests: Vec<Digest>,
@@ -83,7 +83,7 @@ impl TryFrom<Vec<KeySet>> for KeyChain {
 }
 
 impl KeyChain {
-    /// Starts a chain. One without a `status_key` stands for a key of control protocol 1.
+    /// Starts a chain. One without a `status_key` stands for a shared key.
     pub fn new(control_key: PublicKey, status_key: Option<PublicKey>) -> Self {
         Self(vec![KeySet {
             generation: 0,
@@ -98,6 +98,15 @@ impl KeyChain {
 
     pub fn get_current(&self) -> &KeySet {
         self.0.last().expect("a key chain is never empty")
+    }
+
+    pub fn check_not_shared(&self) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            !self.get_current().is_shared,
+            "the control key is shared with the hosts, which this release does not support; with release 0.3.0, run \
+             `ramvault rotate-key control` while every host answers"
+        );
+        Ok(())
     }
 
     pub fn key_sets(&self) -> &[KeySet] {

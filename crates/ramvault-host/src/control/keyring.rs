@@ -15,17 +15,13 @@ pub use signed_value::ValueSignature;
 use super::{Access, ChannelError, KeyChain, KeySet, PublicKey};
 use crate::{ClusterDirectory, KeyKind};
 
-/// One by the platform key and one by the control key.
-const MAX_HOST_SIGNATURE_COUNT: usize = 2;
-
 pub(crate) struct Keyring {
     directory: ClusterDirectory,
-    /// Identify the hosts: the one in the key file and the one in the directory. An operator who has only
-    /// a key of control protocol 1 knows none.
+    /// Identify the hosts: the one in the key file and the one in the directory.
     platform_keys: Vec<PublicKey>,
     verified_platform_key: OnceLock<PublicKey>,
-    /// The secret of `keys/control.key`, which is also the pre-shared key of control protocol 1.
-    control_key: Option<ControlKey>,
+    /// Whether a command has loaded `keys/control.key`.
+    has_control_key: bool,
     /// A host's platform key, or an operator's control and status keys.
     secret_keys: Mutex<Vec<ControlKey>>,
     state: Mutex<State>,
@@ -43,6 +39,7 @@ impl Keyring {
         let has_key = |kind| directory.get_key_path(kind).exists();
         let is_read_only = !has_key(KeyKind::Control) && has_key(KeyKind::Status);
         let file = directory.load_key_file(if is_read_only { KeyKind::Status } else { KeyKind::Control })?;
+        file.get_key_chain().check_not_shared()?;
         let secret_key = ControlKey::from_bytes(file.secret_key);
         Ok(Arc::new(Self {
             directory: directory.clone(),
@@ -52,7 +49,7 @@ impl Keyring {
                 .chain(directory.find_platform_public_key()?)
                 .collect(),
             verified_platform_key: OnceLock::new(),
-            control_key: (!is_read_only).then(|| secret_key.clone()),
+            has_control_key: !is_read_only,
             secret_keys: Mutex::new(vec![secret_key]),
             state: Mutex::new(State { chain: file.get_key_chain(), host: None }),
         }))
@@ -70,15 +67,16 @@ impl Keyring {
         self.state.lock().chain.get_key_sets_after(generation)
     }
 
-    /// Checks that one of a host's `signatures` on `bytes` is by a platform key, or by the control key.
+    /// Checks that the first of a host's `signatures` on `bytes` is by a platform key.
     pub(super) fn verify_host(&self, signatures: &[Signature], bytes: &[u8]) -> Result<()> {
         let has_signed = |key: &PublicKey| {
-            let mut signatures = signatures.iter().take(MAX_HOST_SIGNATURE_COUNT);
-            signatures.any(|signature| signature.is_valid_control(&key.0, ControlStatement::Host, bytes))
+            signatures
+                .first()
+                .is_some_and(|signature| signature.is_valid_control(&key.0, ControlStatement::Host, bytes))
         };
         if let Some(&key) = self.platform_keys.iter().find(|key| has_signed(key)) {
             self.verified_platform_key.get_or_init(|| key);
-        } else if !has_signed(&self.get_current_keys().control_key) {
+        } else {
             // A retired key explains the failure better.
             self.select_key(Access::Read)?;
             ensure!(!self.platform_keys.is_empty(), "cannot authenticate the host without keys/platform.pub");
@@ -100,12 +98,6 @@ impl Keyring {
         if let Some(host) = host {
             host.record_chain(chain, is_changed);
         }
-    }
-
-    /// Returns the key of control protocol 1, unless a rotation has retired it.
-    pub fn get_preshared_key(&self) -> Option<&ControlKey> {
-        let current_key = self.get_current_keys().control_key;
-        self.control_key.as_ref().filter(|key| PublicKey::from_secret(key) == current_key)
     }
 
     /// Returns each valid key with its access, highest first.
@@ -136,10 +128,10 @@ impl Keyring {
             return Ok(key.clone());
         }
         let KeySet { generation, control_key, author, .. } = self.get_current_keys();
-        let kind = match (&self.control_key, access) {
-            (Some(_), _) => KeyKind::Control,
-            (None, Access::Read) => KeyKind::Status,
-            (None, _) => bail!(
+        let kind = match (self.has_control_key, access) {
+            (true, _) => KeyKind::Control,
+            (false, Access::Read) => KeyKind::Status,
+            (false, _) => bail!(
                 "the status key is read-only; this command needs {}",
                 self.directory.get_key_path(KeyKind::Control).display()
             ),

@@ -136,22 +136,6 @@ impl Request {
             _ => String::new(),
         }
     }
-
-    fn is_in_protocol_1(&self) -> bool {
-        matches!(
-            self,
-            Self::GetStatus { .. }
-                | Self::GetLayout { .. }
-                | Self::HasBuild { .. }
-                | Self::InstallBuild
-                | Self::GetBuild { .. }
-                | Self::StartFounders { .. }
-                | Self::ReserveSlot { .. }
-                | Self::ApplyLayout { .. }
-                | Self::RaiseMinRelease { .. }
-                | Self::EraseVolume
-        )
-    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -98,21 +98,19 @@ fn a_message_of_many_frames_arrives_intact_and_names_its_sender() {
 
 #[test]
 fn an_interrupted_upload_leaves_no_file() {
-    let (key, root) = (ControlKey::generate(), tempfile::tempdir().unwrap());
+    let root = tempfile::tempdir().unwrap();
     let (directory, listener) =
         (ClusterDirectory::new(root.path()), TcpListener::bind("127.0.0.1:0").unwrap());
     thread::scope(|scope| {
         scope.spawn(|| {
-            let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             // Reading a directory fails.
             let source = std::io::Read::chain(&[7; 200_000][..], std::fs::File::open(root.path()).unwrap());
-            ControlChannel::run_preshared_handshake(stream, &key, true)
+            ControlChannel::connect(listener.local_addr().unwrap(), None, 0, TIMEOUT)
                 .unwrap()
                 .send_stream(source)
                 .unwrap_err();
         });
-        let mut channel =
-            ControlChannel::run_preshared_handshake(listener.accept().unwrap().0, &key, false).unwrap();
+        let mut channel = ControlChannel::accept(listener.accept().unwrap().0, TIMEOUT, drop).unwrap().0;
         channel.receive_stream(|source| assert!(directory.stage_executable(source).is_err())).unwrap_err();
     });
     assert_eq!(directory.get_builds_path().read_dir().unwrap().count(), 0);
@@ -212,35 +210,21 @@ fn an_operators_envelope_may_outlast_the_handshake_timeout() {
 
 #[test]
 fn a_request_that_completes_after_the_rotation_of_its_key_is_refused() {
-    for is_preshared in [false, true] {
-        let mut fixture = Fixture::new();
-        fixture.host = load_host(&copy_keys(&fixture.root, "shared", &["platform.key", "control.key"]));
-        let (key, listener) = (fixture.get_control_key(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let address = listener.local_addr().unwrap();
-        // It runs between the authentication and the end of the envelope.
-        let rotate_key = || {
-            fixture.host.append_key_sets(&[fixture.create_key_set(&key).0]);
-            true
-        };
-        let send_request = || -> anyhow::Result<()> {
-            if !is_preshared {
-                return create_client(address, &fixture.operator).send_request(Request::EraseVolume);
-            }
-            let mut channel =
-                ControlChannel::run_preshared_handshake(TcpStream::connect(address)?, &key, true)?;
-            channel.send_bytes(br#"{"host_name":"local","volume_id":null,"request":"EraseVolume"}"#)?;
-            Ok(channel.receive_bytes().map(drop)?)
-        };
-        let result = thread::scope(|scope| {
-            scope.spawn(send_request);
-            accept_request(listener.accept().unwrap().0.into(), LOCAL_HOST_NAME, &fixture.host, &rotate_key)
-                .map(drop)
-        });
-        match (is_preshared, result) {
-            (false, Err(ChannelError::Unauthorized { .. })) | (true, Err(ChannelError::Handshake)) => {}
-            other => panic!("expected a refusal: {other:?}"),
-        }
-    }
+    let fixture = Fixture::new();
+    let (key, listener) = (fixture.get_control_key(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = listener.local_addr().unwrap();
+    // It runs between the authentication and the end of the envelope.
+    let rotate_key = || {
+        fixture.host.append_key_sets(&[fixture.create_key_set(&key).0]);
+        true
+    };
+    let send_request = || create_client(address, &fixture.operator).send_request::<()>(Request::EraseVolume);
+    let result = thread::scope(|scope| {
+        scope.spawn(send_request);
+        accept_request(listener.accept().unwrap().0.into(), LOCAL_HOST_NAME, &fixture.host, &rotate_key)
+            .map(drop)
+    });
+    assert!(matches!(result, Err(ChannelError::Unauthorized { .. })), "{result:?}");
 }
 
 #[test]
@@ -249,11 +233,11 @@ fn a_host_cannot_forward_a_signed_request() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let client = create_client(listener.local_addr().unwrap(), &fixture.operator);
     let operator = thread::spawn(move || client.send_request::<()>(Request::EraseVolume));
-    let (mut inbound, _) = ControlChannel::accept(listener.accept().unwrap().0, None, TIMEOUT, drop).unwrap();
+    let (mut inbound, _) = ControlChannel::accept(listener.accept().unwrap().0, TIMEOUT, drop).unwrap();
     super::authentication::send_host_hello(&mut inbound, LOCAL_HOST_NAME, &fixture.host, 0).unwrap();
 
     let (address, server) = fixture.start_server();
-    let (mut outbound, _) = ControlChannel::connect(address, None, None, 0, TIMEOUT).unwrap();
+    let mut outbound = ControlChannel::connect(address, None, 0, TIMEOUT).unwrap();
     outbound.send_bytes(&inbound.receive_bytes().unwrap()).unwrap();
     outbound.send_bytes(&inbound.receive_bytes().unwrap()).ok();
     let result = server.join().unwrap();
@@ -269,7 +253,7 @@ fn a_host_cannot_forward_a_signed_request() {
 fn an_unauthenticated_message_is_bounded_and_fits_the_longest_key_chain() {
     let fixture = Fixture::new();
     let (address, server) = fixture.start_server();
-    let (mut channel, _) = ControlChannel::connect(address, None, None, 0, TIMEOUT).unwrap();
+    let mut channel = ControlChannel::connect(address, None, 0, TIMEOUT).unwrap();
     channel.send_bytes(&vec![b' '; MAX_HELLO_BYTES + 1]).ok();
     assert!(matches!(server.join().unwrap(), Err(ChannelError::TooLarge { max_bytes: MAX_HELLO_BYTES })));
 
@@ -326,8 +310,7 @@ fn a_request_whose_response_is_lost_is_not_repeated() {
 #[test]
 fn a_silent_host_times_out() {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let result =
-        ControlChannel::connect(listener.local_addr().unwrap(), None, None, 0, Duration::from_millis(50));
+    let result = ControlChannel::connect(listener.local_addr().unwrap(), None, 0, Duration::from_millis(50));
     assert!(matches!(result, Err(ChannelError::Timeout)));
 }
 
@@ -404,42 +387,6 @@ fn a_new_public_key_file_replaces_a_lost_key() {
 }
 
 #[test]
-fn protocol_1_works_in_both_directions_until_the_key_is_rotated() {
-    let mut fixture = Fixture::new();
-    fixture.host = load_host(&copy_keys(&fixture.root, "shared", &["platform.key", "control.key"]));
-    let key = fixture.get_control_key();
-    let erase_as_old_command = || {
-        let (address, server) = fixture.start_server();
-        if let Ok(mut channel) =
-            ControlChannel::run_preshared_handshake(TcpStream::connect(address).unwrap(), &key, true)
-        {
-            channel.send_bytes(br#"{"host_name":"local","volume_id":null,"request":"EraseVolume"}"#).unwrap();
-            channel.receive_bytes().unwrap();
-        }
-        server.join().unwrap().map(drop)
-    };
-    erase_as_old_command().unwrap();
-
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let client = create_client(listener.local_addr().unwrap(), &fixture.operator);
-    let command = thread::spawn(move || {
-        [Request::GetRotationClaim, Request::EraseVolume].map(|request| client.send_request::<()>(request))
-    });
-    let accept =
-        || ControlChannel::run_preshared_handshake(listener.accept().unwrap().0, &key, false).unwrap();
-    accept().receive_bytes().unwrap_err();
-    let mut channel = accept();
-    assert!(matches!(channel.receive_json::<Envelope>().unwrap().request, Request::EraseVolume));
-    channel.send_bytes(br#"{"Ok":null}"#).unwrap();
-    let [new_request, old_request] = command.join().unwrap();
-    assert!(matches!(new_request.unwrap_err().downcast_ref(), Some(ChannelError::OldHost)));
-    old_request.unwrap();
-
-    fixture.host.append_key_sets(&[fixture.create_key_set(&key).0]);
-    assert!(matches!(erase_as_old_command(), Err(ChannelError::Handshake)));
-}
-
-#[test]
 #[should_panic(expected = "another host's files answered")]
 fn a_host_cannot_answer_in_the_name_of_another() {
     let mut fixture = Fixture::new();
@@ -448,11 +395,4 @@ fn a_host_cannot_answer_in_the_name_of_another() {
     let (address, _server) = fixture.start_server();
     let result = create_client(address, &fixture.operator).send_request::<()>(Request::GetRecentStatus);
     assert!(result.is_err(), "another host's files answered for host {LOCAL_HOST_NAME}");
-}
-
-#[test]
-#[should_panic(expected = "an unsigned value was accepted")]
-fn a_shared_key_of_control_protocol_1_verifies_values() {
-    let chain = KeyChain::new(PublicKey::from_secret(&ControlKey::generate()), None);
-    assert!(chain.verify_value(&7u64, None).is_err(), "an unsigned value was accepted");
 }

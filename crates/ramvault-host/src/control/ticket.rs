@@ -1,4 +1,4 @@
-//! The first frame of control protocol 3, which shows a key before the handshake has taken a round trip.
+//! A first frame that shows a key before the handshake has taken a round trip.
 //!
 //! A ticket can be replayed, so it grants no access. It only protects its connection from eviction, and only while
 //! it is among the newest, which a replay is not. The host never compares it with its own clock.
@@ -10,7 +10,7 @@ use ramvault_channel::{ControlKey, ControlStatement, Signature};
 use super::Keyring;
 
 const TIMESTAMP_BYTES: usize = 8;
-/// A timestamp and its signature. The first frames of protocols 1 and 2 are shorter.
+/// A timestamp and its signature.
 pub(super) const TICKET_BYTES: usize = TIMESTAMP_BYTES + 64;
 
 pub(super) struct Ticket(pub [u8; TICKET_BYTES]);

@@ -21,6 +21,7 @@ use lock::HostLock;
 use metrics_server::MetricsServer;
 use service::Service;
 
+use crate::control::Keyring;
 use crate::supervisor::EnclaveLifetime;
 use crate::system::{set_nice_offset, shut_down_listener};
 use crate::threads::{STATUS_NICE_OFFSET, spawn_restarting_thread};
@@ -74,6 +75,10 @@ impl Host {
         raise_descriptor_limit().context("cannot raise the limit on open files")?;
         let lock = HostLock::acquire(directory, &config.name)?;
 
+        let keyring = Keyring::load_for_host(directory, &config.name)?;
+        directory.check_geometry(&config.name)?;
+        directory.check_enclave_releases(&config.name)?;
+
         let address = choose_listen_address(directory, &config)?;
         let listener =
             Arc::new(TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?);
@@ -82,7 +87,7 @@ impl Host {
         let supervisor =
             Supervisor::new(directory, &config, address.ip(), translator, lifetime, !deployment.local)?;
         let service =
-            Arc::new(Service::new(directory.clone(), deployment, config, address.ip(), supervisor)?);
+            Arc::new(Service::new(directory.clone(), deployment, config, address.ip(), keyring, supervisor)?);
         service.resume_slots()?;
         tracing::info!(name, %address, "host started");
 

@@ -79,11 +79,12 @@ impl Service {
         deployment: Deployment,
         config: HostConfig,
         ip: IpAddr,
+        keyring: Arc<Keyring>,
         supervisor: Supervisor,
     ) -> Result<Self> {
         let erased_path = directory.get_host_path(&config.name).join("erased.json");
         Ok(Self {
-            keyring: Keyring::load_for_host(&directory, &config.name)?,
+            keyring,
             relay: RelayListener::new(&config, ip)?,
             config,
             supervisor,

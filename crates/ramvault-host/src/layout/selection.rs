@@ -16,7 +16,7 @@ impl Layout {
     pub(crate) fn load(path: &Path) -> Result<Self> {
         let layout: Self = load_json(path)?;
         let check_layout = || {
-            layout.validate()?;
+            layout.check_sizes()?;
             ensure!(
                 layout.volume_id == layout.arrays[0].genesis.compute_id(),
                 "volume_id is not the id of array 0"

@@ -186,7 +186,7 @@ mod tests {
     #[test]
     fn a_missing_lifecycle_is_asked_for_and_never_assumed() {
         let directory =
-            ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1"));
+            ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.3.0"));
         let layout: crate::Layout = load_json(&directory.get_layout_path()).unwrap();
         let volume = VolumeIdentity::from_layout(&layout);
         let check_usage = |lifecycle: Option<Lifecycle>, probed: Result<Lifecycle>| {
@@ -204,7 +204,7 @@ mod tests {
     #[test]
     fn blank_standbys_do_not_answer_for_cut_off_members() {
         let directory =
-            ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1"));
+            ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.3.0"));
         let volume = VolumeIdentity::from_layout(&load_json(&directory.get_layout_path()).unwrap());
         let is_permitted = |array_state: &str, has_signer_detached: bool| {
             let create_member = |slot: u8| {
@@ -229,7 +229,7 @@ mod tests {
     #[test]
     fn blank_and_sealed_members_prove_nothing() {
         let directory =
-            ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1"));
+            ClusterDirectory::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.3.0"));
         let volume = VolumeIdentity::from_layout(&load_json(&directory.get_layout_path()).unwrap());
         let create_usage = |reports: &[&MemberReport]| {
             let reports = Vec::from_iter((0..13).map(|slot| reports.get(slot).copied().cloned()));

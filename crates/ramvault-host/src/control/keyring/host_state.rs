@@ -89,6 +89,7 @@ impl Keyring {
                 (is_known || previous_key == installed_key).then_some((key_chain, claim))
             })
             .unwrap_or((installed, None));
+        chain.check_not_shared()?;
 
         let platform_key = ControlKey::from_bytes(*directory.load_secret_key(KeyKind::Platform)?);
         let host = HostState { path, installed_key, claim, has_unsaved_chain: false };
@@ -96,7 +97,7 @@ impl Keyring {
             directory: directory.clone(),
             platform_keys: vec![PublicKey::from_secret(&platform_key)],
             verified_platform_key: Default::default(),
-            control_key: control_file.map(|file| ControlKey::from_bytes(file.secret_key)),
+            has_control_key: false,
             secret_keys: Mutex::new(vec![platform_key]),
             state: Mutex::new(State { chain, host: Some(host) }),
         }))

@@ -44,10 +44,6 @@ impl KeyChain {
         signature: Option<&ValueSignature>,
     ) -> Result<()> {
         let current = self.get_current();
-        // Hosts of control protocol 1 drop signatures, and every host could make one with the shared key.
-        if current.is_shared {
-            return check_signed_copy(value, signature);
-        }
         let is_signed = signature.is_some_and(|ValueSignature { json, signature }| {
             signature.is_valid_control(&current.control_key.0, ControlStatement::Value, json.as_bytes())
         });
@@ -92,8 +88,8 @@ impl Layout {
         check_signed_copy(&Self { signature: None, ..self.clone() }, self.signature.as_ref())
     }
 
-    /// Returns the digests that a rotation endorses: a host of control protocol 1 stores the layout
-    /// without its signature.
+    /// Returns the digests that a rotation endorses: a host may still store a copy from release 0.1.0,
+    /// which has no signature.
     pub(crate) fn compute_digests(&self) -> Result<Vec<Digest>> {
         let unsigned = Self { signature: None, ..self.clone() };
         let signatures = [self.signature.as_ref(), None];

@@ -16,7 +16,9 @@ fn a_request_that_waits_for_the_lock_during_the_rotation_of_its_key_is_refused()
     let (host, keyring) = (deployment.hosts[0].clone(), Keyring::load_for_operator(&directory).unwrap());
     let supervisor =
         Supervisor::new(&directory, &host, address.ip(), None, EnclaveLifetime::EndsWithHost, false).unwrap();
-    let service = Service::new(directory, deployment, host.clone(), address.ip(), supervisor).unwrap();
+    let host_keyring = Keyring::load_for_host(&directory, &host.name).unwrap();
+    let service =
+        Service::new(directory, deployment, host.clone(), address.ip(), host_keyring, supervisor).unwrap();
     let control_key = PublicKey::from_secret(&ControlKey::generate());
     let key_set = KeySet { generation: 1, control_key, ..keyring.get_current_keys() }
         .sign_with(&keyring.select_key(Access::Change).unwrap());

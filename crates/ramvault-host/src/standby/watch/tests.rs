@@ -36,7 +36,7 @@ fn create_activity(id: SlotId, port: u16, stage: Stage) -> SlotActivity {
 
 impl Simulation {
     fn new() -> Self {
-        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1/layout.json");
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/release-0.3.0/layout.json");
         let mut layout: Layout = load_json(&path).unwrap();
         layout.arrays.truncate(1);
         let array = &mut layout.arrays[0];

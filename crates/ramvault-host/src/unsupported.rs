@@ -1,0 +1,54 @@
+//! Refuses what only release 0.3.0 can convert. Its files have the same `format_version` as this release's.
+
+use anyhow::{Result, bail, ensure};
+
+use crate::{ArrayRole, ClusterDirectory, ClusterStatus, Layout};
+
+const UPGRADE_STEP: &str =
+    "is older than protocol version 5; with release 0.3.0, run `ramvault upgrade` first";
+
+impl Layout {
+    pub(crate) fn check_geometry(&self) -> Result<()> {
+        let cache = self.arrays.iter().find(|array| array.role == ArrayRole::Cache);
+        Ok(ramvault::check_cache_geometry(cache.map(|array| array.genesis.geometry))?)
+    }
+}
+
+impl ClusterDirectory {
+    /// Checks `layout.json` and the state file of `host_name`. Their readers handle a missing or damaged file.
+    pub(crate) fn check_geometry(&self, host_name: &str) -> Result<()> {
+        let paths = [self.get_layout_path(), self.get_host_state_path(host_name)];
+        paths.iter().flat_map(|path| Layout::load(path)).try_for_each(|layout| layout.check_geometry())
+    }
+
+    /// Checks the enclaves that a daemon would adopt. It only asks them for their status.
+    pub(crate) fn check_enclave_releases(&self, host_name: &str) -> Result<()> {
+        // The adoption reports an enclave to which no connection can be opened, and tries again.
+        for enclave in self.query_orphaned_enclaves(host_name).unwrap_or_default() {
+            ensure!(
+                enclave.status.is_none_or(|status| status.has_tag_check),
+                "the enclave of {} {UPGRADE_STEP}",
+                enclave.id
+            );
+        }
+        Ok(())
+    }
+}
+
+impl ClusterStatus {
+    /// Fails for a daemon or an enclave before release 0.3.0, which could end a member without this release's checks.
+    pub fn check_releases(&self) -> Result<()> {
+        for host in &self.hosts {
+            if let Some(version) = host.version.as_ref().filter(|version| version.starts_with("0.2.")) {
+                let name = &host.name;
+                bail!(
+                    "host {name} runs release {version}; install release 0.3.0 there, and run its `ramvault restart-host {name}` first"
+                );
+            }
+        }
+        match self.iter_members().find(|member| member.has_answered() && !member.report.has_tag_check) {
+            Some(member) => bail!("the enclave of {} {UPGRADE_STEP}", member.get_id()),
+            None => Ok(()),
+        }
+    }
+}
