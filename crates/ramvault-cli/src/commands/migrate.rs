@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use indicatif::HumanCount;
 use ramvault::{
-    Error, MigrationError, MigrationReport, MigrationSpec, MigrationStep, Options, Volume, block_on,
-    force_replace_migration_target, migrate_unused_volume, migrate_volume, replace_migration_target,
+    Error, MigrationError, MigrationReport, MigrationSpec, MigrationStep, force_replace_migration_target,
+    migrate_unused_volume, migrate_volume, replace_migration_target,
 };
 use ramvault_host::{ArrayState, Cluster, LifecycleState};
 use ramvault_protocol::migration::Side;
@@ -92,19 +92,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }) {
             Err(MigrationError::OutdatedProbe { .. } | MigrationError::SignerConnected { .. })
                 if attempt_count < MAX_ATTEMPTS => {}
-            Err(MigrationError::Interrupted {
-                step: MigrationStep::Probe(Side::Source),
-                cause: Error::Lost { .. },
-            }) if attempt_count < MAX_ATTEMPTS && is_partly_retired(&source) => {
-                // A probe needs a quorum, but an attach believes the lost home's survivors. It retires the other
-                // homes and then fails.
-                let options = Options { attach_timeout: ATTACH_TIMEOUT, ..Options::default() };
-                drop(block_on(Volume::attach_if_unused(
-                    &source_credential,
-                    &source.get_addresses(),
-                    options,
-                )));
-            }
             result => break result,
         }
     };
@@ -126,11 +113,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 fn list_states(cluster: &Cluster) -> Vec<Option<LifecycleState>> {
     cluster.get_status().arrays.into_iter().map(|array| Some(array.lifecycle?.state)).collect()
-}
-
-fn is_partly_retired(cluster: &Cluster) -> bool {
-    let states = list_states(cluster);
-    [LifecycleState::Retired, LifecycleState::Active].iter().all(|&state| states.contains(&Some(state)))
 }
 
 /// A complete migration attaches nothing, so the target's signer may be connected. This also refreshes the addresses.
@@ -184,16 +166,16 @@ fn explain_lost_array(
     target: &Cluster,
     arguments: &Arguments,
 ) -> String {
-    let find_leading_index = |cluster: &Cluster| {
-        let layout = cluster.load_credential().ok()?.create_layout();
-        Some(layout.get_leading_array()).filter(|&index| layout.get_array_name(index) == array)
+    let find_cache_index = |cluster: &Cluster| {
+        Some(cluster.load_credential().ok()?.create_layout().home_count())
+            .filter(|_| array == ArrayName::Cache)
     };
     let is_lost =
         |cluster: &Cluster, index: usize| cluster.get_status().arrays[index].state == ArrayState::Lost;
-    // The error does not name the volume. A failed target stops a migration only by its leading array.
+    // The error does not name the volume. A failed target stops a migration only by its cache array.
     let mut is_ambiguous = false;
     for (failed, path) in failed_targets.iter().zip(&arguments.failed_directories) {
-        let Some(index) = find_leading_index(failed) else { continue };
+        let Some(index) = find_cache_index(failed) else { continue };
         if is_lost(failed, index) {
             return format!(
                 "Keep all volumes. {} has lost {array}, the only proof that it never served, so it cannot be replaced",
@@ -209,7 +191,7 @@ fn explain_lost_array(
     let path = arguments.target_directory.display();
     let predecessor =
         arguments.failed_directories.last().unwrap_or(&arguments.source.cluster.directory).display();
-    match find_leading_index(target) {
+    match find_cache_index(target) {
         Some(_) => format!(
             "Keep all volumes. {path} has lost {array}, the only proof that it never served, so another target can \
              replace it only if {predecessor} is not retired"

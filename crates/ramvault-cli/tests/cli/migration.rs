@@ -120,7 +120,7 @@ fn get_retirement(target: &TestCluster) -> Lifecycle {
 #[test]
 fn a_migration_refuses_bad_arguments_and_then_moves_every_sector() {
     let (source, target) = (TestCluster::start(2, CAPACITY), TestCluster::start(1, 2 * CAPACITY));
-    let other = TestCluster::start_with(&["--arrays", "1", "--sectors", "599", "--no-cache"]);
+    let other = TestCluster::start(1, CAPACITY - 1);
     let signer = source.attach();
     let expected = fill_volume(&signer, 1).unwrap();
     let run_forced = |source, target| create_migration(source, target).arg("--force").output().unwrap();
@@ -195,10 +195,10 @@ fn a_migration_that_is_killed_in_each_step_under_a_hostile_host_never_lets_both_
 
 #[test]
 fn a_stopped_migration_cannot_activate_its_target_after_another_one_has_finished() {
-    let start_cluster = || TestCluster::start_with(&["--arrays", "1", "--sectors", "600", "--no-cache"]);
+    let start_cluster = || TestCluster::start(1, CAPACITY);
     let (source, target, stale_target) = (start_cluster(), start_cluster(), start_cluster());
     fill_volume(&source.attach(), 1).unwrap();
-    let members = [0, 1, 2, 3].map(|slot| source.get_pid(0, slot));
+    let members = [0, 1, 2, 3].map(|slot| source.get_pid(1, slot));
     // The command waits for its output to be read, and then for four stopped members, so no signal can be late.
     let (stale, mut output) = run_migration_until_blocked(&source, &stale_target);
     members.iter().for_each(|&pid| stop_process(pid));
@@ -280,40 +280,6 @@ fn crash_before_activation(signer: Volume, target: &TestCluster) {
         ..OnlineMigrationSpec::new(&credential, &addresses)
     };
     std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| signer.migrate_to(&spec).unwrap())).unwrap_err();
-}
-
-#[test]
-fn a_source_that_loses_its_only_retired_home_lists_that_homes_sectors() {
-    let source = TestCluster::start_with(&["--arrays", "2", "--sectors", "64", "--no-cache"]);
-    let target = TestCluster::start(1, 64);
-    let members = [0, 1, 2, 3].map(|slot| source.get_pid(1, slot));
-    let operation_timeout = Duration::from_secs(10);
-    let options = Options { attach_timeout: TIMEOUT, operation_timeout, ..Options::default() };
-    let signer = source.attach_with_options(options).unwrap();
-    let (credential, addresses) =
-        (target.cluster().load_credential().unwrap(), target.cluster().get_addresses());
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            let report_progress = |step, _, _| {
-                if step == ramvault::MigrationStep::Retire {
-                    members.iter().for_each(|&pid| stop_process(pid));
-                }
-            };
-            let spec = OnlineMigrationSpec::new(&credential, &addresses);
-            signer
-                .migrate_to(&OnlineMigrationSpec { report_progress: &report_progress, ..spec })
-                .unwrap_err();
-        });
-        source.wait_for_status(|status| {
-            status.arrays[0].lifecycle.as_ref().is_some_and(|lifecycle| lifecycle.has_successor)
-        });
-        let _ = block_on(signer.close());
-    });
-    source.kill_members(&[(0, 0), (0, 1), (0, 2), (0, 3)]);
-    source.wait_for_status(|status| status.arrays[0].state == ramvault_host::ArrayState::Lost);
-    members.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
-    source.wait_for_status(|status| status.arrays[1].state == ramvault_host::ArrayState::Healthy);
-    assert_refusal(create_migration(&source, &target).arg("--force").output().unwrap(), "and 12 more: lost");
 }
 
 #[test]

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::batches::BatchCheck;
 use super::{
     Attachment, Environment, Migration, MigrationError, MigrationReport, Result, Step, record_failure,
 };
@@ -21,7 +20,6 @@ pub(super) struct Source<'a, A> {
     pub attachment: &'a A,
     /// Above the epoch of every version in the source, unless `discarded_sectors` is empty.
     pub epoch: Epoch,
-    pub batch_check: &'a BatchCheck,
 }
 
 pub(super) struct Comparison<'a, E: Environment> {
@@ -129,9 +127,6 @@ impl<'a, E: Environment> Comparison<'a, E> {
                 Some(read) => self.check_result(read.await, &mut remainder.source_failure)?,
                 None => known.or(Some(self.get_value_without_source())),
             };
-            if let (Some(source), Some(value)) = (&self.source, &expected) {
-                source.batch_check.check_sector(sector, value)?;
-            }
             let actual = self.check_result(target_read.await, &mut remainder.target_failure)?;
             reads.extend(new_reads.next());
             match (&expected, actual) {

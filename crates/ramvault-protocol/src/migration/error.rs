@@ -4,8 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use super::Step;
-use crate::volume::ArrayName;
-use crate::{Epoch, Lifecycle, SlotSet, VolumeId};
+use crate::{Epoch, Lifecycle, VolumeId};
 
 /// A message names at most this many sectors. The error's field has all of them.
 const MAX_NAMED_SECTORS: usize = 20;
@@ -38,12 +37,6 @@ pub enum MigrationError<E> {
     SectorOutOfRange { sector: u64, capacity: u64 },
     #[error("the {side} is {lifecycle}")]
     WrongLifecycle { side: Side, lifecycle: Lifecycle },
-    #[error(
-        "slots {:?} of {array} of the {side} speak only protocol version 1 or 2, which cannot express a safe \
-         migration; upgrade the {side} first",
-        Vec::from_iter(slots.iter().map(|slot| slot.0))
-    )]
-    OutdatedMembers { side: Side, array: ArrayName, slots: SlotSet },
     #[error("epoch {epoch} leaves no epoch for the target's signer")]
     EpochExhausted { epoch: Epoch },
     #[error("the source cannot read {}: {cause}", format_sectors(sectors))]
@@ -55,10 +48,6 @@ pub enum MigrationError<E> {
     /// request of a migration that crashed. Another call continues, and can fence whoever made the change.
     #[error("the {side} changed after the probe: {cause}")]
     OutdatedProbe { side: Side, cause: E },
-    #[error(
-        "the target has several homes and no cache array, so it would refuse batches that the source accepts"
-    )]
-    TargetWithoutCacheArray,
     #[error(
         "the target has {actual} cache lines, expected at least {expected} for the source's largest batch"
     )]

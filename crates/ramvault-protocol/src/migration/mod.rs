@@ -7,7 +7,6 @@
 //! 2. The attachment that read the copy retires the source. Any later attach makes that fail.
 //! 3. The attachment that verified the copy activates the target, after rule 2 has succeeded.
 
-mod batches;
 mod copy;
 mod error;
 mod interface;
@@ -20,7 +19,6 @@ use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use self::batches::BatchCheck;
 use self::copy::{Comparison, Source};
 pub use self::error::{MigrationError, Side};
 pub use self::interface::{Attachment, Environment, Step};
@@ -39,9 +37,6 @@ const MIN_ACTIVATION_CHECK_COUNT: usize = 4;
 
 /// Limits `lifecycle_attempt_count` for the target's reservation, whose failure leaves the source serving.
 const MAX_RESERVATION_ATTEMPT_COUNT: usize = 3;
-
-/// The signer's calls can overload the source of an online migration, so one failed read does not end it.
-const MAX_SOURCE_READ_COUNT: usize = 5;
 
 /// The public description of the source or the target.
 #[derive(Clone, Debug)]
@@ -97,16 +92,9 @@ impl Migration {
         failed_targets: &[FailedTarget<E>],
     ) -> Result<MigrationReport, E> {
         match self.create_plan(environment, failed_targets).await? {
-            Plan::Copy { source, target, reservation_epoch, batch_check } => {
+            Plan::Copy { source, target, reservation_epoch } => {
                 return self
-                    .copy_and_switch(
-                        environment,
-                        source,
-                        target,
-                        reservation_epoch,
-                        &batch_check,
-                        failed_targets,
-                    )
+                    .copy_and_switch(environment, source, target, reservation_epoch, failed_targets)
                     .await;
             }
             Plan::ActivateHomes { target } => {
@@ -124,7 +112,6 @@ impl Migration {
         source_condition: AttachCondition,
         mut target_condition: AttachCondition,
         reservation_epoch: Option<Epoch>,
-        batch_check: &BatchCheck,
         failed_targets: &[FailedTarget<E>],
     ) -> Result<MigrationReport, E> {
         // The target comes first, so that its refusal fences no signer of the source.
@@ -147,11 +134,10 @@ impl Migration {
         let source = attach(environment, Side::Source, source_condition).await?;
         // It tells the members, which guard the source against `down` in any directory.
         drop(source.export(ExportCommand::Start));
-        let reader = Source { attachment: &source, epoch, batch_check };
+        let reader = Source { attachment: &source, epoch };
         let report = Comparison::new(self, environment, Some(reader), &target).run().await?;
 
         environment.report_progress(Step::Verify, 1, 1);
-        self.wait_for_source_homes(environment, &source).await?;
         self.check_target_homes::<E>(&target, Step::Verify).await?;
         self.switch_volumes(environment, &source, &target, failed_targets).await?;
         Ok(report)
@@ -171,35 +157,6 @@ impl Migration {
             for read in Vec::from_iter(sectors.iter().map(|&sector| target.read(sector.into()))) {
                 read.await.map_err(|cause| MigrationError::Interrupted { step, cause })?;
             }
-        }
-        Ok(())
-    }
-
-    /// Without a cache array, a lost home would stop the retirement after the others have stopped serving.
-    async fn wait_for_source_homes<E: Environment>(
-        &self,
-        environment: &E,
-        source: &E::Attachment,
-    ) -> Result<(), E> {
-        let layout = &self.source.layout;
-        let find_copied_sector = |home| {
-            let sectors =
-                (0..).map_while(|index| layout.find_sector(HomeLocation { home, index: SectorIndex(index) }));
-            sectors.map(u64::from).find(|sector| !self.discarded_sectors.contains(sector))
-        };
-        let homes = (0..layout.home_count()).filter(|_| layout.cache_array().is_none());
-        for (sector, read) in
-            Vec::from_iter(homes.filter_map(find_copied_sector).map(|sector| (sector, source.read(sector))))
-        {
-            let mut result = read.await;
-            for _ in 1..MAX_SOURCE_READ_COUNT {
-                if result.as_ref().err().is_none_or(|cause| E::is_permanent(cause) || E::is_lost(cause)) {
-                    break;
-                }
-                environment.sleep(self.retry_delay).await;
-                result = source.read(sector).await;
-            }
-            result.map_err(|cause| MigrationError::Interrupted { step: Step::Verify, cause })?;
         }
         Ok(())
     }

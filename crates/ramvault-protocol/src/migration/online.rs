@@ -7,9 +7,7 @@ use std::pin::Pin;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use super::batches::BatchCheck;
 use super::copy::{Comparison, Source};
-use super::plan::can_batch_any_sectors;
 use super::{Attachment, Environment, Migration, MigrationError, Result, Side, Step, attach};
 use crate::volume::{ExportCommand, ExportPhase, ExportStatus, HomeLocation, OperationId, VolumeLayout};
 use crate::{Epoch, Lifecycle, SectorIndex};
@@ -50,7 +48,6 @@ struct OnlineCopy<'a, E: Environment> {
     batch_delay: Duration,
     /// They wait for every member of the target's arrays, so the copy does not wait for them.
     erasures: Vec<OpenErasure<'a>>,
-    batch_check: BatchCheck,
     copied_count: u64,
 }
 
@@ -75,9 +72,8 @@ impl OnlineMigration {
         migration.check_arguments()?;
         migration.check_batch_limits()?;
         let create_error = |cause| MigrationError::Interrupted { step: Step::Probe(Side::Source), cause };
-        let status = source.export(ExportCommand::Start).await.map_err(create_error)?;
+        source.export(ExportCommand::Start).await.map_err(create_error)?;
         let guard = ExportGuard(source);
-        migration.check_accepted_batches(&status)?;
 
         let condition = migration.plan_online_import(environment, self.source_epoch).await?;
         // A signer that is still the owner proves that the probe saw no target that another migration activated.
@@ -96,7 +92,6 @@ impl OnlineMigration {
             batch_size: self.batch_size,
             batch_delay: self.batch_delay,
             erasures: Vec::new(),
-            batch_check: BatchCheck::new(!can_batch_any_sectors(&migration.target.layout)),
             copied_count: 0,
         };
         if may_have_served {
@@ -151,7 +146,6 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         for _ in 0..MAX_CUTOVER_ATTEMPTS {
             self.catch_up().await?;
             self.environment.report_progress(Step::Verify, 0, 1);
-            self.settings.migration.wait_for_source_homes(self.environment, self.source).await?;
             self.settings.migration.check_target_homes::<E>(self.target, Step::Verify).await?;
             if self.try_cutover().await? {
                 return Ok(());
@@ -256,11 +250,7 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         let (migration, target) = (&self.settings.migration, self.target);
         let command = ExportCommand::TakeSectors { sectors, max_erasure_count: migration.window };
         let batch = self.run_command(step, command).await?;
-        let source = Source {
-            attachment: self.source,
-            epoch: self.settings.source_epoch,
-            batch_check: &self.batch_check,
-        };
+        let source = Source { attachment: self.source, epoch: self.settings.source_epoch };
         let comparison = Comparison::for_batch(migration, self.environment, Some(source), target);
         self.copied_count += comparison.compare_sectors(batch.sectors).await?.copied_count;
         for &(id, sector) in &batch.erasures {
@@ -284,10 +274,6 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
     }
 
     async fn run_command(&self, step: Step, command: ExportCommand) -> Result<ExportStatus, E> {
-        let status =
-            self.source.export(command).await.map_err(|cause| MigrationError::Interrupted { step, cause })?;
-        // No batch is accepted after `Pause`, so this never fails a frozen volume.
-        self.settings.migration.check_accepted_batches(&status)?;
-        Ok(status)
+        self.source.export(command).await.map_err(|cause| MigrationError::Interrupted { step, cause })
     }
 }

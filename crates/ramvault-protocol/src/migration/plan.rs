@@ -3,13 +3,12 @@
 //! Each attach is conditional on the epoch and the lifecycles that were probed here, so a stale plan
 //! fails instead of fencing a later migration or the target's signer.
 
-use super::batches::BatchCheck;
 use super::{
     Environment, FailedTarget, Migration, MigrationError, Result, Side, Step, VolumeDescription,
     record_failure,
 };
-use crate::volume::{ArraySurvey, AttachCondition, ExportStatus, MAX_BATCH_SECTORS, VolumeLayout};
-use crate::{Epoch, Lifecycle, LifecycleHistory};
+use crate::volume::{ArrayName, ArraySurvey, AttachCondition, MAX_BATCH_SECTORS, VolumeLayout};
+use crate::{Epoch, Lifecycle};
 
 pub(super) enum Plan {
     Copy {
@@ -17,9 +16,8 @@ pub(super) enum Plan {
         target: AttachCondition,
         /// The target's own next epoch, for a reservation that must not outbid a signer.
         reservation_epoch: Option<Epoch>,
-        batch_check: BatchCheck,
     },
-    /// The target's leading array is active, so a signer may have written, and nothing may be copied.
+    /// The target's cache array is active, so a signer may have written, and nothing may be copied.
     ActivateHomes {
         target: AttachCondition,
     },
@@ -29,7 +27,7 @@ pub(super) enum Plan {
 /// The arrays that answered, by index.
 pub(super) struct Survey<E> {
     arrays: Vec<Option<ArraySurvey>>,
-    pub leading_lifecycle: Lifecycle,
+    pub cache_lifecycle: Lifecycle,
     /// Why one of the other arrays did not. It is a loss only if all of them are lost.
     failure: Option<E>,
 }
@@ -75,17 +73,17 @@ impl Migration {
     ) -> Result<Plan, E> {
         self.check_arguments()?;
         // In this order, a retired source proves that the target's probe sees the import or its end.
-        let mut source = probe_volume(environment, Side::Source, &self.source).await?;
+        let source = probe_volume(environment, Side::Source, &self.source).await?;
         let successor = Some(self.get_source_successor(failed_targets));
         source.check_lifecycles(Side::Source, Lifecycle::Retired { successor })?;
-        if !failed_targets.is_empty() && !source.leading_lifecycle.is_retired() {
+        if !failed_targets.is_empty() && !source.cache_lifecycle.is_retired() {
             return Err(MigrationError::WrongLifecycle {
                 side: Side::Source,
-                lifecycle: source.leading_lifecycle,
+                lifecycle: source.cache_lifecycle,
             });
         }
         let is_target_named =
-            source.leading_lifecycle.is_retired() && self.check_failed_targets(failed_targets).await?;
+            source.cache_lifecycle.is_retired() && self.check_failed_targets(failed_targets).await?;
         let source_epoch = source.get_max_epoch();
         let (mut target, epoch) = self.probe_target(environment, source_epoch).await?;
         // A signer that attaches to the source after its probe takes the same epoch, and so is not fenced.
@@ -93,7 +91,7 @@ impl Migration {
 
         let importing = Lifecycle::Importing { source: self.source.id };
         let is_partly_active = is_target_named
-            && target.leading_lifecycle == Lifecycle::Active
+            && target.cache_lifecycle == Lifecycle::Active
             && target.iter_arrays().any(|array| array.lifecycle == importing);
         // Such a target cannot be replaced, so a missing home must not keep the others from serving.
         if !is_partly_active {
@@ -108,7 +106,7 @@ impl Migration {
         if let Some(lifecycle) = target.iter_arrays().map(|array| array.lifecycle).find(is_foreign) {
             return Err(MigrationError::WrongLifecycle { side: Side::Target, lifecycle });
         }
-        if is_target_named && target.leading_lifecycle != importing {
+        if is_target_named && target.cache_lifecycle != importing {
             if !is_partly_active {
                 return Ok(Plan::Complete);
             }
@@ -122,10 +120,6 @@ impl Migration {
         if !is_target_named {
             self.check_batch_limits()?;
         }
-        if !source.leading_lifecycle.is_retired() {
-            self.check_source_versions(&source)?;
-        }
-        self.check_source_homes::<E>(&mut source)?;
         Ok(Plan::Copy {
             source: source.create_condition(source_epoch),
             target: target.create_condition(target_epoch),
@@ -134,7 +128,6 @@ impl Migration {
                 .map(|array| array.epoch + 1)
                 .max()
                 .filter(|_| !self.may_fence_signer),
-            batch_check: BatchCheck::new(!is_target_named && !can_batch_any_sectors(&self.target.layout)),
         })
     }
 
@@ -197,80 +190,16 @@ impl Migration {
 
     /// The signer's batches must keep working on the target.
     pub(super) fn check_batch_limits<E>(&self) -> std::result::Result<(), MigrationError<E>> {
-        let layouts = [&self.source.layout, &self.target.layout];
-        if layouts.map(can_batch_any_sectors) == [true, false] {
-            return Err(MigrationError::TargetWithoutCacheArray);
-        }
-        let [expected, actual] = layouts.map(get_batch_limit);
+        let [expected, actual] = [&self.source.layout, &self.target.layout].map(get_batch_limit);
         if actual < expected { Err(MigrationError::TargetCacheTooSmall { expected, actual }) } else { Ok(()) }
     }
-
-    /// Every volume maps sectors to homes with a key of its own, so a batch within one home of the source spans
-    /// homes of the target.
-    pub(super) fn check_accepted_batches<E>(
-        &self,
-        status: &ExportStatus,
-    ) -> std::result::Result<(), MigrationError<E>> {
-        match status.has_accepted_batch && !can_batch_any_sectors(&self.target.layout) {
-            true => Err(MigrationError::TargetWithoutCacheArray),
-            false => Ok(()),
-        }
-    }
-
-    /// A member of protocol version 2 could retire the source long after the migration has given up.
-    fn check_source_versions<E>(&self, source: &Survey<E>) -> std::result::Result<(), MigrationError<E>> {
-        for (index, array) in source.arrays.iter().enumerate() {
-            if let Some(slots) = array.map(|array| array.version_2_slots).filter(|slots| !slots.is_empty()) {
-                let array = self.source.layout.get_array_name(index);
-                return Err(MigrationError::OutdatedMembers { side: Side::Source, array, slots });
-            }
-        }
-        Ok(())
-    }
-
-    /// With a cache array, a missing home need not retire, and only the copy can tell which of its sectors have no
-    /// line. Without one, it could still serve, so none of its sectors may be copied. Giving them up is offered only
-    /// if the other homes have stopped serving.
-    fn check_source_homes<E: Environment>(&self, source: &mut Survey<E::Error>) -> Result<(), E> {
-        let layout = &self.source.layout;
-        let Some(cause) = source.failure.take().filter(|_| layout.cache_array().is_none()) else {
-            return Ok(());
-        };
-        let is_missing = |sector: &u64| {
-            layout.locate_sector(*sector).is_some_and(|location| source.arrays[location.home].is_none())
-        };
-        let sectors = Vec::from_iter(
-            (0..layout.capacity())
-                .filter(is_missing)
-                .filter(|sector| !self.discarded_sectors.contains(sector)),
-        );
-        match source.leading_lifecycle.is_retired() {
-            true if sectors.is_empty() => Ok(()),
-            true if E::is_lost(&cause) => Err(MigrationError::UnreadableSectors { sectors, cause }),
-            _ => Err(MigrationError::Interrupted { step: Step::Probe(Side::Source), cause }),
-        }
-    }
-}
-
-pub(super) fn can_batch_any_sectors(layout: &VolumeLayout) -> bool {
-    layout.cache_array().is_some() || layout.home_count() == 1
 }
 
 fn get_batch_limit(layout: &VolumeLayout) -> usize {
     layout.line_count().map_or(MAX_BATCH_SECTORS, |count| MAX_BATCH_SECTORS.min(count as usize))
 }
 
-/// The leading array activates first, so any array that has finished the import of `homes` is proof.
-fn is_leading_import_finished<'a>(homes: impl Iterator<Item = &'a ArraySurvey> + Clone) -> bool {
-    homes.clone().flat_map(|home| [home.history, home.leading_history]).any(|history| {
-        let LifecycleHistory::ImportFinished { source } = history else { return false };
-        homes
-            .clone()
-            .all(|home| [Lifecycle::Importing { source }, Lifecycle::Active].contains(&home.lifecycle))
-    })
-}
-
-/// Fails unless the leading array answers, or is a home that has provably retired in a source or activated in a target.
+/// Fails unless the cache array answers.
 pub(super) async fn probe_volume<E: Environment>(
     environment: &E,
     side: Side,
@@ -279,28 +208,15 @@ pub(super) async fn probe_volume<E: Environment>(
     let step = Step::Probe(side);
     environment.report_progress(step, 0, 1);
     let create_error = |cause| MigrationError::Interrupted { step, cause };
-    let mut survey = Survey { arrays: Vec::new(), leading_lifecycle: Lifecycle::Active, failure: None };
+    let mut survey = Survey { arrays: Vec::new(), cache_lifecycle: Lifecycle::Active, failure: None };
     let results = environment.probe(side).await.map_err(create_error)?;
-    let home_retirement = (results.iter().flatten().map(|array| array.lifecycle)).find(|lifecycle| {
-        lifecycle.is_retired() && side == Side::Source && volume.layout.cache_array().is_none()
-    });
-    survey.leading_lifecycle = home_retirement.unwrap_or_default();
-    let is_activated = side == Side::Target
-        && volume.layout.cache_array().is_none()
-        && is_leading_import_finished(results.iter().flatten());
     for (index, result) in results.into_iter().enumerate() {
         survey.arrays.push(result.as_ref().ok().copied());
-        let is_leading = index == volume.layout.get_leading_array();
+        let is_cache = volume.layout.get_array_name(index) == ArrayName::Cache;
         match result {
-            Ok(ArraySurvey { version_1_slots: slots, .. }) if !slots.is_empty() => {
-                let array = volume.layout.get_array_name(index);
-                return Err(MigrationError::OutdatedMembers { side, array, slots });
-            }
-            Ok(array) if is_leading => survey.leading_lifecycle = array.lifecycle,
+            Ok(array) if is_cache => survey.cache_lifecycle = array.lifecycle,
             Ok(_) => {}
-            Err(cause) if is_leading && home_retirement.is_none() && !is_activated => {
-                return Err(create_error(cause));
-            }
+            Err(cause) if is_cache => return Err(create_error(cause)),
             Err(cause) => record_failure::<E>(&mut survey.failure, cause),
         }
     }

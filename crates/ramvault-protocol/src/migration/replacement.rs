@@ -34,7 +34,7 @@ impl Migration {
             }
             let next = failed_targets.get(index + 1).map(|next| next.volume.id);
             let survey = probe_volume(&failed.environment, Side::Target, &failed.volume).await?;
-            let lifecycle = survey.leading_lifecycle;
+            let lifecycle = survey.cache_lifecycle;
             if next.is_none() && lifecycle == (Lifecycle::Importing { source: self.source.id }) {
                 return Ok(false);
             }
@@ -55,18 +55,18 @@ impl Migration {
         let retired = Lifecycle::Retired { successor: Some(self.target.id) };
         let create_refusal = |lifecycle| MigrationError::IrreplaceableTarget { volume: volume.id, lifecycle };
         let survey = probe_volume(environment, Side::Target, volume).await?;
-        if survey.leading_lifecycle == retired {
+        if survey.cache_lifecycle == retired {
             return Ok(());
         }
-        if survey.leading_lifecycle != (Lifecycle::Importing { source: self.source.id }) {
-            return Err(create_refusal(survey.leading_lifecycle));
+        if survey.cache_lifecycle != (Lifecycle::Importing { source: self.source.id }) {
+            return Err(create_refusal(survey.cache_lifecycle));
         }
         let condition = survey.create_condition(survey.get_max_epoch().saturating_add(1));
         let attachment = attach(environment, Side::Target, condition).await?;
         environment.report_progress(Step::Retire, 0, 1);
         let Err(cause) = attachment.change_lifecycle(retired).await else { return Ok(()) };
-        // A lost home cannot retire, and need not: no home activates before the leading array.
-        match probe_volume(environment, Side::Target, volume).await?.leading_lifecycle == retired {
+        // A lost home cannot retire, and need not: no home activates before the cache array.
+        match probe_volume(environment, Side::Target, volume).await?.cache_lifecycle == retired {
             true => Ok(()),
             false => Err(MigrationError::Interrupted { step: Step::Retire, cause }),
         }

@@ -34,17 +34,17 @@ fn interrupt_at_each_message(target_count: usize, mut interrupt: impl FnMut(&mut
     }
 }
 
-/// Interrupts after every `stride` messages. Returns the interrupted steps, with a cache array and without.
+/// Interrupts after every `stride` messages. Returns the interrupted steps, for targets of one home and of three.
 pub fn interrupt_at_messages<T>(
     target_count: usize,
     stride: usize,
     start_migration: impl Fn(&mut Testbed) -> RunningMigration<T>,
     mut interrupt: impl FnMut(&mut Testbed, RunningMigration<T>),
 ) -> [BTreeSet<String>; 2] {
-    [true, false].map(|has_cache| {
+    [1, 3].map(|home_count| {
         let mut steps = BTreeSet::new();
         for message_count in (1..).step_by(stride) {
-            let mut testbed = start_testbed(has_cache, target_count, 0);
+            let mut testbed = start_testbed(home_count, target_count, 0);
             let (migration, count) = (start_migration(&mut testbed), Rc::new(Cell::new(0)));
             let (writers, rule_count) = (testbed.world.borrow().writer_processes.clone(), count.clone());
             testbed.world.borrow_mut().cluster.drop_messages(move |envelope| {
@@ -104,7 +104,7 @@ fn a_migration_that_may_not_fence_continues_after_a_crash_at_any_message() {
 #[test]
 #[should_panic(expected = "the target served a written sector as unwritten")]
 fn a_target_refuses_signers_before_its_reservation() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::BeginImport);
     testbed.kill(migration.process);
     let value = testbed.run_signer(TARGET, async |signer| signer.connection.read(0).await);
@@ -208,7 +208,7 @@ fn a_write_to_the_source_at_any_message_is_copied_or_refused() {
 /// Its version would otherwise go back to that of the first copy.
 #[test]
 fn a_sector_that_was_rewritten_with_the_same_content_is_copied_again() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Retire);
     testbed.kill(migration.process);
     testbed.spend_all(SOURCE).unwrap();
@@ -224,7 +224,7 @@ fn a_sector_that_was_rewritten_with_the_same_content_is_copied_again() {
 
 #[test]
 fn a_replay_of_every_message_of_a_migration_changes_nothing() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let recording = testbed.world.borrow_mut().cluster.copy_messages(|_| true);
     testbed.migrate(TARGET).unwrap();
     testbed.spend_all(TARGET).unwrap();
@@ -265,7 +265,7 @@ fn run_random_schedules(start_migration: MigrationStarter) {
 /// Returns whether the source retired before the faults ended.
 fn run_random_schedule(seed: u64, start_migration: MigrationStarter) -> bool {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let mut testbed = start_testbed(random.random(), 2, seed);
+    let mut testbed = start_testbed(if random.random() { 1 } else { 3 }, 2, seed);
     let mut create_predicate = || {
         let rate = [0.0, 0.01, 0.05][random.random_range(0..3)];
         let rule_random = RefCell::new(ChaCha8Rng::seed_from_u64(random.random()));

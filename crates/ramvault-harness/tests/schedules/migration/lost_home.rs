@@ -48,7 +48,7 @@ pub fn assert_other_sectors_serve(testbed: &mut Testbed, volume: usize, lost_sec
 
 #[test]
 fn only_the_unreadable_sectors_of_a_lost_home_are_given_up() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let layout = testbed.world.borrow().volumes[SOURCE].layout.clone();
     let home = layout.locate_sector(0).unwrap().home;
     let home_sectors =
@@ -77,33 +77,11 @@ fn only_the_unreadable_sectors_of_a_lost_home_are_given_up() {
 }
 
 #[test]
-fn a_source_without_a_cache_array_that_loses_a_copied_home_is_not_retired() {
-    let mut testbed = start_testbed(false, 1, 0);
-    let migration =
-        super::online::start_with_caller(&mut testbed, super::online::SETTINGS, async |_, _| Vec::new());
-    testbed.wait_until("every sector is copied", |_| *migration.step.borrow() == Some(Step::Verify));
-    lose_home(&mut testbed, SOURCE, 1);
-    let _ = testbed.wait_for_result(&migration.result);
-    testbed.run_for(SETTLING_TIME);
-    let lost_sectors = list_home_sectors(&testbed, SOURCE, 1);
-    assert_other_sectors_serve(&mut testbed, SOURCE, lost_sectors);
-}
-
-#[test]
 fn a_source_that_loses_a_home_in_its_retirement_migrates_the_others() {
-    let cases = [
-        (false, 1, Step::Retire),
-        (false, 1, Step::Activate),
-        (false, 0, Step::Activate),
-        (true, 1, Step::Activate),
-    ];
-    for (has_cache, home, step) in cases {
-        let mut testbed = start_testbed(has_cache, 1, 0);
+    for home in [0, 1] {
+        let mut testbed = start_testbed(1, 1, 0);
         super::refusals::write_back(&mut testbed);
-        let migration = testbed.run_migration_until(TARGET, step);
-        if step == Step::Activate {
-            testbed.kill(migration.process);
-        }
+        super::replacement::crash_before_activation(&mut testbed);
         lose_home(&mut testbed, SOURCE, home);
         testbed.run_for(4 * SETTLING_TIME);
         let expected = list_home_sectors(&testbed, SOURCE, home);
@@ -113,7 +91,6 @@ fn a_source_that_loses_a_home_in_its_retirement_migrates_the_others() {
             let Err(MigrationError::UnreadableSectors { sectors, .. }) = result else { panic!("{result:?}") };
             assert_eq!(sectors, expected[..expected.len() - discarded_sectors.len()]);
         }
-        testbed.discarded_home = Some(home);
         let migration = testbed.start_migration(TARGET, &expected);
         testbed.wait_for_result(&migration.result).unwrap();
         assert_other_sectors_serve(&mut testbed, TARGET, expected);
@@ -123,8 +100,8 @@ fn a_source_that_loses_a_home_in_its_retirement_migrates_the_others() {
 
 #[test]
 fn a_target_that_loses_a_home_in_its_activation_serves_the_others() {
-    for (has_cache, has_blank_members) in [(true, true), (true, false), (false, true)] {
-        let shapes = [2, 3].map(|home_count| VolumeShape { capacity: CAPACITY, home_count, has_cache });
+    for has_blank_members in [true, false] {
+        let shapes = [2, 3].map(|home_count| VolumeShape { capacity: CAPACITY, home_count });
         let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
         let migration = testbed.run_migration_until(TARGET, Step::Activate);
         let members = [1, 2].map(|home| list_members(&testbed, TARGET, home)).concat();
@@ -151,7 +128,7 @@ fn a_target_that_loses_a_home_in_its_activation_serves_the_others() {
 
 #[test]
 fn a_home_that_is_still_importing_fails_only_its_own_sectors() {
-    let shapes = [VolumeShape { capacity: CAPACITY, home_count: 2, has_cache: true }; 2];
+    let shapes = [VolumeShape { capacity: CAPACITY, home_count: 2 }; 2];
     let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
     let migration = testbed.run_migration_until(TARGET, Step::Activate);
     let members = list_members(&testbed, TARGET, 1);
@@ -180,8 +157,8 @@ fn a_home_that_is_still_importing_fails_only_its_own_sectors() {
 
 #[test]
 fn a_silent_home_is_not_reported_as_lost_beside_a_lost_one() {
-    for (has_cache, lost_home, silent_home) in [(false, 1, 2), (false, 2, 1), (true, 1, 2), (true, 2, 1)] {
-        let shapes = [VolumeShape { capacity: CAPACITY, home_count: 3, has_cache }; 2];
+    for (lost_home, silent_home) in [(1, 2), (2, 1)] {
+        let shapes = [VolumeShape { capacity: CAPACITY, home_count: 3 }; 2];
         let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
         super::refusals::write_back(&mut testbed);
         let migration = testbed.run_migration_until(TARGET, Step::Activate);
@@ -190,10 +167,9 @@ fn a_silent_home_is_not_reported_as_lost_beside_a_lost_one() {
         let members = list_members(&testbed, SOURCE, silent_home);
         testbed.world.borrow_mut().cluster.isolate(&members);
         testbed.run_for(SETTLING_TIME);
-        // With a cache array, the list also offers the sectors of a home that never answers again.
+        // The list also offers the sectors of a home that never answers again.
         let cause = match testbed.migrate(TARGET) {
-            Err(MigrationError::UnreadableSectors { cause, .. }) if has_cache => cause,
-            Err(MigrationError::Interrupted { cause, .. }) if !has_cache => cause,
+            Err(MigrationError::UnreadableSectors { cause, .. }) => cause,
             result => panic!("{result:?}"),
         };
         assert!(matches!(&cause, VolumeError::Unavailable(cause) if !cause.is_lost()), "{cause:?}");
@@ -202,7 +178,7 @@ fn a_silent_home_is_not_reported_as_lost_beside_a_lost_one() {
 
 #[test]
 fn a_signer_serves_a_home_that_the_fenced_migration_activates_later() {
-    let shapes = [VolumeShape { capacity: CAPACITY, home_count: 2, has_cache: true }; 2];
+    let shapes = [VolumeShape { capacity: CAPACITY, home_count: 2 }; 2];
     let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
     let migration = testbed.run_migration_until(TARGET, Step::Activate);
     let members = list_members(&testbed, TARGET, 1);
@@ -225,21 +201,4 @@ fn a_signer_serves_a_home_that_the_fenced_migration_activates_later() {
     let result = testbed.wait_for_result(&result);
     assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 3]);
     assert_eq!(result, Ok(()));
-}
-
-#[test]
-fn a_target_that_loses_home_0_in_its_activation_serves_the_others() {
-    let mut testbed = start_testbed(false, 1, 0);
-    let migration = testbed.run_migration_until(TARGET, Step::Activate);
-    let members = [1, 2].map(|home| list_members(&testbed, TARGET, home)).concat();
-    let rule =
-        testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to));
-    testbed.wait_until("home 0 is active", |testbed| testbed.get_lifecycles(TARGET)[0] == Lifecycle::Active);
-    testbed.kill(migration.process);
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
-    lose_home(&mut testbed, TARGET, 0);
-    testbed.run_for(SETTLING_TIME);
-    let _ = testbed.migrate(TARGET);
-    let lost_sectors = list_home_sectors(&testbed, TARGET, 0);
-    assert_other_sectors_serve(&mut testbed, TARGET, lost_sectors);
 }

@@ -2,7 +2,6 @@
 
 mod interruptions;
 mod lost_home;
-mod lost_leading_array;
 mod online;
 mod refusals;
 mod replacement;
@@ -21,9 +20,9 @@ const OTHER_TARGET: usize = 2;
 
 /// Starts a source and `target_count` larger targets. 4 + 1 arrays keep the runs short enough to repeat
 /// for every step.
-fn start_testbed(has_cache: bool, target_count: usize, seed: u64) -> Testbed {
-    let source = VolumeShape { capacity: CAPACITY, home_count: 2, has_cache };
-    let target = VolumeShape { capacity: CAPACITY + 1, home_count: if has_cache { 1 } else { 3 }, has_cache };
+fn start_testbed(target_home_count: usize, target_count: usize, seed: u64) -> Testbed {
+    let source = VolumeShape { capacity: CAPACITY, home_count: 2 };
+    let target = VolumeShape { capacity: CAPACITY + 1, home_count: target_home_count };
     let shapes: Vec<_> = [source].into_iter().chain(std::iter::repeat_n(target, target_count)).collect();
     Testbed::start(ClusterConfig { seed, ..ClusterConfig::new(4, 1) }, &shapes)
 }

@@ -122,7 +122,7 @@ async fn wait_for_copy(signer: &Signer, sector: u64) -> Vec<Vec<u8>> {
 #[test]
 fn callers_get_no_error_from_an_online_migration() {
     for seed in 0..40 {
-        let mut testbed = start_testbed(seed % 2 == 0, 1, seed);
+        let mut testbed = start_testbed([1, 3][seed as usize % 2], 1, seed);
         testbed.write_routing = [WriteRouting::Automatic, WriteRouting::AlwaysDirect][seed as usize / 2 % 2];
         let migration = start_under_load(&mut testbed, SETTINGS, Duration::from_millis(seed));
         let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
@@ -189,7 +189,7 @@ fn a_successor_on_the_source_either_stops_an_online_migration_or_is_refused() {
 
 #[test]
 fn a_hidden_retirement_stops_the_signer_and_activates_nothing() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = start_migration(&mut testbed, TARGET);
     wait_for_step(&mut testbed, &migration, Step::Copy);
     let requests = testbed
@@ -211,7 +211,7 @@ fn a_hidden_retirement_stops_the_signer_and_activates_nothing() {
 
 #[test]
 fn a_retirement_that_outlasts_one_timeout_is_repeated() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = start_migration(&mut testbed, TARGET);
     wait_for_step(&mut testbed, &migration, Step::Retire);
     let requests = testbed
@@ -227,7 +227,7 @@ fn a_retirement_that_outlasts_one_timeout_is_repeated() {
 
 #[test]
 fn a_timed_out_write_holds_the_cutover_back_and_is_copied() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let members = list_home_members(&testbed, SOURCE, DISCARDED_SECTOR);
     let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async move |signer, has_ended| {
         let (sector, world) = (DISCARDED_SECTOR, &signer.connection.process.world);
@@ -253,7 +253,7 @@ fn a_timed_out_write_holds_the_cutover_back_and_is_copied() {
 
 #[test]
 fn writes_just_before_the_pause_are_copied_even_if_they_exceed_one_batch() {
-    let (mut testbed, is_due) = (start_testbed(false, 1, 0), Rc::new(Cell::new(false)));
+    let (mut testbed, is_due) = (start_testbed(3, 1, 0), Rc::new(Cell::new(false)));
     let (settings, caller_is_due) = (OnlineSettings { batch_size: 1, ..SETTINGS }, is_due.clone());
     let migration = start_with_caller(&mut testbed, settings, async move |signer, _| {
         let mut writes = Vec::new();
@@ -278,7 +278,7 @@ fn writes_just_before_the_pause_are_copied_even_if_they_exceed_one_batch() {
 
 #[test]
 fn wait_erased_covers_the_copy_in_the_target() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let member = list_home_members(&testbed, TARGET, 0)[0];
     let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async move |signer, has_ended| {
         let secret_cells = wait_for_copy(signer, 0).await;
@@ -305,7 +305,7 @@ fn wait_erased_covers_the_copy_in_the_target() {
 
 #[test]
 fn the_end_of_an_export_fails_a_wait_erased_behind_an_open_write() {
-    let mut testbed = start_testbed(false, 1, 0);
+    let mut testbed = start_testbed(3, 1, 0);
     let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async |signer, _| {
         wait_for_copy(signer, 0).await;
         let Ok(Outcome::Written(version)) = signer.connection.discard(0).await else { panic!() };
@@ -323,7 +323,7 @@ fn the_end_of_an_export_fails_a_wait_erased_behind_an_open_write() {
 
 #[test]
 fn wait_erased_does_not_wait_for_the_batches_of_a_throttled_copy() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let settings = OnlineSettings { batch_size: 1, batch_delay: Duration::from_secs(20), ..SETTINGS };
     let migration = start_with_caller(&mut testbed, settings, async |signer, _| {
         wait_for_copy(signer, 0).await;
@@ -341,7 +341,7 @@ fn wait_erased_does_not_wait_for_the_batches_of_a_throttled_copy() {
 
 #[test]
 fn wait_erased_covers_an_earlier_attempts_copy_from_the_start() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let earlier = testbed.run_migration_until(TARGET, Step::Verify);
     testbed.kill(earlier.process);
     let member = list_home_members(&testbed, TARGET, 0)[0];
@@ -357,7 +357,7 @@ fn wait_erased_covers_an_earlier_attempts_copy_from_the_start() {
 
 #[test]
 fn the_end_of_an_export_fails_a_wait_erased_that_waits_for_an_earlier_attempts_copy() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let earlier = testbed.run_migration_until(TARGET, Step::Verify);
     testbed.kill(earlier.process);
     let result = testbed.run_signer(SOURCE, async |signer| {
@@ -374,7 +374,7 @@ fn the_end_of_an_export_fails_a_wait_erased_that_waits_for_an_earlier_attempts_c
 
 #[test]
 fn wait_erased_outlasts_a_timeout_of_the_target() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let member = list_home_members(&testbed, TARGET, 0)[0];
     let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async move |signer, _| {
         wait_for_copy(signer, 0).await;
@@ -393,7 +393,7 @@ fn wait_erased_outlasts_a_timeout_of_the_target() {
 
 #[test]
 fn a_home_that_the_target_loses_after_its_copy_leaves_the_source_serving() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     // Only the check before the cutover follows the last batch of an idle volume.
     let migration = start_with_caller(&mut testbed, SETTINGS, async |signer, has_ended| {
         signer.connection.wait_for(|_| has_ended.get().then_some(())).await;
@@ -409,7 +409,7 @@ fn a_home_that_the_target_loses_after_its_copy_leaves_the_source_serving() {
 
 #[test]
 fn an_operation_that_outlasts_every_pause_leaves_the_source_serving() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let member = list_home_members(&testbed, SOURCE, 0)[0];
     testbed.world.borrow_mut().cluster.isolate(&[member]);
     let migration = start_with_caller(&mut testbed, SETTINGS, async |signer, has_ended| {
@@ -431,46 +431,26 @@ fn an_operation_that_outlasts_every_pause_leaves_the_source_serving() {
 
 #[test]
 fn writes_that_outpace_the_copy_leave_the_source_serving() {
-    let mut testbed = start_testbed(false, 1, 0);
+    let mut testbed = start_testbed(3, 1, 0);
     let migration =
         start_under_load(&mut testbed, OnlineSettings { batch_size: 1, ..SETTINGS }, Duration::ZERO);
     let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
     assert_eq!(
         (result, errors),
-        (Err(MigrationError::WritesOutpaceCopy { pending_count: 4, limit: 2 }), Vec::new())
+        (Err(MigrationError::WritesOutpaceCopy { pending_count: 5, limit: 2 }), Vec::new())
     );
-}
-
-#[test]
-fn a_signer_that_uses_batches_does_not_migrate_to_several_homes_without_a_cache_array() {
-    let mut testbed = start_testbed(false, 1, 0);
-    let migration = start_with_caller(&mut testbed, SLOW_SETTINGS, async |signer, _| {
-        signer.sleep(Duration::from_secs(2)).await;
-        // Two of any three sectors share a home.
-        let mut accepted_count = 0;
-        for sectors in [[0, 1], [0, 2], [1, 2]] {
-            let writes = sectors.map(|sector| SectorWrite { sector, body: None, expected_version: None });
-            let result = signer.connection.submit(Operation::WriteBatch(writes.into())).await;
-            accepted_count += usize::from(result.is_ok());
-        }
-        assert!(accepted_count > 0);
-        Vec::new()
-    });
-    assert_eq!(
-        testbed.wait_for_result(&migration.result),
-        Ok((Err(MigrationError::TargetWithoutCacheArray), Vec::new()))
-    );
-    assert_eq!(testbed.get_lifecycles(SOURCE), [Lifecycle::Active; 2]);
 }
 
 #[test]
 fn an_online_migration_refuses_an_unsuitable_target_and_a_second_call() {
-    let create_shape = |home_count, has_cache| VolumeShape { capacity: CAPACITY, home_count, has_cache };
-    let shapes = [create_shape(1, true), create_shape(1, true), create_shape(2, false)];
+    let shapes = [CAPACITY, CAPACITY, CAPACITY - 1].map(|capacity| VolumeShape { capacity, home_count: 1 });
     let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
     let migration = start_migration(&mut testbed, 2);
     let result = testbed.wait_for_result(&migration.result);
-    assert_eq!(result, Ok((Err(MigrationError::TargetWithoutCacheArray), Vec::new())));
+    assert_eq!(
+        result,
+        Ok((Err(MigrationError::TargetTooSmall { expected: CAPACITY, actual: CAPACITY - 1 }), Vec::new()))
+    );
 
     let migration = start_with_caller(&mut testbed, SETTINGS, async |signer, _| {
         Vec::from_iter(signer.connection.export(ExportCommand::Start).await.err())
@@ -489,7 +469,7 @@ fn an_online_migration_refuses_an_unsuitable_target_and_a_second_call() {
 /// The target of a volume without data looks unused also after another migration has activated it.
 #[test]
 fn a_fenced_signer_does_not_attach_the_target() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = start_with_caller(&mut testbed, SETTINGS, async |_, _| Vec::new());
     wait_for_step(&mut testbed, &migration, Step::Probe(Side::Target));
     testbed.pause_during(migration.process, |testbed| testbed.spend_all(SOURCE)).unwrap();
@@ -500,7 +480,7 @@ fn a_fenced_signer_does_not_attach_the_target() {
 
 #[test]
 fn a_signer_that_has_not_heard_of_its_fencing_does_not_attach_the_target() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = start_with_caller(&mut testbed, SETTINGS, async |_, _| Vec::new());
     wait_for_step(&mut testbed, &migration, Step::Probe(Side::Target));
     testbed.pause_during(migration.process, |testbed| {

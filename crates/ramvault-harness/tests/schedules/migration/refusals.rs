@@ -37,11 +37,8 @@ fn assert_refusal(testbed: &mut Testbed, target: usize, expected: MigrationError
 
 #[test]
 fn an_unsuitable_target_is_refused_before_any_signer_is_fenced() {
-    let shapes = [0, 0, 1].map(|missing_count| VolumeShape {
-        capacity: CAPACITY - missing_count,
-        home_count: 1,
-        has_cache: true,
-    });
+    let shapes =
+        [0, 0, 1].map(|missing_count| VolumeShape { capacity: CAPACITY - missing_count, home_count: 1 });
     let mut testbed = Testbed::start(ClusterConfig::new(10, 3), &shapes);
     assert_refusal(&mut testbed, SOURCE, MigrationError::SameVolume);
     assert_refusal(
@@ -55,15 +52,8 @@ fn an_unsuitable_target_is_refused_before_any_signer_is_fenced() {
 }
 
 #[test]
-fn an_offline_migration_refuses_a_target_that_cannot_take_the_signers_batches() {
-    let shapes = [true, false].map(|has_cache| VolumeShape { capacity: CAPACITY, home_count: 2, has_cache });
-    let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
-    assert_refusal(&mut testbed, TARGET, MigrationError::TargetWithoutCacheArray);
-}
-
-#[test]
 fn a_write_to_the_target_after_the_probe_is_not_overwritten() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Attach(Side::Target));
     testbed.pause_during(migration.process, |testbed| {
         testbed.run_signer(TARGET, async |signer| signer.connection.discard(CAPACITY).await).unwrap();
@@ -74,7 +64,7 @@ fn a_write_to_the_target_after_the_probe_is_not_overwritten() {
 
 #[test]
 fn a_signer_that_attaches_after_the_probe_stops_a_migration_to_a_target_with_a_higher_epoch() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     (0..5).for_each(|_| testbed.run_signer(TARGET, async |_| Ok(())).unwrap());
     let migration = testbed.run_migration_until(TARGET, Step::CheckTarget);
     testbed.pause_during(migration.process, |testbed| testbed.spend_all(SOURCE)).unwrap();
@@ -86,7 +76,7 @@ fn a_signer_that_attaches_after_the_probe_stops_a_migration_to_a_target_with_a_h
 
 #[test]
 fn a_migration_that_may_not_fence_spares_a_signer_that_attaches_to_the_target_after_the_probe() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     testbed.may_fence_signer = false;
     let migration = testbed.run_migration_until(TARGET, Step::Attach(Side::Target));
     testbed.pause_during(migration.process, |testbed| testbed.run_signer(TARGET, async |_| Ok(()))).unwrap();
@@ -99,32 +89,30 @@ fn a_migration_that_may_not_fence_spares_a_signer_that_attaches_to_the_target_af
 
 #[test]
 fn a_retirement_is_permanent_and_survives_the_replacement_of_every_member() {
-    for has_cache in [true, false] {
-        let mut testbed = start_testbed(has_cache, 1, 0);
-        let result = testbed.run_signer(SOURCE, async |signer| {
-            signer.connection.change_lifecycle(RETIRED).await?;
-            Ok(signer.spend(0).await)
+    let mut testbed = start_testbed(1, 1, 0);
+    let result = testbed.run_signer(SOURCE, async |signer| {
+        signer.connection.change_lifecycle(RETIRED).await?;
+        Ok(signer.spend(0).await)
+    });
+    assert_eq!(result, Ok(Err(RETIRED_ERROR)));
+    let arrays = testbed.world.borrow().arrays[SOURCE].clone();
+    for (array, slot) in arrays.into_iter().flat_map(|array| (0..5).map(move |slot| (array, slot))) {
+        testbed.world.borrow_mut().cluster.restart_member(array, slot);
+        testbed.wait_until("the slot refills", |testbed| {
+            testbed.world.borrow().cluster.get_down_slots(array).is_empty()
         });
-        assert_eq!(result, Ok(Err(RETIRED_ERROR)));
-        let arrays = testbed.world.borrow().arrays[SOURCE].clone();
-        for (array, slot) in arrays.into_iter().flat_map(|array| (0..5).map(move |slot| (array, slot))) {
-            testbed.world.borrow_mut().cluster.restart_member(array, slot);
-            testbed.wait_until("the slot refills", |testbed| {
-                testbed.world.borrow().cluster.get_down_slots(array).is_empty()
-            });
-        }
-        assert_eq!(testbed.spend_all(SOURCE), Err(RETIRED_ERROR));
-        assert_refusal(
-            &mut testbed,
-            TARGET,
-            MigrationError::WrongLifecycle { side: Side::Source, lifecycle: RETIRED },
-        );
     }
+    assert_eq!(testbed.spend_all(SOURCE), Err(RETIRED_ERROR));
+    assert_refusal(
+        &mut testbed,
+        TARGET,
+        MigrationError::WrongLifecycle { side: Side::Source, lifecycle: RETIRED },
+    );
 }
 
 #[test]
 fn the_owner_of_a_retired_array_cannot_activate_it() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Activate);
     testbed.kill(migration.process);
     let cluster = &mut testbed.world.borrow_mut().cluster;
@@ -144,7 +132,7 @@ fn the_owner_of_a_retired_array_cannot_activate_it() {
 /// The signer would attach to a retired volume, or the retirement would commit after its writes.
 #[test]
 fn an_attach_that_shares_a_seal_with_a_retirement_cancels_it() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Retire);
     let probes = testbed
         .world
@@ -164,7 +152,7 @@ fn an_attach_that_shares_a_seal_with_a_retirement_cancels_it() {
 /// A signer gives up for good when it is told that the volume is importing.
 #[test]
 fn a_member_that_missed_the_activation_does_not_turn_a_signer_away() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Activate);
     let late_member = list_members(&testbed, TARGET, 1)[4];
     let is_attach = |envelope: &Envelope| envelope.get_kind() == MessageKind::Attach;
@@ -223,7 +211,7 @@ pub fn write_back(testbed: &mut Testbed) {
 
 #[test]
 fn a_corrupt_sector_is_named_and_stops_the_migration_until_it_is_given_up() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     write_back(&mut testbed);
     let location = testbed.world.borrow().volumes[SOURCE].layout.locate_sector(2).unwrap();
     let members = list_members(&testbed, SOURCE, location.home);
@@ -236,7 +224,7 @@ fn a_corrupt_sector_is_named_and_stops_the_migration_until_it_is_given_up() {
 
 #[test]
 fn a_silent_home_is_not_reported_as_corrupt_beside_a_corrupt_sector() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     write_back(&mut testbed);
     let location = testbed.world.borrow().volumes[SOURCE].layout.locate_sector(0).unwrap();
     testbed.world.borrow_mut().cluster.declare_sector_lost(location.home, location.index.0);
@@ -254,7 +242,7 @@ fn a_silent_home_is_not_reported_as_corrupt_beside_a_corrupt_sector() {
 
 #[test]
 fn the_sectors_of_a_lost_home_are_named_and_stop_the_migration_until_they_are_given_up() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     write_back(&mut testbed);
     list_members(&testbed, SOURCE, 1)
         .into_iter()
@@ -263,60 +251,4 @@ fn the_sectors_of_a_lost_home_are_named_and_stop_the_migration_until_they_are_gi
     let sectors: Vec<_> =
         (0..CAPACITY).filter(|&sector| layout.locate_sector(sector).unwrap().home == 1).collect();
     assert_discard_is_explicit(&mut testbed, &sectors);
-}
-
-/// Without a cache array, a home that the host merely hides could serve its sectors.
-#[test]
-fn a_home_that_is_hidden_from_the_retirement_keeps_the_target_inactive() {
-    let mut testbed = start_testbed(false, 1, 0);
-    let migration = testbed.run_migration_until(TARGET, Step::Retire);
-    let members = list_members(&testbed, SOURCE, 1);
-    let rule = testbed.world.borrow_mut().cluster.isolate(&members);
-    let result = testbed.wait_for_result(&migration.result);
-    assert!(matches!(result, Err(MigrationError::Interrupted { step: Step::Retire, .. })), "{result:?}");
-    let result = testbed.migrate(TARGET);
-    assert!(
-        matches!(result, Err(MigrationError::Interrupted { step: Step::Probe(Side::Source), .. })),
-        "{result:?}"
-    );
-
-    // Now the host hides the retired home instead, and a signer tries to spend from the other one.
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
-    let members = list_members(&testbed, SOURCE, 0);
-    let rule = testbed.world.borrow_mut().cluster.isolate(&members);
-    let layout = testbed.world.borrow().volumes[SOURCE].layout.clone();
-    let sector = (0..2).find(|&sector| layout.locate_sector(sector).unwrap().home == 1).unwrap();
-    testbed.run_signer(SOURCE, async move |signer| signer.spend(sector).await).unwrap_err();
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
-    assert_eq!(testbed.migrate(TARGET).unwrap().copied_count, 0);
-    testbed.assert_migrated(TARGET);
-}
-
-#[test]
-fn the_batch_of_an_earlier_signer_stops_a_migration_to_several_homes_without_a_cache_array() {
-    use ramvault_protocol::volume::{Operation, SectorWrite};
-
-    for is_online in [false, true] {
-        let mut testbed = start_testbed(false, 1, 0);
-        let accepted_count = testbed.run_signer(SOURCE, async |signer| {
-            signer.connection.discard(5).await?;
-            let mut accepted_count = 0;
-            // Two of any three sectors share a home.
-            for sectors in [[5, 6], [5, 7], [6, 7]] {
-                let writes = sectors.map(|sector| SectorWrite { sector, body: None, expected_version: None });
-                let result = signer.connection.submit(Operation::WriteBatch(writes.into())).await;
-                accepted_count += usize::from(result.is_ok());
-            }
-            Ok(accepted_count)
-        });
-        assert!(accepted_count.unwrap() > 0);
-        let error = if is_online {
-            let migration = super::online::start_migration(&mut testbed, TARGET);
-            testbed.wait_for_result(&migration.result).unwrap().0.err()
-        } else {
-            testbed.migrate(TARGET).err()
-        };
-        assert_eq!(error, Some(MigrationError::TargetWithoutCacheArray), "is_online: {is_online}");
-        assert_eq!(testbed.get_lifecycles(SOURCE), [Lifecycle::Active; 2]);
-    }
 }

@@ -1,5 +1,6 @@
 //! A retired source is migrated again if its target has lost a home, and only if that target never serves.
 
+use ramvault_harness::simulator::RuleId;
 use ramvault_protocol::Lifecycle;
 use ramvault_protocol::migration::{MigrationError, Step};
 
@@ -36,8 +37,8 @@ pub fn assert_only_serving_volume(testbed: &mut Testbed, expected: usize) {
 
 #[test]
 fn a_target_that_loses_a_home_just_before_the_retirement_is_replaced() {
-    for (has_cache, home) in [(true, 0), (false, 1)] {
-        let mut testbed = start_testbed(has_cache, 2, 0);
+    for (home_count, home) in [(1, 0), (3, 1)] {
+        let mut testbed = start_testbed(home_count, 2, 0);
         lose_array_before_retirement(&mut testbed, TARGET, home);
         assert!(testbed.migrate(OTHER_TARGET).is_err());
         testbed.failed_targets = vec![TARGET];
@@ -50,7 +51,7 @@ fn a_target_that_loses_a_home_just_before_the_retirement_is_replaced() {
 
 #[test]
 fn a_replacement_that_loses_a_home_is_replaced_in_turn() {
-    let mut testbed = start_testbed(true, 3, 0);
+    let mut testbed = start_testbed(1, 3, 0);
     for target in [TARGET, OTHER_TARGET] {
         lose_array_before_retirement(&mut testbed, target, 0);
         testbed.failed_targets.push(target);
@@ -66,7 +67,7 @@ fn a_replacement_that_loses_a_home_is_replaced_in_turn() {
 
 #[test]
 fn a_migration_to_a_replaced_target_is_not_complete() {
-    let mut testbed = start_testbed(true, 2, 0);
+    let mut testbed = start_testbed(1, 2, 0);
     crash_before_activation(&mut testbed);
     testbed.failed_targets = vec![TARGET];
     let replacement = testbed.run_migration_until(OTHER_TARGET, Step::Activate);
@@ -82,15 +83,15 @@ fn a_migration_to_a_replaced_target_is_not_complete() {
 /// Success would let `down` erase that volume.
 #[test]
 fn an_unrelated_volume_does_not_pass_for_an_aborted_target() {
-    for has_cache in [true, false] {
-        let mut testbed = start_testbed(has_cache, 2, 0);
+    for home_count in [1, 3] {
+        let mut testbed = start_testbed(home_count, 2, 0);
         testbed.migrate(TARGET).unwrap();
         testbed.failed_targets = vec![OTHER_TARGET];
         let result = testbed.migrate(TARGET);
         assert!(matches!(result, Err(MigrationError::WrongLifecycle { .. })), "{result:?}");
 
         // The source names only the first volume of a chain.
-        let mut testbed = start_testbed(has_cache, 3, 0);
+        let mut testbed = start_testbed(home_count, 3, 0);
         crash_before_activation(&mut testbed);
         testbed.failed_targets = vec![TARGET];
         testbed.migrate(OTHER_TARGET).unwrap();
@@ -102,7 +103,7 @@ fn an_unrelated_volume_does_not_pass_for_an_aborted_target() {
 
 #[test]
 fn a_target_that_has_served_is_not_replaced() {
-    let mut testbed = start_testbed(true, 2, 0);
+    let mut testbed = start_testbed(1, 2, 0);
     crash_before_activation(&mut testbed);
     testbed.failed_targets = vec![TARGET];
     let replacement = testbed.run_migration_until(OTHER_TARGET, Step::Retire);
@@ -122,10 +123,10 @@ fn a_target_that_has_served_is_not_replaced() {
 /// Pauses or kills the replacement ever later, and meanwhile continues the first migration.
 #[test]
 fn of_a_target_and_its_replacement_exactly_one_activates() {
-    for (has_cache, is_killed) in [(true, false), (false, false), (true, true), (false, true)] {
+    for (home_count, is_killed) in [(1, false), (3, false), (1, true), (3, true)] {
         let mut winners = std::collections::BTreeSet::new();
         for step_count in (0..).step_by(23) {
-            let mut testbed = start_testbed(has_cache, 2, 0);
+            let mut testbed = start_testbed(home_count, 2, 0);
             crash_before_activation(&mut testbed);
             testbed.failed_targets = vec![TARGET];
             let replacement = testbed.run_migration_until(OTHER_TARGET, Step::Retire);
@@ -154,7 +155,7 @@ fn of_a_target_and_its_replacement_exactly_one_activates() {
 /// The second replacement finds the failed target as in the next test: its home importing, and its cache array lost.
 #[test]
 fn a_replaced_target_whose_home_is_still_importing_is_not_replaced_again() {
-    let mut testbed = start_testbed(true, 3, 0);
+    let mut testbed = start_testbed(1, 3, 0);
     crash_before_activation(&mut testbed);
     let members = list_members(&testbed, TARGET, 0);
     let rule =
@@ -175,9 +176,33 @@ fn a_replaced_target_whose_home_is_still_importing_is_not_replaced_again() {
 #[test]
 #[should_panic(expected = "no volume serves every sector")]
 fn a_target_that_loses_its_cache_array_just_before_the_retirement_is_replaced() {
-    let mut testbed = start_testbed(true, 2, 0);
+    let mut testbed = start_testbed(1, 2, 0);
     lose_array_before_retirement(&mut testbed, TARGET, 1);
     testbed.failed_targets = vec![TARGET];
     let is_replaced = testbed.migrate(OTHER_TARGET).is_ok();
     assert!(is_replaced || testbed.spend_all(SOURCE).is_ok(), "no volume serves every sector");
+}
+
+fn hide_target_array(testbed: &Testbed, array: usize) -> RuleId {
+    let members = list_members(testbed, TARGET, array);
+    testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to))
+}
+
+#[test]
+fn a_replacement_changes_no_home_of_a_target_whose_cache_array_is_silent() {
+    let mut testbed = start_testbed(1, 2, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Activate);
+    let rule = hide_target_array(&testbed, 0);
+    testbed.wait_until("the cache array is active", |testbed| {
+        testbed.get_lifecycles(TARGET)[1] == Lifecycle::Active
+    });
+    testbed.kill(migration.process);
+    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    let rule = hide_target_array(&testbed, 1);
+    testbed.failed_targets = vec![TARGET];
+    assert!(testbed.migrate(OTHER_TARGET).is_err());
+    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    testbed.failed_targets.clear();
+    testbed.migrate(TARGET).unwrap();
+    testbed.assert_migrated(TARGET);
 }

@@ -1,15 +1,12 @@
 //! A retirement commits only while it is asked for and safe, and nothing is served after it.
 
-use std::cell::Cell;
-use std::rc::Rc;
 use std::time::Duration;
 
 use ramvault_harness::simulator::{MessageKind, RuleId};
-use ramvault_protocol::Lifecycle;
 use ramvault_protocol::migration::{Attachment, MigrationError, Step};
 use ramvault_protocol::volume::VolumeError;
 
-use super::refusals::{RETIRED, RETIRED_ERROR, list_members};
+use super::refusals::{RETIRED, list_members};
 use super::signer::{Signer, spend_all};
 use super::testbed::{CAPACITY, SOURCE, Testbed};
 use super::{TARGET, start_testbed};
@@ -38,7 +35,7 @@ async fn count_served_sectors(signer: &Signer) -> Result<usize, VolumeError> {
 #[test]
 fn the_request_of_a_migration_that_gave_up_retires_nothing() {
     for kind in [MessageKind::Probe, MessageKind::ChangeLifecycle] {
-        let mut testbed = start_testbed(true, 1, 0);
+        let mut testbed = start_testbed(1, 1, 0);
         let migration = testbed.run_migration_until(TARGET, Step::Verify);
         let rule = hold_messages(&testbed, kind);
         let result = testbed.wait_for_result(&migration.result);
@@ -52,7 +49,7 @@ fn the_request_of_a_migration_that_gave_up_retires_nothing() {
 
 #[test]
 fn a_signer_stops_asking_for_a_retirement_that_has_timed_out() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let (rule, world) = (hold_messages(&testbed, MessageKind::ChangeLifecycle), testbed.world.clone());
     let result = testbed.run_signer(SOURCE, async move |signer| {
         assert!(signer.connection.change_lifecycle(RETIRED).await.is_err());
@@ -67,7 +64,7 @@ fn a_signer_stops_asking_for_a_retirement_that_has_timed_out() {
 
 #[test]
 fn a_home_that_the_target_loses_after_its_verification_stops_the_retirement() {
-    let mut testbed = start_testbed(false, 1, 0);
+    let mut testbed = start_testbed(3, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Verify);
     let layout = testbed.world.borrow().volumes[TARGET].layout.clone();
     // The answers for the last copied sector wait until another home is lost.
@@ -88,7 +85,7 @@ fn a_home_that_the_target_loses_after_its_verification_stops_the_retirement() {
 
 #[test]
 fn a_target_that_fails_during_a_stalled_retirement_ends_the_request() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = super::online::start_migration(&mut testbed, TARGET);
     testbed.wait_until("the copy begins", |_| *migration.step.borrow() == Some(Step::Copy));
     let rule = hold_messages(&testbed, MessageKind::ChangeLifecycle);
@@ -105,7 +102,7 @@ fn a_target_that_fails_during_a_stalled_retirement_ends_the_request() {
 
 #[test]
 fn the_members_of_a_source_know_of_an_offline_migration_before_its_retirement() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     testbed.run_migration_until(TARGET, Step::Verify);
     for member in list_members(&testbed, SOURCE, 2) {
         assert!(testbed.world.borrow().cluster.get_status(member).is_migration_source);
@@ -116,7 +113,7 @@ fn the_members_of_a_source_know_of_an_offline_migration_before_its_retirement() 
 #[test]
 #[should_panic(expected = "neither volume serves every sector")]
 fn a_target_that_is_lost_just_before_the_retirement_leaves_the_source_active() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Retire);
     for member in list_members(&testbed, TARGET, 0) {
         testbed.world.borrow_mut().cluster.kill(member);
@@ -130,7 +127,7 @@ fn a_target_that_is_lost_just_before_the_retirement_leaves_the_source_active() {
 
 #[test]
 fn a_cutover_resumes_after_an_outage_of_the_signers_network() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = super::online::start_migration(&mut testbed, TARGET);
     testbed.wait_until("the retirement begins", |_| *migration.step.borrow() == Some(Step::Retire));
     let writers = testbed.world.borrow().writer_processes.clone();
@@ -146,7 +143,7 @@ fn a_cutover_resumes_after_an_outage_of_the_signers_network() {
 #[test]
 fn a_signer_serves_nothing_once_the_cache_array_has_retired() {
     for is_late in [false, true] {
-        let mut testbed = start_testbed(true, 1, 0);
+        let mut testbed = start_testbed(1, 1, 0);
         let (rule, world) = (hold_messages(&testbed, MessageKind::ChangeLifecycle), testbed.world.clone());
         hide_array(&testbed, 0);
         let result = testbed.run_signer(SOURCE, async move |signer| {
@@ -164,29 +161,8 @@ fn a_signer_serves_nothing_once_the_cache_array_has_retired() {
 }
 
 #[test]
-fn a_signer_is_told_of_a_retirement_only_once_no_home_can_serve() {
-    let (mut testbed, has_attached) = (start_testbed(false, 1, 0), Rc::new(Cell::new(false)));
-    let signer_has_attached = has_attached.clone();
-    let (_, result) = testbed.start_signer(SOURCE, async move |signer| {
-        signer_has_attached.set(true);
-        signer.connection.change_lifecycle(RETIRED).await
-    });
-    testbed.wait_until("the signer attaches", |_| has_attached.get());
-    let rule = hide_array(&testbed, 1);
-    assert!(matches!(testbed.wait_for_result(&result), Err(VolumeError::OutcomeUnknown(_))));
-    let result = testbed.run_signer(SOURCE, count_served_sectors);
-    assert!(matches!(result, Err(VolumeError::Unavailable(_))), "{result:?}");
-
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
-    assert_eq!(testbed.run_signer(SOURCE, count_served_sectors), Err(RETIRED_ERROR));
-    assert!(!testbed.get_lifecycles(SOURCE).contains(&Lifecycle::Active));
-    hide_array(&testbed, 0);
-    assert!(testbed.run_signer(SOURCE, count_served_sectors).is_err());
-}
-
-#[test]
 fn a_migration_that_waits_for_its_target_after_the_retirement_reports_the_activation() {
-    let mut testbed = start_testbed(true, 1, 0);
+    let mut testbed = start_testbed(1, 1, 0);
     let migration = testbed.run_migration_until(TARGET, Step::Retire);
     let members = list_members(&testbed, TARGET, 0);
     let rule =

@@ -6,7 +6,7 @@ use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use ramvault_harness::simulator::{ClusterConfig, Envelope};
+use ramvault_harness::simulator::ClusterConfig;
 use ramvault_protocol::migration::{
     Attachment, Environment, FailedTarget, Migration, MigrationError, MigrationReport, Side, Step,
 };
@@ -14,7 +14,7 @@ use ramvault_protocol::volume::{
     ArraySurvey, AttachCondition, InvalidArgument, Operation, Outcome, UnknownCause, VolumeConfig,
     VolumeError, VolumeState, VolumeStatus, WriteRouting,
 };
-use ramvault_protocol::{Lifecycle, Message, Timestamp, VolumeId};
+use ramvault_protocol::{Lifecycle, Timestamp, VolumeId};
 
 use super::signer::{Ledger, Signer, spend_all};
 use super::world::{Connection, Executor, Process, ProcessId, ResultCell, VolumeShape, World};
@@ -40,16 +40,12 @@ pub struct Testbed {
     pub may_fence_signer: bool,
     /// For the offline migrations that start from now on.
     pub failed_targets: Vec<usize>,
-    /// A home of the source whose sectors are all given up, and which so need not retire.
-    pub discarded_home: Option<usize>,
     executor: Executor,
     ledger: Rc<RefCell<Ledger>>,
     /// The volumes that have retired while they were importing, with their successors.
     replaced_volumes: BTreeMap<usize, VolumeId>,
     /// The arrays that have been importing.
     imported_arrays: BTreeSet<usize>,
-    /// While it is set, each held message is delivered as this function converts it.
-    pub convert_held_message: Option<fn(Message) -> Option<Message>>,
 }
 
 impl Deref for Testbed {
@@ -154,11 +150,9 @@ impl Testbed {
             write_routing: WriteRouting::Automatic,
             may_fence_signer: true,
             failed_targets: Vec::new(),
-            discarded_home: None,
             ledger: Rc::default(),
             replaced_volumes: BTreeMap::new(),
             imported_arrays: BTreeSet::new(),
-            convert_held_message: None,
         };
         let result =
             testbed.run_signer(SOURCE, async |signer| signer.connection.discard(DISCARDED_SECTOR).await);
@@ -178,14 +172,6 @@ impl Testbed {
     /// or of a chain of volumes that never served and ends with it.
     pub fn run_step(&mut self) {
         self.executor.run_step();
-        if let Some(convert_message) = self.convert_held_message {
-            let cluster = &mut self.executor.world.borrow_mut().cluster;
-            for Envelope { from, to, message } in cluster.take_held(|_| true) {
-                convert_message(message)
-                    .into_iter()
-                    .for_each(|message| cluster.deliver(Envelope { from, to, message }));
-            }
-        }
         let world = self.executor.world.borrow();
         for (volume, arrays) in world.arrays.iter().enumerate() {
             for &array in arrays {
@@ -207,14 +193,8 @@ impl Testbed {
                         id = world.volumes[replaced].id;
                     }
                     let lifecycles = world.get_lifecycles(SOURCE);
-                    let mut guards = (world.volumes[SOURCE].layout.cache_array().unwrap_or(0)
-                        ..lifecycles.len())
-                        .filter(|&guard| Some(guard) != self.discarded_home);
                     let retired = Lifecycle::Retired { successor: Some(id) };
-                    assert!(
-                        guards.all(|guard| lifecycles[guard] == retired),
-                        "exclusion: the source is {lifecycles:?}"
-                    );
+                    assert!(lifecycles.last() == Some(&retired), "exclusion: the source is {lifecycles:?}");
                 }
             }
         }

@@ -23,7 +23,6 @@ const TICK: Duration = Duration::from_millis(20);
 pub struct VolumeShape {
     pub capacity: u64,
     pub home_count: usize,
-    pub has_cache: bool,
 }
 
 pub type ProcessId = usize;
@@ -174,13 +173,12 @@ impl Executor {
         let body_bytes = config.geometry.body_bytes();
         let mut cluster = Cluster::new(ClusterConfig { sector_counts: Vec::new(), ..config });
         let (mut volumes, mut arrays) = (Vec::new(), Vec::new());
-        for (index, &VolumeShape { capacity, home_count, has_cache }) in (0..).zip(shapes) {
-            let line_count = has_cache.then_some(LINE_COUNT);
+        for (index, &VolumeShape { capacity, home_count }) in (0..).zip(shapes) {
             let layout =
-                VolumeLayout::new(capacity, home_count, line_count, body_bytes, [index; 16]).unwrap();
+                VolumeLayout::new(capacity, home_count, Some(LINE_COUNT), body_bytes, [index; 16]).unwrap();
             volumes.push(VolumeDescription { id: VolumeId(ArrayId([index; 32])), layout });
             let home_sector_count = compute_home_sector_count(capacity, home_count).unwrap();
-            let sector_counts = std::iter::repeat_n(home_sector_count, home_count).chain(line_count);
+            let sector_counts = std::iter::repeat_n(home_sector_count, home_count).chain([LINE_COUNT]);
             arrays.push(sector_counts.map(|sector_count| cluster.create_array(sector_count)).collect());
         }
         // A signer then attaches whichever arrays the host lets it reach.

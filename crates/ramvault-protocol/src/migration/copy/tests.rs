@@ -74,7 +74,7 @@ fn copy_sector(failure_counts: [usize; 2], drops_writes: bool) -> Result<u64, Mi
         failure_count: failure_counts[index].into(),
         drops_writes,
     });
-    let layout = VolumeLayout::new(1, 1, None, 16, [0; 16]).unwrap();
+    let layout = VolumeLayout::new(1, 1, Some(1), 16, [0; 16]).unwrap();
     let description = VolumeDescription { id: VolumeId(ArrayId(Default::default())), layout };
     let migration = Migration {
         source: description.clone(),
@@ -85,7 +85,7 @@ fn copy_sector(failure_counts: [usize; 2], drops_writes: bool) -> Result<u64, Mi
         retry_delay: Duration::ZERO,
         lifecycle_attempt_count: 1,
     };
-    let source = Source { attachment: &source, epoch: 2, batch_check: &BatchCheck::new(false) };
+    let source = Source { attachment: &source, epoch: 2 };
     let future = pin!(Comparison::new(&migration, &MockEnvironment, Some(source), &target).run());
     let Poll::Ready(result) = future.poll(&mut Context::from_waker(Waker::noop())) else {
         unreachable!("the mocks never wait")
