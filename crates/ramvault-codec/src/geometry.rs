@@ -166,8 +166,13 @@ impl Geometry {
         self.decode_quorum() + self.loss_tolerance()
     }
 
-    /// The smallest number of slots that intersects every read quorum.
-    pub const fn confirm_quorum(&self) -> usize {
-        self.loss_tolerance() + 1
+    /// The fewest voters that can seal. Any two majorities intersect, and every write quorum is one.
+    pub const fn majority_quorum(&self) -> usize {
+        self.slot_count() / 2 + 1
+    }
+
+    /// The smallest number of slots that intersects every majority, and so takes part in every seal.
+    pub const fn blocking_quorum(&self) -> usize {
+        self.slot_count() - self.majority_quorum() + 1
     }
 }

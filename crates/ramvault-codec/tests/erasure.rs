@@ -164,7 +164,9 @@ proptest! {
     fn quorums_intersect(geometry in generate_geometry()) {
         let excluded_count = geometry.slot_count() - geometry.read_quorum();
         prop_assert!(geometry.shards_per_slot() * (geometry.write_quorum() - excluded_count) >= geometry.data_count());
-        prop_assert!(geometry.confirm_quorum() > excluded_count);
+        prop_assert!(2 * geometry.majority_quorum() > geometry.slot_count());
+prop_assert!(geometry.write_quorum() >= geometry.majority_quorum());
+prop_assert!(geometry.blocking_quorum() + geometry.majority_quorum() > geometry.slot_count());
         prop_assert!(geometry.write_quorum() > excluded_count);
         prop_assert!(geometry.write_quorum() <= geometry.slot_count() - geometry.loss_tolerance());
     }

@@ -57,7 +57,10 @@ mod tests {
         let (slot, stage) = (Slot(0), PrefillStage::Promised);
         let mut body = Body::Prefill(PrefillRequest { slot, stage, position: None });
         assert!(lease.restrict_message(now, &mut body));
-        let is_sent = lease.restrict_message(now, &mut Body::Join { slot, replaces: Segment(0), margin: 0 });
+        let is_sent = lease.restrict_message(
+            now,
+            &mut Body::Join { slot, replaces: Segment(0), margin: 0, has_seen_exit: false },
+        );
         assert_eq!(matches!(body, Body::Prefill(request) if request.stage >= PrefillStage::Ready), is_sent);
         is_sent
     }

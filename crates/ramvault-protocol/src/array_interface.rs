@@ -92,6 +92,9 @@ pub enum ArrayEvent {
     /// fixed epoch waits for the end of an import.
     WrongLifecycle(Lifecycle),
     LifecycleChanged,
+    /// A majority seal may have lost the body of any write that was submitted before this event, so that its sector
+    /// reads as corrupt. The open ones still commit, which then proves only their versions and headers.
+    MajoritySealed,
     Committed {
         token: u64,
     },
@@ -220,9 +223,10 @@ impl fmt::Display for MemberStates {
 /// Why an array cannot prove freshness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "{} of {} members answer as voters and {required_count} must answer in time ({members})",
+    "{} of {} members answer as voters and {required_count} must answer in time ({members}){}",
     members.voters.len(),
-    members.slot_count
+    members.slot_count,
+    if self.is_recoverable() { "; a majority remains, so `ramvault recover` can restore the array" } else { "" }
 )]
 pub struct Unavailability {
     pub members: MemberStates,
@@ -230,12 +234,23 @@ pub struct Unavailability {
     /// The slots that cannot vote again without a refill, once they are confirmed to be too many. A silent member
     /// is never one of them.
     pub lost_slots: SlotSet,
+    /// The fewest voters that can replace the other members: a majority, or `required_count` before record format 6.
+    pub seal_count: u8,
 }
 
 impl Unavailability {
-    /// Returns whether too few voters remain for a refill, so that the array can never serve again. A
+    /// Returns whether too few voters remain for a seal, so that the array can never serve again. A
     /// hostile host can fake this, so nothing that destroys data may depend on it.
     pub fn is_lost(&self) -> bool {
-        self.lost_slots.len() + usize::from(self.required_count) > usize::from(self.members.slot_count)
+        self.count_remaining_slots() < self.seal_count.into()
+    }
+
+    /// Returns whether the array can serve again, but only after a majority seal.
+    pub fn is_recoverable(&self) -> bool {
+        self.count_remaining_slots() < self.required_count.into() && !self.is_lost()
+    }
+
+    fn count_remaining_slots(&self) -> usize {
+        usize::from(self.members.slot_count).saturating_sub(self.lost_slots.len())
     }
 }

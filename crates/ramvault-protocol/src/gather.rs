@@ -87,6 +87,8 @@ pub(crate) struct Gather {
     pub asked: SlotSet,
     /// The slots that answered this request while they were refilling.
     pub declined: SlotSet,
+    /// Set for a refill or a repair, which needs only a majority of answers once all these slots have responded.
+    pub occupied_slots: Option<SlotSet>,
     replies: Vec<(Slot, ShardBatch)>,
 }
 
@@ -98,6 +100,7 @@ impl Gather {
             request: Fetch { request_id, position, sectors },
             asked: SlotSet::default(),
             declined: SlotSet::default(),
+            occupied_slots: None,
             replies: Vec::with_capacity(geometry.slot_count()),
         }
     }
@@ -121,6 +124,8 @@ impl Gather {
 
     pub fn has_quorum(&self) -> bool {
         self.replies.len() >= self.geometry.read_quorum()
+            || (self.replies.len() >= self.geometry.majority_quorum()
+                && self.occupied_slots.is_some_and(|slots| slots == self.get_responding_slots()))
     }
 
     /// Returns false, and ignores `shards`, for a repeated answer or one that lists other sectors.
@@ -160,6 +165,7 @@ impl Gather {
     pub fn extract_label(&self, label_geometry: Geometry, index: usize) -> Self {
         let Fetch { request_id, position, ref sectors } = self.request;
         let mut gather = Self::new(label_geometry, request_id, position, [sectors[index]].into());
+        (gather.occupied_slots, gather.declined) = (self.occupied_slots, self.declined);
         for (slot, shards) in &self.replies {
             let mut label = ShardBatch::default();
             label.push(shards.get_label(label_geometry, index));

@@ -15,6 +15,7 @@ pub mod message;
 pub mod migration;
 mod prefetch;
 mod record;
+mod recover_order;
 mod sector_set;
 mod shard_batch;
 pub mod volume;
@@ -39,7 +40,8 @@ pub use member::{HeldShard, ShardLocation};
 pub use message::{
     MAX_MESSAGE_BYTES, MIN_PROTOCOL_VERSION, Message, MessageError, PROTOCOL_VERSION, Transmit,
 };
-pub use record::{Genesis, GenesisError, Occupancy, Owner, Record};
+pub use record::{Genesis, GenesisError, Occupancy, Owner, Record, RecordFormat};
+pub use recover_order::{RecoverError, RecoverOrder};
 pub use shard_batch::{Content, SectorShards, ShardBatch};
 pub use writer::{ArrayWriter, EncodeJob, EncodedEntry, WriterConfig, WriterSetup};
 

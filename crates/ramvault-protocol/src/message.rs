@@ -75,6 +75,9 @@ pub enum Body {
         slot: Slot,
         replaces: Segment,
         margin: u8,
+        /// Whether the joiner's host saw that member exit. A declared death does not count.
+        #[serde(default, with = "crate::message::since_version_6")]
+        has_seen_exit: bool,
     },
 
     Write(Write),
@@ -203,7 +206,7 @@ pub enum Body {
         request_id: u64,
         needs_gather: bool,
     },
-    /// A candidate's `Blank` for joiners: no host seems to run the member of `slot`.
+    /// Only version 5 sends it, and members ignore it.
     IncumbentIsMissing {
         slot: Slot,
     },
@@ -215,12 +218,12 @@ pub enum Body {
         range: u32,
     },
 
-    /// A joiner asks which ranges the members of `silent_slots` have fetched in this segment.
+    /// Only version 5 sends it, and members ignore it.
     GetServedRanges {
         request_id: u64,
         silent_slots: SlotSet,
     },
-    /// Bit `range % 64` of word `range / 64` is set for each such range.
+    /// Only version 5 sends it, and members ignore it.
     ServedRanges {
         request_id: u64,
         bitmap: Vec<u64>,
@@ -266,6 +269,13 @@ pub enum Body {
         #[serde(with = "without_shards")]
         shards: ShardBatch,
     },
+
+    /// The forced `Level` of a majority seal. Only `promisers` can supply a shard. Since version 6.
+    MajorityLevel {
+        ballot: Ballot,
+        start: Version,
+        promisers: SlotSet,
+    },
 }
 
 /// The sender's sectors of unknown version in `first_sector..next_sector`.
@@ -289,7 +299,10 @@ pub struct OwnerQuery {
 impl Body {
     /// Returns the first protocol version that has this message. An earlier session drops it.
     fn get_min_version(&self) -> u16 {
-        MIN_PROTOCOL_VERSION
+        match self {
+            Self::MajorityLevel { .. } => 6,
+            _ => MIN_PROTOCOL_VERSION,
+        }
     }
 
     /// Returns the sender's progress, if this message reports it.

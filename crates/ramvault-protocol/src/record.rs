@@ -87,6 +87,8 @@ impl Genesis {
             lifecycle: Lifecycle::Active,
             swapped_slot: None,
             history: LifecycleHistory::Unknown,
+            format: RecordFormat::V5,
+            majority_segment: Segment(0),
         }
     }
 }
@@ -111,6 +113,16 @@ pub struct Owner {
     pub is_version_2: bool,
 }
 
+/// The oldest protocol version that a member of a record may have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RecordFormat {
+    /// Version 5 decodes every record so, and drops the later fields.
+    #[default]
+    V5,
+    /// Permits a majority seal.
+    V6,
+}
+
 /// Describes one segment. The voters of the previous segment decide it by Paxos.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
@@ -128,6 +140,11 @@ pub struct Record {
     /// It is encoded after the rest of the message.
     #[serde(skip)]
     pub history: LifecycleHistory,
+    #[serde(default, with = "crate::message::since_version_6")]
+    pub format: RecordFormat,
+    /// The newest segment whose record a majority seal proposed, or 0.
+    #[serde(default, with = "crate::message::since_version_6")]
+    pub majority_segment: Segment,
 }
 
 impl Record {
@@ -158,6 +175,11 @@ impl Record {
         self.owner.is_some_and(|owner| owner.key == key)
     }
 
+    /// Returns whether a majority seal proposed this record, so that it may have fewer than a read quorum of voters.
+    pub fn is_from_majority_seal(&self) -> bool {
+        self.majority_segment == self.segment && self.segment > Segment(0)
+    }
+
     /// Begins a new occupancy of `slot` in this segment. Without `member` the slot is vacant.
     pub(crate) fn replace_member(&mut self, slot: Slot, member: Option<Identity>) {
         self.slots[slot.index()] = Occupancy { member, join_segment: self.segment, join_start: self.start };
@@ -169,6 +191,7 @@ impl Record {
             && (earlier.start..=MAX_START).contains(&self.start)
             && self.slots.len() == earlier.slots.len()
             && self.min_release >= earlier.min_release
+            && self.format >= earlier.format
             && self.get_epoch() >= earlier.get_epoch()
             && (self.lifecycle == earlier.lifecycle || !earlier.lifecycle.is_retired())
             && self.slots.iter().all(|occupancy| occupancy.join_start <= self.start)

@@ -12,8 +12,8 @@ use ramvault_protocol::message::{
 };
 use ramvault_protocol::{
     ArrayId, Content, Identity, Lifecycle, LifecycleHistory, Message, MessageError, NodeKey, Occupancy,
-    Owner, PrefillStage, Record, SectorIndex, SectorShards, Segment, ShardBatch, Slot, SlotSet, Version,
-    VolumeId,
+    Owner, PrefillStage, Record, RecordFormat, SectorIndex, SectorShards, Segment, ShardBatch, Slot, SlotSet,
+    Version, VolumeId,
 };
 
 /// One line per message: the variant's name and the hexadecimal encoding.
@@ -49,6 +49,8 @@ fn create_record() -> Arc<Record> {
         lifecycle: Lifecycle::Active,
         swapped_slot: None,
         history: LifecycleHistory::Unknown,
+        format: RecordFormat::V5,
+        majority_segment: Segment(0),
     })
 }
 
@@ -78,7 +80,7 @@ fn create_core_messages() -> Vec<Message> {
             spares_version_1_owner: false,
             lifecycle: Lifecycle::Active,
         }),
-        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 0 },
+        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 0, has_seen_exit: false },
         Body::Write(Write { stamp: 51, commit: second, stable: first, sent_through: Version(43), entries }),
         Body::Ack(Ack {
             stamp: 51,
@@ -158,7 +160,7 @@ fn create_version_5_messages() -> Vec<Message> {
             lifecycle: Lifecycle::Retired { successor: None },
             challenge: Some(challenge),
         }),
-        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2 },
+        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2, has_seen_exit: false },
         Body::Ack(Ack { stamp: 51, progress, gap: None, is_spare_memory_full: false, counts_shards: true }),
         Body::FetchDeclined { request_id: 1000, progress },
         Body::ProbeReply {
@@ -223,7 +225,16 @@ fn create_version_5_messages() -> Vec<Message> {
 }
 
 fn create_version_6_messages() -> Vec<Message> {
-    create_version_5_messages()
+    let record =
+        Record { format: RecordFormat::V6, majority_segment: Segment(2), ..Record::clone(&create_record()) };
+    let ballot = Ballot { round: 30, proposer: Slot(1) };
+    let bodies = [
+        Body::Record(Arc::new(record)),
+        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2, has_seen_exit: true },
+        Body::MajorityLevel { ballot, start: Version(31), promisers: (6..13).map(Slot).collect() },
+    ];
+    let messages = bodies.into_iter().map(|body| Message { segment: Segment(3), body });
+    create_version_5_messages().into_iter().chain(messages).collect()
 }
 
 fn create_fetch() -> Fetch {

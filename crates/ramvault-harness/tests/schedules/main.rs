@@ -14,6 +14,7 @@ mod integrity;
 mod large_arrays;
 mod leave;
 mod levels;
+mod majority_seal;
 mod membership;
 mod migration;
 mod old_cells;

@@ -1,4 +1,4 @@
-//! `Corrupt` and `Lost` invite the destruction of data, so answers from different times never add up to them.
+//! `Corrupt`, `Lost` and `recoverable` invite the destruction of data, so answers from different times never add up to them.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use ramvault_protocol::{ArrayCommand, ArrayEvent, Message, Role, Slot};
 use crate::script::*;
 
 fn has_reported_loss(cluster: &Cluster, writer: NodeId) -> bool {
-    let is_loss = |event: &_| matches!(event, ArrayEvent::Availability(Err(cause)) if cause.is_lost());
+    let is_loss = |event: &_| matches!(event, ArrayEvent::Availability(Err(cause)) if cause.is_lost() || cause.is_recoverable());
     cluster.iter_events(writer).any(is_loss)
 }
 
@@ -180,31 +180,6 @@ fn an_array_that_the_replies_of_a_silent_decoder_restore_is_not_reported_as_lost
     script.remove_rule(partition);
     script.release(replies);
     script.resume_service(Written(V1));
-}
-
-#[test]
-fn a_loss_during_a_refill_is_reported_although_another_member_is_silent() {
-    let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
-    script.pause_refill(0, 0);
-    let silent_member = script.founders[1];
-    script.isolate(&[silent_member]);
-    assert!(probe_after_three_restarts(&mut script, None), "the loss is not reported");
-}
-
-/// The transport closes the session with a silent member after some seconds.
-#[test]
-fn a_loss_during_a_refill_stays_reported_without_a_session_to_the_silent_member() {
-    let mut script = Script::start_with(|config| config.sector_counts = vec![2_048]);
-    script.pause_refill(0, 0);
-    let silent_member = script.founders[1];
-    script.isolate(&[silent_member]);
-    probe_after_three_restarts(&mut script, None);
-    for member in script.get_members(0)[..10].to_vec() {
-        script.set_disconnected_slots(member, [1, 10, 11, 12].map(Slot).into_iter().collect());
-    }
-    let standby = start_probe(&mut script);
-    script.run_for(2 * SETTLING_TIME);
-    assert!(has_reported_loss(&script, standby), "the loss is no longer reported");
 }
 
 /// Only the restarted members have seen the requests of the silent decoder, which completes the refill when it returns.

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use super::Member;
 use crate::log_position::LogPosition;
 use crate::message::{Ballot, Body};
-use crate::{Record, Slot, Timestamp, Version};
+use crate::{Record, Slot, SlotSet, Timestamp, Version};
 
 #[derive(Clone, Copy)]
 pub(super) struct LevelRequest {
-    ballot: Ballot,
+    pub ballot: Ballot,
     pub start: Version,
     pub is_forced: bool,
+    /// The promisers of a majority seal.
+    pub majority: Option<SlotSet>,
 }
 
 #[derive(Default)]
@@ -62,9 +64,10 @@ impl Member {
         }
     }
 
-    pub(super) fn handle_level(&mut self, from: Slot, ballot: Ballot, start: Version, is_forced: bool) {
+    pub(super) fn handle_level(&mut self, from: Slot, request: LevelRequest) {
+        let ballot = request.ballot;
         if ballot.proposer == from && self.promise(from, ballot) {
-            self.acceptor.level_request = Some(LevelRequest { ballot, start, is_forced });
+            self.acceptor.level_request = Some(request);
             self.acceptor.leveling.get_or_insert((ballot, self.now));
             self.expedite_catch_up();
             self.shorten_catch_up_backoff();

@@ -29,6 +29,17 @@ impl Member {
         self.choose_join_method();
     }
 
+    /// Names those dead members that this enclave's host saw exit. Only they permit a majority seal without an order.
+    pub fn set_exited_members(&mut self, keys: Vec<NodeKey>) {
+        self.exited_keys = keys;
+    }
+
+    pub(super) fn create_join(&self, margin: u8) -> Body {
+        let occupancy = self.record.slots[self.slot.index()];
+        let has_seen_exit = occupancy.member.is_some_and(|member| self.exited_keys.contains(&member.key));
+        Body::Join { slot: self.slot, replaces: occupancy.join_segment, margin, has_seen_exit }
+    }
+
     /// Returns whether the record lists a member in this enclave's slot that is not known to be dead.
     pub fn may_have_live_incumbent(&self) -> bool {
         let is_dead = |key| self.dead_members.as_ref().is_some_and(|state| state.keys.contains(&key));
@@ -46,7 +57,7 @@ impl Member {
             let replaces = self.record.slots[self.slot.index()].join_segment;
             self.joined_segment = Some(replaces);
             for slot in self.get_other_slots().iter() {
-                self.send_to_slot(slot, Body::Join { slot: self.slot, replaces, margin: 0 });
+                self.send_to_slot(slot, self.create_join(0));
             }
         }
     }

@@ -108,7 +108,6 @@ impl Member {
     }
 
     pub(super) fn handle_peer_fetch(&mut self, from: Slot, fetch: &Fetch) {
-        self.record_served_range(from, fetch);
         let answer = self.create_fetch_answer(fetch);
         self.send_to_slot(from, answer);
     }
@@ -156,7 +155,8 @@ impl Member {
         sectors: Arc<[SectorIndex]>,
         sources: Targets,
     ) {
-        let gather = Gather::new(self.geometry, self.create_request_id(), position, sectors);
+        let mut gather = Gather::new(self.geometry, self.create_request_id(), position, sectors);
+        gather.occupied_slots = (purpose != Purpose::Scrub).then(|| self.record.get_occupied_slots());
         let mut task = GatherTask {
             own_versions: self.storage.list_versions(&gather.request.sectors),
             gather,

@@ -18,6 +18,7 @@ mod label_table;
 mod labels;
 mod leave;
 mod lifecycle_request;
+mod majority_seal;
 mod memory_plan;
 mod owner_request;
 mod partial_catch_up;
@@ -35,7 +36,7 @@ mod replacement;
 mod replication;
 mod scrub;
 mod sequence;
-mod served_ranges;
+
 mod spares;
 mod stalls;
 mod status;
@@ -96,6 +97,7 @@ pub enum SetupError {
 /// [`Member::poll_transmit`], then sleep until [`Member::poll_timeout`]. Once its role is `Retired`, send its
 /// last output and call [`Member::wipe`].
 pub struct Member {
+    array_id: crate::ArrayId,
     geometry: Geometry,
     identity: Identity,
     slot: Slot,
@@ -135,6 +137,8 @@ pub struct Member {
     /// See `set_incumbent`.
     incumbent: Option<(crate::Segment, u8)>,
     dead_members: Option<dead_members::DeadMembers>,
+    /// See `set_exited_members`.
+    exited_keys: Vec<crate::NodeKey>,
     catch_up: catch_up::CatchUp,
     /// The owner's reads that wait for catch-up, oldest first, each with its reply's geometry.
     deferred_reads: VecDeque<(Fetch, Geometry)>,
@@ -145,15 +149,12 @@ pub struct Member {
     refill_check: Option<refill_check::RefillCheck>,
     /// See `set_disconnected_slots`.
     disconnected_slots: crate::SlotSet,
-    /// The slots for which a candidate has sent `IncumbentIsMissing` in this segment.
-    missing_slots: crate::SlotSet,
     /// Set while the role is `Prefilling`.
     prefill: Option<prefill::Prefill>,
     candidates: candidates::Candidates,
     host_refill_limit: Option<refill::HostLimit>,
     /// The last ranges that this member has decoded in this segment.
     sent_ranges: VecDeque<refill_decoder::SentRange>,
-    served_ranges: served_ranges::ServedRanges,
     repair: repair::Repair,
     suspect_shards: suspect_shards::SuspectShards,
     scrub: scrub::Scrub,
@@ -192,6 +193,7 @@ impl Member {
             Some(expected) => return Err(SetupError::WrongSlot { expected, actual: slot }),
         };
         let mut member = Self {
+            array_id: genesis.compute_id(),
             geometry,
             identity,
             slot,
@@ -222,6 +224,7 @@ impl Member {
             joined_segment: None,
             incumbent: None,
             dead_members: None,
+            exited_keys: Vec::new(),
             catch_up: catch_up::CatchUp::default(),
             deferred_reads: VecDeque::new(),
             gathers: Vec::new(),
@@ -229,11 +232,9 @@ impl Member {
             refill: None,
             refill_check: None,
             disconnected_slots: Default::default(),
-            missing_slots: Default::default(),
             prefill: None,
             candidates: candidates::Candidates::default(),
             sent_ranges: VecDeque::new(),
-            served_ranges: Default::default(),
             host_refill_limit: None,
             repair: repair::Repair::default(),
             suspect_shards: suspect_shards::SuspectShards::default(),
@@ -363,6 +364,11 @@ impl Member {
             {
                 self.send(sender, Body::Record(self.record.clone()));
             }
+            Body::Record(record)
+                if matches!(from, Peer::Client(_)) && record.format < crate::RecordFormat::V6 =>
+            {
+                self.request_complete_record(&record)
+            }
             // A blank enclave knows only the genesis's `min_release`, and passes the record on to the voters.
             Body::Record(record) if !is_retired_build && !is_retired_by(&record) => {
                 self.handle_record(from.key(), record)
@@ -386,11 +392,10 @@ impl Member {
                 Peer::Client(key) => self.handle_client_message(key, body),
                 Peer::Member(identity) => match (self.record.find_slot(identity.key), body) {
                     (Some(slot), body) => self.handle_peer_message(slot, body),
-                    (None, Body::Join { slot, replaces, margin }) => {
-                        self.handle_join(identity, slot, replaces, margin);
+                    (None, Body::Join { slot, replaces, margin, has_seen_exit }) => {
+                        self.handle_join(identity, slot, replaces, margin, has_seen_exit);
                         self.send_refill_check()
                     }
-                    (None, Body::IncumbentIsMissing { slot }) => self.handle_missing_incumbent(slot),
                     (None, body) => {
                         self.forward_repair_hints(identity.key, &body);
                         self.handle_candidate_message(identity, body)
@@ -451,10 +456,6 @@ impl Member {
             Body::RefillCheckReply { request_id, needs_gather } => {
                 self.handle_refill_check_reply(from, request_id, needs_gather)
             }
-            Body::GetServedRanges { request_id, silent_slots } => {
-                self.handle_served_ranges_request(from, request_id, silent_slots)
-            }
-            Body::ServedRanges { request_id, bitmap } => self.handle_served_ranges(from, request_id, &bitmap),
             Body::UnknownSectors(page) => self.handle_unknown_sectors(from, page),
             Body::Probe { probe_id } => self.handle_probe(from, probe_id),
             Body::Fetch(fetch) => self.handle_peer_fetch(from, &fetch),
@@ -464,6 +465,9 @@ impl Member {
             }
             // This joiner's repair may wait for a dead slot, whose replacement may wait for a forced level.
             Body::Prepare { ballot } if self.has_copied_all_ranges() => self.handle_prepare(from, ballot),
+            Body::CatchUp { request_id, .. } if !self.is_voter() => {
+                self.send_to_slot(from, Body::FetchDeclined { request_id, progress: self.get_progress() })
+            }
             // A member that is still refilling cannot tell "never written" from "not copied yet".
             _ if !self.is_voter() => self.send_status(from),
             Body::FetchLabels(fetch) => self.handle_tag_check(from, fetch),
@@ -477,7 +481,13 @@ impl Member {
                 self.handle_partial_catch_up(from, request_id, after, until)
             }
             Body::Prepare { ballot } => self.handle_prepare(from, ballot),
-            Body::Level { ballot, start, is_forced } => self.handle_level(from, ballot, start, is_forced),
+            Body::Level { ballot, start, is_forced } => {
+                self.handle_level(from, acceptor::LevelRequest { ballot, start, is_forced, majority: None })
+            }
+            Body::MajorityLevel { ballot, start, promisers } => {
+                let majority = Some(promisers);
+                self.handle_level(from, acceptor::LevelRequest { ballot, start, is_forced: true, majority })
+            }
             Body::Accept { ballot, record } => self.handle_accept(from, ballot, record),
             body => self.handle_proposal_reply(from, body),
         }
@@ -490,7 +500,10 @@ impl Member {
                 self.handle_tag_check_reply(from, request_id);
                 self.handle_fetch_reply(from, request_id, shards)
             }
-            Body::FetchDeclined { request_id, .. } => self.handle_fetch_declined(from, request_id),
+            Body::FetchDeclined { request_id, .. } => {
+                self.handle_fetch_declined(from, request_id);
+                self.handle_catch_up_declined(from, request_id)
+            }
             Body::CatchUpReply { request_id, progress, through, shards } => {
                 self.handle_catch_up_reply(
                     request_id,

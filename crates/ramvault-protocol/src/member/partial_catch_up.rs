@@ -104,7 +104,7 @@ impl Member {
     pub(super) fn store_partial_entries(&mut self, replies: &[Reply], after: Version) -> Version {
         let lists = &self.catch_up.unknown_sector_lists;
         let Some(proof) = UnknownVersionProof::find(self.geometry, replies, lists) else { return Version(0) };
-        let through = self.store_entries(replies, proof.through());
+        let through = self.store_entries(replies, proof.through(), None);
         // After the entries, so that no older write among them can make the sector known again.
         let unknown_through = through.min(proof.unknown_through());
         if unknown_through > after {

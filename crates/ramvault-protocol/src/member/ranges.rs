@@ -58,10 +58,6 @@ impl Ranges {
         sector.0 < self.sector_count
     }
 
-    pub fn get_range(self, sector: SectorIndex) -> u32 {
-        sector.0 / self.range_length
-    }
-
     pub fn list_sectors(self, range: u32) -> Arc<[SectorIndex]> {
         let first = range * self.range_length;
         (first..first.saturating_add(self.range_length).min(self.sector_count)).map(SectorIndex).collect()

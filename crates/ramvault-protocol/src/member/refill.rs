@@ -86,10 +86,6 @@ impl Refill {
         self.done_count
     }
 
-    pub fn iter_missing_ranges(&self) -> impl Iterator<Item = u32> {
-        (0..).zip(&self.is_done).filter(|(_, is_done)| !**is_done).map(|(range, _)| range)
-    }
-
     /// Returns when the window, `host_limit` and `max_refill_rate` allow the next range, if one remains.
     fn find_next_range_time(&self, host_limit: Option<HostLimit>) -> Option<Timestamp> {
         let has_next = (self.next_range as usize) < self.is_done.len();

@@ -1,10 +1,9 @@
-//! A joiner's proof that its refill cannot finish, without which it never counts toward `lost`.
+//! A joiner's proof that its refill cannot finish in this segment, without which its slot never counts as lost.
 //!
 //! A session delivers in order, so a peer's answer follows every range that it has sent. The check has no
 //! timer: each request of a restarted enclave repeats it. It changes nothing but a report.
 
 use super::fetch::Purpose;
-use super::served_ranges::SilenceCheck;
 use super::{Member, Role};
 use crate::message::Body;
 use crate::{Slot, SlotSet};
@@ -16,29 +15,18 @@ pub(super) struct RefillCheck {
     answered: SlotSet,
     /// The joiners that need a new gather, and so a read quorum.
     incomplete_joiners: SlotSet,
-    /// Stands in for the members that have not answered.
-    pub silence_check: Option<SilenceCheck>,
 }
 
 impl Member {
     /// Tells the member which members of its record have no session, and no message that it has yet to handle.
     pub fn set_disconnected_slots(&mut self, slots: SlotSet) {
         self.disconnected_slots = slots.intersection(self.get_other_slots());
-        self.missing_slots = self.missing_slots.intersection(slots);
         self.refill_check.take_if(|check| !check.restarted_slots.difference(slots).is_empty());
     }
 
     /// A member without a session is only silent until a blank enclave asks for its slot.
     pub(super) fn list_restarted_slots(&self) -> SlotSet {
-        let is_requested = |&slot: &Slot| self.missing_slots.contains(slot) || self.reasons.has_join(slot);
-        self.disconnected_slots.iter().filter(is_requested).collect()
-    }
-
-    pub(super) fn handle_missing_incumbent(&mut self, slot: Slot) {
-        if self.disconnected_slots.contains(slot) {
-            self.missing_slots.insert(slot);
-            self.send_refill_check();
-        }
+        self.disconnected_slots.iter().filter(|&slot| self.reasons.has_join(slot)).collect()
     }
 
     pub(super) fn send_refill_check(&mut self) {
@@ -48,33 +36,22 @@ impl Member {
         }
         self.refill_check.take_if(|check| check.restarted_slots != restarted_slots);
         let (request_id, empty) = (self.create_request_id(), SlotSet::default());
-        let mut check = self.refill_check.take().unwrap_or(RefillCheck {
-            request_id,
-            restarted_slots,
-            answered: empty,
-            incomplete_joiners: empty,
-            silence_check: None,
-        });
-        let receivers = self.record.get_occupied_slots().difference(restarted_slots);
-        for slot in receivers.iter() {
-            self.send_to_slot(slot, Body::RefillCheck { request_id: check.request_id, restarted_slots });
+        let new_check =
+            RefillCheck { request_id, restarted_slots, answered: empty, incomplete_joiners: empty };
+        let request_id = self.refill_check.get_or_insert(new_check).request_id;
+        for slot in self.record.get_occupied_slots().difference(restarted_slots).iter() {
+            self.send_to_slot(slot, Body::RefillCheck { request_id, restarted_slots });
         }
-        let (silence_check, silent_slots) =
-            (check.silence_check.take(), receivers.difference(check.answered));
-        if !check.answered.is_empty() && !silent_slots.is_empty() {
-            check.silence_check = Some(self.send_silence_check(silence_check, silent_slots, receivers));
-        }
-        self.refill_check = Some(check);
     }
 
-    /// Answers only if no shard of `restarted_slots` can still complete one of this member's gathers.
+    /// Answers only if no response of `restarted_slots` can still complete one of this member's gathers.
     pub(super) fn handle_refill_check(&mut self, from: Slot, request_id: u64, restarted_slots: SlotSet) {
         let connected_slots = restarted_slots.difference(self.disconnected_slots);
         // An unanswered message makes the transport close the session with a dead machine.
         connected_slots.iter().for_each(|slot| self.send_status(slot));
         let has_their_shards = self.gathers.iter().any(|task| {
             matches!(task.purpose, Purpose::Refill { .. })
-                && !task.gather.get_answered_slots().intersection(restarted_slots).is_empty()
+                && !task.gather.get_responding_slots().intersection(restarted_slots).is_empty()
         });
         if connected_slots.is_empty() && !has_their_shards {
             let needs_gather = self.get_answered_refill_check().is_some_and(|check| {
@@ -99,13 +76,11 @@ impl Member {
     /// Returns the check if a range is still missing, and no remaining member can have it or its shards.
     fn get_answered_refill_check(&self) -> Option<&RefillCheck> {
         let (refill, check) = (self.refill.as_ref()?, self.refill_check.as_ref()?);
-        let is_answered = check.answered.union(check.restarted_slots) == self.record.get_occupied_slots()
-            || (check.silence_check.as_ref())
-                .is_some_and(|silence| silence.proves_missing_range(check.answered, self.now));
+        let is_answered = check.answered.union(check.restarted_slots) == self.record.get_occupied_slots();
         (is_answered && refill.done_count() < self.refill_ranges.count()).then_some(check)
     }
 
-    /// Returns true if a range needs a new gather, and fewer than a read quorum can ever answer one.
+    /// Returns true if a range needs a new gather, and fewer than a read quorum can answer one in this segment.
     pub(super) fn is_refill_blocked(&self) -> bool {
         self.get_answered_refill_check().is_some_and(|check| {
             let remaining = self.record.get_occupied_slots().difference(check.restarted_slots);

@@ -2,9 +2,9 @@
 
 use ramvault_codec::Geometry;
 
+use super::Member;
 use super::fetch::{GatherTask, Purpose};
 use super::hints::Targets;
-use super::{Member, RefillMode};
 use crate::gather::{Resolution, encode_resolution};
 use crate::message::Body;
 use crate::{Cap, Destination, ShardBatch, Slot, SlotSet, Timestamp, Version};
@@ -28,7 +28,7 @@ impl Member {
     /// `joiner` is the slot of the joiner or candidate that asks.
     pub(super) fn decode_range(&mut self, joiner: Slot, range: u32) {
         let purpose = Purpose::Refill { range };
-        let max_count = self.get_gather_limit(self.slot);
+        let max_count = self.get_gather_limit();
         if self.has_just_sent_range(joiner, range) {
             return;
         }
@@ -43,14 +43,9 @@ impl Member {
         self.start_gather(purpose, position, sectors, sources);
     }
 
-    /// Returns the most refill gathers that the member of `slot` can have open. A quarter of the ranges lets a refill
-    /// check of a small array do without that member. Another release may lack that limit.
-    pub(super) fn get_gather_limit(&self, slot: Slot) -> usize {
-        let limit = self.refill_ranges.scale_limit(self.config.limits.refill_gathers);
-        let member = self.record.slots[slot.index()].member;
-        let has_same_release = member.is_some_and(|member| member.release == self.identity.release);
-        let is_reduced = has_same_release && self.config.refill_mode == RefillMode::Declustered;
-        (if is_reduced { limit.min(self.refill_ranges.count().div_ceil(4)) } else { limit }) as usize
+    /// Returns the most refill gathers that this member may have open.
+    fn get_gather_limit(&self) -> usize {
+        self.refill_ranges.scale_limit(self.config.limits.refill_gathers) as usize
     }
 
     /// Joiners on different hosts request the same range at slightly different times, so a request often crosses

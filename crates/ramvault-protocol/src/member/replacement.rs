@@ -13,7 +13,7 @@ use crate::{Destination, NodeKey, Record, Timestamp};
 pub(super) struct Replacement {
     /// The newest known record. It gives this member's slot to another.
     record: Arc<Record>,
-    /// The members that have sent such a record, at most a confirm quorum.
+    /// The members that have sent such a record, at most a blocking quorum.
     informed_keys: Vec<NodeKey>,
     pub deadline: Option<Timestamp>,
     attempt_count: u32,
@@ -36,7 +36,7 @@ impl Member {
         if record.find_slot(sender).is_some() && !replacement.informed_keys.contains(&sender) {
             replacement.informed_keys.push(sender);
         }
-        if replacement.informed_keys.len() >= self.geometry.confirm_quorum() {
+        if replacement.informed_keys.len() >= self.geometry.blocking_quorum() {
             self.learn_record(record);
         } else if record.segment > replacement.record.segment {
             replacement.record = record;

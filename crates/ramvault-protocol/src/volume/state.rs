@@ -218,7 +218,7 @@ impl<C> VolumeState<C> {
             ArrayEvent::WrongLifecycle(lifecycle) => self.handle_inactive_array(array, lifecycle),
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
             ArrayEvent::Fenced { epoch } => self.handle_fenced(array, epoch),
-            ArrayEvent::Committed { .. } => {}
+            ArrayEvent::Committed { .. } | ArrayEvent::MajoritySealed => {}
             ArrayEvent::Acknowledged { token } => self.handle_commit(array, token),
             ArrayEvent::Confirmed { token } => {
                 self.arrays[array].confirmations.advance_to(token, &mut self.scheduler);

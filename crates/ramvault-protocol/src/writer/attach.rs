@@ -130,8 +130,12 @@ impl ArrayWriter {
             }
         }
         self.lag.restart();
+        let was_attached = self.is_attached();
         self.check_owner();
         if self.is_attached() {
+            if was_attached && self.record.majority_segment > old_record.majority_segment {
+                self.events.push_back(ArrayEvent::MajoritySealed);
+            }
             // A member that is still in the old segment would drop the messages that follow.
             for slot in self.record.get_occupied_slots().iter() {
                 self.send_to_slot(slot, Body::Record(self.record.clone()));

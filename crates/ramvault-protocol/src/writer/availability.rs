@@ -4,8 +4,8 @@ use super::ArrayWriter;
 use crate::backoff::find_earliest;
 use crate::message::Body;
 use crate::{
-    ArrayEvent, Destination, MemberStates, NodeKey, Segment, Slot, SlotSet, Timestamp, Unavailability,
-    Version,
+    ArrayEvent, Destination, MemberStates, NodeKey, RecordFormat, Segment, Slot, SlotSet, Timestamp,
+    Unavailability, Version,
 };
 
 /// The first round's answers may have waited in a buffer. The second starts a whole `stall_timeout` later.
@@ -129,7 +129,12 @@ impl ArrayWriter {
             check.round_count >= CONFIRMING_ROUND_COUNT && self.is_check_current(check, members)
         });
         let lost_slots = if is_confirmed { self.find_unfilled_slots(members) } else { SlotSet::default() };
-        Unavailability { members, required_count: self.geometry.read_quorum() as u8, lost_slots }
+        // The first seal of a new array sets the format, also if that is a majority seal.
+        let has_majority_seal = self.record.format >= RecordFormat::V6 || self.record.segment == Segment(0);
+        let required_count = self.geometry.read_quorum() as u8;
+        let seal_count =
+            if has_majority_seal { self.geometry.majority_quorum() as u8 } else { required_count };
+        Unavailability { members, required_count, lost_slots, seal_count }
     }
 
     fn report_members(&mut self) {
@@ -154,8 +159,9 @@ impl ArrayWriter {
         };
         // With more silent slots, a later record could have refilled these on other machines.
         let is_record_current = check.answered.intersection(members.voters).len()
-            >= self.geometry.confirm_quorum()
-            || check.answered.len() >= self.geometry.read_quorum();
+            >= self.geometry.blocking_quorum()
+            || check.answered.len() >= self.geometry.read_quorum()
+            || self.record.get_occupied_slots().difference(check.answered).is_empty();
         if is_record_current && check.slots.difference(members.vacant).difference(check.answered).is_empty() {
             (check.answered, check.round_count) = (SlotSet::default(), check.round_count.saturating_add(1));
         }

@@ -10,7 +10,7 @@ use crate::world::{CACHE, SECOND, World, create_world};
 
 pub fn create_loss_event() -> ArrayEvent {
     ArrayEvent::Availability(Err(Unavailability {
-        lost_slots: (0..4).map(Slot).collect(),
+        lost_slots: (0..7).map(Slot).collect(),
         ..*UNAVAILABILITY
     }))
 }

@@ -13,6 +13,7 @@ use ramvault_protocol::{
 pub static UNAVAILABILITY: LazyLock<Unavailability> = LazyLock::new(|| Unavailability {
     members: MemberStates { slot_count: 13, ..MemberStates::default() },
     required_count: 10,
+    seal_count: 7,
     lost_slots: SlotSet::default(),
 });
 

@@ -63,10 +63,16 @@ impl Cluster {
         node
     }
 
-    /// Kills the process at the slot's address, and starts a blank one there.
+    /// Kills the process at the slot's address, and starts a blank one there, whose host saw that exit.
     pub fn restart_member(&mut self, array: usize, slot: usize) -> NodeId {
         self.kill(self.arrays[array].routes[slot]);
-        self.start_member(array, slot)
+        let is_in_slot =
+            |node| (self.get_array(node), self.get_slot(node)) == (array, Some(Slot(slot as u8)));
+        let exited =
+            Vec::from_iter(self.iter_nodes().filter(|&node| is_in_slot(node) && !self.is_alive(node)));
+        let joiner = self.start_member(array, slot);
+        self.set_exited_members(joiner, &exited);
+        joiner
     }
 
     /// Messages that the process has already sent stay in flight.
@@ -125,7 +131,7 @@ impl Cluster {
         self.call_member(id, |member, _| member.set_sending_peers(senders.iter().map(|node| node.get_key())));
     }
 
-    fn call_member(&mut self, id: NodeId, call: impl FnOnce(&mut Member, Timestamp)) {
+    pub(super) fn call_member(&mut self, id: NodeId, call: impl FnOnce(&mut Member, Timestamp)) {
         let node = &mut self.nodes[id.0];
         if let (Process::Member { member, .. }, true) = (&mut node.process, node.is_alive) {
             call(member, node.clock.get_time(self.now));
@@ -324,7 +330,7 @@ impl Cluster {
         self.arrays[array].oracle.add_lost_sector(SectorIndex(sector));
     }
 
-    fn get_member_mut(&mut self, id: NodeId) -> (&mut Member, usize) {
+    pub(super) fn get_member_mut(&mut self, id: NodeId) -> (&mut Member, usize) {
         match &mut self.nodes[id.0].process {
             Process::Member { member, view_index, .. } => (member, *view_index),
             Process::Writer(_) => panic!("{id:?} is a writer, expected a member"),

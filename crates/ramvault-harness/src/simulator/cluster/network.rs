@@ -31,6 +31,7 @@ macro_rules! define_message_kinds {
                     Body::GetUnknownSectors { .. } | Body::PartialCatchUp { .. } => Self::CatchUp,
                     Body::UnknownSectors(_) | Body::PartialCatchUpReply { .. } => Self::CatchUpReply,
                     Body::FetchSuspect(_) => Self::Fetch,
+                    Body::MajorityLevel { .. } => Self::Level,
                     Body::FetchPeerLabels { .. } | Body::PeerLabels { .. } => Self::FetchLabels,
                     Body::RefillPending { .. } => Self::Status,
                     Body::GetServedRanges { .. } | Body::ServedRanges { .. } => Self::Status,

@@ -20,7 +20,7 @@ use crate::script::SETTLING_TIME;
 /// Kills the fewest members that lose `home`, and lets blank ones take their addresses.
 pub fn lose_home(testbed: &mut Testbed, volume: usize, home: usize) {
     let world = &mut *testbed.world.borrow_mut();
-    for slot in 0..2 {
+    for slot in 0..world.cluster.get_config().geometry.blocking_quorum() {
         world.cluster.restart_member(world.arrays[volume][home], slot);
     }
 }

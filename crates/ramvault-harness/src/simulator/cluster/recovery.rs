@@ -1,0 +1,46 @@
+//! What hosts and operators tell the members to permit a majority seal.
+
+use ramvault_protocol::{RecoverError, RecoverOrder};
+
+use super::{Cluster, NodeId};
+
+impl Cluster {
+    /// Tells the blank enclave `id` which members its host saw exit. A lying host names live ones.
+    pub fn set_exited_members(&mut self, id: NodeId, members: &[NodeId]) {
+        self.get_member_mut(id).0.set_exited_members(members.iter().map(|node| node.get_key()).collect());
+    }
+
+    /// Returns an order for the newest record, with a challenge from each of its members.
+    pub fn create_recover_order(&self, array: usize, dead_members: &[NodeId]) -> RecoverOrder {
+        let record = self.get_record(array);
+        let get_time = |key| self.nodes[NodeId::from_key(key).0].clock.get_time(self.now);
+        RecoverOrder {
+            array_id: self.arrays[array].genesis.compute_id(),
+            segment: record.segment,
+            dead_keys: dead_members.iter().map(|node| node.get_key()).collect(),
+            challenges: record.iter_members().map(|(_, member)| (member.key, get_time(member.key))).collect(),
+        }
+    }
+
+    /// If the member `id` takes `order`, the slots that it names count as down. A dead member ignores it.
+    pub fn request_recovery(&mut self, id: NodeId, order: &RecoverOrder) -> Result<(), RecoverError> {
+        self.trace(format_args!("{} recover without {:?}", self.nodes[id.0], order.dead_keys));
+        let (array, mut result) = (self.get_array(id), Ok(()));
+        self.call_member(id, |member, now| result = member.request_recovery(now, order));
+        result?;
+        for &key in &order.dead_keys {
+            if let Some(slot) = self.get_record(array).find_slot(key) {
+                self.declare_slot_down(array, slot.index());
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a new order to every member of the newest record. One that lags or has record format 5 refuses it.
+    pub fn order_recovery(&mut self, array: usize, dead_members: &[NodeId]) {
+        let order = self.create_recover_order(array, dead_members);
+        for &(key, _) in &order.challenges {
+            _ = self.request_recovery(NodeId::from_key(key), &order);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! A majority seal rolls forward every write that may have committed, and loses only an undecodable body.
+
+use super::*;
+
+#[test]
+fn an_orphan_is_rolled_back_lost_or_kept_by_its_holder_count() {
+    for (exit_count, holder_count) in
+        (4..=6).flat_map(|exits| (1..=13 - exits).map(move |holders| (exits, holders)))
+    {
+        let mut script = start_cache_array();
+        let (writer, founders) = (script.writer, script.founders.clone());
+        script.orphan_write(writer, V2, &founders[..exit_count + holder_count]);
+        script.run_for(Duration::from_millis(5));
+        restart_members(&mut script, 0..exit_count);
+        let expected = match holder_count {
+            7.. => Written(V2),
+            _ if exit_count + holder_count >= 10 => Corrupt,
+            _ => Written(V1),
+        };
+        println!("exit_count {exit_count}, holder_count {holder_count}");
+        check_recovery(script, expected);
+    }
+}
+
+/// Commits `batches` on slots 0 to 9 alone, and kills the writer.
+fn commit_without_three_members(script: &mut Script, batches: &[Vec<(u32, Option<u64>)>]) {
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let outage = script.isolate(&founders[10..]);
+    for batch in batches {
+        let token = script.begin_batch(writer, batch);
+        script.wait_until("the batch commits", |cluster| cluster.is_committed(writer, token));
+    }
+    script.kill(writer);
+    script.run_for(Duration::from_millis(5));
+    script.remove_rule(outage);
+}
+
+#[test]
+fn no_sector_of_an_undecodable_batch_returns_to_its_old_value() {
+    let mut script = start_cache_array();
+    commit_without_three_members(&mut script, &[vec![(0, Some(V2)), (1, None), (2, Some(V2))]]);
+    restart_members(&mut script, 0..6);
+    check_recovery_with(script, |sector| {
+        *[Corrupt, Discarded, Corrupt].get(sector as usize).unwrap_or(&Written(V1))
+    });
+}
+
+#[test]
+fn an_undecodable_gap_of_many_messages_is_leveled() {
+    let mut script = Script::start_with(|config| {
+        config.geometry = Geometry::new(7, 6, 32).unwrap();
+        (config.sector_counts, config.member.limits.message_bytes) = (vec![100], 100);
+    });
+    commit_without_three_members(
+        &mut script,
+        &Vec::from_iter((0..90).map(|sector| vec![(sector, Some(V2))])),
+    );
+    restart_members(&mut script, 0..6);
+    check_recovery_with(script, |sector| if sector < 90 { Corrupt } else { Written(V1) });
+}
+
+#[test]
+fn the_level_waits_for_the_slowest_holder() {
+    let mut script = start_cache_array();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.orphan_write(writer, V2, &founders[..11]);
+    script.drop_messages(match_kind(MessageKind::Leveled));
+    script.hold_messages(move |envelope| {
+        envelope.from == founders[10] && envelope.get_kind() == MessageKind::CatchUpReply
+    });
+    restart_members(&mut script, 0..4);
+    script.wait_until_held("the level begins", |_| true);
+    script.run_for(SETTLING_TIME);
+    script.heal();
+    wait_until_recovered(&mut script);
+    assert_eq!(script.sum_counter(|counters| counters.undecodable_writes), 0);
+    check_recovery(script, Written(V2));
+}
+
+/// A reply with spares reaches the size limit after half as many entries.
+#[test]
+fn a_reply_that_ends_at_the_size_limit_proves_no_loss() {
+    let mut script = Script::start_with(|config| {
+        (config.writer.late_member_margin, config.member.limits.message_bytes) = (2, 200)
+    });
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let outage = script.isolate(&founders[12..]);
+    (0..SECTOR_COUNT).for_each(|sector| script.write(writer, sector, V2));
+    script.kill(writer);
+    script.run_for(Duration::from_millis(5));
+    restart_members(&mut script, 5..11);
+    script.remove_rule(outage);
+    script.order_recovery(0, &founders[5..11]);
+    wait_until_recovered(&mut script);
+    assert_eq!(script.sum_counter(|counters| counters.undecodable_writes), 0);
+    check_recovery_with(script, |_| Written(V2));
+}
+
+#[test]
+fn a_voter_that_missed_the_level_passes_an_undecodable_write() {
+    let mut script = start_cache_array();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let version = script.orphan_write(writer, V2, &founders[..10]);
+    let late_member = founders[12];
+    script.drop_messages(move |envelope| envelope.to == late_member && is_majority_level(envelope));
+    restart_members(&mut script, 0..4);
+    script.wait_until("the seal ends", has_majority_sealed);
+    assert!(script.get_status(late_member).last < version);
+    check_recovery(script, Corrupt);
+}
+
+#[test]
+fn a_live_writer_learns_of_the_seal_before_its_open_write_commits() {
+    let mut script = start_cache_array();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.restrict_writer(writer, &founders[4..10]);
+    let token = script.begin_write(writer, SECTOR, V2);
+    script.run_for(Duration::from_millis(5));
+    restart_members(&mut script, 0..4);
+    script.wait_until("the write commits", |cluster| cluster.is_committed(writer, token));
+    let mut earlier_events =
+        script.iter_events(writer).take_while(|&event| *event != ArrayEvent::Committed { token });
+    assert!(earlier_events.any(|event| *event == ArrayEvent::MajoritySealed));
+    drop(earlier_events);
+    script.heal();
+    wait_until_recovered(&mut script);
+    assert_eq!(script.read(writer, SECTOR), Corrupt);
+    script.write(writer, SECTOR, V2);
+    check_recovery(script, Written(V2));
+}
+
+#[test]
+fn nothing_commits_until_a_read_quorum_votes() {
+    let mut script = start_cache_array();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    let outage = script.restrict_writer(writer, &[]);
+    let (version, token) = (script.get_next_version(), script.begin_write(writer, SECTOR, V2));
+    founders[..6].iter().for_each(|&member| script.kill(member));
+    script.order_recovery(0, &founders[..6]);
+    script.wait_until("the seal ends", has_majority_sealed);
+    script.remove_rule(outage);
+    script.run_for(SETTLING_TIME);
+    assert_eq!((script.get_record(0).iter_members().count(), script.count_holders(version)), (7, 7));
+    assert!(!script.is_committed(writer, token));
+    restart_members(&mut script, 0..3);
+    script.wait_until("the write commits", |cluster| cluster.is_committed(writer, token));
+    restart_members(&mut script, 3..6);
+    check_recovery(script, Written(V2));
+}

@@ -1,0 +1,210 @@
+//! Only observed exits in the cache array, or a current order, permit a majority seal.
+
+use ramvault_protocol::{ArrayId, PrefillKind, RecoverError, RecoverOrder, SlotSet};
+
+use super::*;
+
+#[test]
+fn a_cache_array_recovers_by_itself_while_a_majority_remains() {
+    for (data_count, parity_count, exit_counts) in [(7, 6, 4..=6), (6, 8, 5..=6), (5, 10, 6..=7)] {
+        for exit_count in exit_counts {
+            let mut script = start_array(data_count, parity_count);
+            restart_members(&mut script, 0..exit_count);
+            check_recovery(script, Written(V1));
+        }
+    }
+}
+
+#[test]
+fn an_array_without_a_majority_is_lost_despite_an_order() {
+    for (data_count, parity_count, exit_count) in [(7, 6, 7), (6, 8, 7), (5, 10, 8), (10, 3, 7), (10, 5, 8)] {
+        let mut script = start_array(data_count, parity_count);
+        let founders = script.founders.clone();
+        restart_members(&mut script, 0..exit_count);
+        script.order_recovery(0, &founders[..exit_count]);
+        assert_no_member_seals(&mut script);
+        let cause = probe_array(&mut script);
+        assert!(cause.is_lost() && !cause.is_recoverable(), "{cause:?}");
+    }
+}
+
+#[test]
+fn a_home_is_recoverable_until_an_order_makes_it_writable() {
+    for (parity_count, exit_count) in [(3, 4), (3, 5), (3, 6), (5, 6), (5, 7)] {
+        let mut script = start_array(10, parity_count);
+        let (writer, founders) = (script.writer, script.founders.clone());
+        script.begin_batch(writer, &[(SECTOR, None)]);
+        script.wait_until_stable(writer);
+        script.wait_until_at_rest();
+        restart_members(&mut script, 0..exit_count);
+        assert_no_member_seals(&mut script);
+        let cause = probe_array(&mut script);
+        assert!(cause.is_recoverable() && !cause.is_lost(), "{cause:?}");
+        script.order_recovery(0, &founders[..exit_count]);
+        check_recovery_with(script, |sector| if sector == SECTOR { Discarded } else { Corrupt });
+    }
+}
+
+#[test]
+fn one_declared_death_among_exits_needs_an_order() {
+    let mut script = start_cache_array();
+    let rebooted = script.founders[4];
+    restart_members(&mut script, 0..4);
+    script.kill(rebooted);
+    let joiner = script.start_member(0, 4);
+    script.set_dead_members(joiner, &[rebooted], PrefillKind::Successor);
+    assert_no_member_seals(&mut script);
+    script.order_recovery(0, &[rebooted]);
+    check_recovery(script, Written(V1));
+}
+
+#[test]
+fn the_exit_of_an_earlier_member_does_not_remove_its_successor() {
+    let mut script = start_cache_array();
+    let founder = script.founders[3];
+    let successor = script.cycle_member(3);
+    script.isolate(&[successor]);
+    restart_members(&mut script, 0..3);
+    claim_exits(&mut script, &[founder]);
+    assert_no_member_seals(&mut script);
+}
+
+#[test]
+fn a_silent_member_delays_the_seal_and_stays() {
+    let mut script = start_cache_array();
+    let silent_member = script.founders[12];
+    script.isolate(&[silent_member]);
+    restart_members(&mut script, 0..4);
+    assert_no_member_seals(&mut script);
+    script.heal();
+    wait_until_recovered(&mut script);
+    assert!(script.get_record(0).find_slot(silent_member.get_key()).is_some());
+}
+
+#[test]
+fn candidates_after_reboots_cause_no_seal_and_join_after_an_order() {
+    for kind in [PrefillKind::Successor, PrefillKind::Standby] {
+        let mut script = start_cache_array();
+        let rebooted = script.founders[..6].to_vec();
+        for (slot, &member) in rebooted.iter().enumerate() {
+            script.kill(member);
+            let candidate = script.start_member(0, slot);
+            script.set_dead_members(candidate, &[], kind);
+        }
+        assert_no_member_seals(&mut script);
+        assert_eq!(probe_array(&mut script).lost_slots, SlotSet::default());
+        script.order_recovery(0, &rebooted);
+        check_recovery(script, Written(V1));
+    }
+}
+
+#[test]
+fn an_order_removes_no_member_that_answers() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    script.order_recovery(0, &founders[..6]);
+    assert_no_member_seals(&mut script);
+    restart_members(&mut script, 0..4);
+    script.order_recovery(0, &founders[..6]);
+    wait_until_recovered(&mut script);
+    assert!(founders[4..].iter().all(|member| script.get_record(0).find_slot(member.get_key()).is_some()));
+}
+
+#[test]
+fn a_named_member_that_answers_only_the_prepare_stays() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    let (slow_member, last_promiser) = (founders[3], founders[12]);
+    founders[..3].iter().for_each(|&member| script.kill(member));
+    script.drop_messages(move |envelope| {
+        envelope.to == slow_member && envelope.get_kind() == MessageKind::Probe
+    });
+    script.set_clock_frozen(slow_member, true);
+    let promises = script.hold_messages(move |envelope| {
+        envelope.from == last_promiser && envelope.get_kind() == MessageKind::Promise
+    });
+    script.order_recovery(0, &founders[..4]);
+    script.wait_until_held("the seal lacks one promise", |_| true);
+    script.run_for(Duration::from_millis(5));
+    script.release(promises);
+    script.wait_until("the seal ends", has_majority_sealed);
+    assert!(script.get_record(0).find_slot(slow_member.get_key()).is_some());
+    script.set_clock_frozen(slow_member, false);
+    script.resume_service(Written(V1));
+}
+
+#[test]
+fn a_wrong_or_replayed_order_is_refused() {
+    let mut script = Script::start();
+    let (founders, receiver) = (script.founders.clone(), script.founders[12]);
+    let earlier_order = script.create_recover_order(0, &founders[..4]);
+    let writer = script.attach(0);
+    script.wait_until_at_rest();
+    let expired_order = script.create_recover_order(0, &founders[..4]);
+    script.run_for(RecoverOrder::LIFETIME);
+    script.isolate(&founders[..4]);
+    let order = script.create_recover_order(0, &founders[..4]);
+    let (other_array, stranger) = (ArrayId([0; 32]), writer.get_key());
+    let with_challenge =
+        |node: NodeId, time| RecoverOrder { challenges: vec![(node.get_key(), time)], ..order.clone() };
+    let cases = [
+        (
+            RecoverError::WrongSegment { expected: order.segment, actual: earlier_order.segment },
+            earlier_order,
+        ),
+        (RecoverError::Expired { age: RecoverOrder::LIFETIME }, expired_order),
+        (
+            RecoverError::WrongArray { expected: order.array_id, actual: other_array },
+            RecoverOrder { array_id: other_array, ..order.clone() },
+        ),
+        (
+            RecoverError::UnknownMember { key: stranger },
+            RecoverOrder { dead_keys: vec![stranger], ..order.clone() },
+        ),
+        (RecoverError::NoChallenge, with_challenge(founders[11], script.get_time())),
+        (RecoverError::NoChallenge, with_challenge(receiver, Duration::MAX)),
+    ];
+    for (expected, order) in cases {
+        assert_eq!(script.request_recovery(receiver, &order), Err(expected));
+    }
+    assert_no_member_seals(&mut script);
+    script.resume_service(Written(V1));
+}
+
+#[test]
+fn an_order_expires_while_a_further_member_is_silent() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    script.isolate(&founders[..4]);
+    let outage = script.isolate(&founders[12..]);
+    script.order_recovery(0, &founders[..4]);
+    script.run_for(RecoverOrder::LIFETIME);
+    script.remove_rule(outage);
+    assert_no_member_seals(&mut script);
+    script.resume_service(Written(V1));
+}
+
+#[test]
+fn an_order_ends_when_a_read_quorum_answers() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    script.order_recovery(0, &founders[..4]);
+    script.run_for(Duration::from_secs(1));
+    script.isolate(&founders[..4]);
+    let joiner = script.start_clone(0, 0, FIRST_RELEASE);
+    assert_no_member_seals(&mut script);
+    script.kill(joiner);
+    script.resume_service(Written(V1));
+}
+
+/// The order names keys, and their slots have other members in the next segment.
+#[test]
+fn an_order_ends_with_its_segment() {
+    let mut script = Script::start();
+    let founders = script.founders.clone();
+    restart_members(&mut script, 0..4);
+    script.order_recovery(0, &founders[..4]);
+    wait_until_recovered(&mut script);
+    restart_members(&mut script, 0..4);
+    assert_no_member_seals(&mut script);
+}

@@ -1,0 +1,118 @@
+//! Refill and repair from fewer than a read quorum.
+
+use ramvault_harness::simulator::Corruption;
+
+use super::*;
+
+#[test]
+fn three_exits_during_three_refills_lose_nothing() {
+    let mut script = start_cache_array();
+    (0..3).for_each(|slot| _ = script.pause_refill(slot, 0));
+    restart_members(&mut script, 3..6);
+    script.wait_until("the seal ends", has_majority_sealed);
+    check_recovery(script, Written(V1));
+}
+
+#[test]
+fn six_joiners_may_exit_during_their_refill() {
+    let mut script = start_cache_array();
+    script.hold_messages(match_kind(MessageKind::RefillReply));
+    restart_members(&mut script, 0..6);
+    script.wait_until_held("the refill begins", |_| true);
+    restart_members(&mut script, 0..6);
+    check_recovery(script, Written(V1));
+}
+
+#[test]
+fn an_array_survives_the_exit_of_every_founder_in_turn() {
+    let mut script = start_cache_array();
+    for slots in [0..6, 6..12, 7..13] {
+        restart_members(&mut script, slots);
+        wait_until_recovered(&mut script);
+    }
+    check_recovery(script, Written(V1));
+}
+
+#[test]
+fn refilling_members_pass_an_undecodable_write() {
+    let mut script = start_cache_array();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    (0..3).for_each(|slot| _ = script.pause_refill(slot, 0));
+    script.write(writer, 1, V1);
+    script.orphan_write(writer, V2, &founders[3..12]);
+    restart_members(&mut script, 3..6);
+    script.wait_until("the seal ends", has_majority_sealed);
+    check_recovery(script, Corrupt);
+}
+
+#[test]
+fn a_corrupt_cell_costs_its_sector_only_if_too_few_shards_remain() {
+    for (exit_count, expected) in [(5, Written(V1)), (6, Corrupt)] {
+        let mut script = start_cache_array();
+        let damaged_member = script.founders[12];
+        restart_members(&mut script, 0..exit_count);
+        script.corrupt(damaged_member, SECTOR, Corruption::FlipBit(SHARD_BIT));
+        check_recovery(script, expected);
+    }
+}
+
+#[test]
+fn old_cells_on_the_survivors_do_not_bring_an_old_value_back() {
+    for replaced_count in [1, 4, 7] {
+        let mut script = start_cache_array();
+        let (writer, members) = (script.writer, script.founders[6..][..replaced_count].to_vec());
+        let cells = Vec::from_iter(members.iter().map(|&member| script.copy_cell(member, SECTOR)));
+        script.write(writer, SECTOR, V2);
+        script.wait_until_at_rest();
+        restart_members(&mut script, 0..6);
+        for (member, cell) in members.into_iter().zip(cells) {
+            script.corrupt(member, SECTOR, Corruption::Replace(cell));
+        }
+        check_recovery(script, Corrupt);
+    }
+}
+
+#[test]
+fn a_refill_from_a_majority_waits_for_every_member() {
+    let mut script = start_cache_array();
+    let (damaged_member, slow_member) = (script.founders[11], script.founders[12]);
+    script.hold_messages(move |envelope| {
+        envelope.from == slow_member
+            && matches!(envelope.get_kind(), MessageKind::FetchReply | MessageKind::RefillReply)
+    });
+    restart_members(&mut script, 0..5);
+    script.corrupt(damaged_member, SECTOR, Corruption::FlipBit(SHARD_BIT));
+    script.run_for(SETTLING_TIME);
+    assert!(has_majority_sealed(&script));
+    assert_eq!((count_voters(&script), script.sum_counter(|counters| counters.undecodable_writes)), (8, 0));
+    check_recovery(script, Written(V1));
+}
+
+/// Three dead members block `stable`, so every write since then has its spares.
+#[test]
+fn a_home_keeps_the_writes_that_its_spares_decode() {
+    let mut script = Script::start_with_all_spares();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    founders[..3].iter().for_each(|&member| script.kill(member));
+    script.write(writer, SECTOR, V2);
+    restart_members(&mut script, 0..6);
+    script.drop_messages(match_kind(MessageKind::Refill));
+    script.order_recovery(0, &founders[..6]);
+    script.run_for(SETTLING_TIME);
+    assert!(has_majority_sealed(&script));
+    check_recovery_with(script, |sector| if sector == SECTOR { Written(V2) } else { Corrupt });
+}
+
+#[test]
+fn a_home_keeps_the_ranges_that_an_earlier_joiner_has_copied() {
+    let mut script = Script::start_with(|config| config.sector_counts = vec![140]);
+    let founders = script.founders.clone();
+    let (joiner, _) = script.pause_refill(0, 1);
+    let copied_count = list_shards(&script, joiner).len() as u32;
+    assert!((1..140).contains(&copied_count));
+    restart_members(&mut script, 1..4);
+    script.order_recovery(0, &founders[1..4]);
+    script.wait_until("the seal ends", has_majority_sealed);
+    script.run_for(SETTLING_TIME);
+    check_recovery_with(script, |sector| if sector < copied_count { Written(V1) } else { Corrupt });
+}
