@@ -94,7 +94,7 @@ impl VolumeArguments {
             array_count: self.arrays,
             sector_count: self.sectors,
             geometry: standard,
-            cache_geometry: Some(cache_geometry),
+            cache_geometry,
             cache_line_count: self.cache_lines,
             cache_polling_us: self.polling_us,
             cache_cpu_count: self.cache_cpus,

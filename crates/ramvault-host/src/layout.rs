@@ -150,7 +150,7 @@ impl Layout {
         let select_arrays =
             |role| self.arrays.iter().filter(move |array| array.role == role).map(ArrayLayout::get_addresses);
         Addresses {
-            cache: select_arrays(ArrayRole::Cache).next(),
+            cache: select_arrays(ArrayRole::Cache).next().unwrap_or_default(),
             homes: select_arrays(ArrayRole::Home).collect(),
             relays: Vec::new(),
         }

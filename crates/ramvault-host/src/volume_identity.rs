@@ -43,13 +43,13 @@ impl VolumeIdentity {
     }
 
     pub fn from_credential(credential: &Credential, addresses: Option<Addresses>) -> Self {
-        let mut lists = addresses.into_iter().flat_map(|lists| lists.homes.into_iter().chain(lists.cache));
+        let mut lists = addresses.into_iter().flat_map(|lists| lists.homes.into_iter().chain([lists.cache]));
         let describe_array = |genesis: &Genesis| ArrayIdentity {
             genesis: genesis.clone(),
-            is_cache: credential.cache().is_none_or(|cache| cache == genesis),
+            is_cache: credential.cache() == genesis,
             addresses: lists.next().iter().flatten().filter_map(|address| address.as_tcp()).collect(),
         };
-        Self { arrays: credential.homes().iter().chain(credential.cache()).map(describe_array).collect() }
+        Self { arrays: credential.homes().iter().chain([credential.cache()]).map(describe_array).collect() }
     }
 
     pub fn list_array_ids(&self) -> Vec<ArrayId> {

@@ -127,8 +127,7 @@ fn measure_workload(kind: OperationKind, pattern: Pattern, rate: f64, line_count
             Pattern::OneSector => 0,
         })
         .collect();
-    let layout =
-        VolumeLayout::new(CAPACITY, HOME_COUNT, Some(line_count), 4096, [1; 16]).expect("valid layout");
+    let layout = VolumeLayout::new(CAPACITY, HOME_COUNT, line_count, 4096, [1; 16]).expect("valid layout");
     let mut driver = Driver {
         state: VolumeState::new(layout, VolumeConfig::default(), Duration::ZERO),
         now: Duration::ZERO,

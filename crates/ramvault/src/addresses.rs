@@ -12,8 +12,8 @@ use crate::{ArrayName, Credential, Error};
 /// tell the signer where their peers are, so some entries may be out of date.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Addresses {
-    /// By slot. `None` if the volume has no cache array.
-    pub cache: Option<Vec<Address>>,
+    /// By slot.
+    pub cache: Vec<Address>,
     /// By home array, then by slot.
     pub homes: Vec<Vec<Address>>,
     /// The members behind one of these are dialed through it while it answers, and otherwise directly.
@@ -24,7 +24,7 @@ pub struct Addresses {
 impl Addresses {
     /// Returns the homes, then the cache array, like [`Credential::iter_arrays`].
     pub(crate) fn iter_arrays(&self) -> impl Iterator<Item = &Vec<Address>> {
-        self.homes.iter().chain(&self.cache)
+        self.homes.iter().chain([&self.cache])
     }
 
     /// Checks that there is one address for each slot of `credential`'s volume.
@@ -36,7 +36,6 @@ impl Addresses {
             ))),
         };
         check_count("home arrays", credential.homes().len(), self.homes.len())?;
-        check_count("cache arrays", credential.cache().iter().count(), self.cache.iter().count())?;
         for (array, (genesis, addresses)) in credential.iter_arrays().zip(self.iter_arrays()).enumerate() {
             let name = if array < self.homes.len() { ArrayName::Home(array) } else { ArrayName::Cache };
             check_count(&format!("slots of {name}"), genesis.geometry.slot_count(), addresses.len())?;

@@ -25,8 +25,8 @@ pub struct VolumeSpec {
     pub min_release: Release,
     /// The arrays that hold the sectors.
     pub homes: Vec<ArraySpec>,
-    /// The array that commits recent writes. Without it, a batch cannot span homes.
-    pub cache: Option<ArraySpec>,
+    /// The array that commits recent writes. Its geometry must have no spares, like [`Geometry::CACHE`].
+    pub cache: ArraySpec,
     /// The most lines in the cache array. See [`get_cache_line_count`].
     pub cache_line_count: u32,
 }
@@ -48,6 +48,8 @@ pub enum CreateError {
     Layout(#[from] LayoutError),
     #[error("the geometry of {array} holds {actual} bytes per sector, expected {SECTOR_BYTES}")]
     SectorSize { array: ArrayName, actual: usize },
+    #[error("the geometry of the cache array has spares, expected one of Geometry::for_cache")]
+    CacheGeometry,
     #[error("the enclave for slot {slot} of {array} is refused: {refusal}")]
     Evidence { array: ArrayName, slot: usize, refusal: Refusal },
     #[error("the enclave for slot {slot} of {array} is already listed for another slot")]
@@ -82,6 +84,7 @@ pub fn check_cache_geometry(geometry: Option<Geometry>) -> Result<(), Unsupporte
 /// [`Credential::cache`], to that array's enclaves. The credential itself goes only to signers.
 pub fn create_volume(spec: &VolumeSpec) -> Result<Credential, CreateError> {
     let home_sector_count = compute_home_sector_count(spec.capacity, spec.homes.len())?;
+    check_cache_geometry(Some(spec.cache.geometry)).map_err(|_| CreateError::CacheGeometry)?;
     let line_count = get_cache_line_count(spec.capacity, spec.cache_line_count);
     let credential_key = CredentialKey::generate();
     let mut verifier = EvidenceVerifier::simulated(spec.platform_key, spec.release_key, spec.min_release);
@@ -114,8 +117,7 @@ pub fn create_volume(spec: &VolumeSpec) -> Result<Credential, CreateError> {
     let homes = (spec.homes.iter().enumerate())
         .map(|(index, home)| create_genesis(ArrayName::Home(index), home, home_sector_count))
         .collect::<Result<_, _>>()?;
-    let cache =
-        spec.cache.as_ref().map(|cache| create_genesis(ArrayName::Cache, cache, line_count)).transpose()?;
+    let cache = create_genesis(ArrayName::Cache, &spec.cache, line_count)?;
     let data_key = DataKey::from_bytes(generate_random_bytes());
     Ok(Credential { data_key, credential_key, capacity: spec.capacity, homes, cache })
 }

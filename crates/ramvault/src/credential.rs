@@ -15,7 +15,7 @@ use ramvault_codec::{DataKey, SecretBytes, compute_digest};
 use ramvault_protocol::volume::{LayoutError, VolumeLayout, compute_home_sector_count};
 use serde::{Deserialize, Serialize};
 
-use crate::{Genesis, SECTOR_BYTES, VolumeId};
+use crate::{Genesis, SECTOR_BYTES, UnsupportedVolume, VolumeId, check_cache_geometry};
 
 const MAGIC: &[u8; 20] = b"ramvault credential\n";
 const FORMAT_VERSION: u32 = 1;
@@ -35,7 +35,7 @@ pub struct Credential {
     pub(crate) credential_key: CredentialKey,
     pub(crate) capacity: u64,
     pub(crate) homes: Vec<Genesis>,
-    pub(crate) cache: Option<Genesis>,
+    pub(crate) cache: Genesis,
 }
 
 /// The public part. The two keys follow it as raw bytes, so that no serializer copies them.
@@ -43,6 +43,7 @@ pub struct Credential {
 struct Contents {
     capacity: u64,
     homes: Vec<Genesis>,
+    /// `None` only in a file of an earlier release.
     cache: Option<Genesis>,
 }
 
@@ -60,6 +61,8 @@ pub enum CredentialError {
     UnsupportedVersion { actual: u32 },
     #[error("the credential is damaged: {cause}")]
     Damaged { cause: String },
+    #[error(transparent)]
+    Unsupported(#[from] UnsupportedVolume),
 }
 
 impl CredentialError {
@@ -106,7 +109,7 @@ impl Credential {
     /// Returns the file's contents, for delivery over an attested channel.
     pub fn to_bytes(&self) -> SecretBytes {
         let contents =
-            Contents { capacity: self.capacity, homes: self.homes.clone(), cache: self.cache.clone() };
+            Contents { capacity: self.capacity, homes: self.homes.clone(), cache: Some(self.cache.clone()) };
         let mut bytes = SecretBytes::from_slice(MAGIC);
         bytes.extend_from_slice(&FORMAT_VERSION.to_le_bytes());
         bytes.extend_from_slice(&postcard::to_vec(&contents).expect("a vector accepts any credential"));
@@ -135,6 +138,8 @@ impl Credential {
         let (rest, data_key) = rest.split_last_chunk::<KEY_BYTES>().ok_or_else(create_truncation_error)?;
         let Contents { capacity, homes, cache } =
             postcard::from_bytes_exact(rest).map_err(CredentialError::from_damage)?;
+        let cache = cache.ok_or(UnsupportedVolume::NoCacheArray)?;
+        check_cache_geometry(Some(cache.geometry))?;
         let (data_key, credential_key) =
             (DataKey::from_bytes(*data_key), CredentialKey::from_bytes(*credential_key));
         let credential = Self { data_key, credential_key, capacity, homes, cache };
@@ -169,14 +174,14 @@ impl Credential {
         &self.homes
     }
 
-    /// Returns the genesis of the cache array, if the volume has one.
-    pub fn cache(&self) -> Option<&Genesis> {
-        self.cache.as_ref()
+    /// Returns the genesis of the cache array.
+    pub fn cache(&self) -> &Genesis {
+        &self.cache
     }
 
     /// Returns the arrays in the order of their indexes in [`VolumeLayout`].
     pub(crate) fn iter_arrays(&self) -> impl Iterator<Item = &Genesis> {
-        self.homes.iter().chain(&self.cache)
+        self.homes.iter().chain([&self.cache])
     }
 
     /// Returns the mapping from sectors to home arrays. It is public.
@@ -184,7 +189,7 @@ impl Credential {
         let create_layout = || -> Result<_, LayoutError> {
             let array_id = self.homes[0].compute_id();
             let placement_key = *array_id.0.first_chunk().expect("an array id has 32 bytes");
-            let line_count = self.cache.as_ref().map(|cache| cache.sector_count);
+            let line_count = self.cache.sector_count;
             VolumeLayout::new(self.capacity, self.homes.len(), line_count, SECTOR_BYTES, placement_key)
         };
         create_layout().expect("creation and parsing validate the shape")
@@ -196,7 +201,6 @@ impl fmt::Debug for Credential {
         (formatter.debug_struct("Credential"))
             .field("capacity", &self.capacity)
             .field("home_count", &self.homes.len())
-            .field("has_cache", &self.cache.is_some())
             .finish_non_exhaustive()
     }
 }

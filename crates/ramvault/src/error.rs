@@ -95,32 +95,11 @@ impl Error {
     /// ```
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Unavailable { .. } => !self.needs_new_attach(),
             Self::OutcomeUnknown { cause: UnknownCause::FailedAttach(error) } => {
                 matches!(**error, VolumeError::Unavailable(_))
             }
-            _ => matches!(self, Self::Overloaded { .. }),
+            _ => matches!(self, Self::Unavailable { .. } | Self::Overloaded { .. }),
         }
-    }
-
-    /// Returns whether the sector's home belongs to another signer, which need not be a successor, or this signer
-    /// has lost its quorum of homes.
-    ///
-    /// ```
-    /// use ramvault::{ArrayName, Error, UnavailableCause};
-    ///
-    /// let cause = UnavailableCause::OtherOwner { array: ArrayName::Home(0), epoch: 2 };
-    /// let error = Error::Unavailable { cause, connection_failures: Default::default() };
-    /// assert!(error.needs_new_attach() && !error.is_retryable() && !error.is_fenced());
-    /// ```
-    pub fn needs_new_attach(&self) -> bool {
-        matches!(
-            self,
-            Self::Unavailable {
-                cause: UnavailableCause::OtherOwner { .. } | UnavailableCause::HomeQuorumLost { .. },
-                ..
-            }
-        )
     }
 }
 

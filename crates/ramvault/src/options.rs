@@ -57,9 +57,8 @@ pub struct Options {
     /// because it takes 4.4 KB of memory per written sector, and reads the whole volume after each attach. Turn
     /// it on if updates of cold sectors decide the latency (`journal/hot-sectors.md`).
     pub keep_volume_in_memory: bool,
-    /// `None` ignores [`Addresses::relays`](crate::Addresses::relays), and dials every member directly. The duration
-    /// has no effect, because a relay's answers decide when the signer sends.
-    pub relay_interval: Option<Duration>,
+    /// If false, the signer ignores [`Addresses::relays`](crate::Addresses::relays), and dials every member directly.
+    pub use_relays: bool,
     /// Switches for trade-offs.
     pub tuning: Tuning,
 }
@@ -79,7 +78,7 @@ impl Default for Options {
             write_routing: config.write_routing,
             keep_volume_in_memory: config.keep_volume_in_memory,
             tuning: Tuning::default(),
-            relay_interval: Some(Duration::ZERO),
+            use_relays: true,
         }
     }
 }

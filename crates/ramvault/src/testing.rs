@@ -50,15 +50,12 @@ impl TestVolume {
             release_key: keys.release_key.get_public_key(),
             min_release: FOUNDER_RELEASE,
             homes: vec![create_array_spec(Geometry::STANDARD, &home)],
-            cache: Some(create_array_spec(Geometry::CACHE, &cache)),
+            cache: create_array_spec(Geometry::CACHE, &cache),
             cache_line_count: DEFAULT_CACHE_LINE_COUNT,
         });
         let credential = credential.expect("a valid capacity");
-        let addresses = Addresses {
-            homes: vec![get_addresses(&home)],
-            cache: Some(get_addresses(&cache)),
-            relays: Vec::new(),
-        };
+        let addresses =
+            Addresses { homes: vec![get_addresses(&home)], cache: get_addresses(&cache), relays: Vec::new() };
 
         let poll = Poll::new().expect("an epoll instance");
         let registry = Arc::new(poll.registry().try_clone().expect("a descriptor"));

@@ -73,7 +73,6 @@ impl Volume {
     /// It never creates a volume: it fails unless the arrays named in `credential` prove their state.
     /// While the previous writer is connected, it fences that one only after the check of
     /// [`probe`](Self::probe). Otherwise an unavailable home fails only the operations on its own sectors.
-    /// Without a cache array, it needs every home that is not lost.
     pub async fn attach(credential: &Credential, addresses: &Addresses) -> Result<Self, Error> {
         Self::attach_with_options(credential, addresses, Options::default()).await
     }
@@ -89,7 +88,6 @@ impl Volume {
     }
 
     /// Like [`attach_with_options`](Self::attach_with_options), but times out instead of fencing a connected writer.
-    /// Members of release 0.1.0 do not report that writer, so with only those it fences as `attach` does.
     pub async fn attach_if_unused(
         credential: &Credential,
         addresses: &Addresses,
@@ -177,7 +175,7 @@ impl Volume {
         self.get_current().attachment.description.layout.capacity()
     }
 
-    /// Returns this writer's epoch, which is greater than that of every earlier writer of the arrays that it has attached.
+    /// Returns this writer's epoch, which is greater than that of every earlier writer.
     pub fn epoch(&self) -> u32 {
         self.get_current().epoch
     }

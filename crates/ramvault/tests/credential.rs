@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ramvault::{
     Addresses, ArrayName, ArraySpec, CreateError, Credential, CredentialError, Error, Geometry, Options,
-    Refusal, Volume, VolumeSpec, block_on, create_volume,
+    Refusal, UnsupportedVolume, Volume, VolumeSpec, block_on, create_volume,
 };
 use ramvault_channel::BootKey;
 use ramvault_channel::testing::TestKeys;
@@ -24,7 +24,7 @@ fn create_spec(keys: &TestKeys) -> VolumeSpec {
         release_key: keys.release_key.get_public_key(),
         min_release: 1,
         homes: (0..2).map(|_| create_array_spec(keys, Geometry::STANDARD)).collect(),
-        cache: Some(create_array_spec(keys, Geometry::new(10, 5, 416).unwrap())),
+        cache: create_array_spec(keys, Geometry::for_cache(5).unwrap()),
         cache_line_count: 128,
     }
 }
@@ -38,7 +38,7 @@ fn creation_sizes_the_arrays_and_generates_new_array_ids() {
     let spec = create_spec(&TestKeys::generate());
     let (first, second) = (create_volume(&spec).unwrap(), create_volume(&spec).unwrap());
     assert_eq!(first.homes().iter().map(|home| home.sector_count).collect::<Vec<_>>(), [501, 501]);
-    assert_eq!(first.cache().unwrap().sector_count, 128);
+    assert_eq!(first.cache().sector_count, 128);
     assert_ne!(first.homes()[0].compute_id(), second.homes()[0].compute_id());
 }
 
@@ -77,6 +77,7 @@ fn creation_refuses_invalid_evidence_and_shapes() {
     };
     assert!(get_error(&use_large_shards).to_string().contains("shard_bytes is 2080"));
     assert!(matches!(get_error(&|spec| spec.cache_line_count = 0), CreateError::Genesis { .. }));
+    assert_eq!(get_error(&|spec| spec.cache.geometry = Geometry::STANDARD), CreateError::CacheGeometry);
     assert!(matches!(get_error(&|spec| spec.capacity = 0), CreateError::Layout(_)));
     assert!(matches!(get_error(&|spec| spec.homes.clear()), CreateError::Layout(_)));
 }
@@ -115,8 +116,27 @@ fn parser_refuses_every_truncation_and_changed_byte() {
 }
 
 #[test]
+fn parser_refuses_the_volumes_that_only_release_0_3_0_serves() {
+    let credential = create_credential();
+    let cases = [
+        (None, UnsupportedVolume::NoCacheArray),
+        (Some(&credential.homes()[0]), UnsupportedVolume::CacheArrayWithoutLabels),
+    ];
+    for (cache, expected) in cases {
+        let contents = postcard::to_vec(&(credential.capacity(), credential.homes(), cache)).unwrap();
+        let mut bytes = [&credential.to_bytes()[..24], &contents, &[1; 64]].concat();
+        bytes.extend(ramvault_codec::compute_digest(&bytes));
+        let error = Credential::from_bytes(&bytes).unwrap_err();
+        assert!(matches!(error, CredentialError::Unsupported(actual) if actual == expected), "{error}");
+        assert!(
+            error.to_string().contains("with release 0.3.0, run `ramvault upgrade`, then `ramvault migrate`")
+        );
+    }
+}
+
+#[test]
 fn debug_output_has_no_key() {
-    let expected = "Credential { capacity: 1001, home_count: 2, has_cache: true, .. }";
+    let expected = "Credential { capacity: 1001, home_count: 2, .. }";
     assert_eq!(format!("{:?}", create_credential()), expected);
 }
 

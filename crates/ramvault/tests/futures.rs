@@ -122,7 +122,7 @@ fn sender_threads_deliver_every_write() {
 fn extreme_valid_options_stop_no_thread() {
     let cluster = TestVolume::start(8);
     let day = Duration::from_secs(24 * 60 * 60);
-    for (count, relay_interval) in [(0, Duration::ZERO), (usize::MAX, Duration::MAX)] {
+    for count in [0, usize::MAX] {
         let options = Options {
             attach_timeout: day,
             operation_timeout: day,
@@ -130,7 +130,6 @@ fn extreme_valid_options_stop_no_thread() {
             read_cache_sectors: count,
             home_thread_count: Some(count.max(1)),
             sender_thread_count: count.min(64),
-            relay_interval: Some(relay_interval),
             tuning: Tuning {
                 volume_thread_cpus: vec![usize::MAX],
                 io_thread_cpus: vec![usize::MAX],

@@ -249,7 +249,6 @@ impl<S: SectorStore> Device<S> {
                 Err(error) => error,
             };
             let timeout = match error {
-                _ if error.needs_new_attach() => None,
                 Error::Overloaded { .. } => Some(self.outage_timeout.max(MIN_OVERLOAD_TIMEOUT)),
                 Error::Unavailable { .. } | Error::OutcomeUnknown { cause: UnknownCause::Timeout(_) } => {
                     Some(self.outage_timeout)
@@ -279,7 +278,7 @@ impl<S: SectorStore> Device<S> {
     }
 
     fn report_error(&self, error: &Error, is_final: bool) {
-        if error.is_fenced() || error.needs_new_attach() {
+        if error.is_fenced() {
             let _ = self.fenced.set(error.clone());
         }
         let log_time = &mut self.log_times.lock().expect("no holder panics")[usize::from(is_final)];

@@ -9,7 +9,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use ramvault::{ArrayName, Error, Overload, SECTOR_BYTES, UnavailableCause, UnknownCause};
+use ramvault::{Error, Overload, SECTOR_BYTES, UnknownCause};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::io::AsyncWriteExt;
@@ -188,18 +188,6 @@ async fn a_fenced_server_answers_with_an_error_and_exits() {
     client.expect_closed().await;
     let error = server.task.await.unwrap().unwrap_err();
     assert!(error.downcast_ref().is_some_and(Error::is_fenced));
-}
-
-#[tokio::test]
-async fn a_server_whose_home_has_another_owner_answers_with_an_error_and_exits() {
-    let server = TestServer::start();
-    let mut client = server.connect().await;
-    let cause = UnavailableCause::OtherOwner { array: ArrayName::Home(0), epoch: 2 };
-    server.store.refuse_next([Error::Unavailable { cause, connection_failures: Default::default() }]);
-    assert_eq!(client.write(0, &[1]).await, Err(ErrorCode::Io as u32));
-    client.expect_closed().await;
-    let error = server.task.await.unwrap().unwrap_err();
-    assert!(error.downcast_ref().is_some_and(Error::needs_new_attach));
 }
 
 #[tokio::test]

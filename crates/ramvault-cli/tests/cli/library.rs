@@ -214,7 +214,7 @@ fn attach_finds_members_from_one_correct_address_per_array() {
     let cluster = TestCluster::start(1, CAPACITY);
     let Addresses { mut homes, mut cache, relays } = cluster.cluster().get_addresses();
     let unused_address = ramvault::Address::Unix(cluster.directory().join("no-listener"));
-    homes.iter_mut().chain(&mut cache).for_each(|addresses| addresses[1..].fill(unused_address.clone()));
+    homes.iter_mut().chain([&mut cache]).for_each(|addresses| addresses[1..].fill(unused_address.clone()));
     let credential = cluster.cluster().load_credential().unwrap();
     let options = Options { attach_timeout: crate::support::TIMEOUT, ..Options::default() };
     let volume =
@@ -266,7 +266,7 @@ fn a_write_whose_message_outlasts_the_orphan_timeout_commits() {
     let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
     let mut addresses = cluster.cluster().get_addresses();
     // Slot 0 holds the write for over a second before any other.
-    for address in &mut addresses.cache.as_mut().unwrap()[1..] {
+    for address in &mut addresses.cache[1..] {
         *address = start_slow_link(address.as_tcp().unwrap()).into();
     }
     let timeout = crate::support::TIMEOUT;

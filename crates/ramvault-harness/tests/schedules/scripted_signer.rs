@@ -49,7 +49,7 @@ impl Signer {
 
     pub fn begin_attach(cluster: &mut Cluster, config: VolumeConfig) -> Self {
         let body_bytes = cluster.get_config().geometry.body_bytes();
-        let layout = VolumeLayout::new(CAPACITY, 1, Some(LINE_COUNT), body_bytes, [0; 16]).unwrap();
+        let layout = VolumeLayout::new(CAPACITY, 1, LINE_COUNT, body_bytes, [0; 16]).unwrap();
         Self {
             volume: VolumeState::new(layout, config, Timestamp::ZERO),
             writers: [0, CACHE_ARRAY].map(|array| (cluster.start_writer(array), 0)),

@@ -33,8 +33,7 @@ pub struct VolumeOptions {
     pub array_count: usize,
     pub sector_count: u64,
     pub geometry: Geometry,
-    /// `None` creates no cache array, so that every write is direct.
-    pub cache_geometry: Option<Geometry>,
+    pub cache_geometry: Geometry,
     /// An upper limit; a small volume gets fewer lines.
     pub cache_line_count: u32,
     /// How long a busy member of the cache array polls before it sleeps. 0 turns polling off.
@@ -55,7 +54,7 @@ impl Default for VolumeOptions {
             array_count: 2,
             sector_count: 16_384,
             geometry: Geometry::STANDARD,
-            cache_geometry: Some(Geometry::CACHE),
+            cache_geometry: Geometry::CACHE,
             cache_line_count: ramvault::DEFAULT_CACHE_LINE_COUNT,
             cache_polling_us: None,
             cache_cpu_count: 0,
@@ -100,7 +99,7 @@ impl VolumeOptions {
         );
         let line_count = ramvault::get_cache_line_count(self.sector_count, self.cache_line_count);
         let homes = std::iter::repeat_n((self.geometry, home_sector_count), self.array_count);
-        Ok(homes.chain(self.cache_geometry.map(|geometry| (geometry, line_count))).collect())
+        Ok(homes.chain([(self.cache_geometry, line_count)]).collect())
     }
 }
 
@@ -212,12 +211,12 @@ impl HostSet {
             release_key: self.directory.load_public_key(KeyKind::Release)?,
             min_release: build.certificate().release,
             homes: (0..options.array_count).map(|array| create_spec(array, options.geometry)).collect(),
-            cache: options.cache_geometry.map(|geometry| create_spec(options.array_count, geometry)),
+            cache: create_spec(options.array_count, options.cache_geometry),
             cache_line_count: options.cache_line_count,
         })?;
 
         let homes = credential.homes().iter().map(|genesis| (ArrayRole::Home, genesis));
-        let arrays = homes.chain(credential.cache().map(|genesis| (ArrayRole::Cache, genesis)));
+        let arrays = homes.chain([(ArrayRole::Cache, credential.cache())]);
         let volume_id = credential.homes()[0].compute_id();
         let cpu_plan =
             CpuPlan::for_this_machine(options.cache_cpu_count, options.array_count, volume_id.0[0].into())

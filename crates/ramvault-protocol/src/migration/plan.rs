@@ -196,7 +196,7 @@ impl Migration {
 }
 
 fn get_batch_limit(layout: &VolumeLayout) -> usize {
-    layout.line_count().map_or(MAX_BATCH_SECTORS, |count| MAX_BATCH_SECTORS.min(count as usize))
+    MAX_BATCH_SECTORS.min(layout.line_count() as usize)
 }
 
 /// Fails unless the cache array answers.

@@ -119,7 +119,7 @@ impl<C> VolumeState<C> {
         Err(match (self.update_errors.remove(&id), &self.status) {
             (_, VolumeStatus::Failed(error)) => error.clone(),
             (Some(error), _) => error,
-            _ => VolumeError::Unavailable(self.describe_timeout(self.layout.get_deciding_array(0))),
+            _ => VolumeError::Unavailable(self.describe_timeout(self.layout.cache_array())),
         })
     }
 
@@ -141,7 +141,7 @@ impl<C> VolumeState<C> {
 
     fn open_without_body(&mut self, sector: u64, step: Step) -> Result<OperationId, VolumeError> {
         let location = self.check_sector(sector)?;
-        let key = self.layout.cache_array().and_then(|_| self.sectors.find_key(sector as u32));
+        let key = self.sectors.find_key(sector as u32);
         if key.is_some_and(|key| self.is_line_read(&step, key)) {
             self.check_volume_admission(&[location])?;
         } else {
@@ -192,10 +192,10 @@ impl<C> VolumeState<C> {
         if needs_locks {
             self.acquire_locks(id);
         }
-        self.scheduler[id].first_confirmation_token = self.get_next_confirmation_token(id);
-        self.request_home_quorum(id);
+        self.scheduler[id].first_confirmation_token = self.get_next_confirmation_token();
         self.scheduler[id].write_count = write_count;
         self.awaited_write_count += write_count;
+        self.wait_for_recovery(self.layout.cache_array(), id);
         for index in 0..self.scheduler[id].targets.len() {
             let entry = self.scheduler[id].targets[index].entry;
             self.sectors.record_access(entry);
@@ -204,7 +204,6 @@ impl<C> VolumeState<C> {
                 self.scheduler[id].homes.push(home);
                 self.arrays[home].open_operation_count += 1;
             }
-            self.wait_for_recovery(self.layout.get_deciding_array(home), id);
             if self.is_line_read(&self.scheduler[id].step, entry) {
                 continue;
             }
@@ -235,8 +234,7 @@ impl<C> VolumeState<C> {
         &mut self,
         sectors: impl ExactSizeIterator<Item = u64> + Clone,
     ) -> Result<Locations, InvalidArgument> {
-        let limit =
-            self.layout.line_count().map_or(MAX_BATCH_SECTORS, |count| MAX_BATCH_SECTORS.min(count as usize));
+        let limit = MAX_BATCH_SECTORS.min(self.layout.line_count() as usize);
         if !(1..=limit).contains(&sectors.len()) {
             return Err(InvalidArgument::BatchLength { actual: sectors.len(), limit });
         }
@@ -246,11 +244,6 @@ impl<C> VolumeState<C> {
             if sectors.clone().take(index).any(|earlier| earlier == sector) {
                 return Err(InvalidArgument::DuplicateSector { sector });
             }
-        }
-        if self.layout.cache_array().is_none()
-            && locations.iter().any(|other| other.home != locations[0].home)
-        {
-            return Err(InvalidArgument::BatchAcrossHomes);
         }
         self.has_accepted_batch |= locations.len() > 1;
         Ok(locations)
@@ -272,24 +265,23 @@ impl<C> VolumeState<C> {
         homes.try_for_each(|home| self.check_cross_home_availability(home))
     }
 
-    /// Checks the volume, its limit and the deciding array of `locations`.
+    /// Checks the volume, its limit and the cache array.
     fn check_volume_admission(&self, locations: &[HomeLocation]) -> Result<(), VolumeError> {
         if let VolumeStatus::Failed(error) = &self.status {
             return Err(error.clone());
         }
         self.check_not_retiring()?;
-        let deciding = self.layout.get_deciding_array(locations[0].home);
-        if !self.can_await_recovery(deciding) {
-            self.check_availability(deciding)?;
+        let cache = self.layout.cache_array();
+        if !self.can_await_recovery(cache) {
+            self.check_availability(cache)?;
         }
-        self.check_home_quorum(locations[0].home)?;
         // A load outlives a cancelled operation, so those that no open operation can account for count too.
         let open_count = self.scheduler.get_open_count();
         let orphaned_count = self.open_load_count.saturating_sub(open_count + self.awaited_write_count);
         let limit = self.config.max_open_operations;
         // Those of a silent home must not refuse the calls of the others.
         let has_excess_loads = |array: usize| self.arrays[array].open_load_count >= limit / self.arrays.len();
-        let mut arrays = locations.iter().map(|location| location.home).chain([deciding]);
+        let mut arrays = locations.iter().map(|location| location.home).chain([cache]);
         let is_full =
             open_count + orphaned_count >= limit && (open_count >= limit || arrays.any(has_excess_loads));
         if Cap::OpenOperations.mark_if(is_full) {

@@ -3,13 +3,12 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use super::barrier::Barrier;
-use super::home_quorum::QuorumProgress;
 use super::recovery::Recovery;
 use super::sectors::{EntryKey, WritePosition};
 use super::write_back::WriteBackOrder;
 use super::{OperationId, Overload, SectorValue, VolumeError, VolumeState, VolumeVersion};
 pub(super) use crate::array_interface::ArrayWrites;
-use crate::{ArrayCommand, ArrayProbe, Cap, Epoch, Lifecycle, MemberStates, Timestamp, Unavailability};
+use crate::{ArrayCommand, ArrayProbe, Cap, Lifecycle, MemberStates, Timestamp, Unavailability};
 
 pub(super) enum WriteKind {
     /// A caller's write to a line.
@@ -32,8 +31,6 @@ struct OpenWrite {
 #[derive(Default)]
 pub(super) struct ArrayState {
     pub is_attached: bool,
-    /// The epoch of the signer that keeps this home, which this one can then never attach.
-    pub other_owner_epoch: Option<Epoch>,
     /// The lifecycle of a home that a migration has yet to activate. Its writer keeps asking to attach.
     pub inactive_lifecycle: Option<Lifecycle>,
     /// The last report before the attach.
@@ -60,7 +57,6 @@ pub(super) struct ArrayState {
     pub commits: Barrier,
     pub stable_waits: Barrier,
     pub confirmations: Barrier,
-    pub quorum: QuorumProgress,
     pub open_load_count: usize,
     /// For a home: how many of its sectors have a dirty line.
     pub dirty_count: usize,
@@ -157,7 +153,7 @@ impl<C> VolumeState<C> {
             }
             self.sectors.unpin(write.entry);
         }
-        self.send_releases(releases);
+        self.send_writes(self.layout.cache_array(), releases);
         self.resume_write_back(array);
     }
 }

@@ -26,7 +26,7 @@ pub(super) struct AttachProgress {
     pub purpose: Purpose,
     /// Only a migration has one.
     pub condition: Option<AttachCondition>,
-    /// The array that decides the epoch. `None` until the probe allows the attach.
+    /// The array that attaches before all others. `None` until the probe allows the attach.
     pub first_array: Option<usize>,
     /// The epoch that `first_array` is asked for.
     pub requested_epoch: Option<Epoch>,
@@ -49,7 +49,7 @@ impl AttachProgress {
             has_takeover_checks: false,
             next_line: 0,
             label_time: None,
-            unread_line_count: layout.line_count().unwrap_or(0),
+            unread_line_count: layout.line_count(),
         }
     }
 }
@@ -72,7 +72,6 @@ impl<C> VolumeState<C> {
         }
         self.arrays[array].inactive_lifecycle = None;
         self.wake_recovery_waiters(array);
-        self.send_quorum_request(array);
         if Some(array) == self.attach.first_array {
             self.next_version.epoch = epoch;
             // With the decided epoch, never the home's own next one: a stale signer could
@@ -96,34 +95,15 @@ impl<C> VolumeState<C> {
         }
     }
 
-    /// Without a cache array, the epoch comes from the homes that answered the probe. The owner of one that seemed lost
-    /// may be a predecessor, which must not fence this signer, or a successor, which this one must not fence.
-    pub(super) fn handle_fenced(&mut self, array: usize, epoch: Epoch) {
-        let is_successor = self.layout.cache_array().is_some()
-            || self.attach.condition.is_some()
-            || self.arrays[array].is_attached
-            || self.arrays[array]
-                .probe
-                .is_some_and(|probe| probe.is_reachable && probe.epoch < self.next_version.epoch);
-        if is_successor {
-            return self.fail_volume(VolumeError::Fenced { epoch });
-        }
-        self.arrays[array].other_owner_epoch = Some(epoch);
-        self.fail_waiters_if_lost(array);
-        self.finish_attach_if_complete();
-    }
-
     /// Whether waiting for `array` is futile: this signer can never use it again, or only after its activation.
     pub(super) fn is_permanently_unavailable(&self, array: usize) -> bool {
         let state = &self.arrays[array];
-        state.other_owner_epoch.is_some()
-            || state.inactive_lifecycle.is_some()
-            || state.unavailability.is_some_and(|cause| cause.is_lost())
+        state.inactive_lifecycle.is_some() || state.unavailability.is_some_and(|cause| cause.is_lost())
     }
 
     fn read_next_label(&mut self, cache: usize) {
         let line = self.attach.next_line;
-        if line < self.layout.line_count().unwrap_or(0) {
+        if line < self.layout.line_count() {
             self.attach.next_line += 1;
             self.commands.push_back((
                 cache,
@@ -216,14 +196,9 @@ impl<C> VolumeState<C> {
     fn find_blocking_array(&self) -> Option<usize> {
         match self.attach.first_array {
             None => self.find_unreachable_array(),
-            Some(_) if self.find_unretired_array().is_some() => self.find_unretired_array(),
             Some(first) if !self.arrays[first].is_attached => Some(first),
             Some(first) if self.attach.unread_line_count > 0 && !self.can_defer_labels(first) => Some(first),
-            Some(_) if self.attach.condition.is_some() => self.find_unconfirmed_array(),
-            Some(_) if self.layout.cache_array().is_some() => None,
-            // Each home fences the predecessor only for its own sectors.
-            Some(_) => (0..self.arrays.len())
-                .find(|&home| !self.arrays[home].is_attached && !self.is_permanently_unavailable(home)),
+            Some(_) => self.find_unconfirmed_array(),
         }
     }
 
@@ -306,20 +281,17 @@ impl<C> VolumeState<C> {
         error
     }
 
-    /// Fails every open and future operation, and wipes every sector in memory.
-    pub(super) fn fail_volume(&mut self, error: VolumeError) {
-        let error_after_send = match error {
-            VolumeError::Fenced { epoch } => VolumeError::OutcomeUnknown(UnknownCause::Fenced { epoch }),
-            VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }) => {
-                VolumeError::OutcomeUnknown(UnknownCause::InactiveVolume { lifecycle })
-            }
-            _ => error.clone(),
-        };
+    pub(super) fn fail_open_operations(&mut self, error: &VolumeError) {
         for id in self.scheduler.list_oldest_first() {
             let is_sent = self.scheduler[id].is_sent;
-            self.fail_operation(id, if is_sent { &error_after_send } else { &error }.clone());
+            self.fail_operation(id, if is_sent { convert_error_after_send(error) } else { error.clone() });
         }
-        self.complete_lifecycle_call(Err(error_after_send));
+    }
+
+    /// Fails every open and future operation, and wipes every sector in memory.
+    pub(super) fn fail_volume(&mut self, error: VolumeError) {
+        self.fail_open_operations(&error);
+        self.complete_lifecycle_call(Err(convert_error_after_send(&error)));
         self.status = VolumeStatus::Failed(self.convert_attach_error(error));
         self.arrays.fill_with(ArrayState::default);
         self.sectors = SectorTable::new(0, &self.config);
@@ -328,7 +300,17 @@ impl<C> VolumeState<C> {
         self.preload = Preload::default();
         // A writer would otherwise keep its plaintext, and repeat its request to attach until it fences the owner.
         self.commands = (0..self.arrays.len()).map(|array| (array, ArrayCommand::Stop)).collect();
-        self.requested_confirmations.clear();
+        self.is_confirmation_requested = false;
         self.expiry_deadline = None;
+    }
+}
+
+fn convert_error_after_send(error: &VolumeError) -> VolumeError {
+    match *error {
+        VolumeError::Fenced { epoch } => VolumeError::OutcomeUnknown(UnknownCause::Fenced { epoch }),
+        VolumeError::InvalidArgument(InvalidArgument::InactiveVolume { lifecycle }) => {
+            VolumeError::OutcomeUnknown(UnknownCause::InactiveVolume { lifecycle })
+        }
+        _ => error.clone(),
     }
 }

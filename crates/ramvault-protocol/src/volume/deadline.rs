@@ -10,7 +10,7 @@ impl<C> VolumeState<C> {
     pub fn check_deadline(&self, now: Timestamp, deadline: Option<Timestamp>) -> Result<(), VolumeError> {
         match deadline {
             Some(deadline) if deadline <= now => Err(VolumeError::Unavailable(
-                self.describe_timeout_after(self.layout.get_leading_array(), Duration::ZERO),
+                self.describe_timeout_after(self.layout.cache_array(), Duration::ZERO),
             )),
             _ => Ok(()),
         }

@@ -36,20 +36,17 @@ impl<C> VolumeState<C> {
     }
 
     /// Every older value is now overwritten or released by an entry that was already sent. The
-    /// deciding array's empty entry is also the operation's confirmation.
+    /// cache array's empty entry is also the operation's confirmation.
     pub(super) fn wait_for_stable(&mut self, id: OperationId) -> Result<(), VolumeError> {
         let key = self.scheduler[id].targets[0].entry;
-        let (home, deciding) = (self.sectors[key].location.home, self.get_deciding_array(id));
+        let (home, cache) = (self.sectors[key].location.home, self.layout.cache_array());
         self.check_write_limit(home)?;
         self.check_stable_wait_limit(home)?;
-        self.check_stable_wait_limit(deciding)?;
+        self.check_stable_wait_limit(cache)?;
         self.write_back_sector(key);
         self.sectors.wipe_released_bodies();
         self.send_stable_wait(home, id);
-        if deciding != home {
-            self.send_stable_wait(deciding, id);
-        }
-        self.wait_for_home_quorum(id);
+        self.send_stable_wait(cache, id);
         self.wait_for_target_erasure(id, self.sectors[key].sector);
         self.scheduler[id].step = Step::Complete(Ok(Outcome::Erased));
         Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 use thiserror::Error;
 
 use super::{ArrayName, VolumeVersion};
-use crate::{Epoch, Lifecycle, MemberStates, Slot, SlotSet, Unavailability};
+use crate::{Epoch, Lifecycle, MemberStates, Unavailability};
 
 /// After every variant but `OutcomeUnknown`, the operation had no effect and never will.
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -37,44 +37,26 @@ pub enum UnavailableCause {
     AttachTimeout { array: ArrayName, timeout: Duration, members: MemberStates },
     #[error("{array}: the operation did not finish within {timeout:?} ({members})")]
     Timeout { array: ArrayName, timeout: Duration, members: MemberStates },
-    /// Only without a cache array. It lasts for this attachment.
-    #[error(
-        "{array} seemed lost during the attach, and belongs to a signer with epoch {epoch}; attach again"
-    )]
-    OtherOwner { array: ArrayName, epoch: Epoch },
     /// Only from an attach, which has fenced nobody.
     #[error(
         "line {index} of the cache array is unreadable, and the connected signer may have its only copy; keep that signer running"
     )]
     UnreadableLine { index: u32 },
-    /// Only without a cache array. The sector's own home is not lost.
-    #[error(
-        "{array} is lost, which leaves a volume without a cache array no quorum of homes; attach again to read the other homes"
-    )]
-    HomeQuorumLost { array: ArrayName },
-    /// Only from a write without a cache array. The sector stays readable.
-    #[error(
-        "{array} is lost, which leaves a volume without a cache array no quorum of homes, so it is read-only"
-    )]
-    ReadOnly { array: ArrayName },
 }
 
 impl UnavailableCause {
     pub fn get_array(&self) -> ArrayName {
         match *self {
-            Self::Array { array, .. }
-            | Self::AttachTimeout { array, .. }
-            | Self::Timeout { array, .. }
-            | Self::HomeQuorumLost { array }
-            | Self::ReadOnly { array }
-            | Self::OtherOwner { array, .. } => array,
+            Self::Array { array, .. } | Self::AttachTimeout { array, .. } | Self::Timeout { array, .. } => {
+                array
+            }
             Self::UnreadableLine { .. } => ArrayName::Cache,
         }
     }
 
     /// See [`Unavailability::is_lost`].
     pub fn is_lost(&self) -> bool {
-        matches!(self, Self::Array { cause, .. } if cause.is_lost()) || matches!(self, Self::ReadOnly { .. })
+        matches!(self, Self::Array { cause, .. } if cause.is_lost())
     }
 }
 
@@ -126,18 +108,11 @@ pub enum InvalidArgument {
     BatchLength { actual: usize, limit: usize },
     #[error("the batch lists sector {sector} twice")]
     DuplicateSector { sector: u64 },
-    #[error("a batch can span home arrays only on a volume with a cache array")]
-    BatchAcrossHomes,
     #[error("sector {sector} has version {actual}, which is older than the requested version {requested}")]
     VersionNotWritten { sector: u64, requested: VolumeVersion, actual: VolumeVersion },
     /// The credential is that of a volume that serves no signer.
     #[error("the volume is {lifecycle}{}", get_advice(*lifecycle))]
     InactiveVolume { lifecycle: Lifecycle },
-    #[error(
-        "slots {:?} of {array} speak only protocol version 1 or 2, which has no safe retirement; upgrade them first",
-        Vec::from_iter(slots.iter().map(Slot::index))
-    )]
-    OutdatedMembers { array: ArrayName, slots: SlotSet },
     #[error("a migration failed during its cutover, and may have retired the volume; run `ramvault migrate`")]
     UnfinishedCutover,
 }

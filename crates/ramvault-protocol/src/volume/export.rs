@@ -157,7 +157,6 @@ impl<C> VolumeState<C> {
         if self.export.is_some() || self.lifecycle_change.is_some() {
             return Err(VolumeError::Overloaded(Overload::LifecycleChange));
         }
-        self.check_member_versions(|members| members.version_1.union(members.version_2))?;
         self.commands.extend((0..self.arrays.len()).map(|array| (array, ArrayCommand::AnnounceExport)));
         self.export = Some(Box::default());
         Ok(())

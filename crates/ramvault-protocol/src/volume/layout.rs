@@ -49,23 +49,23 @@ pub struct HomeLocation {
 pub struct VolumeLayout {
     capacity: u32,
     home_count: u32,
-    line_count: Option<u32>,
+    line_count: u32,
     body_bytes: usize,
     hasher: SipHasher13,
 }
 
 impl VolumeLayout {
-    /// `line_count` is the cache array's `sector_count`, if there is one. Every signer of a volume
+    /// `line_count` is the cache array's `sector_count`. Every signer of a volume
     /// must pass the same `placement_key`. It only balances load, so it need not be secret.
     pub fn new(
         capacity: u64,
         home_count: usize,
-        line_count: Option<u32>,
+        line_count: u32,
         body_bytes: usize,
         placement_key: [u8; 16],
     ) -> Result<Self, LayoutError> {
         let (capacity, home_count) = validate_shape(capacity, home_count)?;
-        if line_count == Some(0) {
+        if line_count == 0 {
             return Err(LayoutError::NoLines);
         }
         let hasher = SipHasher13::new_with_key(&placement_key);
@@ -80,7 +80,7 @@ impl VolumeLayout {
         self.home_count as usize
     }
 
-    pub fn line_count(&self) -> Option<u32> {
+    pub fn line_count(&self) -> u32 {
         self.line_count
     }
 
@@ -89,21 +89,11 @@ impl VolumeLayout {
     }
 
     pub fn array_count(&self) -> usize {
-        self.home_count() + usize::from(self.line_count.is_some())
+        self.home_count() + 1
     }
 
-    pub fn cache_array(&self) -> Option<usize> {
-        self.line_count.map(|_| self.home_count())
-    }
-
-    /// The array whose owner may serve the sectors of `home`, and which gives their confirmations.
-    pub fn get_deciding_array(&self, home: usize) -> usize {
-        self.cache_array().unwrap_or(home)
-    }
-
-    /// The array whose record orders migrations: the cache array, or home 0 without one.
-    pub fn get_leading_array(&self) -> usize {
-        self.get_deciding_array(0)
+    pub fn cache_array(&self) -> usize {
+        self.home_count()
     }
 
     pub fn get_array_name(&self, array: usize) -> ArrayName {
@@ -138,7 +128,7 @@ impl VolumeLayout {
     /// A home with this many lines gets no more: twice its share, but never over half the cache
     /// if there are other homes.
     pub(super) fn compute_line_quota(&self) -> usize {
-        let line_count = self.line_count.unwrap_or(0) as usize;
+        let line_count = self.line_count as usize;
         match self.home_count() {
             1 => line_count,
             home_count => (2 * line_count).div_ceil(home_count.max(4)),
@@ -148,7 +138,7 @@ impl VolumeLayout {
     /// The lines that only one home can take, so that no number of lost homes can pin all lines. The
     /// others are at least half of the cache, and a whole batch.
     pub(super) fn compute_reserved_line_count(&self) -> usize {
-        let line_count = self.line_count.unwrap_or(0) as usize;
+        let line_count = self.line_count as usize;
         (line_count / 2).min(line_count.saturating_sub(super::MAX_BATCH_SECTORS)) / self.home_count()
     }
 }

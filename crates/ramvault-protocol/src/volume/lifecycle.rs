@@ -1,6 +1,4 @@
 //! Attaches for a migration, and changes the lifecycle of every array.
-//!
-//! Without a cache array a signer can attach some homes alone, so each home must refuse by itself.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,7 +7,7 @@ use super::{
     InvalidArgument, Outcome, Overload, UnknownCause, VolumeConfig, VolumeError, VolumeLayout, VolumeState,
     VolumeStatus, WriteRouting,
 };
-use crate::{ArrayCommand, Epoch, Lifecycle, MemberStates, SlotSet, Timestamp};
+use crate::{ArrayCommand, Epoch, Lifecycle, Timestamp};
 
 /// A writer stops asking its members for a lifecycle unless the command is repeated.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(250);
@@ -55,7 +53,7 @@ impl<C> LifecycleChange<C> {
 }
 
 impl<C> VolumeState<C> {
-    /// Starts an attach that begins with the leading array, so that it orders all migrations. A condition may omit
+    /// Starts an attach that begins with the cache array, so that it orders all migrations. A condition may omit
     /// that array only if the volume has begun to retire, which has decided its successor.
     ///
     /// Until it activates the volume, it writes directly and caches nothing, so that a read verifies the members.
@@ -65,7 +63,7 @@ impl<C> VolumeState<C> {
         condition: AttachCondition,
         now: Timestamp,
     ) -> Self {
-        let mut arrays = [layout.get_leading_array()].into_iter().chain(0..layout.home_count());
+        let mut arrays = [layout.cache_array()].into_iter().chain(0..layout.home_count());
         let array =
             arrays.find(|&array| condition.lifecycles[array].is_some()).expect("an array has answered");
         let mut state = Self::new(layout, config.clone(), now);
@@ -132,12 +130,11 @@ impl<C> VolumeState<C> {
             return;
         }
         let command = ArrayCommand::ChangeLifecycle(change.lifecycle);
-        self.attach_unretired_homes();
         self.commands.extend(arrays.into_iter().map(|array| (array, command.clone())));
     }
 
     fn get_first_array(&self) -> usize {
-        self.attach.first_array.unwrap_or(self.layout.get_leading_array())
+        self.attach.first_array.unwrap_or(self.layout.cache_array())
     }
 
     fn check_lifecycle_change(&self, lifecycle: Lifecycle) -> Result<(), VolumeError> {
@@ -148,21 +145,7 @@ impl<C> VolumeState<C> {
             let is_repetition = change.lifecycle == lifecycle && change.caller.is_none();
             return is_repetition.then_some(()).ok_or(VolumeError::Overloaded(Overload::LifecycleChange));
         }
-        self.check_member_versions(|members| members.version_1)
-    }
-
-    pub(super) fn check_member_versions(
-        &self,
-        get_outdated_slots: fn(MemberStates) -> SlotSet,
-    ) -> Result<(), VolumeError> {
-        match self.arrays.iter().position(|array| !get_outdated_slots(array.members).is_empty()) {
-            Some(index) => {
-                let (array, slots) =
-                    (self.layout.get_array_name(index), get_outdated_slots(self.arrays[index].members));
-                Err(InvalidArgument::OutdatedMembers { array, slots }.into())
-            }
-            None => Ok(()),
-        }
+        Ok(())
     }
 
     pub(super) fn handle_lifecycle_changed(&mut self, array: usize) {
@@ -209,7 +192,7 @@ impl<C> VolumeState<C> {
         let array = change.remaining_arrays.get(&first_array).or(change.remaining_arrays.first());
         let array = *array.expect("a change without remaining arrays has finished");
         // No signer attaches or confirms without the cache array, so a lost home need not retire.
-        let has_changed_cache = self.layout.cache_array().is_some_and(|cache| cache != array);
+        let has_changed_cache = self.layout.cache_array() != array;
         let has_changed_required_arrays = (self.attach.condition.as_ref()).is_some_and(|condition| {
             change.remaining_arrays.iter().all(|&array| condition.lifecycles[array].is_none())
         });

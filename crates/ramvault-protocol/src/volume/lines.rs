@@ -127,7 +127,7 @@ impl<C> VolumeState<C> {
         *dirty_count -= 1;
         self.lines.free_reserved_count += usize::from(*dirty_count < self.lines.reserved_count);
         self.lines.dirty_count -= 1;
-        let cache = self.layout.get_deciding_array(self.sectors[key].location.home);
+        let cache = self.layout.cache_array();
         let line = self.sectors[key].line.take().expect("the sector has a line");
         self.sectors[key].release_token = self.get_next_position(cache).token;
         self.add_open_write(cache, key, WriteKind::Release);
@@ -136,13 +136,7 @@ impl<C> VolumeState<C> {
         self.lines.free_lines.push(line);
         releases.push((line, None));
         if releases.len() == MAX_BATCH_SECTORS {
-            self.send_releases(std::mem::take(releases));
-        }
-    }
-
-    pub(super) fn send_releases(&mut self, releases: ArrayWrites) {
-        if let Some(cache) = self.layout.cache_array() {
-            self.send_writes(cache, releases);
+            self.send_writes(cache, std::mem::take(releases));
         }
     }
 }

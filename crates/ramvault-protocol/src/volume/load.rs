@@ -39,7 +39,7 @@ impl<C> VolumeState<C> {
     /// Returns the array and the index. They cannot change while the sector's value is not in memory.
     fn find_value_location(&self, key: EntryKey) -> (usize, SectorIndex) {
         let HomeLocation { home, index } = self.sectors[key].location;
-        self.layout.cache_array().zip(self.sectors[key].line).unwrap_or((home, index))
+        self.sectors[key].line.map_or((home, index), |line| (self.layout.cache_array(), line))
     }
 
     /// Like `set_value`, for a value that was read, and so is committed.

@@ -151,7 +151,7 @@ impl<C> VolumeState<C> {
     fn may_exceed_paused_write_limit(&self) -> bool {
         self.scheduler.get_open_count() > self.get_paused_write_limit()
             && ((0..self.layout.home_count()).any(|home| self.is_home_stalled(home))
-                || self.layout.cache_array().is_some_and(|cache| self.has_long_pause(cache)))
+                || self.has_long_pause(self.layout.cache_array()))
     }
 
     /// Fails the newest writes that wait for a stalled array, so that half of `max_open_operations` remain for others.
@@ -162,7 +162,7 @@ impl<C> VolumeState<C> {
         // Otherwise the lists would keep every write that has failed here until the next timeout.
         self.remove_closed_waiters();
         let (max_count, blocked_writes) = (self.get_paused_write_limit(), self.list_blocked_writes());
-        let paused_cache = self.layout.cache_array().filter(|&cache| self.has_long_pause(cache));
+        let paused_cache = Some(self.layout.cache_array()).filter(|&cache| self.has_long_pause(cache));
         let find_paused_array = |id: OperationId| {
             let key = self.iter_locked_entries(id).find(|&key| {
                 self.is_home_stalled(self.sectors[key].location.home)

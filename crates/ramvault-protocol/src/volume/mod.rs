@@ -8,7 +8,7 @@
 //! 3. A sector stays in memory while it has a line, an uncommitted write or release, or a read in
 //!    flight. So the home copy of a sector that is not in memory is its newest value.
 //! 4. A result that reveals a sector's value or version waits for that value's commit, and for
-//!    proof that this writer owned the sector's deciding array after the operation began.
+//!    proof that this writer owned the cache array after the operation began.
 
 mod admission;
 mod array;
@@ -20,7 +20,6 @@ mod erase;
 mod error;
 mod export;
 mod header;
-mod home_quorum;
 mod layout;
 mod lifecycle;
 mod lines;

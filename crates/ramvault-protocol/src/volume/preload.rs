@@ -67,7 +67,7 @@ impl<C> VolumeState<C> {
 
     /// Returns whether it made progress.
     fn preload_lines(&mut self) -> bool {
-        let is_possible = self.layout.cache_array().is_some_and(|cache| self.can_preload_from(cache));
+        let is_possible = self.can_preload_from(self.layout.cache_array());
         // The replies would delay acknowledgments, and under load a line is soon read for its use or its eviction.
         let should_yield = self.awaited_write_count > 0 && !self.config.keep_volume_in_memory;
         if self.preload.lines.is_empty() || !is_possible || should_yield {
@@ -128,7 +128,7 @@ impl<C> VolumeState<C> {
         if !should_retry {
             return;
         }
-        if Some(array) == self.layout.cache_array() {
+        if array == self.layout.cache_array() {
             return self.preload.add_line(VolumeVersion::UNWRITTEN, entry.sector);
         }
         match self.preload.cursors.iter_mut().find(|cursor| cursor.home == array) {

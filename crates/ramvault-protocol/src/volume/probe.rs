@@ -38,7 +38,7 @@ impl<C> VolumeState<C> {
         }
         if self.needs_takeover_checks() && !std::mem::replace(&mut self.attach.has_takeover_checks, true) {
             self.commands.extend((0..self.layout.home_count()).map(|home| (home, ArrayCommand::CheckPeers)));
-            self.commands.extend(self.layout.cache_array().map(|cache| (cache, ArrayCommand::QueryOwner)));
+            self.commands.push_back((self.layout.cache_array(), ArrayCommand::QueryOwner));
         }
         self.finish_probe_if_complete();
     }
@@ -49,7 +49,7 @@ impl<C> VolumeState<C> {
 
     /// The connected signer can use a home whose members do not reach each other, but no successor can attach it.
     fn is_peer_check_pending(&self, array: usize) -> bool {
-        Some(array) != self.layout.cache_array()
+        array != self.layout.cache_array()
             && self.attach.has_takeover_checks
             && self.is_signer_connected()
             && self.arrays[array].probe.is_none_or(|probe| probe.has_peer_quorum != Some(true))
@@ -85,7 +85,7 @@ impl<C> VolumeState<C> {
 
     /// An unreadable label fails the attach, and the connected signer may have the only copy of that line.
     fn is_label_check_pending(&self, array: usize) -> bool {
-        Some(array) == self.layout.cache_array()
+        array == self.layout.cache_array()
             && self.attach.purpose != Purpose::Probe
             && self.is_signer_connected()
             && self.arrays[array]
@@ -147,57 +147,41 @@ impl<C> VolumeState<C> {
             || (is_cut_off && !self.is_activation_pending(array))
     }
 
-    /// Returns the array that decides the epoch: the cache array, or else the first home that is not lost.
-    fn find_first_array(&self) -> usize {
-        let may_answer = |&home: &usize| !self.is_permanently_unavailable(home);
-        self.layout.cache_array().or_else(|| (0..self.arrays.len()).find(may_answer)).unwrap_or(0)
-    }
-
-    fn iter_probes(&self) -> impl Iterator<Item = ArrayProbe> {
-        let deciding_arrays =
-            self.layout.cache_array().map_or(0..self.arrays.len(), |cache| cache..cache + 1);
-        self.arrays[deciding_arrays].iter().filter_map(|state| state.probe).filter(|probe| probe.is_reachable)
+    fn get_cache_probe(&self) -> Option<ArrayProbe> {
+        self.arrays[self.layout.cache_array()].probe.filter(|probe| probe.is_reachable)
     }
 
     fn is_signer_connected(&self) -> bool {
-        self.iter_probes().any(|probe| probe.is_owner_connected)
+        self.get_cache_probe().is_some_and(|probe| probe.is_owner_connected)
     }
 
     /// Returns an array that holds the attach back.
     pub(super) fn find_unreachable_array(&self) -> Option<usize> {
-        if let Some(array) = self.find_unretired_array() {
-            return Some(array);
-        }
-        let first_array = self.find_first_array();
-        let is_in_use =
-            self.iter_probes().any(|probe| probe.is_owner_connected && !probe.is_owner_unreported);
-        if !self.is_reachable(first_array)
-            || self.is_importing(first_array)
-            || (is_in_use && !self.config.may_fence_signer)
+        let cache = self.layout.cache_array();
+        if !self.is_reachable(cache)
+            || self.is_importing(cache)
+            || (self.is_signer_connected() && !self.config.may_fence_signer)
         {
-            return Some(first_array);
-        }
-        let mut arrays = 0..self.arrays.len();
-        if self.layout.cache_array().is_none() {
-            // A predecessor could go on serving any home that is left out, and that home may have the highest epoch.
-            return arrays.find(|&home| !self.is_reachable(home) && !self.is_permanently_unavailable(home));
+            return Some(cache);
         }
         let needs_all_arrays = self.attach.purpose == Purpose::Probe || self.is_signer_connected();
-        arrays.find(|&array| needs_all_arrays && !self.is_reachable(array) && !self.is_out_of_service(array))
+        (0..cache)
+            .find(|&array| needs_all_arrays && !self.is_reachable(array) && !self.is_out_of_service(array))
     }
 
     pub(super) fn finish_probe_if_complete(&mut self) {
+        let cache = self.layout.cache_array();
         let is_probing = self.status == VolumeStatus::Attaching
             && self.attach.first_array.is_none()
             && self.attach.purpose != Purpose::Survey;
         // A request for ownership could arrive just after the activation of this array, and before that of the homes.
-        if is_probing && self.is_importing(self.find_first_array()) {
-            self.commands.push_back((self.find_first_array(), ArrayCommand::CheckLifecycle));
+        if is_probing && self.is_importing(cache) {
+            self.commands.push_back((cache, ArrayCommand::CheckLifecycle));
         }
         if !is_probing || self.find_unreachable_array().is_some() {
             return;
         }
-        let epoch = self.iter_probes().map(|probe| probe.epoch).max().unwrap_or_default();
+        let epoch = self.get_cache_probe().unwrap_or_default().epoch;
         if self.attach.purpose == Purpose::Probe {
             let unavailable_arrays = (0..self.arrays.len()).filter(|&array| !self.is_reachable(array));
             self.status = VolumeStatus::Probed(ProbeReport {
@@ -209,13 +193,8 @@ impl<C> VolumeState<C> {
             });
             return;
         }
-        let first_array = self.find_first_array();
-        if self.layout.cache_array().is_none() && first_array != 0 {
-            // A signer of protocol version 1 confirms every read on home 0, so only home 0 can fence it.
-            self.commands.extend((1..self.arrays.len()).map(|home| (home, ArrayCommand::SpareVersion1Owner)));
-        }
         let min_epoch = epoch.saturating_add(1);
-        (self.attach.first_array, self.attach.requested_epoch) = (Some(first_array), Some(min_epoch));
-        self.commands.push_back((first_array, ArrayCommand::AttachFirst { min_epoch }));
+        (self.attach.first_array, self.attach.requested_epoch) = (Some(cache), Some(min_epoch));
+        self.commands.push_back((cache, ArrayCommand::AttachFirst { min_epoch }));
     }
 }

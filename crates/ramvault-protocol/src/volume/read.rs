@@ -38,60 +38,48 @@ impl<C> VolumeState<C> {
     ) {
         self.wait_for_commit(self.sectors[key].last_write, id);
         self.wait_for_confirmation(id);
-        self.wait_for_home_quorum(id);
         self.release_locks(id);
         self.scheduler[id].step = Step::Complete(result);
-    }
-
-    /// Without a cache array, the sectors of an operation share a home.
-    pub(super) fn get_deciding_array(&self, id: OperationId) -> usize {
-        self.layout.get_deciding_array(self.sectors[self.scheduler[id].targets[0].entry].location.home)
     }
 
     /// The operation takes the *next* token: one already sent could have been answered before the
     /// operation began.
     fn request_confirmation(&mut self, id: OperationId) {
         if self.scheduler[id].confirmation_token == 0 {
-            self.scheduler[id].confirmation_token = self.get_next_confirmation_token(id);
-            self.request_next_confirmation(self.get_deciding_array(id));
+            self.scheduler[id].confirmation_token = self.get_next_confirmation_token();
+            self.is_confirmation_requested = true;
         }
     }
 
-    pub(super) fn get_next_confirmation_token(&self, id: OperationId) -> u64 {
-        self.arrays[self.get_deciding_array(id)].confirmations.get_last_token() + 1
-    }
-
-    fn request_next_confirmation(&mut self, array: usize) {
-        if !self.requested_confirmations.contains(&array) {
-            self.requested_confirmations.push(array);
-        }
+    pub(super) fn get_next_confirmation_token(&self) -> u64 {
+        self.arrays[self.layout.cache_array()].confirmations.get_last_token() + 1
     }
 
     /// Blocks the operation unless a confirmation shows that it began before any successor attached. The operations
     /// in one lock queue share it.
     pub(super) fn wait_for_first_confirmation(&mut self, id: OperationId) {
-        let (array, token) = (self.get_deciding_array(id), self.scheduler[id].first_confirmation_token);
-        if token == self.get_next_confirmation_token(id) {
-            self.request_next_confirmation(array);
-        }
-        self.arrays[array].confirmations.wait_for(token, id, &mut self.scheduler);
+        let token = self.scheduler[id].first_confirmation_token;
+        self.is_confirmation_requested |= token == self.get_next_confirmation_token();
+        self.arrays[self.layout.cache_array()].confirmations.wait_for(token, id, &mut self.scheduler);
     }
 
     pub(super) fn wait_for_confirmation(&mut self, id: OperationId) {
         self.request_confirmation(id);
-        let (array, token) = (self.get_deciding_array(id), self.scheduler[id].confirmation_token);
-        self.arrays[array].confirmations.wait_for(token, id, &mut self.scheduler);
+        let token = self.scheduler[id].confirmation_token;
+        self.arrays[self.layout.cache_array()].confirmations.wait_for(token, id, &mut self.scheduler);
     }
 
     pub(super) fn poll_confirmation(&mut self) -> Option<(usize, ArrayCommand)> {
-        let limit = self.config.max_open_confirmations.max(1);
-        let has_capacity = |&array: &usize| {
-            !Cap::OpenConfirmations.mark_if(self.arrays[array].confirmations.get_open_count() >= limit)
-        };
-        let index = self.requested_confirmations.iter().position(has_capacity)?;
-        let array = self.requested_confirmations.swap_remove(index);
+        let (cache, limit) = (self.layout.cache_array(), self.config.max_open_confirmations.max(1));
+        let state = &mut self.arrays[cache];
+        if !self.is_confirmation_requested
+            || Cap::OpenConfirmations.mark_if(state.confirmations.get_open_count() >= limit)
+        {
+            return None;
+        }
+        self.is_confirmation_requested = false;
         self.counters.confirmation_count += 1;
-        self.arrays[array].record_read_start(self.now);
-        Some((array, ArrayCommand::Confirm { token: self.arrays[array].confirmations.issue_token() }))
+        state.record_read_start(self.now);
+        Some((cache, ArrayCommand::Confirm { token: state.confirmations.issue_token() }))
     }
 }

@@ -34,24 +34,21 @@ impl<C> VolumeState<C> {
     }
 
     fn route_write(&mut self, id: OperationId) -> Result<Option<usize>, VolumeError> {
+        let cache = self.layout.cache_array();
         self.scheduler[id].is_waiting_for_lines = false;
         // The operation may have waited since its admission. A refusal now is still certain.
-        self.check_availability(self.get_deciding_array(id))?;
+        self.check_availability(cache)?;
         for target in &self.scheduler[id].targets {
             self.check_availability(self.sectors[target.entry].location.home)?;
         }
-        if self.layout.cache_array().is_some()
-            && !self.should_bypass_cache(id)
-            && !self.scheduler[id].is_routed_to_home
-        {
+        if !self.should_bypass_cache(id) && !self.scheduler[id].is_routed_to_home {
             self.record_line_demand(id);
         }
         let targets = &self.scheduler[id].targets;
-        let Some(cache) = self.layout.cache_array().filter(|&cache| !self.should_write_directly(id, cache))
-        else {
+        if self.should_write_directly(id, cache) {
             let home = self.sectors[targets[0].entry].location.home;
             return self.check_write_limit(home).map(|()| Some(home));
-        };
+        }
 
         self.check_write_limit(cache)?;
         for target in targets.iter().filter(|target| target.is_discard) {

@@ -50,10 +50,8 @@ pub(super) struct OpenOperation<C> {
     pub step: Step,
     /// The token of a confirmation that was requested after the operation began; 0 if none was.
     pub confirmation_token: u64,
-    /// The token of the deciding array's first confirmation after the operation began.
+    /// The token of the cache array's first confirmation after the operation began.
     pub first_confirmation_token: u64,
-    /// The home quorum's first round after the operation began; 0 if it needs none.
-    pub quorum_round: u64,
     /// Whether it owns, or is queued for, the lock of each target.
     pub has_locks: bool,
     pub is_waiting_for_lines: bool,
@@ -102,7 +100,6 @@ impl<C> Scheduler<C> {
             step,
             confirmation_token: 0,
             first_confirmation_token: 0,
-            quorum_round: 0,
             has_locks: false,
             is_waiting_for_lines: false,
             is_routed_to_home: false,

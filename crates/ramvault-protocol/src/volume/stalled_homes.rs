@@ -72,8 +72,7 @@ impl<C> VolumeState<C> {
         match access {
             SectorAccess::Read if has_line => false,
             SectorAccess::Read => {
-                let needs_answer =
-                    self.layout.cache_array().is_none() || entry.is_none_or(|entry| entry.value.is_none());
+                let needs_answer = entry.is_none_or(|entry| entry.value.is_none());
                 !is_attached
                     || self.has_uncommitted_write(sector as u32)
                     || (needs_answer && self.has_stalled_reads(home))

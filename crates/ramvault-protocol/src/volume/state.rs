@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::array::ArrayState;
 use super::attach::{AttachProgress, Purpose};
 use super::export::Export;
-use super::home_quorum::HomeQuorum;
 use super::lifecycle::LifecycleChange;
 use super::lines::LinePool;
 use super::prefetch::PREFETCH_DISTANCE;
@@ -83,9 +82,8 @@ pub struct VolumeState<C> {
     pub(super) scheduler: Scheduler<C>,
     /// The errors of the updates that failed while their functions ran, at most `max_open_operations`.
     pub(super) update_errors: BTreeMap<OperationId, VolumeError>,
-    /// The arrays from which an operation needs a confirmation that has not been sent.
-    pub(super) requested_confirmations: Vec<usize>,
-    pub(super) home_quorum: HomeQuorum,
+    /// Whether an operation needs a confirmation that has not been sent.
+    pub(super) is_confirmation_requested: bool,
     /// The loads that operations have started. The background load and eviction have their own limits.
     pub(super) open_load_count: usize,
     /// The sectors that read as `Corrupt`. Their next write goes to the home at once, which ends its damage.
@@ -114,7 +112,7 @@ impl<C> VolumeState<C> {
         let expected_entry_count =
             if config.keep_volume_in_memory { usize::MAX } else { config.read_cache_sectors }
                 .saturating_add(config.max_open_operations)
-                .saturating_add(layout.line_count().unwrap_or(0) as usize)
+                .saturating_add(layout.line_count() as usize)
                 .min(layout.capacity() as usize);
         Self {
             status: VolumeStatus::Attaching,
@@ -132,8 +130,7 @@ impl<C> VolumeState<C> {
             preload: Preload::new(&layout, &config),
             scheduler: Scheduler::new(),
             update_errors: BTreeMap::new(),
-            requested_confirmations: Vec::new(),
-            home_quorum: HomeQuorum::default(),
+            is_confirmation_requested: false,
             open_load_count: 0,
             corrupt_sectors: SectorSet::default(),
             awaited_write_count: 0,
@@ -217,13 +214,12 @@ impl<C> VolumeState<C> {
             ArrayEvent::LifecycleChanged => self.handle_lifecycle_changed(array),
             ArrayEvent::WrongLifecycle(lifecycle) => self.handle_inactive_array(array, lifecycle),
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
-            ArrayEvent::Fenced { epoch } => self.handle_fenced(array, epoch),
             ArrayEvent::Committed { .. } | ArrayEvent::MajoritySealed => {}
+            ArrayEvent::Fenced { epoch } => self.fail_volume(VolumeError::Fenced { epoch }),
             ArrayEvent::Acknowledged { token } => self.handle_commit(array, token),
             ArrayEvent::Confirmed { token } => {
                 self.arrays[array].confirmations.advance_to(token, &mut self.scheduler);
                 self.arrays[array].restart_read_silence(self.now);
-                self.handle_quorum_confirmation(array, token);
             }
             ArrayEvent::Stable { token } => {
                 self.arrays[array].stable_waits.advance_to(token, &mut self.scheduler)
@@ -245,7 +241,6 @@ impl<C> VolumeState<C> {
                 self.fail_lock_holders_if_unavailable(array);
                 self.finish_probe_if_complete();
                 self.finish_attach_if_complete();
-                self.fail_operations_without_home_quorum();
             }
         }
         if is_answer {
@@ -257,7 +252,6 @@ impl<C> VolumeState<C> {
 
     pub fn poll_command(&mut self) -> Option<(usize, ArrayCommand)> {
         self.wake_line_waiters();
-        self.start_quorum_round();
         self.commands.pop_front().or_else(|| self.poll_confirmation())
     }
 

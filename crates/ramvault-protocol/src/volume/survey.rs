@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use super::attach::Purpose;
 use super::{UnavailableCause, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus};
-use crate::{Epoch, Lifecycle, LifecycleHistory, SlotSet, Timestamp};
+use crate::{Epoch, Lifecycle, LifecycleHistory, Timestamp};
 
-/// How long the members beyond a read quorum get to answer, and so to show their protocol version.
-/// An array that seems out of service gets as long to prove otherwise.
+/// How long an array that seems out of service gets to prove otherwise.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// One array, as a read quorum reported it. It may have changed since.
@@ -16,14 +15,10 @@ pub struct ArraySurvey {
     pub epoch: Epoch,
     pub lifecycle: Lifecycle,
     pub history: LifecycleHistory,
-    /// That of the volume's leading array, which has no survey of its own once it is lost.
+    /// That of the cache array, which has no survey of its own once it is lost.
     pub leading_history: LifecycleHistory,
     pub has_committed_entry: bool,
     pub is_owner_connected: bool,
-    /// The members that speak only protocol version 1, which has no lifecycle.
-    pub version_1_slots: SlotSet,
-    /// The members that speak only protocol version 2, in which a request to retire never expires.
-    pub version_2_slots: SlotSet,
 }
 
 impl<C> VolumeState<C> {
@@ -44,11 +39,9 @@ impl<C> VolumeState<C> {
             epoch: probe.epoch,
             lifecycle: probe.lifecycle,
             history: probe.history,
-            leading_history: self.arrays[self.layout.get_leading_array()].probe.unwrap_or_default().history,
+            leading_history: self.arrays[self.layout.cache_array()].probe.unwrap_or_default().history,
             has_committed_entry: probe.has_committed_entry,
             is_owner_connected: probe.is_owner_connected,
-            version_1_slots: state.members.version_1,
-            version_2_slots: state.members.version_2,
         })
     }
 
@@ -58,10 +51,7 @@ impl<C> VolumeState<C> {
         }
         let mut arrays = 0..self.arrays.len();
         if arrays.clone().all(|array| self.is_reachable(array) || self.is_out_of_service(array)) {
-            let is_complete = arrays.all(|array| {
-                let members = self.arrays[array].members;
-                self.is_reachable(array) && members.get_unreachable_slots().is_empty()
-            });
+            let is_complete = arrays.all(|array| self.is_reachable(array));
             let delay = if is_complete { Duration::ZERO } else { GRACE_PERIOD };
             self.attach.deadline = self.attach.deadline.min(self.now.saturating_add(delay));
         }

@@ -80,7 +80,6 @@ impl<C> VolumeState<C> {
     pub(super) fn remove_closed_waiters(&mut self) {
         let scheduler = &self.scheduler;
         self.lines.waiters.retain(|&id| scheduler.is_open(id));
-        self.home_quorum.rounds.remove_closed_waiters(scheduler);
         for array in &mut self.arrays {
             array.commits.remove_closed_waiters(scheduler);
             array.confirmations.remove_closed_waiters(scheduler);
@@ -101,8 +100,8 @@ impl<C> VolumeState<C> {
             .iter()
             .chain(owner_targets)
             .map(|target| self.sectors[target.entry].location.home);
-        let deciding = self.layout.get_deciding_array(self.sectors[operation.targets[0].entry].location.home);
-        let arrays = [deciding].into_iter().chain(homes).chain(self.list_unconfirmed_homes(operation));
+        let cache = self.layout.cache_array();
+        let arrays = [cache].into_iter().chain(homes);
         let cause = arrays.clone().find_map(|array| {
             self.get_reported_cause(array).or_else(|| {
                 (!self.arrays[array].is_attached).then(|| self.describe_attach_timeout(array, timeout))
@@ -122,7 +121,7 @@ impl<C> VolumeState<C> {
                     state.members.is_healthy(),
                 )
             });
-            self.describe_timeout_after(slowest.unwrap_or(deciding), timeout)
+            self.describe_timeout_after(slowest.unwrap_or(cache), timeout)
         });
         if operation.is_sent {
             VolumeError::OutcomeUnknown(UnknownCause::Timeout(cause))
@@ -141,9 +140,6 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn get_reported_cause(&self, array: usize) -> Option<UnavailableCause> {
-        if let Some(epoch) = self.arrays[array].other_owner_epoch {
-            return Some(UnavailableCause::OtherOwner { array: self.layout.get_array_name(array), epoch });
-        }
         let cause = self.arrays[array].unavailability?;
         Some(UnavailableCause::Array { array: self.layout.get_array_name(array), cause })
     }

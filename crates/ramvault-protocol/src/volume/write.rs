@@ -19,17 +19,12 @@ impl<C> VolumeState<C> {
             && let Some(array) = self.choose_array(id)?
         {
             // A home that the successor has not attached yet would commit a fenced signer's write.
-            if array != self.get_deciding_array(id) {
+            if array != self.layout.cache_array() {
                 self.wait_for_first_confirmation(id);
                 if self.scheduler.is_blocked(id) {
                     self.scheduler[id].is_routed_to_home = true;
                     return Ok(());
                 }
-            }
-            self.check_writable(id)?;
-            self.wait_for_home_quorum(id);
-            if self.scheduler.is_blocked(id) {
-                return Ok(());
             }
             self.send_operation(id, array, self.next_version);
             self.next_version.counter += 1;
@@ -63,7 +58,7 @@ impl<C> VolumeState<C> {
     }
 
     fn send_operation(&mut self, id: OperationId, array: usize, version: VolumeVersion) {
-        let is_cached = Some(array) == self.layout.cache_array();
+        let is_cached = array == self.layout.cache_array();
         let should_bypass_cache = self.should_bypass_cache(id);
         if is_cached {
             self.allocate_lines(id);
@@ -112,8 +107,8 @@ impl<C> VolumeState<C> {
         self.scheduler[id].is_sent = true;
         self.release_locks(id);
         self.wait_for_commit(position, id);
-        // A commit on the deciding array is itself a confirmation.
-        if array != self.get_deciding_array(id) {
+        // A commit on the cache array is itself a confirmation.
+        if !is_cached {
             self.wait_for_confirmation(id);
         }
         self.scheduler[id].step = if is_cached && has_discard {

@@ -98,7 +98,7 @@ impl<C> VolumeState<C> {
 
     /// Open write-backs count toward the headroom. They may be to a silent home, so no write depends on them.
     fn is_short_of_lines(&self) -> bool {
-        let headroom = self.layout.line_count().unwrap_or(0) as usize / HEADROOM_DIVISOR;
+        let headroom = self.layout.line_count() as usize / HEADROOM_DIVISOR;
         let needed_count = if self.lines.waiters.is_empty() { 1 } else { MAX_BATCH_SECTORS };
         let shared_count = self.lines.get_shared_count();
         shared_count < needed_count || shared_count + self.eviction.open_count < headroom
@@ -126,7 +126,7 @@ impl<C> VolumeState<C> {
             let is_pipeline_full = self.eviction.open_count >= full_count;
             let limit = if is_pipeline_full { full_count } else { self.config.write_back_batch_sectors };
             // A batch takes at most a quarter of a home's share, or it would reach the hot sectors.
-            let share = self.layout.line_count().unwrap_or(0) as usize / self.layout.home_count();
+            let share = self.layout.line_count() as usize / self.layout.home_count();
             let limit = limit.min(share / 4).clamp(1, MAX_BATCH_SECTORS);
             if self.eviction.credit < limit && self.lines.waiters.is_empty() {
                 return;

@@ -31,22 +31,20 @@ fn assert_write_commits(world: &mut World, signer: usize, home: usize, arrays: &
 
 #[test]
 fn a_standby_that_misses_a_home_does_not_fence_a_connected_signer() {
-    for line_count in [None, Some(16)] {
-        let mut world = World::new(64, 2, line_count, VolumeConfig::default());
-        let (owner, standby) = start_owner_and_standby(&mut world);
-        let all_arrays = Vec::from_iter(0..world.arrays.len());
-        let reached = Vec::from_iter(all_arrays.iter().copied().filter(|&array| array != 1));
-        world.deliver_event(standby, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
-        world.run_arrays(standby, &reached);
-        world.advance_time(standby, 9 * SECOND);
-        world.run_arrays(standby, &reached);
+    let mut world = create_world(WriteRouting::Automatic);
+    let (owner, standby) = start_owner_and_standby(&mut world);
+    let all_arrays = Vec::from_iter(0..world.arrays.len());
+    let reached = Vec::from_iter(all_arrays.iter().copied().filter(|&array| array != 1));
+    world.deliver_event(standby, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+    world.run_arrays(standby, &reached);
+    world.advance_time(standby, 9 * SECOND);
+    world.run_arrays(standby, &reached);
 
-        let cause = UnavailableCause::Array { array: ArrayName::Home(1), cause: *UNAVAILABILITY };
-        let expected = VolumeStatus::Failed(VolumeError::Unavailable(cause));
-        assert_eq!(world.signers[standby].state.get_status(), &expected);
-        assert!(world.arrays.iter().all(|array| array.owner_epoch == 1));
-        assert_write_commits(&mut world, owner, 1, &all_arrays);
-    }
+    let cause = UnavailableCause::Array { array: ArrayName::Home(1), cause: *UNAVAILABILITY };
+    let expected = VolumeStatus::Failed(VolumeError::Unavailable(cause));
+    assert_eq!(world.signers[standby].state.get_status(), &expected);
+    assert!(world.arrays.iter().all(|array| array.owner_epoch == 1));
+    assert_write_commits(&mut world, owner, 1, &all_arrays);
 }
 
 #[test]
@@ -95,71 +93,9 @@ fn a_probe_reports_the_owner_and_sends_nothing_else() {
 }
 
 #[test]
-fn a_lost_home_does_not_block_an_attach_without_a_cache_array() {
-    let mut world = World::new(64, 2, None, VolumeConfig::default());
-    let signer = world.start_signer();
-    world.deliver_event(signer, 1, create_loss_event());
-    world.run_arrays(signer, &[0]);
-    world.advance_time(signer, 9 * SECOND);
-    let write = world.write(signer, world.find_sectors(0)[0]);
-    world.run_arrays(signer, &[0]);
-    assert!(matches!(world.get_result(write), Some(Ok(_))), "{:?}", world.get_result(write));
-}
-
-#[test]
-fn a_signer_that_keeps_home_0_gets_no_result_from_the_homes_of_its_successor() {
-    let mut world = World::new(64, 3, None, VolumeConfig::default());
-    let (stale, successor) = start_owner_and_standby(&mut world);
-    let sector = world.find_sectors(2)[0];
-    assert_write_commits(&mut world, stale, 2, &[1, 2]);
-
-    // The host only pretends that home 0 is lost.
-    world.deliver_event(successor, 0, create_loss_event());
-    assert_write_commits(&mut world, successor, 2, &[1, 2]);
-    assert!(
-        world.signers[successor].connections[1..].iter().all(|connection| connection.spares_version_1_owner)
-    );
-    let read = world.read(successor, sector);
-    world.run_arrays(successor, &[1, 2]);
-    assert!(matches!(world.get_result(read), Some(Ok(Outcome::Read(value))) if value.version.epoch == 2));
-
-    let read = world.read(stale, sector);
-    world.run_arrays(stale, &[0]);
-    assert_eq!(world.get_result(read), None);
-    world.run_all_arrays(stale);
-    assert_eq!(world.get_result(read), Some(&Err(VolumeError::Fenced { epoch: 2 })));
-}
-
-#[test]
-fn an_attach_without_a_cache_array_ends_only_after_it_has_fenced_every_home_that_answers() {
-    let mut world = World::new(64, 2, None, VolumeConfig::default());
-    let (stale, successor) = start_owner_and_standby(&mut world);
-    world.run_round_trip(successor, 1);
-    world.run_arrays(successor, &[0]);
-    assert_eq!(world.arrays[0].owner_epoch, 2);
-    assert_eq!(world.signers[successor].state.get_status(), &VolumeStatus::Attaching);
-
-    world.run_arrays(successor, &[1]);
-    assert_eq!(world.signers[successor].state.get_status(), &VolumeStatus::Serving { epoch: 2 });
-    let sectors = world.find_sectors(1);
-    let (read, write) = (world.read(stale, sectors[0]), world.write(stale, sectors[1]));
-    world.run_all_arrays(stale);
-    assert_eq!(world.get_result(read), Some(&Err(VolumeError::Fenced { epoch: 2 })));
-    assert_eq!(world.get_result(write), Some(&Err(VolumeError::Fenced { epoch: 2 })));
-}
-
-#[test]
-fn a_home_that_missed_several_signers_does_not_lower_the_epoch() {
-    let mut world = World::new(64, 2, None, VolumeConfig::default());
-    (world.arrays[0].owner_epoch, world.arrays[1].owner_epoch) = (1, 5);
-    let signer = world.attach_signer();
-    assert_eq!(world.signers[signer].state.get_status(), &VolumeStatus::Serving { epoch: 6 });
-}
-
-#[test]
 fn lost_homes_cannot_pin_every_line() {
     let config = VolumeConfig { write_routing: WriteRouting::AlwaysCache, ..VolumeConfig::default() };
-    let (mut world, cache) = (World::new(1024, 4, Some(256), config), 4);
+    let (mut world, cache) = (World::new(1024, 4, 256, config), 4);
     let signer = world.attach_signer();
     // Homes 0 to 2 fail silently, and their lines are never written back.
     for sector in (0..3).flat_map(|home| world.find_sectors(home)).collect::<Vec<_>>() {
@@ -183,33 +119,6 @@ fn an_operation_that_waits_for_its_home_fails_as_soon_as_the_home_is_lost() {
     assert_eq!(world.get_result(read), None);
     world.deliver_event(signer, 1, create_loss_event());
     assert!(matches!(world.get_result(read), Some(Err(VolumeError::Unavailable(cause))) if cause.is_lost()));
-}
-
-#[test]
-fn a_predecessor_whose_home_was_silent_does_not_fence_the_only_signer() {
-    for is_serving_first in [true, false] {
-        let mut world = World::new(64, 3, None, VolumeConfig::default());
-        world.attach_signer();
-        // The predecessor reached only home 0.
-        world.arrays[0].owner_epoch = 2;
-        let signer = world.start_signer();
-        // The host only pretends that home 0 is lost.
-        world.deliver_event(signer, 0, create_loss_event());
-        (1..3).for_each(|home| _ = world.run_round_trip(signer, home));
-        world.run_arrays(signer, if is_serving_first { &[1, 2] } else { &[1] });
-        world.deliver_event(signer, 0, ArrayEvent::Availability(Ok(())));
-        world.run_all_arrays(signer);
-
-        assert_eq!(world.signers[signer].state.get_status(), &VolumeStatus::Serving { epoch: 2 });
-        assert_write_commits(&mut world, signer, 1, &[1, 2]);
-        let write = world.write(signer, world.find_sectors(0)[0]);
-        let Some(Err(VolumeError::Unavailable(cause))) = world.get_result(write) else {
-            panic!("expected a refusal")
-        };
-        assert!(cause.to_string().contains("attach again"), "{cause}");
-        let successor = world.attach_signer();
-        assert_write_commits(&mut world, successor, 0, &[0, 1]);
-    }
 }
 
 #[test]
@@ -237,7 +146,7 @@ fn a_write_that_the_cache_array_acknowledged_is_readable_although_its_home_is_lo
 
 #[test]
 fn a_lost_home_cannot_pin_every_line_of_64() {
-    let mut world = World::new(1024, 2, Some(64), VolumeConfig::default());
+    let mut world = World::new(1024, 2, 64, VolumeConfig::default());
     let signer = world.attach_signer();
     world.write_batch(signer, &world.find_sectors(0)[..64]);
     world.deliver_event(signer, 0, create_loss_event());
@@ -277,20 +186,11 @@ fn a_standby_does_not_fence_a_signer_that_is_still_activating_a_home() {
 }
 
 #[test]
-fn an_attach_that_meets_an_importing_home_after_fencing_reports_its_effect() {
-    // With a cache array, the attach succeeds without that home.
+fn an_attach_that_meets_an_importing_home_after_fencing_succeeds_without_it() {
     let mut world = create_world(WriteRouting::Automatic);
     let standby = start_label_reads(&mut world);
     world.deliver_event(standby, 1, ArrayEvent::WrongLifecycle(IMPORTING));
     assert_write_commits(&mut world, standby, 0, &[0, CACHE]);
-
-    let mut world = World::new(64, 2, None, VolumeConfig::default());
-    let (_, standby) = start_owner_and_standby(&mut world);
-    world.run_round_trip(standby, 1);
-    world.run_arrays(standby, &[0]);
-    world.deliver_event(standby, 1, ArrayEvent::WrongLifecycle(IMPORTING));
-    let status = world.signers[standby].state.get_status();
-    assert!(matches!(status, VolumeStatus::Failed(VolumeError::OutcomeUnknown(_))), "{status:?}");
 }
 
 #[test]
@@ -317,47 +217,10 @@ fn start_label_reads(world: &mut World) -> usize {
     panic!("the standby did not fence the owner");
 }
 
-/// Without a cache array, home 1 gives the successor only `event`, before or after it has answered the probe.
-/// A host that fakes this loss also fakes that of home 0 to the predecessor.
-fn assert_only_one_signer_serves(event: ArrayEvent) {
-    for has_answered_probe in [false, true] {
-        let mut world = World::new(64, 2, None, VolumeConfig::default());
-        let (predecessor, successor) = (world.attach_signer(), world.start_signer());
-        if has_answered_probe {
-            world.run_round_trip(successor, 1);
-        }
-        world.deliver_event(successor, 1, event.clone());
-        let is_loss = matches!(event, ArrayEvent::Availability(Err(cause)) if cause.is_lost());
-        if is_loss {
-            world.deliver_event(predecessor, 0, event.clone());
-        }
-        world.run_arrays(successor, &[0]);
-        world.advance_time(successor, 9 * SECOND);
-        let write = world.write(predecessor, world.find_sectors(1)[0]);
-        world.run_arrays(predecessor, &[1]);
-        match world.signers[successor].state.get_status() {
-            VolumeStatus::Failed(VolumeError::Unavailable(_)) => assert_eq!(world.arrays[0].owner_epoch, 1),
-            VolumeStatus::Failed(VolumeError::OutcomeUnknown(_)) => assert!(has_answered_probe),
-            status if !is_loss => panic!("the attach skipped a silent home: {status:?}"),
-            _ => assert!(!matches!(world.get_result(write), Some(Ok(_))), "the predecessor got a commit"),
-        }
-    }
-}
-
-#[test]
-fn a_predecessor_gets_no_commit_from_a_home_that_its_successor_has_not_reached() {
-    assert_only_one_signer_serves(ArrayEvent::Availability(Err(*UNAVAILABILITY)));
-}
-
-#[test]
-fn a_predecessor_gets_no_commit_from_a_home_whose_loss_the_host_fakes() {
-    assert_only_one_signer_serves(create_loss_event());
-}
-
 #[test]
 fn calls_wait_for_the_labels_that_an_attach_has_left_unread() {
     let config = VolumeConfig { max_open_line_reads: 1, ..VolumeConfig::default() };
-    let mut world = World::new(64, 2, Some(16), config);
+    let mut world = World::new(64, 2, 16, config);
     let owner = world.attach_signer();
     world.commit_writes(owner, [5]);
     let signer = world.start_signer();
@@ -376,7 +239,7 @@ fn calls_wait_for_the_labels_that_an_attach_has_left_unread() {
 
 /// Home 0 gets 63 of the 64 lines and is lost. Then a batch writes one sector for each of `homes`.
 fn assert_batch_commits_beside_a_lost_home(homes: [usize; 2]) {
-    let mut world = World::new(1024, 3, Some(64), VolumeConfig::default());
+    let mut world = World::new(1024, 3, 64, VolumeConfig::default());
     let signer = world.attach_signer();
     world.write_batch(signer, &[&world.find_sectors(0)[..63], &world.find_sectors(1)[..1]].concat());
     world.deliver_event(signer, 0, create_loss_event());
@@ -399,7 +262,7 @@ fn a_batch_across_homes_commits_although_a_lost_home_has_63_of_64_lines() {
 
 #[test]
 fn a_home_gives_up_the_lines_of_a_batch_that_has_exceeded_its_quota() {
-    let mut world = World::new(1024, 3, Some(64), VolumeConfig::default());
+    let mut world = World::new(1024, 3, 64, VolumeConfig::default());
     let signer = world.attach_signer();
     world.write_batch(signer, &[&world.find_sectors(0)[..63], &world.find_sectors(1)[..1]].concat());
     world.run_all_arrays(signer);

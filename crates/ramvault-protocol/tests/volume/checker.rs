@@ -23,7 +23,7 @@ pub struct OperationRecord {
     pub request: Request,
     /// How many array commands had executed when it began.
     pub start_step: u64,
-    /// The deciding array's owner when it began.
+    /// The cache array's owner when it began.
     pub start_epoch: Epoch,
     /// The inputs of an update of many that it does not write.
     pub kept_values: Vec<(u64, SectorValue)>,
@@ -72,7 +72,7 @@ impl Checker {
     /// Call after each array write.
     pub fn record_values(&mut self, arrays: &[ModelArray]) {
         let mut lines = vec![None; self.timelines.len()];
-        for plaintext in self.layout.cache_array().iter().flat_map(|&cache| arrays[cache].iter_plaintexts()) {
+        for plaintext in arrays[self.layout.cache_array()].iter_plaintexts() {
             let (sector, value) = parse_plaintext(plaintext);
             assert!(lines[sector as usize].replace(value).is_none(), "sector {sector} has two lines");
         }

@@ -7,7 +7,7 @@ use crate::world::{CACHE, SECOND, World};
 
 /// 2,048 sectors on homes 0 and 1, with 256 lines.
 fn create_world() -> World {
-    World::new(2_048, 2, Some(256), VolumeConfig::default())
+    World::new(2_048, 2, 256, VolumeConfig::default())
 }
 
 fn list_home_batch_lengths(world: &World, signer: usize) -> Vec<usize> {
@@ -44,7 +44,7 @@ fn hot_sectors_are_never_written_back_and_no_write_waits_for_a_line() {
 
 #[test]
 fn a_sector_whose_line_is_being_reused_is_not_written_directly() {
-    let mut world = World::new(64, 1, Some(1), VolumeConfig::default());
+    let mut world = World::new(64, 1, 1, VolumeConfig::default());
     let signer = world.attach_signer();
     world.commit_writes(signer, [1]);
     world.write(signer, 2);
@@ -61,7 +61,7 @@ fn a_sector_whose_line_is_being_reused_is_not_written_directly() {
 
 #[test]
 fn a_successor_finds_the_evicted_lines_free() {
-    let mut world = World::new(4_096, 1, Some(1_024), VolumeConfig::default());
+    let mut world = World::new(4_096, 1, 1_024, VolumeConfig::default());
     let signer = world.attach_signer();
     world.commit_writes(signer, 0..1_100);
     let dirty_count = world.signers[signer].state.get_dirty_count();
@@ -74,7 +74,7 @@ fn a_successor_finds_the_evicted_lines_free() {
 
 #[test]
 fn a_successor_with_full_lines_writes_back_in_proportion_to_its_writes() {
-    let mut world = World::new(4_096, 1, Some(1_024), VolumeConfig::default());
+    let mut world = World::new(4_096, 1, 1_024, VolumeConfig::default());
     let signer = world.attach_signer();
     for sector in 0..1_024 {
         world.write(signer, sector);
@@ -89,7 +89,7 @@ fn a_successor_with_full_lines_writes_back_in_proportion_to_its_writes() {
 
 #[test]
 fn a_silent_home_does_not_stop_the_eviction_of_the_others() {
-    let mut world = World::new(8_192, 8, Some(2_048), VolumeConfig::default());
+    let mut world = World::new(8_192, 8, 2_048, VolumeConfig::default());
     let signer = world.attach_signer();
     world.commit_writes(signer, world.find_sectors(0).into_iter().take(400));
     let silent_sectors = world.find_sectors(0);

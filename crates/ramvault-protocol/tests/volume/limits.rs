@@ -19,7 +19,7 @@ fn create_unavailable_error(array: ArrayName) -> VolumeError {
 
 #[test]
 fn invalid_arguments_are_refused_and_send_nothing() {
-    let mut world = World::new(128, 2, None, VolumeConfig::default());
+    let mut world = World::new(128, 2, 64, VolumeConfig::default());
     let signer = world.attach_signer();
     let short =
         SectorWrite { sector: 0, body: Some(Arc::new(SecretBytes::zeroed(7))), expected_version: None };
@@ -32,18 +32,17 @@ fn invalid_arguments_are_refused_and_send_nothing() {
         (world.write_batch(signer, &[]), InvalidArgument::BatchLength { actual: 0, limit: 64 }),
         (world.write_batch(signer, &[1; 65]), InvalidArgument::BatchLength { actual: 65, limit: 64 }),
         (world.write_batch(signer, &[3, 3]), InvalidArgument::DuplicateSector { sector: 3 }),
-        (world.write_batch(signer, &[0, 1]), InvalidArgument::BatchAcrossHomes),
     ];
     for (record, cause) in cases {
         assert_eq!(world.get_result(record), Some(&Err(cause.into())));
     }
-    assert!(!world.run_round_trip(signer, 0) && !world.run_round_trip(signer, 1));
+    assert!((0..=CACHE).all(|array| !world.run_round_trip(signer, array)));
 }
 
 #[test]
 fn timed_out_writes_count_against_the_write_limit() {
     let config = VolumeConfig { max_open_operations: 2, max_open_writes: 2, ..VolumeConfig::default() };
-    let mut world = World::new(64, 1, None, config);
+    let mut world = World::new(64, 1, 16, config);
     let signer = world.attach_signer();
     let [_, _, third] = [0, 1, 2].map(|sector| world.write(signer, sector));
     assert_eq!(
@@ -53,7 +52,7 @@ fn timed_out_writes_count_against_the_write_limit() {
 
     world.advance_time(signer, 6 * SECOND);
     let refused = world.write(signer, 3);
-    let overload = Overload::OpenWrites { array: ArrayName::Home(0), limit: 2 };
+    let overload = Overload::OpenWrites { array: ArrayName::Cache, limit: 2 };
     assert_eq!(world.get_result(refused), Some(&Err(VolumeError::Overloaded(overload))));
 
     world.run_all_arrays(signer);
@@ -100,7 +99,7 @@ fn an_unavailable_home_refuses_only_its_own_sectors_with_the_cause() {
 #[test]
 fn a_sixteenth_of_the_calls_wait_for_an_unavailable_home_and_keep_their_order() {
     let config = VolumeConfig { max_open_operations: 32, ..VolumeConfig::default() };
-    let mut world = World::new(64, 2, Some(16), config);
+    let mut world = World::new(64, 2, 16, config);
     let (signer, sector) = (world.attach_signer(), world.find_sectors(1)[0]);
     world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
     let writes = [(); 3].map(|()| world.write(signer, sector));
@@ -112,8 +111,7 @@ fn a_sixteenth_of_the_calls_wait_for_an_unavailable_home_and_keep_their_order() 
 
 #[test]
 fn one_call_waits_for_an_unavailable_home_under_a_limit_below_16() {
-    let mut world =
-        World::new(64, 2, Some(16), VolumeConfig { max_open_operations: 2, ..VolumeConfig::default() });
+    let mut world = World::new(64, 2, 16, VolumeConfig { max_open_operations: 2, ..VolumeConfig::default() });
     let (signer, sector) = (world.attach_signer(), world.find_sectors(1)[0]);
     world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
     let write = world.write(signer, sector);
@@ -145,7 +143,7 @@ fn an_array_that_never_attaches_is_reported_with_the_cause() {
 #[test]
 fn a_scan_does_not_evict_the_hot_set() {
     let mut world =
-        World::new(5_000, 2, None, VolumeConfig { read_cache_sectors: 100, ..VolumeConfig::default() });
+        World::new(5_000, 2, 16, VolumeConfig { read_cache_sectors: 100, ..VolumeConfig::default() });
     let signer = world.attach_signer();
     for sector in (0..60).chain(0..5_000).chain(0..60) {
         world.read(signer, sector);
@@ -167,7 +165,7 @@ fn the_events_of_one_iteration_retry_each_waiting_batch_once() {
     thread_local!(static RETRY_COUNT: Cell<u64> = const { Cell::new(0) });
     Cap::set_observer(|cap| RETRY_COUNT.set(RETRY_COUNT.get() + u64::from(cap == Cap::CacheLines)));
 
-    let mut world = World::new(2 * BATCH_COUNT, HOME_COUNT, Some(256), VolumeConfig::default());
+    let mut world = World::new(2 * BATCH_COUNT, HOME_COUNT, 256, VolumeConfig::default());
     let signer = world.attach_signer();
     let batches =
         Vec::from_iter((0..BATCH_COUNT).map(|index| world.write_batch(signer, &[2 * index, 2 * index + 1])));
@@ -189,8 +187,7 @@ fn the_events_of_one_iteration_retry_each_waiting_batch_once() {
 
 #[test]
 fn only_the_loads_of_ended_operations_count_toward_max_open_operations() {
-    let mut world =
-        World::new(64, 2, Some(16), VolumeConfig { max_open_operations: 4, ..VolumeConfig::default() });
+    let mut world = World::new(64, 2, 16, VolumeConfig { max_open_operations: 4, ..VolumeConfig::default() });
     let signer = world.attach_signer();
     let updates =
         [0, 8, 16, 24].map(|first| world.begin_update_many(signer, &Vec::from_iter(first..first + 8)));

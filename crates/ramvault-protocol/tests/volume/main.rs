@@ -3,7 +3,6 @@
 mod attach;
 mod checker;
 mod eviction;
-mod home_quorum;
 mod limits;
 mod model;
 mod ordering;

@@ -28,14 +28,12 @@ pub struct ModelArray {
     pub read_fault: Option<(u32, ReadError)>,
     /// The same, but the label stays readable.
     pub body_fault: Option<(u32, ReadError)>,
-    pub has_labels: bool,
 }
 
 #[derive(Default)]
 pub struct Connection {
     epoch: Option<Epoch>,
     is_fenced: bool,
-    pub spares_version_1_owner: bool,
     /// `Attach`, `Write` and `WaitStable`, which execute in order.
     pub ordered_commands: VecDeque<ArrayCommand>,
     /// `Read` and `Confirm`, which execute in any order.
@@ -65,7 +63,6 @@ impl ModelArray {
             superseded: Vec::new(),
             read_fault: None,
             body_fault: None,
-            has_labels: true,
         }
     }
 
@@ -78,13 +75,16 @@ impl ModelArray {
             ArrayCommand::CheckPeers | ArrayCommand::CheckLifecycle | ArrayCommand::QueryOwner => true,
             ArrayCommand::CheckLabels | ArrayCommand::Stop | ArrayCommand::AnnounceExport => true,
             ArrayCommand::Attach { epoch } => epoch.is_none_or(|epoch| epoch > self.owner_epoch),
-            ArrayCommand::Probe | ArrayCommand::SpareVersion1Owner | ArrayCommand::AttachFirst { .. } => true,
+            ArrayCommand::Probe | ArrayCommand::AttachFirst { .. } => true,
             _ => connection.epoch.expect("a command was sent before its array attached") == self.owner_epoch,
         };
         connection.is_fenced = !is_owner;
         let event = match command {
             _ if !is_owner => ArrayEvent::Fenced { epoch: self.owner_epoch },
-            ArrayCommand::AnnounceExport | ArrayCommand::RetryNow | ArrayCommand::FinishQueuedWrites => {
+            ArrayCommand::AnnounceExport
+            | ArrayCommand::RetryNow
+            | ArrayCommand::FinishQueuedWrites
+            | ArrayCommand::SpareVersion1Owner => {
                 return;
             }
             ArrayCommand::CheckPeers
@@ -94,7 +94,6 @@ impl ModelArray {
                 return;
             }
             ArrayCommand::Stop => return connection.is_fenced = true,
-            ArrayCommand::SpareVersion1Owner => return connection.spares_version_1_owner = true,
             ArrayCommand::AttachFirst { min_epoch } if min_epoch > self.owner_epoch => {
                 self.attach(connection, min_epoch)
             }
@@ -127,7 +126,7 @@ impl ModelArray {
                 ArrayEvent::Read { token, result: self.read_cell(sector.0, false) }
             }
             ArrayCommand::ReadLabel { token, sector } => {
-                ArrayEvent::Read { token, result: self.read_cell(sector.0, self.has_labels) }
+                ArrayEvent::Read { token, result: self.read_cell(sector.0, true) }
             }
             ArrayCommand::Confirm { token } => ArrayEvent::Confirmed { token },
             ArrayCommand::WaitStable { token } => {

@@ -166,7 +166,7 @@ fn a_write_that_pauses_at_the_spare_limit_has_no_effect_and_delays_no_read() {
 #[test]
 fn the_loads_of_expired_calls_to_a_silent_home_refuse_no_call_to_another() {
     let config = VolumeConfig { max_open_operations: 8, ..VolumeConfig::default() };
-    let mut world = World::new(64, 2, Some(16), config);
+    let mut world = World::new(64, 2, 16, config);
     let signer = world.attach_signer();
     for sector in world.find_sectors(1) {
         world.next_deadline = Some(world.now + Duration::from_millis(1));
@@ -198,10 +198,11 @@ fn an_update_that_keeps_a_sector_of_an_unavailable_home_unlocks_its_other_sector
 
 #[test]
 fn an_update_that_fails_while_its_function_runs_names_its_own_array() {
-    let mut world = World::new(64, 2, None, VolumeConfig::default());
+    let mut world = create_world(WriteRouting::Automatic);
     let signer = world.attach_signer();
     let update = world.begin_update(signer, world.find_sectors(1)[0]);
     world.run_all_arrays(signer);
+    world.deliver_event(signer, 1, ArrayEvent::Members(UNAVAILABILITY.members));
     world.advance_time(signer, Duration::from_secs(6));
     world.finish_update(update, UpdateDecision::Keep);
     let Some(Err(VolumeError::Unavailable(UnavailableCause::Timeout { array, .. }))) =
@@ -275,6 +276,10 @@ fn a_call_that_is_queued_behind_a_recovery_fails_only_its_own_predecessors() {
     assert_eq!(batches.map(|batch| world.get_result(batch).is_some()), [true, true, false]);
 }
 
+fn create_direct_config(max_open_operations: usize) -> VolumeConfig {
+    VolumeConfig { max_open_operations, write_routing: WriteRouting::AlwaysDirect, ..VolumeConfig::default() }
+}
+
 fn set_array_paused(world: &mut World, signer: usize, array: usize, is_spare_memory_full: bool) {
     let members = MemberStates { is_spare_memory_full, ..MemberStates::default() };
     world.deliver_event(signer, array, ArrayEvent::Members(members));
@@ -284,8 +289,7 @@ fn set_array_paused(world: &mut World, signer: usize, array: usize, is_spare_mem
 fn a_paused_home_locks_no_sector_of_another_home() {
     // The batches wait for lines, or behind direct writes.
     for (write_routing, first_index) in [(WriteRouting::Automatic, 8), (WriteRouting::AlwaysDirect, 0)] {
-        let mut world =
-            World::new(64, 2, Some(16), VolumeConfig { write_routing, ..VolumeConfig::default() });
+        let mut world = World::new(64, 2, 16, VolumeConfig { write_routing, ..VolumeConfig::default() });
         let signer = world.attach_signer();
         let (healthy_sector, paused_sectors) = (world.find_sectors(0)[0], world.find_sectors(1));
         set_array_paused(&mut world, signer, 1, true);
@@ -310,9 +314,10 @@ fn a_paused_home_locks_no_sector_of_another_home() {
 
 #[test]
 fn the_writes_of_a_paused_array_keep_at_most_half_of_the_open_operations() {
-    for (line_count, array, sector_count) in [(None, 1, 8), (None, 1, 1), (Some(16), CACHE, 8)] {
-        let config = VolumeConfig { max_open_operations: 8, ..VolumeConfig::default() };
-        let mut world = World::new(64, 2, line_count, config);
+    let (direct, automatic) = (WriteRouting::AlwaysDirect, WriteRouting::Automatic);
+    for (write_routing, array, sector_count) in [(direct, 1, 8), (direct, 1, 1), (automatic, CACHE, 8)] {
+        let config = VolumeConfig { max_open_operations: 8, write_routing, ..VolumeConfig::default() };
+        let mut world = World::new(64, 2, 16, config);
         let (signer, sectors) = (world.attach_signer(), world.find_sectors(1));
         set_array_paused(&mut world, signer, array, true);
         let writes = Vec::from_iter((0..8).map(|index| world.write(signer, sectors[index % sector_count])));
@@ -336,7 +341,7 @@ fn the_writes_of_a_paused_array_keep_at_most_half_of_the_open_operations() {
 #[test]
 fn a_paused_cache_array_fails_no_update_that_waits_for_its_home() {
     let config = VolumeConfig { max_open_operations: 8, ..VolumeConfig::default() };
-    let mut world = World::new(64, 2, Some(16), config);
+    let mut world = World::new(64, 2, 16, config);
     let signer = world.attach_signer();
     set_array_paused(&mut world, signer, CACHE, true);
     (0..4).for_each(|sector| _ = world.write(signer, sector));
@@ -350,8 +355,7 @@ fn a_paused_cache_array_fails_no_update_that_waits_for_its_home() {
 #[test]
 fn a_burst_of_writes_to_a_paused_home_refuses_no_call_to_another() {
     for (max_open_operations, sector_count) in [(4, 1), (64, 1), (64, 16)] {
-        let mut world =
-            World::new(64, 2, None, VolumeConfig { max_open_operations, ..VolumeConfig::default() });
+        let mut world = World::new(64, 2, 16, create_direct_config(max_open_operations));
         let (signer, sectors) = (world.attach_signer(), world.find_sectors(1));
         set_array_paused(&mut world, signer, 1, true);
         world.advance_time(signer, Duration::from_secs(1));
@@ -393,7 +397,7 @@ fn a_batch_that_waits_for_a_line_of_a_silent_home_locks_no_sector_of_another_hom
 fn a_burst_of_writes_to_a_silent_home_refuses_no_call_to_another() {
     for write_routing in [WriteRouting::Automatic, WriteRouting::AlwaysDirect, WriteRouting::AlwaysCache] {
         let config = VolumeConfig { max_open_operations: 64, write_routing, ..VolumeConfig::default() };
-        let mut world = World::new(64, 2, Some(16), config);
+        let mut world = World::new(64, 2, 16, config);
         let (signer, sectors) = (world.attach_signer(), world.find_sectors(1));
         sectors[..16].iter().for_each(|&sector| _ = world.write(signer, sector));
         world.read(signer, sectors[16]);
@@ -411,16 +415,15 @@ fn a_burst_of_writes_to_a_silent_home_refuses_no_call_to_another() {
 
 #[test]
 fn a_burst_of_writes_to_two_silent_homes_refuses_no_call_to_another() {
-    let mut world =
-        World::new(64, 5, None, VolumeConfig { max_open_operations: 64, ..VolumeConfig::default() });
+    let mut world = World::new(64, 5, 16, create_direct_config(64));
     let (signer, sectors) = (world.attach_signer(), [3, 4].map(|home| world.find_sectors(home)[0]));
     sectors.iter().for_each(|&sector| _ = world.write(signer, sector));
-    world.run_arrays(signer, &[0, 1, 2]);
+    world.run_arrays(signer, &[0, 1, 2, 5]);
     world.advance_time(signer, Duration::from_secs(1));
     for index in 0..256 {
         world.write(signer, sectors[index % 2]);
         let read = world.read(signer, world.find_sectors(0)[0]);
-        world.run_arrays(signer, &[0, 1, 2]);
+        world.run_arrays(signer, &[0, 1, 2, 5]);
         let result = world.get_result(read);
         assert!(matches!(result, Some(Ok(_))), "the read of home 0 ended as {result:?}");
     }
@@ -428,14 +431,14 @@ fn a_burst_of_writes_to_two_silent_homes_refuses_no_call_to_another() {
 
 /// Home 4 stops answering. `submit_call` gets its sectors once, and 256 more times after `silence_duration`.
 fn assert_burst_spares_home_0(
-    line_count: Option<u32>,
+    write_routing: WriteRouting,
     silence_duration: Duration,
     submit_call: impl Fn(&mut World, usize, &[u64]) -> usize,
 ) {
-    let config = VolumeConfig { max_open_operations: 64, ..VolumeConfig::default() };
-    let mut world = World::new(256, 5, line_count, config);
+    let config = VolumeConfig { max_open_operations: 64, write_routing, ..VolumeConfig::default() };
+    let mut world = World::new(256, 5, 16, config);
     let (signer, sectors) = (world.attach_signer(), world.find_sectors(4));
-    let healthy_arrays = Vec::from_iter((0..4).chain(line_count.map(|_| 5)));
+    let healthy_arrays = [0, 1, 2, 3, 5];
     world.commit_writes(signer, [sectors[0]]);
     submit_call(&mut world, signer, &sectors);
     world.run_arrays(signer, &healthy_arrays);
@@ -447,7 +450,7 @@ fn assert_burst_spares_home_0(
         let result = world.get_result(read);
         assert!(matches!(result, Some(Ok(_))), "the read of home 0 ended as {result:?}");
     }
-    if line_count.is_some() {
+    if write_routing != WriteRouting::AlwaysDirect {
         let read = world.read(signer, sectors[0]);
         world.run_arrays(signer, &healthy_arrays);
         assert!(matches!(world.get_result(read), Some(Ok(_))), "a sector with a line needs no home");
@@ -462,11 +465,12 @@ fn assert_burst_spares_home_0(
 fn a_burst_of_reads_or_discards_to_a_silent_home_refuses_no_call_to_another() {
     let silence_duration = Duration::from_secs(1);
     // Only the sector at index 0 is in memory.
-    for (line_count, index) in [(None, 0), (None, 1), (Some(16), 0), (Some(16), 1)] {
-        assert_burst_spares_home_0(line_count, silence_duration, |world, signer, sectors| {
+    let (direct, automatic) = (WriteRouting::AlwaysDirect, WriteRouting::Automatic);
+    for (write_routing, index) in [(direct, 0), (direct, 1), (automatic, 0), (automatic, 1)] {
+        assert_burst_spares_home_0(write_routing, silence_duration, |world, signer, sectors| {
             world.read(signer, sectors[index])
         });
-        assert_burst_spares_home_0(line_count, silence_duration, |world, signer, sectors| {
+        assert_burst_spares_home_0(write_routing, silence_duration, |world, signer, sectors| {
             submit_discard(world, signer, sectors[index])
         });
     }
@@ -476,7 +480,7 @@ fn a_burst_of_reads_or_discards_to_a_silent_home_refuses_no_call_to_another() {
 #[test]
 #[should_panic(expected = "the read of home 0 ended as Some(Err(Overloaded")]
 fn a_burst_in_the_first_second_of_a_homes_silence_refuses_no_call_to_another() {
-    assert_burst_spares_home_0(None, Duration::ZERO, |world, signer, sectors| {
+    assert_burst_spares_home_0(WriteRouting::AlwaysDirect, Duration::ZERO, |world, signer, sectors| {
         world.write(signer, sectors[1])
     });
 }
@@ -485,7 +489,7 @@ fn a_burst_in_the_first_second_of_a_homes_silence_refuses_no_call_to_another() {
 fn a_stalled_home_at_its_limit_refuses_only_the_calls_that_would_wait_for_it() {
     for is_paused in [false, true] {
         let config = VolumeConfig { max_open_operations: 8, ..VolumeConfig::default() };
-        let mut world = World::new(64, 2, Some(16), config);
+        let mut world = World::new(64, 2, 16, config);
         let (signer, sectors) = (world.attach_signer(), world.find_sectors(1));
         let responsive_arrays: &[usize] = if is_paused { &[0, 1, CACHE] } else { &[0, CACHE] };
         world.read(signer, sectors[1]);
@@ -511,7 +515,7 @@ fn a_stalled_home_at_its_limit_refuses_only_the_calls_that_would_wait_for_it() {
 #[test]
 fn a_burst_to_a_home_that_is_reported_before_its_attach_refuses_no_call_to_another() {
     let config = VolumeConfig { max_open_operations: 8, ..VolumeConfig::default() };
-    let mut world = World::new(64, 2, Some(16), config);
+    let mut world = World::new(64, 2, 16, config);
     let signer = world.start_signer();
     world.run_arrays(signer, &[0, CACHE]);
     world.deliver_event(signer, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));

@@ -8,7 +8,7 @@ use ramvault_protocol::volume::{HomeLocation, LayoutError, VolumeLayout, compute
 #[test]
 fn placement_is_a_permutation() {
     for (capacity, home_count) in [(1, 1), (1, 64), (1_000, 7), (4_096, 64)] {
-        let layout = VolumeLayout::new(capacity, home_count, None, 8, [3; 16]).unwrap();
+        let layout = VolumeLayout::new(capacity, home_count, 16, 8, [3; 16]).unwrap();
         let sector_count = compute_home_sector_count(capacity, home_count).unwrap();
         let locations: HashSet<_> =
             (0..capacity).map(|sector| layout.locate_sector(sector).unwrap()).collect();
@@ -36,7 +36,7 @@ fn placement_is_a_permutation() {
 
 #[test]
 fn placement_spreads_every_stride() {
-    let layout = VolumeLayout::new(u32::MAX.into(), 64, None, 8, [3; 16]).unwrap();
+    let layout = VolumeLayout::new(u32::MAX.into(), 64, 16, 8, [3; 16]).unwrap();
     for stride in [1, 2, 63, 64, 65, 4_096, 65_536] {
         let mut sector_counts = [0; 64];
         for index in 0..64_000 {
@@ -52,7 +52,7 @@ fn placement_spreads_every_stride() {
 /// A change here would make every existing volume unreadable.
 #[test]
 fn placement_is_stable_across_releases() {
-    let layout = VolumeLayout::new(3_000_000, 64, None, 8, [3; 16]).unwrap();
+    let layout = VolumeLayout::new(3_000_000, 64, 16, 8, [3; 16]).unwrap();
     let locations = [0, 1, 64, 2_999_999].map(|sector| layout.locate_sector(sector).unwrap());
     assert_eq!(
         locations.map(|location| (location.home, location.index.0)),

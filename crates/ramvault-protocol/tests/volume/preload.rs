@@ -39,7 +39,7 @@ fn list_requested_sectors(world: &World, signer: usize) -> Vec<u64> {
 
 #[test]
 fn a_successor_loads_bodies_on_demand_and_then_newest_first() {
-    let mut world = World::new(1_024, 2, Some(1_024), VolumeConfig::default());
+    let mut world = World::new(1_024, 2, 1_024, VolumeConfig::default());
     let signer = world.attach_signer();
     world.commit_writes(signer, 0..400);
     let successor = start_successor(&mut world);
@@ -61,7 +61,7 @@ fn a_successor_loads_bodies_on_demand_and_then_newest_first() {
 
 #[test]
 fn no_body_is_loaded_in_the_background_while_a_caller_waits_for_a_commit() {
-    let mut world = World::new(1_024, 2, Some(1_024), VolumeConfig::default());
+    let mut world = World::new(1_024, 2, 1_024, VolumeConfig::default());
     let signer = world.attach_signer();
     world.commit_writes(signer, 0..400);
     let successor = start_successor(&mut world);
@@ -75,21 +75,10 @@ fn no_body_is_loaded_in_the_background_while_a_caller_waits_for_a_commit() {
 }
 
 #[test]
-fn a_cache_array_without_labels_is_read_whole_at_attach() {
-    let mut world = World::new(256, 2, Some(256), VolumeConfig::default());
-    world.arrays[CACHE].has_labels = false;
-    let signer = world.attach_signer();
-    world.commit_writes(signer, 0..100);
-    let successor = start_successor(&mut world);
-    assert_eq!(world.signers[successor].state.get_unloaded_count(), 0);
-    assert_eq!(list_requested_sectors(&world, successor), []);
-}
-
-#[test]
 fn attach_times_out_only_while_no_line_arrives() {
     for (delay, is_serving) in [(7 * SECOND, true), (9 * SECOND, false)] {
         let config = VolumeConfig { max_open_line_reads: 1, ..VolumeConfig::default() };
-        let mut world = World::new(256, 2, Some(16), config);
+        let mut world = World::new(256, 2, 16, config);
         let signer = world.start_signer();
         for round in 0..20 {
             (0..=CACHE).for_each(|array| _ = world.run_round_trip(signer, array));
@@ -104,7 +93,7 @@ fn attach_times_out_only_while_no_line_arrives() {
 
 #[test]
 fn an_unreadable_body_fails_only_its_sector_until_that_is_written() {
-    let mut world = World::new(256, 2, Some(32), VolumeConfig::default());
+    let mut world = World::new(256, 2, 32, VolumeConfig::default());
     let signer = world.attach_signer();
     world.commit_writes(signer, 0..2);
     let (line, sector) = (31, get_line_sector(&world, 31));
@@ -129,7 +118,7 @@ fn an_unreadable_body_fails_only_its_sector_until_that_is_written() {
 fn the_whole_volume_is_loaded_in_small_batches_and_after_an_outage() {
     let config =
         VolumeConfig { keep_volume_in_memory: true, read_cache_sectors: 0, ..VolumeConfig::default() };
-    let mut world = World::new(999, 2, Some(16), config);
+    let mut world = World::new(999, 2, 16, config);
     let signer = start_successor(&mut world);
     assert_eq!(world.signers[signer].state.get_unloaded_count(), 1_000);
     world.arrays[1].read_fault = Some((7, ReadError::Unavailable(*UNAVAILABILITY)));
@@ -154,7 +143,7 @@ fn the_whole_volume_is_loaded_in_small_batches_and_after_an_outage() {
 
 #[test]
 fn an_expired_array_read_is_repeated_until_the_timeout_of_its_attach_or_operation() {
-    let mut world = World::new(256, 2, Some(16), VolumeConfig::default());
+    let mut world = World::new(256, 2, 16, VolumeConfig::default());
     let fault = Some((0, ReadError::Unavailable(*UNAVAILABILITY)));
     world.arrays.iter_mut().for_each(|array| array.read_fault = fault);
     let signer = world.start_signer();
@@ -178,14 +167,14 @@ fn an_expired_array_read_is_repeated_until_the_timeout_of_its_attach_or_operatio
 fn the_background_load_does_not_count_toward_max_open_operations() {
     let config =
         VolumeConfig { keep_volume_in_memory: true, max_open_operations: 8, ..VolumeConfig::default() };
-    let mut world = World::new(999, 2, Some(16), config);
+    let mut world = World::new(999, 2, 16, config);
     let signer = start_successor(&mut world);
     world.commit_writes(signer, [998]);
 }
 
 #[test]
 fn eviction_stops_at_an_unreadable_line_until_a_read_of_it_succeeds() {
-    let mut world = World::new(64, 2, Some(4), VolumeConfig::default());
+    let mut world = World::new(64, 2, 4, VolumeConfig::default());
     let signer = world.attach_signer();
     world.commit_writes(signer, [0]);
     world.arrays[CACHE].body_fault = Some((3, ReadError::Corrupt));

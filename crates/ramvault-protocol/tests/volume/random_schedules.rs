@@ -56,10 +56,8 @@ impl Schedule {
             config.max_open_operations = *[4, 1_000].choose(&mut random).unwrap();
             config.max_open_writes = *[3, 1_000].choose(&mut random).unwrap();
         }
-        let line_count = random.random_bool(0.8).then(|| random.random_range(1..8));
+        let line_count = random.random_range(1..8);
         let mut world = World::new(random.random_range(2..8), random.random_range(1..4), line_count, config);
-        let has_labels = random.random_bool(0.8);
-        world.arrays.iter_mut().for_each(|array| array.has_labels = has_labels);
         let live_signers = vec![world.start_signer()];
         Self { world, random, has_faults, live_signers, stalled_array: None }
     }
@@ -233,7 +231,7 @@ impl Schedule {
     /// Also asserts that no tombstone is left in a line: a discard reaches its home without an eviction.
     fn count_lines_newer_than_homes(&self) -> usize {
         let World { layout, arrays, checker, .. } = &self.world;
-        let lines = layout.cache_array().into_iter().flat_map(|cache| arrays[cache].iter_plaintexts());
+        let lines = arrays[layout.cache_array()].iter_plaintexts();
         let is_newer = |(sector, line): &(u64, SectorValue)| {
             assert_ne!(line.content, SectorContent::Discarded, "sector {sector}");
             line.version > checker.read_home_copy(arrays, *sector).version

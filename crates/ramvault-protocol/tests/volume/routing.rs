@@ -6,7 +6,7 @@ use ramvault_protocol::volume::{VolumeConfig, VolumeError};
 use crate::world::{CACHE, SECOND, World};
 
 fn create_world() -> World {
-    World::new(64, 2, Some(1_024), VolumeConfig { direct_write_backlog: 10, ..VolumeConfig::default() })
+    World::new(64, 2, 1_024, VolumeConfig { direct_write_backlog: 10, ..VolumeConfig::default() })
 }
 
 fn get_write_counts(world: &World, signer: usize) -> (u64, u64) {
@@ -79,7 +79,7 @@ fn a_sector_that_is_written_during_a_backlog_gives_up_its_line() {
 fn behind_relays_a_backlog_sends_only_sectors_without_a_line_directly() {
     let config =
         VolumeConfig { direct_write_backlog: 10, arrays_share_connections: true, ..VolumeConfig::default() };
-    let mut world = World::new(64, 2, Some(1_024), config);
+    let mut world = World::new(64, 2, 1_024, config);
     let signer = world.attach_signer();
     world.commit_writes(signer, [40]);
     for expected_counts in [(12, 1), (23, 2)] {
@@ -93,7 +93,7 @@ fn behind_relays_a_backlog_sends_only_sectors_without_a_line_directly() {
 
 #[test]
 fn the_overwrite_of_a_corrupt_sector_reaches_its_home_without_an_eviction() {
-    let mut world = World::new(1, 1, Some(64), VolumeConfig::default());
+    let mut world = World::new(1, 1, 64, VolumeConfig::default());
     let signer = world.attach_signer();
     world.arrays[0].read_fault = Some((0, ReadError::Corrupt));
     let read = world.read(signer, 0);

@@ -2,7 +2,7 @@
 
 use ramvault_protocol::volume::{
     ArrayName, Corruption, Operation, Outcome, SectorContent, SectorValue, SectorWrite, UnknownCause,
-    UpdateDecision, VolumeConfig, VolumeError, VolumeStatus, VolumeVersion, WriteRouting,
+    UpdateDecision, VolumeError, VolumeStatus, VolumeVersion, WriteRouting,
 };
 use ramvault_protocol::{ReadError, StoredValue};
 
@@ -10,8 +10,8 @@ use crate::world::{CACHE, SECOND, World, create_world};
 
 #[test]
 fn reads_tell_unwritten_from_discarded() {
-    for line_count in [None, Some(16)] {
-        let mut world = World::new(64, 2, line_count, VolumeConfig::default());
+    for write_routing in [WriteRouting::AlwaysDirect, WriteRouting::Automatic] {
+        let mut world = create_world(write_routing);
         let signer = world.attach_signer();
         world.write(signer, 1);
         let discard = world
@@ -141,16 +141,14 @@ fn a_stale_signer_cannot_attach_a_home_after_its_successor() {
 }
 
 #[test]
-fn homes_attach_independently_only_with_a_cache_array() {
-    for (line_count, arrays) in [(Some(16), &[0, CACHE][..]), (None, &[0])] {
-        let mut world = World::new(64, 2, line_count, VolumeConfig::default());
-        let signer = world.start_signer();
-        let writes = [0, 1].map(|home| world.write(signer, world.find_sectors(home)[0]));
-        world.run_arrays(signer, arrays);
-        assert_eq!(writes.map(|write| world.get_result(write).is_some()), [line_count.is_some(), false]);
-        world.run_all_arrays(signer);
-        assert!(writes.iter().all(|&write| matches!(world.get_result(write), Some(Ok(_)))));
-    }
+fn homes_attach_independently() {
+    let mut world = create_world(WriteRouting::Automatic);
+    let signer = world.start_signer();
+    let writes = [0, 1].map(|home| world.write(signer, world.find_sectors(home)[0]));
+    world.run_arrays(signer, &[0, CACHE]);
+    assert_eq!(writes.map(|write| world.get_result(write).is_some()), [true, false]);
+    world.run_all_arrays(signer);
+    assert!(writes.iter().all(|&write| matches!(world.get_result(write), Some(Ok(_)))));
 }
 
 #[test]

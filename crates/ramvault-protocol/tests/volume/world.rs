@@ -53,15 +53,15 @@ pub struct World {
 
 /// 64 sectors on homes 0 and 1, with 16 lines.
 pub fn create_world(write_routing: WriteRouting) -> World {
-    World::new(64, 2, Some(16), VolumeConfig { write_routing, ..VolumeConfig::default() })
+    World::new(64, 2, 16, VolumeConfig { write_routing, ..VolumeConfig::default() })
 }
 
 impl World {
-    pub fn new(capacity: u64, home_count: usize, line_count: Option<u32>, config: VolumeConfig) -> Self {
+    pub fn new(capacity: u64, home_count: usize, line_count: u32, config: VolumeConfig) -> Self {
         let layout = VolumeLayout::new(capacity, home_count, line_count, BODY_BYTES, [7; 16]).unwrap();
         let sector_counts = vec![compute_home_sector_count(capacity, home_count).unwrap(); home_count];
         Self {
-            arrays: sector_counts.into_iter().chain(line_count).map(ModelArray::new).collect(),
+            arrays: sector_counts.into_iter().chain([line_count]).map(ModelArray::new).collect(),
             checker: Checker::new(layout.clone()),
             layout,
             config,
@@ -233,7 +233,7 @@ impl World {
     }
 
     pub fn get_used_line_count(&self) -> usize {
-        self.layout.cache_array().map_or(0, |cache| self.arrays[cache].iter_plaintexts().count())
+        self.arrays[self.layout.cache_array()].iter_plaintexts().count()
     }
 
     pub fn get_counters(&self, signer: usize) -> VolumeCounters {
@@ -289,7 +289,7 @@ impl World {
 
     /// Answers the open confirmations of the cache array, which direct writes wait for, and commits nothing.
     pub fn run_confirmations(&mut self, signer: usize) {
-        let cache = self.layout.cache_array().unwrap();
+        let cache = self.layout.cache_array();
         let writes = std::mem::take(&mut self.signers[signer].connections[cache].ordered_commands);
         self.run_round_trip(signer, cache);
         let commands = &mut self.signers[signer].connections[cache].ordered_commands;
@@ -319,12 +319,7 @@ impl World {
     }
 
     fn add_record(&mut self, request: Request) -> usize {
-        let sector = match &request {
-            &Request::Read(sector) | &Request::WaitErased(sector, _) => sector,
-            Request::Write(writes) => writes.first().map_or(0, |write| write.sector),
-        };
-        let home = self.layout.locate_sector(sector).map_or(0, |location| location.home);
-        let start_epoch = self.arrays[self.layout.get_deciding_array(home)].owner_epoch;
+        let start_epoch = self.arrays[self.layout.cache_array()].owner_epoch;
         self.records.push(OperationRecord {
             request,
             start_step: self.checker.step,

@@ -30,10 +30,6 @@ pub async fn link_volumes(volumes: &[(Credential, Addresses)]) -> anyhow::Result
     let mut retirement: Option<(VolumeId, VolumeId)> = None;
     for (credential, addresses) in volumes {
         let number = partitions.len() as u64;
-        ensure!(
-            credential.cache().is_some(),
-            "partition {number} has no cache array, which `update_many` needs"
-        );
         let volume_id = credential.compute_volume_id();
         ensure!(
             partitions.iter().all(|other| other.volume_id != volume_id),

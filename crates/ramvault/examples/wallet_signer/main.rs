@@ -80,7 +80,6 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
         match result.as_ref().err().and_then(|error| error.downcast_ref::<Error>()) {
             // Attaching again would fence the successor in turn.
             Some(error) if error.is_fenced() => bail!("another signer took over"),
-            Some(error) if error.needs_new_attach() => bail!("{error}"),
             Some(Error::InvalidArgument(
                 cause @ InvalidArgument::InactiveVolume { lifecycle: Lifecycle::Retired { .. } },
             )) => bail!("{cause}"),
@@ -112,7 +111,7 @@ fn classify_error(error: &anyhow::Error) -> &'static str {
         None if error.is::<LimitReached>() => "retry",
         None if error.is::<AttemptFailed>() => "failed",
         None | Some(Error::InvalidArgument(InvalidArgument::SectorOutOfRange { .. })) => "refused",
-        Some(Error::Lost { .. } | Error::InvalidArgument(InvalidArgument::BatchAcrossHomes)) => "failed",
+        Some(Error::Lost { .. }) => "failed",
         // This includes an unknown outcome. Every request is idempotent, so the caller repeats it here
         // or at a standby, as it does when a signer dies without answering.
         Some(_) => "retry",

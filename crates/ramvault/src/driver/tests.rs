@@ -50,11 +50,11 @@ impl Event {
     }
 }
 
-/// One home array. `None` stops its thread, or reports that the thread has failed.
+/// A home and a cache array. `None` stops their thread, or reports that the thread has failed.
 struct ModelArrays {
     event: Arc<Event>,
-    commands: mailbox::Sender<Option<ArrayCommand>>,
-    events: mailbox::Receiver<Option<ArrayEvent>>,
+    commands: mailbox::Sender<Option<(usize, ArrayCommand)>>,
+    events: mailbox::Receiver<Option<(usize, ArrayEvent)>>,
     thread: JoinHandle<()>,
 }
 
@@ -70,7 +70,7 @@ impl ModelArrays {
             ArrayCommand::Attach { .. } | ArrayCommand::AttachFirst { .. } => {
                 Some(ArrayEvent::Attached { epoch: 1 })
             }
-            ArrayCommand::Read { token, .. } => {
+            ArrayCommand::Read { token, .. } | ArrayCommand::ReadLabel { token, .. } => {
                 Some(ArrayEvent::Read { token, result: Ok(StoredValue::Unwritten) })
             }
             ArrayCommand::Write { token, .. } => {
@@ -84,9 +84,9 @@ impl ModelArrays {
                 let mut received = Vec::new();
                 command_receiver.receive_messages(usize::MAX, &mut received);
                 for command in received {
-                    let Some(command) = command else { return };
+                    let Some((array, command)) = command else { return };
                     if !matches!(command, ArrayCommand::AnnounceExport) {
-                        let _ = event_sender.send(answer_command(command));
+                        let _ = event_sender.send(answer_command(command).map(|event| (array, event)));
                     }
                 }
                 home_event.sleep_unless_pending(&command_receiver);
@@ -105,12 +105,12 @@ impl Arrays for ModelArrays {
         let mut events = Vec::new();
         self.events.receive_messages(usize::MAX, &mut events);
         for event in events {
-            reports.events.push((0, event.unwrap_or_else(|| std::panic::resume_unwind(Box::new(())))));
+            reports.events.push(event.unwrap_or_else(|| std::panic::resume_unwind(Box::new(()))));
         }
     }
 
-    fn queue_command(&mut self, _: Timestamp, _: usize, command: ArrayCommand) {
-        assert!(self.commands.send(Some(command)).is_ok());
+    fn queue_command(&mut self, _: Timestamp, array: usize, command: ArrayCommand) {
+        assert!(self.commands.send(Some((array, command))).is_ok());
     }
 
     fn send(&mut self, _: Timestamp, _: usize, _: &mut Reports) {}
@@ -129,7 +129,7 @@ fn start_driver(max_open_operations: usize, should_fail_on_write: bool) -> (Arc<
     let event = Arc::new(Event::default());
     let (sender, inputs) = create_mailbox(event.create_wake_function());
     let driver = Arc::new(Driver::new(max_open_operations, sender));
-    let layout = VolumeLayout::new(4, 1, None, BODY_BYTES, [0; 16]).unwrap();
+    let layout = VolumeLayout::new(4, 1, 4, BODY_BYTES, [0; 16]).unwrap();
     let config =
         VolumeConfig { attach_timeout: NO_TIMEOUT, operation_timeout: NO_TIMEOUT, ..Default::default() };
     let volume = VolumeState::new(layout, config, Timestamp::ZERO);
@@ -276,7 +276,7 @@ fn a_call_that_a_pause_has_held_keeps_its_timeout() {
 
     let check_timeout = || {
         let (sender, _inputs) = create_mailbox(Arc::new(Event::default()).create_wake_function());
-        let layout = VolumeLayout::new(4, 1, None, BODY_BYTES, [0; 16]).unwrap();
+        let layout = VolumeLayout::new(4, 1, 4, BODY_BYTES, [0; 16]).unwrap();
         let (config, start) = (VolumeConfig::default(), Timestamp::ZERO);
         let (timeout, pause_timeout) = (config.operation_timeout, config.operation_timeout / 2);
         let volume = VolumeState::new(layout, config, start);
@@ -358,7 +358,7 @@ fn a_burst_of_line_waiters_is_admitted_in_a_logarithmic_number_of_iterations() {
         let config =
             VolumeConfig { attach_timeout: NO_TIMEOUT, operation_timeout: NO_TIMEOUT, ..Default::default() };
         let driver = Arc::new(Driver::new(config.max_open_operations, sender));
-        let layout = VolumeLayout::new(2 * BATCH_COUNT + 1, 8, Some(256), BODY_BYTES, [0; 16]).unwrap();
+        let layout = VolumeLayout::new(2 * BATCH_COUNT + 1, 8, 256, BODY_BYTES, [0; 16]).unwrap();
         let volume = VolumeState::new(layout, config, Timestamp::ZERO);
         let (owner, attach) = Owner::new(Arc::clone(&driver), volume, Duration::ZERO);
         let create_write = |sector| SectorWrite { sector, body: Some(create_body()), expected_version: None };

@@ -103,10 +103,6 @@ impl Volume {
         self.fenced_sectors.replace(self.get_sectors());
     }
 
-    pub fn cache(&self) -> Option<()> {
-        Some(())
-    }
-
     pub fn compute_volume_id(&self) -> VolumeId {
         VolumeId(ramvault_protocol::ArrayId([self.id; 32]))
     }

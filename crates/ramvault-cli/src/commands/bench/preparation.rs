@@ -28,10 +28,9 @@ pub fn prepare_volume(
     let volume_id = hex::encode(credential.homes()[0].compute_id().0);
     let format_marker = |epoch: u32| format!("{volume_id} {epoch}\n");
     let (epoch, capacity) = (target.volume().epoch(), credential.capacity());
-    let has_epoch_proof = credential.cache().is_some() || credential.homes().len() == 1;
 
-    if !has_epoch_proof || fs::read_to_string(&marker_path).ok() != Some(format_marker(epoch - 1)) {
-        let survey = if has_epoch_proof && epoch == FIRST_EPOCH {
+    if fs::read_to_string(&marker_path).ok() != Some(format_marker(epoch - 1)) {
+        let survey = if epoch == FIRST_EPOCH {
             Survey::assume_empty(capacity)
         } else {
             let bar = create_progress_bar("Checking for other data", capacity);

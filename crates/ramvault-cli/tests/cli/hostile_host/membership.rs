@@ -63,8 +63,8 @@ fn check_replaced_members(array: usize) {
     let (old_members, paused_processes): (Vec<_>, Vec<_>) = (0..13).map(replace_member).unzip();
     let get_listen_address = |slot| fixture.get_enclave(array, slot).unwrap().listen_address().into();
     let mut direct_addresses = addresses.clone();
-    let mut arrays = direct_addresses.homes.iter_mut().chain(&mut direct_addresses.cache);
-    *arrays.nth(array).unwrap() = (0..13).map(get_listen_address).collect();
+    *direct_addresses.homes.iter_mut().chain([&mut direct_addresses.cache]).nth(array).unwrap() =
+        (0..13).map(get_listen_address).collect();
     write_sectors(&fixture.try_attach(&direct_addresses, TIMEOUT).unwrap(), 0..8, 2);
 
     // Without peer links the old members cannot retire each other.

@@ -175,7 +175,7 @@ impl Executor {
         let (mut volumes, mut arrays) = (Vec::new(), Vec::new());
         for (index, &VolumeShape { capacity, home_count }) in (0..).zip(shapes) {
             let layout =
-                VolumeLayout::new(capacity, home_count, Some(LINE_COUNT), body_bytes, [index; 16]).unwrap();
+                VolumeLayout::new(capacity, home_count, LINE_COUNT, body_bytes, [index; 16]).unwrap();
             volumes.push(VolumeDescription { id: VolumeId(ArrayId([index; 32])), layout });
             let home_sector_count = compute_home_sector_count(capacity, home_count).unwrap();
             let sector_counts = std::iter::repeat_n(home_sector_count, home_count).chain([LINE_COUNT]);

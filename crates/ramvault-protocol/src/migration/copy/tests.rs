@@ -74,7 +74,7 @@ fn copy_sector(failure_counts: [usize; 2], drops_writes: bool) -> Result<u64, Mi
         failure_count: failure_counts[index].into(),
         drops_writes,
     });
-    let layout = VolumeLayout::new(1, 1, Some(1), 16, [0; 16]).unwrap();
+    let layout = VolumeLayout::new(1, 1, 1, 16, [0; 16]).unwrap();
     let description = VolumeDescription { id: VolumeId(ArrayId(Default::default())), layout };
     let migration = Migration {
         source: description.clone(),

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use ramvault_protocol::Plaintext;
-use ramvault_protocol::volume::{
-    Completion, Outcome, SectorWrite, UnavailableCause, VolumeError, VolumeVersion,
-};
+use ramvault_protocol::volume::{Completion, Outcome, SectorWrite, VolumeError, VolumeVersion};
 
 use super::history::Wallet;
 use super::signer::{Request, Start};
@@ -57,10 +55,8 @@ impl VolumeWorkload {
             signer.epoch,
             start.owner_epoch
         );
-        let has_timed_out = match &result {
-            Err(VolumeError::Unavailable(UnavailableCause::OtherOwner { .. })) => false,
-            result => matches!(result, Err(VolumeError::Unavailable(_) | VolumeError::OutcomeUnknown(_))),
-        };
+        let has_timed_out =
+            matches!(result, Err(VolumeError::Unavailable(_) | VolumeError::OutcomeUnknown(_)));
         assert!(
             self.may_time_out || !has_timed_out || waits_for_stale_hold(cluster, request),
             "progress: without faults, {request:?} got {result:?}"
@@ -109,19 +105,6 @@ impl VolumeWorkload {
                         && cluster.get_oracle(array).has_corruption()
                 });
                 assert!(is_exempt, "durability: {request:?} failed within the fault limit: {cause}");
-            }
-            (_, Err(VolumeError::Unavailable(UnavailableCause::OtherOwner { epoch, .. }))) => {
-                let signer = &mut self.signers[index];
-                let has_other_owner = signer.writers.iter().enumerate().any(|(array, writer)| {
-                    let record = cluster.get_record(array);
-                    !record.is_owner(writer.get_key()) && record.get_epoch() >= epoch
-                });
-                assert!(
-                    has_other_owner && signer.epoch <= Some(epoch) && self.layout.cache_array().is_none(),
-                    "fencing: epoch {:?} got OtherOwner for epoch {epoch}",
-                    signer.epoch
-                );
-                signer.must_attach_again = true;
             }
             (_, Err(_)) => {}
             (_, Ok(outcome)) => panic!("{request:?} completed with {outcome:?}"),

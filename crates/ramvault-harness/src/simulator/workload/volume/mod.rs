@@ -98,25 +98,16 @@ impl VolumeWorkload {
     }
 
     /// `sector` is any sector of the operation.
-    fn record_start(&self, cluster: &Cluster, sector: u64) -> Start {
-        let home = self.layout.locate_sector(sector).map_or(0, |location| location.home);
+    fn record_start(&self, cluster: &Cluster) -> Start {
         Start {
             floors: self.history.get_floors(),
-            owner_epoch: cluster.get_record(self.layout.get_deciding_array(home)).get_epoch(),
+            owner_epoch: cluster.get_record(self.layout.cache_array()).get_epoch(),
             kept_values: Vec::new(),
         }
     }
 
     fn submit(&mut self, cluster: &mut Cluster, index: usize, operation: Operation, request: Request) {
-        let sector = match &operation {
-            Operation::ChangeLifecycle(_) | Operation::Import { .. } | Operation::Export(_) => {
-                unreachable!("this workload does not migrate")
-            }
-            &Operation::Read { sector } | &Operation::WaitErased { sector, .. } => sector,
-            Operation::Write(write) => write.sector,
-            Operation::WriteBatch(writes) => writes.first().map_or(0, |write| write.sector),
-        };
-        let start = self.record_start(cluster, sector);
+        let start = self.record_start(cluster);
         let signer = &mut self.signers[index];
         cluster.trace(format_args!("signer {:?} submits {request:?} {operation:?}", signer.writers[0]));
         signer.volume.submit(signer.get_time(cluster), operation, (request, start));
@@ -200,7 +191,7 @@ impl VolumeWorkload {
     }
 
     fn begin_update(&mut self, cluster: &mut Cluster, index: usize, sector: u64) {
-        let (start, update_index) = (self.record_start(cluster, sector), self.update_count);
+        let (start, update_index) = (self.record_start(cluster), self.update_count);
         self.update_count += 1;
         let signer = &mut self.signers[index];
         let create_context = |_| (Request::BeginUpdate { update_index }, start.clone());
@@ -338,9 +329,6 @@ impl Workload for VolumeWorkload {
         {
             return Some("the signers' operations finish");
         }
-        while let Some(index) = self.signers.iter().position(|signer| signer.must_attach_again) {
-            self.stop_signer(cluster, index);
-        }
         let epochs = (0..self.layout.array_count()).map(|array| cluster.get_record(array).get_epoch());
         let owner_epoch = epochs.max().unwrap_or_default();
         let Some(index) = self.signers.iter().position(|signer| signer.epoch == Some(owner_epoch)) else {
@@ -385,9 +373,7 @@ impl Workload for VolumeWorkload {
         }
         let owner_epoch =
             (0..self.layout.array_count()).map(|array| cluster.get_record(array).get_epoch()).max();
-        let Some(index) =
-            self.signers.iter().position(|signer| signer.epoch == owner_epoch && !signer.must_attach_again)
-        else {
+        let Some(index) = self.signers.iter().position(|signer| signer.epoch == owner_epoch) else {
             return false;
         };
         let volume = &self.signers[index].volume;

@@ -36,7 +36,7 @@ pub(super) enum Request {
 #[derive(Clone)]
 pub(super) struct Start {
     pub floors: Floors,
-    /// The epoch that owned the deciding array.
+    /// The epoch that owned the cache array.
     pub owner_epoch: Epoch,
     /// The inputs of an update of many that it does not write. Its success proves them.
     pub kept_values: Vec<(u64, SectorValue)>,
@@ -61,8 +61,6 @@ pub(super) struct Signer {
     pub writers: Vec<NodeId>,
     /// Set once the volume serves.
     pub epoch: Option<Epoch>,
-    /// Set by `OtherOwner`, which lasts until the next attach.
-    pub must_attach_again: bool,
     pub updates: Vec<OpenUpdate>,
     /// How far the host has moved the volume's clock forward.
     pub clock_offset: Duration,
@@ -74,7 +72,6 @@ impl Signer {
             volume: VolumeState::new(layout.clone(), config.clone(), cluster.get_time()),
             writers: (0..layout.array_count()).map(|array| cluster.start_writer(array)).collect(),
             epoch: None,
-            must_attach_again: false,
             updates: Vec::new(),
             clock_offset: Duration::ZERO,
         }

@@ -12,7 +12,7 @@ impl VolumeWorkload {
     pub(super) fn begin_update_many(&mut self, cluster: &mut Cluster, index: usize) {
         let count = self.random.draw_in_range(1..=3);
         let sectors = self.draw_sectors(0..self.layout.capacity(), count);
-        let (start, update_index) = (self.record_start(cluster, sectors[0]), self.update_count);
+        let (start, update_index) = (self.record_start(cluster), self.update_count);
         self.update_count += 1;
         let timeout =
             self.random.draw_bool(0.2).then(|| self.random.draw_logarithmic_duration(Duration::from_secs(1)));
