@@ -420,3 +420,19 @@ fn a_read_outlasts_the_backoff_of_members_that_were_sealed_in_a_partition() {
     }
     assert!(max_latency > Duration::from_millis(500), "max_latency {max_latency:?} includes no backoff");
 }
+
+#[test]
+fn a_commit_after_the_last_answer_ends_the_read_of_an_undecodable_sector() {
+    let mut cluster = Cluster::new(ClusterConfig::new(4, 2));
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.write(writer, 0, 1);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.isolate(&members[4..]);
+    cluster.corrupt(members[0], 0, Corruption::FlipBit(FIRST_SHARD_BIT));
+    let read = cluster.begin_read(writer, 0);
+    cluster.run_for(Duration::from_millis(5));
+    assert_eq!(cluster.get_read_value(writer, read), None);
+    cluster.write(writer, 0, 2);
+    cluster.wait_until("the read ends", |cluster| cluster.get_read_value(writer, read).is_some());
+    assert_eq!(cluster.get_read_value(writer, read), Some(ReadValue::Written(2)));
+}

@@ -138,6 +138,11 @@ impl ArrayWriter {
         &self.record
     }
 
+    /// Returns what `slot` would be sent of the entry `version`, while the tail has it. The simulator uses it.
+    pub fn get_entry_part(&self, version: Version, slot: Slot) -> Option<Arc<crate::message::Entry>> {
+        self.log.iter_range(version, version).next().map(|entry| entry.get_part(slot))
+    }
+
     pub fn commit(&self) -> Version {
         self.log.commit
     }

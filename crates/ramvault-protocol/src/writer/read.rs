@@ -265,6 +265,10 @@ impl ArrayWriter {
     }
 
     fn retry_batch(&mut self, mut batch: ReadBatch) {
+        // A commit may have overtaken an undecodable read after the last answer.
+        if batch.gather.has_quorum() && batch.reads.iter().any(|read| read.overtaking_value.is_some()) {
+            return self.complete_reads(batch);
+        }
         self.resolve_shortages(&mut batch);
         let is_blocking = batch.is_suspect
             && batch.retry_count >= SUSPECT_RETRY_COUNT

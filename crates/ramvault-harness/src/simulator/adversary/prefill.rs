@@ -30,7 +30,7 @@ impl Adversary {
 
     /// Gives each of up to `loss_tolerance` slots a standby, and cuts its member off or kills it.
     pub(super) fn start_standbys(&mut self, cluster: &mut Cluster, array: usize) {
-        let geometry = cluster.get_config().geometry;
+        let geometry = cluster.get_geometry(array);
         for _ in 0..self.random.draw_in_range(1..=geometry.loss_tolerance()) {
             // Mostly the same slots, because no standby can fill without a read quorum.
             let slot_count =
@@ -74,9 +74,10 @@ impl Adversary {
 
     pub(super) fn repeat_handovers(&mut self, cluster: &mut Cluster) {
         for successor in Vec::from_iter(self.iter_successors(cluster)) {
-            let record = cluster.get_record(cluster.get_array(successor));
+            let array = cluster.get_array(successor);
+            let record = cluster.get_record(array);
             if let Some(incumbent) = record.slots[get_slot_index(cluster, successor)].member {
-                let max_margin = cluster.get_config().geometry.loss_tolerance() - 1;
+                let max_margin = cluster.get_geometry(array).loss_tolerance() - 1;
                 let margin = self.random.choose(&[0, 0, max_margin as u8]);
                 cluster.request_handover(NodeId::from_key(incumbent.key), margin);
             }

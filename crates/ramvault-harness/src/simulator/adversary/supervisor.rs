@@ -16,6 +16,7 @@ impl Adversary {
     pub fn supervise(&mut self, cluster: &mut Cluster) {
         self.repeat_leaves(cluster);
         self.repeat_handovers(cluster);
+        self.repeat_recovery(cluster);
         let now = cluster.get_time();
         for (_, expiry) in self.expiries.extract_if(.., |(time, _)| *time <= now) {
             match expiry {
@@ -62,14 +63,15 @@ impl Adversary {
                 }
             }
             None if !cluster.is_alive(routed) => self.start_member(cluster, array, slot),
-            _ => {}
+            None => self.report_exits(cluster, routed),
+            Some(_) => {}
         }
     }
 
     /// Kills as many slots as parity allows, and leaves them dead until the next `stop_faults`.
     pub fn start_outage(&mut self, cluster: &mut Cluster) {
-        let geometry = cluster.get_config().geometry;
         for array in 0..cluster.get_array_count() {
+            let geometry = cluster.get_geometry(array);
             for _ in 0..2 * geometry.loss_tolerance() {
                 let slot = self.random.draw_index(geometry.slot_count());
                 if count_down_slots_with(cluster, array, slot) > geometry.loss_tolerance() {

@@ -30,6 +30,9 @@ impl Cluster {
     /// Starts a writer with a fresh key. It has not attached yet.
     pub fn start_writer(&mut self, array: usize) -> NodeId {
         let key = NodeId(self.nodes.len()).get_key();
+        if self.random.draw_bool(self.config.version_5_writer_probability) {
+            self.arrays[array].oracle.version_5_keys.insert(key);
+        }
         let setup = WriterSetup {
             genesis: self.arrays[array].genesis.clone(),
             key,

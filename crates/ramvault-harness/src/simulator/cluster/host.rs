@@ -45,6 +45,9 @@ impl Cluster {
         let (seed, config) = (self.random.draw_bytes(), self.config.member.clone());
         let setup = MemberSetup { genesis, identity, slot, memory, seed, config };
         let member = Box::new(Member::new(setup, Timestamp::ZERO).expect("the setup must be valid"));
+        if self.config.version_5_slots.contains(slot) && release <= self.config.founder_release {
+            self.arrays[array].oracle.version_5_keys.insert(identity.key);
+        }
         let view_index = self.arrays[array].oracle.add_member(identity.key, slot, &member);
         self.add_node(Node::new(array, Peer::Member(identity), Process::Member { member, slot, view_index }))
     }
@@ -273,7 +276,7 @@ impl Cluster {
 
     /// Returns the table's cell of `sector`, with its tag.
     pub fn copy_cell(&mut self, id: NodeId, sector: u32) -> Vec<u8> {
-        let cell_bytes = CellLayout::get_cell_bytes(self.config.geometry);
+        let cell_bytes = CellLayout::get_cell_bytes(self.get_geometry(self.get_array(id)));
         self.get_member_mut(id).0.table_mut()[sector as usize * cell_bytes..][..cell_bytes].to_vec()
     }
 
@@ -286,7 +289,7 @@ impl Cluster {
     /// The slot counts as down until the member has repaired the sector, unless the sector is declared lost.
     pub fn corrupt(&mut self, id: NodeId, sector: u32, corruption: Corruption) {
         self.trace(format_args!("corrupt {} sector {sector}: {corruption:?}", self.nodes[id.0]));
-        let cell_bytes = CellLayout::get_cell_bytes(self.config.geometry);
+        let cell_bytes = CellLayout::get_cell_bytes(self.get_geometry(self.get_array(id)));
         let (array, view_index) = (self.get_array(id), self.get_member_mut(id).1);
         self.arrays[array].oracle.observe_corruption(view_index, SectorIndex(sector));
         if let Corruption::SwapWith(other) = corruption {

@@ -56,13 +56,18 @@ pub struct Envelope {
     pub message: Message,
 }
 
+/// Returns what a session of protocol `version` delivers, which lacks the later messages and fields.
+pub(in crate::simulator) fn convert_message(message: &Message, version: u16) -> Option<Message> {
+    let mut bytes = ramvault_codec::SecretBytes::default();
+    let tail = message.encode_head(version, &mut bytes)?;
+    bytes.extend_from_slice(tail);
+    Some(Message::decode_version(version, &bytes).expect("an encoded message must decode"))
+}
+
 impl Envelope {
-    /// Returns what a session of protocol `version` delivers, which lacks the later messages and fields.
+    /// Returns `None` if a session of protocol `version` drops the message.
     pub fn convert_to_version(self, version: u16) -> Option<Self> {
-        let mut bytes = ramvault_codec::SecretBytes::default();
-        let tail = self.message.encode_head(version, &mut bytes)?;
-        bytes.extend_from_slice(tail);
-        Some(Self { message: Message::decode_version(version, &bytes).unwrap(), ..self })
+        Some(Self { message: convert_message(&self.message, version)?, ..self })
     }
 
     pub fn get_kind(&self) -> MessageKind {

@@ -1,13 +1,20 @@
 //! What hosts and operators tell the members to permit a majority seal.
 
+use std::time::Duration;
+
 use ramvault_protocol::{RecoverError, RecoverOrder};
 
 use super::{Cluster, NodeId};
 
+/// The documented value, so that the check does not follow a change of the product's constant.
+const ORDER_LIFETIME: Duration = Duration::from_secs(10);
+
 impl Cluster {
     /// Tells the blank enclave `id` which members its host saw exit. A lying host names live ones.
     pub fn set_exited_members(&mut self, id: NodeId, members: &[NodeId]) {
-        self.get_member_mut(id).0.set_exited_members(members.iter().map(|node| node.get_key()).collect());
+        let (array, keys) = (self.get_array(id), Vec::from_iter(members.iter().map(|node| node.get_key())));
+        self.arrays[array].oracle.observe_exit_claims(&keys);
+        self.get_member_mut(id).0.set_exited_members(keys);
     }
 
     /// Returns an order for the newest record, with a challenge from each of its members.
@@ -28,10 +35,19 @@ impl Cluster {
         let (array, mut result) = (self.get_array(id), Ok(()));
         self.call_member(id, |member, now| result = member.request_recovery(now, order));
         result?;
-        for &key in &order.dead_keys {
-            if let Some(slot) = self.get_record(array).find_slot(key) {
-                self.declare_slot_down(array, slot.index());
-            }
+        if !self.is_alive(id) {
+            return Ok(());
+        }
+        let now = self.nodes[id.0].clock.get_time(self.now);
+        let is_fresh =
+            |&(key, challenge)| key == id.get_key() && (challenge..challenge + ORDER_LIFETIME).contains(&now);
+        assert!(
+            order.segment == self.get_member(id).record().segment && order.challenges.iter().any(is_fresh),
+            "majority seal: {id:?} takes the stale {order:?} at {now:?}"
+        );
+        if order.segment == self.get_record(array).segment {
+            self.arrays[array].oracle.observe_recover_order(&order.dead_keys);
+            self.arrays[array].oracle.finish_step();
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use ramvault_codec::{ErasureCode, Geometry, SectorCipher, StripeId};
 use ramvault_protocol::message::Entry;
-use ramvault_protocol::{Content, Epoch, Plaintext, SectorIndex, Segment, Slot, Version};
+use ramvault_protocol::{ArrayWriter, Content, Epoch, Plaintext, SectorIndex, Segment, Slot, Version};
 
 /// One sector's part of an entry.
 pub(super) struct SectorWrite {
@@ -133,6 +133,22 @@ impl ReferenceLog {
                 if let Some(shard) = shard {
                     write.shards[position * shard.len()..][..shard.len()].copy_from_slice(shard);
                     write.known_shards |= 1 << position;
+                }
+            }
+        }
+    }
+
+    /// A majority seal can commit an entry of which too few shards were sent, so the rest come from `writer`.
+    pub fn complete_entries(&mut self, writer: &ArrayWriter) {
+        let (epoch, data_count) = (writer.record().get_epoch(), self.geometry.data_count() as u32);
+        let entries = self.uncommitted.range((epoch, Version(0))..=(epoch, Version(u64::MAX)));
+        let is_incomplete =
+            |write: &SectorWrite| !write.is_discard() && write.known_shards.count_ones() < data_count;
+        let entries = entries.filter(|(_, writes)| writes.iter().any(is_incomplete));
+        for version in Vec::from_iter(entries.map(|(&(_, version), _)| version)) {
+            for slot in (0..self.geometry.slot_count() as u8).map(Slot) {
+                if let Some(entry) = writer.get_entry_part(version, slot) {
+                    self.observe_entry(epoch, slot, &entry);
                 }
             }
         }

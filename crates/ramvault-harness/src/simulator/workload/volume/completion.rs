@@ -7,11 +7,11 @@ use ramvault_protocol::volume::{Completion, Outcome, SectorWrite, VolumeError, V
 
 use super::history::Wallet;
 use super::signer::{Request, Start};
-use super::{VolumeWorkload, get_balance};
+use super::{Redundancy, VolumeWorkload, get_balance};
 use crate::simulator::Cluster;
 
 /// Reads the sector and the version from a stored header, independently of the volume's own decoder.
-fn parse_header(plaintext: &Plaintext) -> (u64, VolumeVersion) {
+pub(super) fn parse_header(plaintext: &Plaintext) -> (u64, VolumeVersion) {
     let header = u128::from_le_bytes(plaintext.header);
     let counter = (header >> 64) as u64 & (u64::MAX >> 1);
     ((header as u32).into(), VolumeVersion { epoch: (header >> 32) as u32, counter })
@@ -44,6 +44,11 @@ impl VolumeWorkload {
                     let update = &mut signer.updates[position];
                     (update.value, update.many_values) = (Some(values[0].clone()), values);
                 }
+                Err(VolumeError::Corrupt(_)) => {
+                    let update = signer.updates.remove(position);
+                    let sectors = [&[update.sector], &update.many_sectors[..]].concat();
+                    self.check_corrupt_result(cluster, index, &sectors, &start.floors);
+                }
                 _ => drop(signer.updates.remove(position)),
             }
             return self.finish_updates(cluster, index, 0.7);
@@ -61,11 +66,18 @@ impl VolumeWorkload {
             self.may_time_out || !has_timed_out || waits_for_stale_hold(cluster, request),
             "progress: without faults, {request:?} got {result:?}"
         );
+        // A dead member could have the shards that a lost sector lacks, so its read may time out.
+        let is_skipped = self.redundancy == Redundancy::Degraded
+            && result.is_err()
+            && matches!(request, Request::Read { sector } | Request::ReadDuringPause { sector }
+                if self.may_have_lost(cluster, index, &[sector], &start.floors));
+        self.has_skipped_sector |= is_skipped;
+        let step_count = u64::from(result.is_ok() || is_skipped);
         if let Request::ReadDuringPause { sector } = request {
-            self.next_pause_sector = self.next_pause_sector.max(sector + u64::from(result.is_ok()));
+            self.next_pause_sector = self.next_pause_sector.max(sector + step_count);
             self.coverage.add("reads_during_pauses", result.is_ok().into());
-        } else {
-            self.final_step = self.final_step.map(|step| step + u64::from(result.is_ok()));
+        } else if self.pending_rewrite.take_if(|_| result.is_ok()).is_none() {
+            self.final_step = self.final_step.map(|step| step + step_count);
         }
         for (sector, value) in start.kept_values.into_iter().filter(|_| result.is_ok()) {
             self.history.observe_read(sector, value.version, Some(value.content), &start.floors);
@@ -79,6 +91,8 @@ impl VolumeWorkload {
                 self.coverage.add("volume_reads", 1);
             }
             (Request::Write { write_index }, Ok(Outcome::Written(version))) => {
+                let writes = self.history.get_writes(write_index).iter();
+                self.signers[index].acknowledged_writes.extend(writes.map(|write| (write.sector, version)));
                 self.handle_commit(cluster, write_index, version)
             }
             (Request::Write { .. }, Err(VolumeError::OutcomeUnknown(_))) => {
@@ -86,6 +100,12 @@ impl VolumeWorkload {
             }
             (Request::Write { write_index }, Err(error)) => {
                 self.history.observe_refusal(write_index);
+                if let VolumeError::Corrupt(_) = error {
+                    let writes = self.history.get_writes(write_index).iter();
+                    let conditional_writes = writes.filter(|write| write.expected_version.is_some());
+                    let sectors = Vec::from_iter(conditional_writes.map(|write| write.sector));
+                    self.check_corrupt_result(cluster, index, &sectors, &start.floors);
+                }
                 if let VolumeError::Conflict { sector, expected, actual } = error {
                     assert_ne!(
                         expected, actual,
@@ -99,12 +119,16 @@ impl VolumeWorkload {
                 self.check_erasure(cluster);
                 self.coverage.add("erasures", 1);
             }
-            (_, Err(VolumeError::Corrupt(cause))) => {
-                let is_exempt = (0..cluster.get_array_count()).any(|array| {
-                    cluster.get_oracle(array).has_exempt_sector()
-                        && cluster.get_oracle(array).has_corruption()
-                });
-                assert!(is_exempt, "durability: {request:?} failed within the fault limit: {cause}");
+            (
+                Request::Read { sector }
+                | Request::ReadDuringPause { sector }
+                | Request::WaitErased { sector, .. },
+                Err(VolumeError::Corrupt(_)),
+            ) => {
+                self.check_corrupt_result(cluster, index, &[sector], &start.floors);
+                if self.final_step.is_some() && !is_skipped {
+                    self.schedule_rewrite(cluster, sector);
+                }
             }
             (_, Err(_)) => {}
             (_, Ok(outcome)) => panic!("{request:?} completed with {outcome:?}"),

@@ -2,6 +2,7 @@
 
 mod completion;
 mod history;
+mod lost_sectors;
 mod signer;
 mod update_many;
 
@@ -51,6 +52,11 @@ pub(in crate::simulator) struct VolumeWorkload {
     update_count: usize,
     /// The operations of the final check that have succeeded, or `None` before it.
     final_step: Option<u64>,
+    /// A lost sector that the final check writes next, with its balance.
+    pending_rewrite: Option<(u64, i64)>,
+    redundancy: Redundancy,
+    /// Whether this pass of the final check has left a lost sector to the next one.
+    has_skipped_sector: bool,
     /// Whether the final check's open operation may time out.
     may_time_out: bool,
     /// The next sector to read while writes pause at `spare_limit`.
@@ -90,6 +96,9 @@ impl VolumeWorkload {
             erased_below: vec![Default::default(); shape.capacity as usize],
             update_count: 0,
             final_step: None,
+            pending_rewrite: None,
+            redundancy: Redundancy::Full,
+            has_skipped_sector: false,
             may_time_out: true,
             next_pause_sector: 0,
             coverage: Coverage::default(),
@@ -312,12 +321,14 @@ impl Workload for VolumeWorkload {
                 self.drain_signer(cluster, index);
             }
             if self.signers[index].has_failed() {
+                self.signers[index].check_failure(cluster);
                 self.stop_signer(cluster, index);
             }
         }
     }
 
     fn advance_final_check(&mut self, cluster: &mut Cluster, redundancy: Redundancy) -> Option<&'static str> {
+        self.redundancy = redundancy;
         for index in 0..self.signers.len() {
             self.finish_updates(cluster, index, 1.0);
             self.drain_signer(cluster, index);
@@ -340,6 +351,9 @@ impl Workload for VolumeWorkload {
             redundancy == Redundancy::Degraded || self.config.operation_timeout <= MAX_RETRY_INTERVAL;
         let (capacity, last_sector) = (self.layout.capacity(), self.layout.capacity() - 1);
         match *self.final_step.get_or_insert(0) {
+            _ if let Some((sector, balance)) = self.pending_rewrite => {
+                self.submit_writes(cluster, index, vec![self.create_write(sector, Some(balance), None)])
+            }
             sector if sector < capacity => {
                 self.submit(cluster, index, Operation::Read { sector }, Request::Read { sector })
             }
@@ -356,7 +370,11 @@ impl Workload for VolumeWorkload {
             _ => {
                 let total: i64 =
                     self.known[..self.account_count as usize].iter().map(|&(_, balance)| balance).sum();
-                assert_eq!(total, 0, "atomicity: the transfers changed the total balance");
+                let has_skipped_sector = std::mem::take(&mut self.has_skipped_sector);
+                assert!(
+                    total == 0 || has_skipped_sector,
+                    "atomicity: the transfers changed the total balance to {total}"
+                );
                 self.final_step = None;
                 return None;
             }
@@ -397,6 +415,7 @@ impl Workload for VolumeWorkload {
             "erasures",
             "labels",
             "kept_inputs",
+            "corrupt_sectors",
         ] {
             self.coverage.add(name, 0);
         }

@@ -62,6 +62,8 @@ pub(super) struct Signer {
     /// Set once the volume serves.
     pub epoch: Option<Epoch>,
     pub updates: Vec<OpenUpdate>,
+    /// The sector and the version of each write that this signer has acknowledged.
+    pub acknowledged_writes: Vec<(u64, VolumeVersion)>,
     /// How far the host has moved the volume's clock forward.
     pub clock_offset: Duration,
 }
@@ -73,6 +75,7 @@ impl Signer {
             writers: (0..layout.array_count()).map(|array| cluster.start_writer(array)).collect(),
             epoch: None,
             updates: Vec::new(),
+            acknowledged_writes: Vec::new(),
             clock_offset: Duration::ZERO,
         }
     }
@@ -87,6 +90,19 @@ impl Signer {
 
     pub fn has_failed(&self) -> bool {
         matches!(self.volume.get_status(), VolumeStatus::Failed(_))
+    }
+
+    /// A signer that fails wipes its memory, which may have the only copy of a sector.
+    pub fn check_failure(&self, cluster: &Cluster) {
+        let has_cause = |array| {
+            let oracle = cluster.get_oracle(array);
+            Some(oracle.get_record().get_epoch()) > self.epoch || oracle.is_lost() || oracle.has_corruption()
+        };
+        assert!(
+            (0..self.writers.len()).any(has_cause),
+            "progress: the owner has ended as {:?}",
+            self.volume.get_status()
+        );
     }
 
     pub fn forward_commands(&mut self, cluster: &mut Cluster) {
