@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use ramvault_harness::simulator::MessageKind::{Ack, CatchUpReply, FetchReply, Prepare, Record, Write};
-use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, NodeId, ReadValue};
+use ramvault_harness::simulator::{Cluster, ClusterConfig, Corruption, FIRST_RELEASE, NodeId, ReadValue};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::{CellLayout, Role, ShardLocation, Slot, Version};
+use ramvault_protocol::{CellLayout, PrefillKind, PrefillStage, Role, ShardLocation, Slot, Version};
 
 const FIRST_SHARD_BIT: usize = 8 * CellLayout::HEADER_BYTES;
 
@@ -435,4 +435,28 @@ fn a_commit_after_the_last_answer_ends_the_read_of_an_undecodable_sector() {
     cluster.write(writer, 0, 2);
     cluster.wait_until("the read ends", |cluster| cluster.get_read_value(writer, read).is_some());
     assert_eq!(cluster.get_read_value(writer, read), Some(ReadValue::Written(2)));
+}
+
+#[test]
+fn a_standby_that_is_below_one_voters_hold_catches_up_between_seals() {
+    let mut config = ClusterConfig::new(4, 2);
+    config.member.probe_timeout = Duration::from_millis(4);
+    let mut cluster = Cluster::new(config);
+    let (writer, members) = (cluster.attach(0), cluster.get_members(0));
+    cluster.write(writer, 0, 1);
+    cluster.kill(members[5]);
+    let (standby, late_voter) =
+        (cluster.start_candidate(0, 5, FIRST_RELEASE, PrefillKind::Standby), members[0]);
+    cluster.drop_messages(move |sent| {
+        matches!(&sent.message.body, Body::Prefill(request) if sent.to == late_voter || request.stage == PrefillStage::Ready)
+    });
+    cluster.wait_until("the standby is ready", |cluster| {
+        cluster.get_prefill_status(standby).is_some_and(|status| status.stage == PrefillStage::Ready)
+    });
+    cluster.write(writer, 0, 2);
+    cluster.run_for(Duration::from_millis(30));
+    let segment = cluster.get_record(0).segment;
+    cluster.heal();
+    cluster.wait_until("the standby votes", |cluster| cluster.get_status(standby).role == Role::Voter);
+    assert!(cluster.get_record(0).segment <= segment.next().next(), "{:?}", cluster.get_record(0));
 }
