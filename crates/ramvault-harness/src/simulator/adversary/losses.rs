@@ -192,8 +192,10 @@ impl Adversary {
         }
         self.losses.next_order_time = cluster.get_time() + ORDER_INTERVAL;
         for array in 0..cluster.get_array_count() {
-            let members =
-                cluster.get_record(array).iter_members().map(|(_, member)| NodeId::from_key(member.key));
+            let members = cluster
+                .get_visible_record(array)
+                .iter_members()
+                .map(|(_, member)| NodeId::from_key(member.key));
             let mut dead_members = Vec::from_iter(members.filter(|&member| !cluster.is_alive(member)));
             let needs_order = dead_members.iter().any(|&member| {
                 cluster.get_geometry(array).has_spares() || !self.losses.is_exit_claimed(cluster, member)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ramvault_protocol::{RecoverError, RecoverOrder};
+use ramvault_protocol::{Record, RecoverError, RecoverOrder};
 
 use super::{Cluster, NodeId};
 
@@ -17,9 +17,17 @@ impl Cluster {
         self.get_member_mut(id).0.set_exited_members(keys);
     }
 
-    /// Returns an order for the newest record, with a challenge from each of its members.
+    /// Returns the newest record that a live member has installed, which is what an operator sees.
+    pub(in crate::simulator) fn get_visible_record(&self, array: usize) -> &Record {
+        let nodes = self.iter_nodes().filter(|&node| self.is_alive(node) && self.get_array(node) == array);
+        let records =
+            nodes.filter(|&node| self.get_slot(node).is_some()).map(|node| self.get_member(node).record());
+        records.max_by_key(|record| record.segment).unwrap_or(self.get_record(array))
+    }
+
+    /// Returns an order for the newest record of a live member, with a challenge from each of its members.
     pub fn create_recover_order(&self, array: usize, dead_members: &[NodeId]) -> RecoverOrder {
-        let record = self.get_record(array);
+        let record = self.get_visible_record(array);
         let get_time = |key| self.nodes[NodeId::from_key(key).0].clock.get_time(self.now);
         RecoverOrder {
             array_id: self.arrays[array].genesis.compute_id(),
