@@ -10,3 +10,5 @@ With the default timeouts the first voter's probe takes 40 ms, so this needs a s
 **Fix.** A candidate that has promised catches up at once.
 
 **Test.** `a_standby_that_is_below_one_voters_hold_catches_up_between_seals`.
+
+**Left as it is.** A voter that has not yet found the incumbent silent also seals for a promise without listing the standby. That ends after `vacancy_timeout`, and took 6 seals in the test.

@@ -415,7 +415,6 @@ impl Workload for VolumeWorkload {
             "erasures",
             "labels",
             "kept_inputs",
-            "corrupt_sectors",
         ] {
             self.coverage.add(name, 0);
         }
