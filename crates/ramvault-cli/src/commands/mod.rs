@@ -36,7 +36,7 @@ pub enum Command {
     Status(status::Arguments),
     /// Print a sector's 4,096 bytes
     Read(sector::Arguments),
-    /// Write standard input to a sector, padded with zeros
+    /// Write standard input to a sector, padded with zeros; refuses an empty input
     Write(sector::Arguments),
     /// Delete a sector's data
     Discard(sector::Arguments),

@@ -8,7 +8,7 @@ use ramvault::{Error, Options, SECTOR_BYTES, SectorState, Volume, block_on};
 
 use crate::arguments::AttachArguments;
 use crate::output::write_output;
-use crate::standard_streams::{check_standard_input, check_standard_output};
+use crate::standard_streams::check_standard_output;
 
 /// With the status check of at most 2.5 s, these keep a refusal under 10 s.
 const ATTACH_TIMEOUT: Duration = Duration::from_millis(4000);
@@ -36,12 +36,17 @@ pub fn run_read(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 pub fn run_write(arguments: Arguments) -> anyhow::Result<()> {
-    check_standard_input()?;
     let mut payload = Vec::new();
     std::io::stdin()
         .take(SECTOR_BYTES as u64 + 1)
         .read_to_end(&mut payload)
         .context("cannot read standard input")?;
+    // A failed producer leaves an empty pipe, and the standard library reads `EBADF` as an empty input.
+    ensure!(
+        !payload.is_empty(),
+        "standard input is empty or unreadable, so sector {0} is unchanged; `ramvault discard {0}` deletes its data",
+        arguments.sector
+    );
     ensure!(payload.len() <= SECTOR_BYTES, "standard input exceeds the sector size of {SECTOR_BYTES} bytes");
     // Only a volume that has read a sector as corrupt sends its overwrite to the damaged home at once.
     run_operation(&arguments, |volume, sector| match volume.read(sector).wait() {

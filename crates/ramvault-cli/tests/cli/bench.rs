@@ -101,8 +101,21 @@ fn other_data_is_refused_and_preserved_also_after_a_fill() {
         assert_refusal(cluster.run(&["bench"]), "sector 321 holds data that no benchmark wrote");
         assert!(assert_success(cluster.read_sector(321)).starts_with(b"wallet"));
         assert_success(cluster.run(&["discard", "321"]));
-        run_bench(&cluster, &["--rate=100", "--seconds=0.1", "--verify"]);
+        run_bench(&cluster, &["--overwrite-discarded", "--rate=100", "--seconds=0.1", "--verify"]);
     }
+}
+
+#[test]
+fn a_tombstone_of_another_signer_is_refused_and_preserved() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    for _ in 0..2 {
+        assert_success(cluster.run(&["discard", "321"]));
+        assert_refusal(cluster.run(&["bench", "--seconds=0"]), "sector 321 is discarded");
+        assert_eq!(cluster.read_sector(321).stderr, b"sector 321 is discarded\n");
+        run_bench(&cluster, &["--overwrite-discarded", "--seconds=0", "--verify"]);
+    }
+    assert_success(cluster.write_sector(321, b"wallet"));
+    assert_refusal(cluster.run(&["bench", "--overwrite-discarded"]), "data that no benchmark wrote");
 }
 
 #[test]

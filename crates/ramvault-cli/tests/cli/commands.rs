@@ -235,18 +235,22 @@ fn run_in_shell(cluster: &TestCluster, arguments: &str) -> std::process::Output 
 }
 
 #[test]
-fn write_refuses_an_unreadable_input_and_accepts_an_empty_one() {
+fn write_refuses_an_empty_or_unreadable_input() {
     let cluster = TestCluster::start(1, 64);
     assert_success(cluster.write_sector(7, b"old"));
-    for (arguments, cause) in [("write 7 0>/dev/null", "is write-only"), ("write 7 <&-", "is closed")] {
-        assert_refusal(run_in_shell(&cluster, arguments), &format!("standard input {cause}"));
-        assert!(assert_success(cluster.read_sector(7)).starts_with(b"old"));
+    let cause = "standard input is empty or unreadable";
+    assert_refusal(cluster.write_sector(7, b""), cause);
+    for arguments in ["write 7 0>/dev/null", "write 7 <&-", "write 7 </dev/null"] {
+        assert_refusal(run_in_shell(&cluster, arguments), cause);
     }
-    for arguments in ["write 7 </dev/null", "write 7 <>/dev/null"] {
-        assert_success(cluster.write_sector(7, b"old"));
-        assert_success(run_in_shell(&cluster, arguments));
-        assert_eq!(assert_success(cluster.read_sector(7)), [0; 4096]);
+    // Linux's access mode 3 permits neither reads nor writes.
+    for flags in [rustix::fs::OFlags::ACCMODE, rustix::fs::OFlags::PATH] {
+        let input = rustix::fs::open("/dev/zero", flags, rustix::fs::Mode::empty()).unwrap();
+        assert_refusal(cluster.command("write").arg("7").stdin(input).output().unwrap(), cause);
     }
+    assert!(assert_success(cluster.read_sector(7)).starts_with(b"old"));
+    assert_success(cluster.write_sector(7, &[0]));
+    assert_eq!(assert_success(cluster.read_sector(7)), [0; 4096]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use ramvault::{Error, block_on};
+use ramvault::{Error, SectorState, block_on};
 
 use super::VolumeTarget;
 use super::content::parse_content;
@@ -23,6 +23,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 pub enum SweepError {
     #[error("sector {sector} holds data that no benchmark wrote; a benchmark overwrites every sector")]
     ForeignData { sector: u64 },
+    #[error(
+        "sector {sector} is discarded, and a benchmark would overwrite its tombstone; pass --overwrite-discarded to do that"
+    )]
+    Tombstone { sector: u64 },
     #[error("sector {sector}: {error}")]
     Volume { sector: u64, error: Error },
     #[error("wrong answer for sector {sector}: {description}")]
@@ -49,16 +53,25 @@ impl Survey {
 impl VolumeTarget {
     /// Surveys the volume, then fills it.
     pub fn prepare(&self) -> Result<(), SweepError> {
-        self.fill(&self.survey_sectors(|_| ())?, |_| ())
+        self.fill(&self.survey_sectors(false, |_| ())?, |_| ())
     }
 
-    /// Reads every sector, and fails if one holds data that no benchmark wrote.
-    pub fn survey_sectors(&self, on_progress: impl Fn(u64) + Sync) -> Result<Survey, SweepError> {
+    /// Reads every sector, and fails if one holds data that no benchmark wrote. A tombstone names no writer, so it
+    /// needs `overwrite_discarded`.
+    pub fn survey_sectors(
+        &self,
+        overwrite_discarded: bool,
+        on_progress: impl Fn(u64) + Sync,
+    ) -> Result<Survey, SweepError> {
         let empty_sectors = &Mutex::new(Vec::new());
         let survey_sector = |sector| {
             let operation = self.volume().read(sector);
             async move {
-                match operation.await.map_err(|error| SweepError::Volume { sector, error })?.data() {
+                let answer = operation.await.map_err(|error| SweepError::Volume { sector, error })?;
+                match answer.data() {
+                    None if answer.state() == SectorState::Discarded && !overwrite_discarded => {
+                        return Err(SweepError::Tombstone { sector });
+                    }
                     None => empty_sectors.lock().push(sector),
                     Some(data) => {
                         _ = parse_content(sector, data).ok_or(SweepError::ForeignData { sector })?

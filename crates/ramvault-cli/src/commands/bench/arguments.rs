@@ -54,6 +54,10 @@ pub struct Arguments {
     #[arg(long)]
     pub(super) verify: bool,
 
+    /// Also fill the sectors that another signer has discarded, which erases the record of their deletion
+    #[arg(long)]
+    pub(super) overwrite_discarded: bool,
+
     /// Append every call and return to FILE, and check the whole file for linearizability after the run
     #[arg(long, value_name = "FILE")]
     pub(super) history: Option<PathBuf>,

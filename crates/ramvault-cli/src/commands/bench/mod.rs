@@ -50,9 +50,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         VolumeTarget::rewrite_first_sector(&volume, &recorder).context("cannot access sector 0")?;
     let attach_to_first_commit = has_committed.then(|| attach_start.elapsed());
 
-    let directory = &arguments.attach.cluster.directory;
     let target = VolumeTarget::with_verifier(volume, recorder, verifier);
-    let target = preparation::prepare_volume(target, attach_volume, &credential, directory, &workload)?;
+    let target = preparation::prepare_volume(target, attach_volume, &credential, &arguments, &workload)?;
     let (mut report, fault_result) =
         measure_load(&arguments, &cluster, &target, &workload, fault, migration)?;
     report.attach_to_first_commit_ms = attach_to_first_commit.map(|time| 1e3 * time.as_secs_f64());
