@@ -2,9 +2,10 @@
 
 use std::io;
 
-use memmap2::{Advice, MmapMut, MmapOptions};
-use rustix::mm::{MlockAllFlags, madvise, mlockall};
-use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
+use memmap2::{Advice, MmapMut};
+use ramvault_memory::{get_lock_limit_bytes, lock_all_pages};
+use rustix::mm::madvise;
+use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::available_memory::read_available_bytes;
 use crate::control::{MemoryLock, RequestError};
@@ -28,11 +29,10 @@ const POPULATE_STEP_BYTES: usize = 2 << 20;
 /// Covers the default cache array's table of 40.5 MiB, and takes about 30 ms.
 const MAX_SYNCHRONOUS_POPULATE_BYTES: usize = 48 << 20;
 
-/// Excludes this process from core dumps. It also denies `ptrace` and `/proc/PID/mem` to processes
-/// without `CAP_SYS_PTRACE`.
+/// Also lowers the hard `RLIMIT_CORE`, which a signer keeps for its child processes.
 pub fn disable_core_dumps() -> io::Result<()> {
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
-    Ok(set_dumpable_behavior(DumpableBehavior::NotDumpable)?)
+    ramvault_memory::disable_core_dumps()
 }
 
 /// Sets up the C library's allocator. Call it before any other thread starts.
@@ -124,22 +124,14 @@ impl TableRange {
     }
 }
 
-/// Locks all current and future pages as they are touched, if the limit allows the heap to grow by
-/// `spare_bytes` and more. With a lower limit, a later allocation would fail and abort the enclave.
+/// Locks the whole process, if the limit allows the heap to grow by `spare_bytes` and `HEAP_ALLOWANCE_BYTES`.
 pub(crate) fn lock_memory(table_bytes: u64, spare_bytes: u64) -> MemoryLock {
-    let limit_bytes = getrlimit(Resource::Memlock).maximum;
     let heap_bytes = spare_bytes.saturating_add(HEAP_ALLOWANCE_BYTES);
-    let lock_all = || -> io::Result<()> {
-        setrlimit(Resource::Memlock, Rlimit { current: limit_bytes, maximum: limit_bytes })?;
-        // `mlockall` compares the whole address space, including this untouched mapping, with the limit.
-        let _reservation = MmapOptions::new().len(heap_bytes as usize).no_reserve_swap().map_anon()?;
-        Ok(mlockall(MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT)?)
-    };
-    match lock_all() {
+    match lock_all_pages(heap_bytes) {
         Ok(()) => MemoryLock::Locked,
         Err(error) => MemoryLock::Unlocked {
             required_bytes: table_bytes.saturating_add(heap_bytes),
-            limit_bytes,
+            limit_bytes: get_lock_limit_bytes(),
             cause: error.to_string(),
         },
     }

@@ -7,6 +7,7 @@ use ramvault_codec::DataKey;
 use ramvault_protocol::volume::{LayoutError, compute_default_line_count, compute_home_sector_count};
 use ramvault_protocol::{GenesisError, NodeKey};
 
+use crate::memory::protect_process_memory;
 use crate::{ArrayName, Credential, Evidence, Genesis, Geometry, Release, SECTOR_BYTES};
 
 /// The default of [`VolumeSpec::cache_line_count`].
@@ -86,6 +87,7 @@ pub fn create_volume(spec: &VolumeSpec) -> Result<Credential, CreateError> {
     let home_sector_count = compute_home_sector_count(spec.capacity, spec.homes.len())?;
     check_cache_geometry(Some(spec.cache.geometry)).map_err(|_| CreateError::CacheGeometry)?;
     let line_count = get_cache_line_count(spec.capacity, spec.cache_line_count);
+    protect_process_memory();
     let credential_key = CredentialKey::generate();
     let mut verifier = EvidenceVerifier::simulated(spec.platform_key, spec.release_key, spec.min_release);
     let mut boot_keys = HashSet::new();

@@ -16,6 +16,7 @@ use ramvault_protocol::volume::{LayoutError, VolumeLayout, compute_home_sector_c
 use serde::{Deserialize, Serialize};
 
 use crate::{Genesis, SECTOR_BYTES, UnsupportedVolume, VolumeId, check_cache_geometry};
+use crate::memory::protect_process_memory;
 
 const MAGIC: &[u8; 20] = b"ramvault credential\n";
 const FORMAT_VERSION: u32 = 1;
@@ -29,6 +30,9 @@ const MAX_FILE_BYTES: u64 = 4 << 20;
 ///
 /// Whoever holds it can read, write and fence. It pins the array ids, so a host cannot substitute
 /// blank arrays. The keys are wiped on drop, and `Debug` omits them.
+///
+/// Loading or creating one disables core dumps of the whole process, and locks its memory if `RLIMIT_MEMLOCK` is
+/// unlimited or the process has `CAP_IPC_LOCK`.
 #[derive(Clone)]
 pub struct Credential {
     pub(crate) data_key: DataKey,
@@ -85,6 +89,7 @@ impl Credential {
         if mode & 0o077 != 0 {
             return Err(CredentialError::Permissions { path: path.to_owned(), mode });
         }
+        protect_process_memory();
         let mut bytes = SecretBytes::zeroed(metadata.len() as usize);
         file.read_exact(&mut bytes).map_err(convert_error)?;
         Self::from_bytes(&bytes)
@@ -122,6 +127,7 @@ impl Credential {
 
     /// Parses the output of [`to_bytes`](Self::to_bytes).
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, CredentialError> {
+        protect_process_memory();
         let create_truncation_error = || CredentialError::from_damage("it is truncated");
         let rest = bytes.strip_prefix(MAGIC).ok_or(CredentialError::NotACredential)?;
         let (version, rest) = rest.split_first_chunk().ok_or_else(create_truncation_error)?;

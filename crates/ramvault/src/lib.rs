@@ -36,6 +36,7 @@ mod creation;
 mod credential;
 mod driver;
 mod error;
+mod memory;
 mod metrics;
 mod migration;
 mod online_migration;

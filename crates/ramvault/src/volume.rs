@@ -11,6 +11,7 @@ use ramvault_protocol::volume::{
 };
 
 use crate::driver::{Driver, StateConstructor};
+use crate::memory::require_memory_protection;
 use crate::metrics::{TextFormat, VolumeCollector};
 use crate::operation::{OutcomeReceiver, extract_sector, extract_version};
 use crate::sector::copy_to_body;
@@ -50,6 +51,7 @@ impl Attachment {
     ) -> Result<(Self, VolumeStatus), Error> {
         options.validate()?;
         addresses.validate(credential)?;
+        require_memory_protection(addresses)?;
         let (driver, status) = Driver::start(credential, addresses, options, create_state)?;
         let (description, options) = (credential.describe_volume(), options.clone());
         let attachment = Self { driver, description, options, successor: OnceLock::new() };

@@ -29,6 +29,8 @@ fn create_secret() -> SecretBytes {
 
 /// Returns the writable mappings that hold the pattern, stacks and free heap blocks included.
 fn find_pattern_mappings() -> Vec<String> {
+    // Only root can open `/proc/self/mem` of a process that the library has made non-dumpable.
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::Dumpable).unwrap();
     let (maps, memory) =
         (fs::read_to_string("/proc/self/maps").unwrap(), File::open("/proc/self/mem").unwrap());
     let first_byte = get_pattern_byte(0);

@@ -36,6 +36,8 @@ pub fn run_read(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 pub fn run_write(arguments: Arguments) -> anyhow::Result<()> {
+    // Loading the credential protects this process's memory, so it precedes the plaintext.
+    arguments.attach.cluster.open()?.load_credential()?;
     let mut payload = Vec::new();
     std::io::stdin()
         .take(SECTOR_BYTES as u64 + 1)

@@ -1,6 +1,6 @@
 //! The example wallet signer on real clusters. The test plays its callers and the host.
 
-mod process;
+pub mod process;
 mod refusals;
 mod transfers;
 

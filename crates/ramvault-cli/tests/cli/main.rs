@@ -21,6 +21,7 @@ mod nbd;
 mod operations_chaos;
 mod planned_work;
 mod relay;
+mod signer_memory;
 mod standby;
 mod supervision;
 mod support;

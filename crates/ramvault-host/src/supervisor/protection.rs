@@ -4,8 +4,8 @@ use std::fs;
 use std::io;
 
 use anyhow::{Context, Result, ensure};
+use ramvault_memory::{get_lock_limit_bytes, is_swap_enabled};
 use rustix::fs::{Mode, OFlags};
-use rustix::process::{Resource, getrlimit};
 use rustix::thread::{CapabilitySet, capabilities};
 
 const OOM_SCORE_PATH: &std::ffi::CStr = c"/proc/self/oom_score_adj";
@@ -35,18 +35,12 @@ pub(super) fn write_oom_score(score: &[u8]) -> io::Result<()> {
 
 /// Fails if swap is on and an enclave that this process starts may be unable to lock its memory.
 pub(super) fn check_memory_lock() -> Result<()> {
-    let Some(limit_bytes) = getrlimit(Resource::Memlock).maximum else { return Ok(()) };
+    let Some(limit_bytes) = get_lock_limit_bytes() else { return Ok(()) };
     if capabilities(None)?.effective.contains(CapabilitySet::IPC_LOCK) {
         return Ok(());
     }
-    let swaps = match fs::read_to_string("/proc/swaps") {
-        // The kernel was built without swap.
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        result => result.context("cannot read /proc/swaps")?,
-    };
-    // The first line is a header.
     ensure!(
-        swaps.lines().count() <= 1,
+        !is_swap_enabled()?,
         "swap is on and RLIMIT_MEMLOCK is {limit_bytes} bytes, so shards could be written to disk; \
          run `swapoff -a`, or set LimitMEMLOCK=infinity (ulimit -l unlimited)"
     );

@@ -6,7 +6,6 @@ use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Child, ChildStdout, Command, Output, Stdio};
-use std::sync::LazyLock;
 use std::time::Instant;
 
 use aho_corasick::AhoCorasick;
@@ -16,30 +15,24 @@ use serde_json::Value;
 use crate::support::{Signal, TIMEOUT, TestCluster, send_signal};
 
 const PANIC_EXIT_STATUS: i32 = 101;
-
-/// Cargo builds another package's examples only on request, so the test makes that request.
-pub static EXECUTABLE: LazyLock<PathBuf> = LazyLock::new(|| {
-    let output = Command::new(env!("CARGO"))
-        .args(["build", "--workspace", "--example", "wallet_signer", "--message-format=json"])
-        .args((!cfg!(debug_assertions)).then_some("--release"))
-        .stderr(Stdio::inherit())
-        .output()
-        .unwrap();
-    assert!(output.status.success(), "cannot build the example");
-    let mut messages = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
-    messages.find_map(|message| message.unwrap()["executable"].as_str().map(PathBuf::from)).unwrap()
-});
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_ramvault-test-signer");
 
 fn list_volume_files(cluster: &TestCluster) -> [PathBuf; 2] {
     ["credential", "addresses.json"].map(|name| cluster.directory().join(name))
 }
 
 pub fn link_volumes<'a>(clusters: impl IntoIterator<Item = &'a TestCluster>) -> Output {
-    Command::new(&*EXECUTABLE)
+    Command::new(EXECUTABLE)
         .arg("link")
         .args(clusters.into_iter().flat_map(list_volume_files))
         .output()
         .unwrap()
+}
+
+pub fn create_signer_command(cluster: &TestCluster) -> Command {
+    let mut command = Command::new(EXECUTABLE);
+    command.args(list_volume_files(cluster)).stdin(Stdio::piped()).stdout(Stdio::piped());
+    command
 }
 
 pub struct SignerProcess {
@@ -50,12 +43,7 @@ pub struct SignerProcess {
 
 impl SignerProcess {
     pub fn start(cluster: &TestCluster) -> Self {
-        let mut child = Command::new(&*EXECUTABLE)
-            .args(list_volume_files(cluster))
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap();
+        let mut child = create_signer_command(cluster).spawn().unwrap();
         let answers = BufReader::new(child.stdout.take().unwrap());
         Self { child, answers, open_requests: VecDeque::new() }
     }

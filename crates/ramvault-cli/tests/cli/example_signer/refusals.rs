@@ -74,7 +74,7 @@ fn a_byte_order_mark_causes_no_refusal() {
     let addresses = std::fs::read_to_string(cluster.directory().join("addresses.json")).unwrap();
     std::fs::write(&path, format!("\u{feff}{addresses}")).unwrap();
     let request = format!("\u{feff}{}\r\n", json!({ "create": { "wallet": 1, "balance": 100 } }));
-    let mut command = std::process::Command::new(&*super::process::EXECUTABLE);
+    let mut command = std::process::Command::new(super::process::EXECUTABLE);
     command.arg(cluster.directory().join("credential")).arg(path);
     let output = crate::support::run_with_input(&mut command, request.as_bytes());
     let answer: Value = serde_json::from_slice(&assert_success(output)).unwrap();

@@ -1,0 +1,46 @@
+//! Keeps the credential and the plaintext out of core files and swap (`journal/signer-memory.md`).
+
+use std::io;
+
+use ramvault_memory::{disable_core_dumps, get_lock_limit_bytes, is_swap_enabled, lock_all_pages};
+
+use crate::{Address, Addresses, Error};
+
+/// Set to 1 where swap is encrypted, or disabled for the signer's cgroup.
+const ALLOW_SWAP_VARIABLE: &str = "RAMVAULT_ALLOW_SWAP";
+
+/// The caller's heap has no known bound. Growth by the whole limit fits only if the kernel does not enforce it.
+fn lock_process_memory() -> io::Result<()> {
+    lock_all_pages(get_lock_limit_bytes().unwrap_or(0))
+}
+
+/// Call it before a credential's keys enter memory. [`require_memory_protection`] reports its failures.
+pub(crate) fn protect_process_memory() {
+    disable_core_dumps().ok();
+    lock_process_memory().ok();
+}
+
+/// Repeats the protection, which `fork` and `setuid` end, and fails if plaintext could reach a disk.
+pub(crate) fn require_memory_protection(addresses: &Addresses) -> Result<(), Error> {
+    disable_core_dumps().map_err(|error| Error::System(format!("cannot disable core dumps: {error}")))?;
+    let Err(lock_error) = lock_process_memory() else { return Ok(()) };
+    if is_local_cluster(addresses)
+        || std::env::var_os(ALLOW_SWAP_VARIABLE).is_some_and(|value| value == "1")
+        || !is_swap_enabled().map_err(|error| Error::System(error.to_string()))?
+    {
+        return Ok(());
+    }
+    let limit = get_lock_limit_bytes().map_or("unlimited".to_owned(), |bytes| format!("{bytes} bytes"));
+    Err(Error::InvalidConfiguration(format!(
+        "swap is on and this process cannot lock its memory, so plaintext could be written to disk: {lock_error}; \
+         RLIMIT_MEMLOCK is {limit}; run `swapoff -a`, set LimitMEMLOCK=infinity (ulimit -l unlimited), or set \
+         {ALLOW_SWAP_VARIABLE}=1 if the swap is encrypted"
+    )))
+}
+
+/// A cluster from `ramvault up` is a test, whose credential is on this machine's disk anyway.
+fn is_local_cluster(addresses: &Addresses) -> bool {
+    let is_loopback =
+        |address: &Address| matches!(address, Address::Tcp(address) if address.ip().is_loopback());
+    addresses.iter_arrays().flatten().all(is_loopback)
+}
