@@ -14,3 +14,9 @@
 
 - `--undrain` fails, because a `drain.json` that stays would drain the next daemon (`a_host_with_a_read_only_disk_is_undrained`). A reboot ends the drain.
 - `--drain` first writes after the members have left, so on a read-only or full disk it fails and costs a refill (`a_drain_that_a_read_only_disk_cannot_save_stops_no_member`). The margin holds.
+
+## Drains without a disk
+
+Both drain bugs are fixed. A drain lasts for one boot, so its file is now only in `/dev/shm`. A read-only disk keeps the file `undrained`, so a daemon ignores it there and asks the other hosts.
+
+**Tests.** `a_host_with_a_read_only_disk_is_undrained`, `a_drain_on_a_read_only_disk_outlasts_the_daemon_and_its_file`.

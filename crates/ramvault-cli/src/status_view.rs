@@ -89,6 +89,9 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
             .filter_map(|(index, array)| format_spare_limit_warning(index, array)),
     );
     lines.extend(format_lifecycles(status));
+    lines.extend(status.hosts.iter().filter(|host| host.is_drained).map(|HostStatus { name, .. }| {
+        format!("warning: host {name} is drained, and starts no member; `ramvault restart-host {name} --undrain` ends that")
+    }));
     lines.extend(format_isolation_warnings(status));
     lines.extend(format_signer_warning(status));
     lines.extend(status.find_deployment_fault().map(|fault| format!("warning: {fault}")));

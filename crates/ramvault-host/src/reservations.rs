@@ -14,6 +14,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use ramvault_enclave::CgroupCharge;
+use serde::{Deserialize, Serialize};
 
 use self::locks::{LockListing, compute_directory_tag};
 pub(crate) use self::locks::{ReservationLocks, compute_volume_tag};
@@ -29,6 +30,15 @@ pub(crate) struct Reservation {
     /// `None` if no daemon has named it.
     pub volume_tag: Option<u64>,
     pub charge: CgroupCharge,
+}
+
+/// Something that a reboot of the machine would end.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Occupant {
+    /// A host in any container that has enclaves or may start one. Release 0.3.0 does not publish this.
+    Host { tag: u64 },
+    /// An enclave of any release in the same network namespace.
+    Enclave { port: u16, socket_name: String },
 }
 
 /// A daemon, a command or an enclave.
@@ -136,7 +146,7 @@ pub(crate) fn survey_reservations(
     for process in entries.filter_map(|entry| read_process(entry.file_name().to_str()?)) {
         networks.entry(process.network_id).or_default().push(process);
     }
-    let locks = LockListing::read();
+    let locks = LockListing::read().unwrap_or_default();
     let (mut reservations, directory_volumes) = (Vec::new(), locks.list_directory_volumes());
     for (network_id, processes) in networks {
         let is_own_network = network_id == own_network_id;

@@ -15,8 +15,8 @@ use ramvault_codec::{DataKey, SecretBytes, compute_digest};
 use ramvault_protocol::volume::{LayoutError, VolumeLayout, compute_home_sector_count};
 use serde::{Deserialize, Serialize};
 
-use crate::{Genesis, SECTOR_BYTES, UnsupportedVolume, VolumeId, check_cache_geometry};
 use crate::memory::protect_process_memory;
+use crate::{Genesis, SECTOR_BYTES, UnsupportedVolume, VolumeId, check_cache_geometry};
 
 const MAGIC: &[u8; 20] = b"ramvault credential\n";
 const FORMAT_VERSION: u32 = 1;

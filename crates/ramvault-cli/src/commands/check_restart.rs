@@ -25,7 +25,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let get_name = |name: &String| Ok(cluster.deployment().get_host(name)?.name.as_str());
     let names = arguments.hosts.iter().map(get_name).collect::<anyhow::Result<Vec<_>>>()?;
     let status = cluster.get_status();
-    println!("safe: {}", check_margin(&cluster, &status, &names, arguments.margin)?);
+    let reason = check_margin(&cluster, &status, &names, arguments.margin)?;
+    cluster.check_other_occupants(&names).context("unsafe")?;
+    println!("safe: {reason}");
     Ok(())
 }
 

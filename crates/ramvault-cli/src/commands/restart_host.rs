@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
+
 use crate::arguments::ClusterArguments;
 use crate::progress::create_step_reporter;
 
@@ -43,6 +45,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             get_timeout(DRAIN_TIMEOUT_SECONDS),
             &create_step_reporter(),
         )?;
+        // The drain stays, or the volumes of one machine could never all be drained.
+        cluster.check_other_occupants(&[&cluster.deployment().get_host(name)?.name]).with_context(|| {
+            format!("host {name} stays drained until `--undrain`, but do not reboot it yet")
+        })?;
         println!(
             "safe: host {name} is drained until its machine reboots, or until `restart-host {name} --undrain`"
         );

@@ -4,6 +4,8 @@ mod deployment_edits;
 mod dropped_standbys;
 mod join_leases;
 mod local_faults;
+mod other_volumes;
+mod restored_files;
 mod voter_locations;
 
 use std::net::TcpListener;
@@ -200,7 +202,7 @@ fn a_drain_outlasts_the_daemon_and_ends_with_a_reboot() {
     assert_eq!(count_host_processes(&cluster, "h0"), 0);
 
     hosts[0].kill();
-    let path = hosts[0].directory().get_host_path(&hosts[0].name).join("drain.json");
+    let path = hosts[0].directory().get_drain_path("h0").unwrap();
     let mut file: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
     file["boot_id"] = "that of the previous boot".into();
     file.as_object_mut().unwrap().remove("checksum");
@@ -333,17 +335,17 @@ fn a_host_is_not_drained_while_a_process_that_it_does_not_know_has_a_slot_port()
 fn a_running_daemon_restores_the_deleted_files_of_its_drain() {
     let (cluster, hosts) = start_deployment(5);
     assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
-    delete_drain_files(&hosts[0]);
+    delete_drain_file(&hosts[0]);
     assert_success(cluster.run(&["restart-host", "h0"]));
     assert_drained(&cluster);
 }
 
 #[test]
-fn a_drain_outlasts_the_deletion_of_both_files_while_no_daemon_runs() {
+fn a_drain_outlasts_the_deletion_of_its_file_while_no_daemon_runs() {
     let (cluster, mut hosts) = start_deployment(5);
     assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
     hosts[0].kill_daemon();
-    delete_drain_files(&hosts[0]);
+    delete_drain_file(&hosts[0]);
     hosts[0].start();
     assert_drained(&cluster);
 }
@@ -353,7 +355,7 @@ fn start_with_cleared_drained_host() -> (TestCluster, Vec<TestHost>) {
     let (cluster, mut hosts) = start_deployment(5);
     assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
     hosts[0].kill_daemon();
-    delete_drain_files(&hosts[0]);
+    delete_drain_file(&hosts[0]);
     hosts[0].remove_state();
     (cluster, hosts)
 }
@@ -363,8 +365,8 @@ fn get_drained_peers_path(host: &TestHost) -> PathBuf {
 }
 
 fn wait_for_restored_drain(host: &TestHost) {
-    let paths = host.directory().get_drain_paths(&host.name).unwrap();
-    wait_until("the drain's files are restored", || paths.iter().all(|path| path.exists()));
+    let path = host.directory().get_drain_path(&host.name).unwrap();
+    wait_until("the drain's file is restored", || path.exists());
 }
 
 #[test]
@@ -397,7 +399,7 @@ fn a_host_without_a_record_of_its_drain_waits_for_the_other_hosts() {
         cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]).status.success()
     });
     hosts.iter_mut().for_each(TestHost::kill_daemon);
-    delete_drain_files(&hosts[0]);
+    delete_drain_file(&hosts[0]);
     hosts[1].start();
     wait_until("h1 answers", || cluster.get_status().hosts[1].error.is_none());
     hosts[0].start();
@@ -434,24 +436,21 @@ fn a_drain_that_too_few_hosts_can_record_stops_no_member() {
 }
 
 #[test]
-fn the_copy_of_a_drain_that_an_earlier_release_has_ended_drains_no_serving_host() {
+fn a_copy_of_the_drain_file_drains_no_serving_host() {
     let (cluster, mut hosts) = start_deployment(5);
     assert_success(cluster.run(&["restart-host", "h0", "--drain", "--margin", "0"]));
-    let [_, copy_path] = hosts[0].directory().get_drain_paths("h0").unwrap();
+    let copy_path = hosts[0].directory().get_drain_path("h0").unwrap();
     let content = std::fs::read(&copy_path).unwrap();
     assert_success(cluster.run(&["restart-host", "h0", "--undrain"]));
     cluster.wait_until_healthy();
     hosts[0].kill_daemon();
-    // A daemon of release 0.2.0 does not know the copy, and so leaves it.
     std::fs::write(&copy_path, content).unwrap();
     hosts[0].start();
     assert!(!cluster.wait_for_status(|status| status.hosts[0].error.is_none()).hosts[0].is_drained);
 }
 
-fn delete_drain_files(host: &TestHost) {
-    for path in host.directory().get_drain_paths(&host.name).unwrap() {
-        std::fs::remove_file(path).unwrap();
-    }
+fn delete_drain_file(host: &TestHost) {
+    std::fs::remove_file(host.directory().get_drain_path(&host.name).unwrap()).unwrap();
 }
 
 fn assert_drained(cluster: &TestCluster) {

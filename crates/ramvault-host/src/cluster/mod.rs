@@ -11,6 +11,7 @@ mod erase;
 mod host_set;
 mod margin;
 mod memory_claims;
+mod occupants;
 mod reachability;
 mod relocate;
 mod replace;

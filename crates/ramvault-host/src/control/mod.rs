@@ -55,6 +55,8 @@ pub(crate) enum Request {
     GetSlotStatuses { silent_slots: Vec<SlotId> },
     /// `Heartbeat`.
     GetHeartbeat,
+    /// `BTreeSet<Occupant>`: what else a reboot of the host's machine would end.
+    ListOtherOccupants,
     /// `Vec<(usize, PeerAnswer)>`, by array: what the members in `slots` tell this host's members.
     SurveyMembers { slots: Vec<SlotId> },
     /// `Vec<u16>`: those of `ports` at which the host cannot open a connection to its peer `peer_name`.
@@ -111,6 +113,7 @@ impl Request {
             | Self::SurveyMembers { .. }
             | Self::ProbePeer { .. }
             | Self::GetSlotStatuses { .. }
+            | Self::ListOtherOccupants
             | Self::GetRecentStatus => Access::Read,
             Self::HasBuild { .. } | Self::GetBuild { .. } | Self::GetVotes | Self::GetHeartbeat => {
                 Access::Peer

@@ -113,6 +113,7 @@ impl Host {
         host.spawn_periodic_task("local-state", SYNCHRONIZATION_INTERVAL, Service::refresh_local_state)?;
         host.spawn_periodic_task("join-leases", LEASE_CHECK_INTERVAL, Service::renew_join_leases)?;
         host.spawn_periodic_task("drains", DRAIN_CHECK_INTERVAL, |service| {
+            service.confirm_resumed_layout();
             service.retry_drain_check();
             service.expire_drained_peers();
         })?;

@@ -1,6 +1,7 @@
 //! Answers control requests.
 
 mod creation;
+mod drain;
 mod drained_peers;
 mod erased_volumes;
 mod health;
@@ -22,8 +23,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use creation::Creation;
+use drain::{Drain, read_boot_id};
 use erased_volumes::ErasedVolumes;
-use maintenance::{Drain, read_boot_id};
 use parking_lot::Mutex;
 use ramvault_protocol::ArrayId;
 use relay::RelayListener;
@@ -59,6 +60,8 @@ pub(super) struct Service {
     layout: Mutex<Option<Arc<Layout>>>,
     /// Saving `layout` has failed, and is retried.
     is_layout_unsaved: AtomicBool,
+    /// The layout may be from a restored state file, so it permits no voter to leave.
+    is_layout_unconfirmed: AtomicBool,
     acceptor: Mutex<Acceptor>,
     creation: Mutex<Creation>,
     drain: Mutex<Drain>,
@@ -97,6 +100,7 @@ impl Service {
             refused_leases: Default::default(),
             layout: Mutex::default(),
             is_layout_unsaved: AtomicBool::new(false),
+            is_layout_unconfirmed: AtomicBool::new(false),
             acceptor: Mutex::new(Acceptor::new_recovering()),
             creation: Mutex::default(),
             drain: Mutex::default(),
@@ -197,6 +201,7 @@ impl Service {
                 | Request::GetRecentStatus
                 | Request::GetSlotStatuses { .. }
                 | Request::GetHeartbeat
+                | Request::ListOtherOccupants
                 | Request::Change(ChangeRequest::AnnounceReboot { .. } | ChangeRequest::RecordMigration)
                 | Request::Change(ChangeRequest::ClaimMemory { .. })
                 | Request::ProbeAddresses { .. }
@@ -215,6 +220,7 @@ impl Service {
         let get_newer_layout = |generation| layout.clone().filter(|layout| layout.generation > generation);
         Ok(match request {
             Request::GetStatus { known_generation } => to_value(self.create_report(known_generation)),
+            Request::ListOtherOccupants => to_value(self.list_other_occupants()?),
             Request::GetRecentStatus => to_value(self.get_recent_report()),
             Request::GetSlotStatuses { silent_slots } => to_value(self.get_slot_statuses(&silent_slots)),
             Request::GetHeartbeat => to_value(self.refused_leases.mark_activities(self.create_heartbeat())),

@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `AMOUNT_MAGIC`, the volume's tag, the host's tag, and 1 for a daemon's own lock | the reserved bytes |
 //! | `DIRECTORY_MAGIC`, the tag of the directory and the network namespace | the volume's tag |
+//! | `OCCUPANCY_MAGIC`, the tag of the boot id | the volume's tag and the host's tag |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -15,6 +16,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 
 const DIRECTORY_MAGIC: u64 = 0x5254;
 const AMOUNT_MAGIC: u64 = 0x5256;
+const OCCUPANCY_MAGIC: u64 = 0x5258;
 const MAGIC_SHIFT: u32 = 48;
 const VOLUME_TAG_BITS: u32 = 27;
 const HOST_TAG_BITS: u32 = 20;
@@ -82,17 +84,41 @@ impl ReservationLocks {
     pub fn withdraw_amount(&self) -> io::Result<()> {
         [&self.daemon_file, &self.enclave_file]
             .into_iter()
-            .try_for_each(|file| change_lock(file, libc::F_UNLCK, 0, 0))
+            .try_for_each(|file| change_lock(file, libc::F_UNLCK, 0, OCCUPANCY_MAGIC << MAGIC_SHIFT))
+    }
+
+    fn compute_occupant_tag(&self, volume: &str) -> u64 {
+        compute_volume_tag(volume) << HOST_TAG_BITS | self.host_tag
+    }
+
+    /// Tells the machine's other hosts whether a reboot could end a voter of this one.
+    pub fn publish_occupancy(&self, boot_id: &str, volume: &str, is_occupied: bool) -> io::Result<()> {
+        if !is_occupied {
+            return change_lock(&self.enclave_file, libc::F_UNLCK, OCCUPANCY_MAGIC << MAGIC_SHIFT, 0);
+        }
+        let machine_tag = compute_tag(boot_id, MAGIC_SHIFT);
+        replace_lock(&self.enclave_file, OCCUPANCY_MAGIC, machine_tag, self.compute_occupant_tag(volume))
+    }
+
+    /// Returns the tags of the other hosts that occupy the machine.
+    pub fn list_other_occupants(&self, boot_id: &str, volume: &str) -> io::Result<BTreeSet<u64>> {
+        let (machine_tag, own_tag) = (compute_tag(boot_id, MAGIC_SHIFT), self.compute_occupant_tag(volume));
+        let listing = LockListing::read()?;
+        let locks = listing.iter_locks(OCCUPANCY_MAGIC);
+        Ok(locks
+            .filter_map(|(machine, tag)| (machine == machine_tag && tag != own_tag).then_some(tag))
+            .collect())
     }
 }
 
 /// The text of `/proc/locks`.
+#[derive(Default)]
 pub(super) struct LockListing(String);
 
 impl LockListing {
-    pub fn read() -> Self {
+    pub fn read() -> io::Result<Self> {
         // The kernel may skip a line while other locks end, so one listing is not enough.
-        Self([(); 2].map(|()| fs::read_to_string("/proc/locks").unwrap_or_default()).concat())
+        Ok(Self(fs::read_to_string("/proc/locks")? + &fs::read_to_string("/proc/locks")?))
     }
 
     /// Returns the tags and the value of each lock with `magic`.
@@ -139,7 +165,7 @@ mod tests {
         let volume = hex::encode(ramvault_channel::generate_random_bytes::<16>());
         let (volume_tag, directory_tag) = (compute_volume_tag(&volume), compute_directory_tag(0, &volume));
         // Other tests' locks can make a listing skip these.
-        let read_listing = || LockListing([(); 8].map(|()| LockListing::read().0).concat());
+        let read_listing = || LockListing([(); 8].map(|()| LockListing::read().unwrap().0).concat());
         let read_amount = || read_listing().sum_amounts().get(&volume_tag).copied();
         let create_locks = |name| ReservationLocks::new(directory_tag, name).unwrap();
         let [first, second] = ["h0", "h1"].map(create_locks);

@@ -22,6 +22,7 @@ use rustix::process::{Pid, geteuid};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::process::{Process, kill_processes};
+use crate::reservations::Occupant;
 use crate::{ClusterDirectory, SlotId};
 
 /// What an enclave was started for.
@@ -38,6 +39,17 @@ impl EnclaveLabel {
     pub fn new(id: SlotId, certificate: &ReleaseCertificate, listen_address: SocketAddr) -> Self {
         let fingerprint = compute_hash(format!("{} {listen_address}", certificate.measurement).as_bytes());
         Self { id, release: certificate.release, port: listen_address.port(), fingerprint }
+    }
+
+    /// Parses the part of a socket name that follows its host's prefix.
+    fn parse_fields(text: &str) -> Option<Self> {
+        let mut fields = text.split('/');
+        Some(Self {
+            id: SlotId { array: fields.next()?.parse().ok()?, slot: fields.next()?.parse().ok()? },
+            release: fields.next()?.parse().ok()?,
+            port: fields.next()?.parse().ok()?,
+            fingerprint: u64::from_str_radix(fields.next()?, 16).ok()?,
+        })
     }
 }
 
@@ -73,6 +85,15 @@ impl FoundEnclave {
 fn connect_socket(name: &str) -> io::Result<Socket> {
     let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
     socket.connect(&SockAddr::unix(format!("\0{name}"))?).map(|()| socket)
+}
+
+/// Returns the abstract socket names of this network namespace.
+fn list_socket_names() -> Result<BTreeSet<String>> {
+    // The kernel may skip a line while other sockets close, so one listing is not enough.
+    let read_listing = || std::fs::read("/proc/net/unix").context("cannot read /proc/net/unix");
+    let listing = [read_listing()?, read_listing()?].concat();
+    let listing = String::from_utf8_lossy(&listing);
+    Ok(listing.lines().filter_map(|line| Some(line.split_once(" @")?.1.to_owned())).collect())
 }
 
 /// The socket names of one host of one directory. Later releases must keep reading this format.
@@ -136,13 +157,18 @@ impl SocketNames {
     }
 
     fn parse_enclave_name(&self, name: &str) -> Option<EnclaveLabel> {
-        let mut fields = self.strip_prefix(name)?.split('/');
-        Some(EnclaveLabel {
-            id: SlotId { array: fields.next()?.parse().ok()?, slot: fields.next()?.parse().ok()? },
-            release: fields.next()?.parse().ok()?,
-            port: fields.next()?.parse().ok()?,
-            fingerprint: u64::from_str_radix(fields.next()?, 16).ok()?,
-        })
+        EnclaveLabel::parse_fields(self.strip_prefix(name)?)
+    }
+
+    /// Returns the enclaves of all other hosts and users in this network namespace.
+    pub fn list_other_enclaves(&self) -> Result<Vec<Occupant>> {
+        let parse_name = |socket_name: String| {
+            let label =
+                EnclaveLabel::parse_fields(socket_name.strip_prefix("ramvault/")?.split_once('/')?.1)?;
+            Some(Occupant::Enclave { port: label.port, socket_name })
+        };
+        let names = list_socket_names()?.into_iter().filter(|name| self.strip_prefix(name).is_none());
+        Ok(names.filter_map(parse_name).collect())
     }
 
     /// Connects to each enclave whose socket name is not in `known_names`, one per item.
@@ -150,11 +176,8 @@ impl SocketNames {
         &self,
         known_names: &BTreeSet<String>,
     ) -> Result<impl Iterator<Item = Result<FoundEnclave>> + use<'_>> {
-        // The kernel may skip a line while other sockets close, so one listing is not enough.
-        let read_listing = || std::fs::read("/proc/net/unix").context("cannot read /proc/net/unix");
-        let listing = [read_listing()?, read_listing()?].concat();
-        let listing = String::from_utf8_lossy(&listing);
-        let names = listing.lines().filter_map(|line| Some(line.split_once(" @")?.1));
+        let all_names = list_socket_names()?;
+        let names = all_names.iter().map(String::as_str);
         let other_names: BTreeSet<_> =
             names.clone().filter(|name| name.starts_with("ramvault-")).map(str::to_owned).collect();
         let names = names.filter(|name| self.strip_prefix(name).is_some() && !known_names.contains(*name));

@@ -209,7 +209,7 @@ fn a_flipped_bit_ends_no_drain_and_changes_no_vote_or_key() {
     let votes_path = get_file_path(&hosts[0], "votes.json");
     let base_generation = read_json(&votes_path)["base_generation"].take();
     hosts[0].kill_daemon();
-    flip_bit(&get_file_path(&hosts[0], "drain.json"), "boot_id");
+    flip_bit(&hosts[0].directory().get_drain_path("h0").unwrap(), "boot_id");
     flip_bit(&votes_path, "base_generation");
     start_and_wait(&mut hosts[0]);
     assert_current_layout(&cluster, 0);

@@ -8,7 +8,7 @@ use ramvault_harness::fleet::{Fleet, Machine, run_program};
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, kill_process, prlimit};
 
 use super::silent_members::{list_pids, list_slots, start_deployment};
-use crate::support::privileges::{create_fleet, run_expected_failure_in_namespaces, run_in_namespaces};
+use crate::support::privileges::{create_fleet, run_in_namespaces};
 use crate::support::{Signal, assert_refusal, assert_success, send_signal, wait_until};
 
 #[test]
@@ -124,32 +124,35 @@ fn down_erases_the_enclaves_of_a_host_with_a_read_only_disk() {
     });
 }
 
-/// See journal/bugs/read-only-disk-blocked-down-and-drains.md.
 #[test]
-#[should_panic(expected = "the drain has not ended")]
 fn a_host_with_a_read_only_disk_is_undrained() {
-    run_expected_failure_in_namespaces("the drain has not ended", || {
+    run_in_namespaces(|| {
         let fleet = create_volume();
         run_program(fleet.create_command("restart-host").args(["h0", "--drain", "--margin=0"])).unwrap();
         remount_read_only(&fleet.machines[0]);
-        run_program(fleet.create_command("restart-host").args(["h0", "--undrain"]))
-            .expect("the drain has not ended");
+        fleet.machines[0].wait_until_listening().unwrap();
+        run_program(fleet.create_command("restart-host").args(["h0", "--undrain"])).unwrap();
+        wait_until("the members rejoin", || run_program(&mut fleet.create_command("status")).is_ok());
     });
 }
 
 #[test]
-#[should_panic(expected = "the failed drain has stopped members")]
-fn a_drain_that_a_read_only_disk_cannot_save_stops_no_member() {
-    run_expected_failure_in_namespaces("the failed drain has stopped members", || {
+fn a_drain_on_a_read_only_disk_outlasts_the_daemon_and_its_file() {
+    run_in_namespaces(|| {
         let fleet = create_volume();
-        remount_read_only(&fleet.machines[0]);
+        let machine = &fleet.machines[0];
+        remount_read_only(machine);
+        machine.wait_until_listening().unwrap();
+        run_program(fleet.create_command("restart-host").args(["h0", "--drain", "--margin=0"])).unwrap();
+        machine.kill_daemon().unwrap();
+        fs::remove_file(
+            ramvault_host::ClusterDirectory::new(&machine.directory).get_drain_path("h0").unwrap(),
+        )
+        .unwrap();
+        machine.start_daemon().unwrap();
         let cluster = ramvault_host::Cluster::open(&fleet.operator_directory).unwrap();
-        wait_until("the drain fails on the disk", || {
-            let output =
-                fleet.create_command("restart-host").args(["h0", "--drain", "--margin=0"]).output().unwrap();
-            String::from_utf8_lossy(&output.stderr).contains("Read-only file system")
-        });
-        let is_unchanged = cluster.get_status().iter_members().all(|member| member.report.segment == 0);
-        assert!(is_unchanged, "the failed drain has stopped members");
+        wait_until("h0 has its layout", || cluster.get_status().hosts[0].layout_generation.is_some());
+        assert!(cluster.get_status().hosts[0].is_drained, "the drain has ended without a reboot");
+        assert_eq!(machine.count_enclaves().unwrap(), 0);
     });
 }

@@ -63,6 +63,23 @@ fn a_state_file_of_an_erased_volume_ends_no_voter() {
     assert_no_exit(&pids);
 }
 
+#[test]
+fn a_state_file_of_a_reverted_move_ends_no_voter() {
+    let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&VOLUME);
+    let mut state: serde_json::Value =
+        serde_json::from_slice(&fs::read(get_state_path(&hosts[6])).unwrap()).unwrap();
+    state.as_object_mut().unwrap().retain(|name, _| name != "checksum" && name != "signature");
+    // A move without a successor names the occupancy that may leave.
+    let id = cluster.cluster().get_layout().get_host_slots("h6")[0];
+    let member = &mut state["arrays"][id.array]["members"][usize::from(id.slot)];
+    member["host"] = "h0".into();
+    member["abandoned_join_segment"] = 0.into();
+    member["leave_margin"] = 0.into();
+    let pids = cluster.list_member_pids();
+    restart_with_state(&mut hosts, state.to_string().as_bytes());
+    assert_no_exit(&pids);
+}
+
 fn count_records(cluster: &TestCluster) -> u64 {
     cluster.wait_until_healthy().iter_members().map(|member| member.report.segment).max().unwrap()
 }

@@ -1,8 +1,9 @@
 //! Publishes the memory that is planned here but not resident, and admits a larger plan.
 //!
 //! A host publishes a claim before it surveys the machine, so the later of two hosts always sees the other's.
+//! It also publishes whether it occupies the machine, so that no other volume's drain approves a reboot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::time::{Duration, Instant};
@@ -13,7 +14,8 @@ use ramvault_protocol::{ArrayId, VolumeId};
 
 use super::Service;
 use crate::Layout;
-use crate::reservations::create_reservation_name;
+use crate::reservations::{Occupant, create_reservation_name};
+use crate::supervisor::SocketNames;
 use crate::system::subtract_host_reserve;
 
 /// Covers the time from a claim to its layout. It ends the claim of a command that was interrupted.
@@ -47,6 +49,10 @@ impl Service {
         let planned_bytes =
             state.claims.values().map(|&(_, bytes)| bytes).fold(state.planned_bytes, u64::max);
         let locks = self.supervisor.get_reservation_locks();
+        let is_occupied = !self.is_drain_held() && (planned_bytes > 0 || self.has_enclaves());
+        locks
+            .publish_occupancy(&self.boot_id, &state.volume, is_occupied)
+            .context("cannot publish the occupancy")?;
         if planned_bytes == 0 {
             state.socket = None;
             return locks.withdraw_amount().context("cannot release the reserved memory");
@@ -86,6 +92,20 @@ impl Service {
     pub(super) fn refresh_reservations(&self) {
         self.change_reservation(|_| ());
         self.supervisor.survey_memory(SURVEY_INTERVAL);
+    }
+
+    /// Call it when a drain is held, and before its end starts an enclave.
+    pub(super) fn refresh_occupancy(&self) {
+        self.change_reservation(|_| ());
+    }
+
+    pub(super) fn list_other_occupants(&self) -> Result<BTreeSet<Occupant>> {
+        let (locks, volume) =
+            (self.supervisor.get_reservation_locks(), self.reservation.0.lock().volume.clone());
+        let tags = locks.list_other_occupants(&self.boot_id, &volume).context("cannot read /proc/locks")?;
+        let enclaves =
+            SocketNames::new_for_adoption(&self.directory, &self.config.name)?.list_other_enclaves()?;
+        Ok(tags.into_iter().map(|tag| Occupant::Host { tag }).chain(enclaves).collect())
     }
 
     pub(super) fn release_memory(&self) {

@@ -108,6 +108,7 @@ impl Service {
                 }
             }
         }
+        self.withhold_unconfirmed_leaves(&mut own_layout);
         self.supervisor.apply_layout(&own_layout);
         activations.extend(self.prune_unconfirmed_activations(layout, &activations));
         self.save_activations(&activations);

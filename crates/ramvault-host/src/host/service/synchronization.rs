@@ -52,6 +52,7 @@ impl Service {
         });
         let newest = self.fetch_newer_layout(saved.as_deref(), usize::MAX, PEER_TIMEOUT).or(saved);
         let guard = self.change_lock.lock();
+        self.is_layout_unconfirmed.store(newest.is_some(), Relaxed);
         self.resume_drain()?;
         self.load_drained_peers();
         self.load_activations();
@@ -59,6 +60,26 @@ impl Service {
         drop(guard);
         self.recover_votes();
         Ok(())
+    }
+
+    /// Lets voters leave once half of the other hosts have no newer layout than the one that this daemon resumed.
+    pub fn confirm_resumed_layout(&self) {
+        if self.is_layout_unconfirmed.load(Relaxed)
+            && let Some(layout) = self.get_layout()
+            && self.confirm_layout(&layout, |_| true).is_some()
+        {
+            let _guard = self.change_lock.lock();
+            self.is_layout_unconfirmed.store(false, Relaxed);
+            self.get_layout().inspect(|layout| self.apply_activations(layout));
+        }
+    }
+
+    /// Gives every member a margin that no array has, while `is_layout_unconfirmed` is set.
+    pub(super) fn withhold_unconfirmed_leaves(&self, layout: &mut Layout) {
+        if self.is_layout_unconfirmed.load(Relaxed) {
+            let members = layout.arrays.iter_mut().flat_map(|array| &mut array.members);
+            members.for_each(|member| member.leave_margin = Some(u8::MAX));
+        }
     }
 
     /// Catches up with changes that this host missed behind a partition. A slow link can make it take minutes.
@@ -72,7 +93,7 @@ impl Service {
         self.refresh_reservations();
         let _guard = self.change_lock.lock();
         self.expire_drain();
-        if let Err(error) = self.restore_drain_files() {
+        if let Err(error) = self.restore_drain_file() {
             tracing::error!(error = format!("{error:#}"), "cannot save the drain");
         }
         if self.is_layout_unsaved.load(Relaxed) {
