@@ -147,3 +147,21 @@ fn nothing_commits_until_a_read_quorum_votes() {
     restart_members(&mut script, 3..6);
     check_recovery(script, Written(V2));
 }
+
+/// Without that promise, its slot counts as a holder, and the write as possibly committed.
+#[test]
+fn a_slow_promise_still_rolls_an_undecodable_orphan_back() {
+    let mut script = start_cache_array();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.orphan_write(writer, V2, &founders[..9]);
+    let slow_member = founders[12];
+    script.set_clock_frozen(slow_member, true);
+    script.hold_messages(move |envelope| {
+        envelope.from == slow_member && envelope.get_kind() == MessageKind::Promise
+    });
+    restart_members(&mut script, 0..4);
+    script.wait_until_held("the seal lacks one promise", |_| true);
+    script.run_for(SETTLING_TIME);
+    script.set_clock_frozen(slow_member, false);
+    check_recovery(script, Written(V1));
+}
