@@ -106,6 +106,10 @@ pub fn accept_hello(
         return Err(Refusal::MalformedFrame.into());
     }
     let peer = policy.verify_proof(key, &introduction.proof)?;
+    if !policy.admits_session(peer, version) {
+        let supported = crate::VersionRange { min: policy.min_member_version, ..node.versions };
+        return Err(Refusal::UnsupportedVersion { offered: preamble.versions, supported }.into());
+    }
     let mut welcome = vec![FrameKind::Welcome as u8];
     // Fails for a low-order ephemeral key.
     write_introduction(&mut noise, node, version, application_data, &mut welcome)

@@ -60,6 +60,7 @@ pub struct ArrayPolicy {
     slot_count: usize,
     credential_key: [u8; 32],
     verifier: EvidenceVerifier,
+    pub(crate) min_member_version: u16,
 }
 
 impl ArrayPolicy {
@@ -69,6 +70,7 @@ impl ArrayPolicy {
             array_id: genesis.compute_id(),
             slot_count: genesis.geometry.slot_count(),
             credential_key: genesis.credential_key,
+            min_member_version: VersionRange::SUPPORTED.min,
             verifier: EvidenceVerifier::simulated(
                 genesis.platform_key,
                 genesis.release_key,
@@ -85,6 +87,23 @@ impl ArrayPolicy {
     /// Raises the lowest admitted release. A lower value is ignored.
     pub fn raise_min_release(&mut self, min_release: Release) {
         self.verifier.raise_min_release(min_release);
+    }
+
+    /// Raises the lowest protocol version of a session with a member. Returns false if `version` is not higher.
+    pub fn raise_min_member_version(&mut self, version: u16) -> bool {
+        let is_higher = version > self.min_member_version;
+        self.min_member_version = self.min_member_version.max(version);
+        is_higher
+    }
+
+    /// Returns whether the present minimums admit a session of protocol `version` with the verified `peer`.
+    pub fn admits_session(&self, peer: Peer, version: u16) -> bool {
+        match peer {
+            Peer::Member(identity) => {
+                identity.release >= self.get_min_release() && version >= self.min_member_version
+            }
+            Peer::Client(_) => true,
+        }
     }
 
     pub(crate) fn verify_proof(&mut self, boot_key: NodeKey, proof: &Proof) -> Result<Peer, Refusal> {

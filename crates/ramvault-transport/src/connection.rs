@@ -401,9 +401,8 @@ impl Connection {
             Err(OpenError::Replayed) => return counters.replayed_count += 1,
         };
         if !matches!(self.phase, Phase::Established) {
-            // The minimum may have risen since the `Hello`.
-            let min_release = context.policy.get_min_release();
-            if matches!(remote.peer, Peer::Member(identity) if identity.release < min_release) {
+            // The minimums may have risen since the `Hello`.
+            if !context.policy.admits_session(remote.peer, remote.version) {
                 return effects.must_close = true;
             }
             (self.phase, self.retry_count) = (Phase::Established, 0);

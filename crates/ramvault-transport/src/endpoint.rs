@@ -267,6 +267,15 @@ impl Endpoint {
         );
     }
 
+    /// Refuses members that lack protocol `version` from now on, and closes their sessions. Clients are unaffected.
+    pub fn raise_min_member_version(&mut self, now: Timestamp, version: u16) {
+        if self.context.policy.raise_min_member_version(version) {
+            self.close_routes(now, |route| {
+                matches!(route.remote.peer, Peer::Member(_)) && route.remote.version < version
+            });
+        }
+    }
+
     /// Returns whether `key` has an established session.
     pub fn has_session(&self, key: NodeKey) -> bool {
         self.routes.iter().any(|route| route.key == key)

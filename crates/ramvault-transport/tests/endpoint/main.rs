@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ramvault_channel::testing::TestKeys;
-use ramvault_channel::{LocalNode, decode_refusal};
+use ramvault_channel::{LocalNode, VersionRange, decode_refusal};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{Destination, Message, Segment, Slot, Transmit};
 use ramvault_transport::{Address, Refusal, SendJob};
@@ -280,6 +280,35 @@ fn raising_min_release_disconnects_older_members() {
     let expected = Refusal::RetiredRelease { release: 1, min_release: 2 };
     network.wait_until(|network| network.get_node(1).endpoint.get_last_refusal(Slot(0)) == Some(&expected));
     assert_eq!(network.count_connected(upgraded), 0);
+}
+
+#[test]
+fn raising_min_member_version_disconnects_older_members_and_no_client() {
+    let mut network = Network::start();
+    network.kill_node(0);
+    let (offered, listener, addresses) =
+        (VersionRange { min: 5, max: 5 }, bind_loopback(), network.addresses.clone());
+    let (node, address) =
+        (network.keys.create_member(Slot(0), 2).with_versions(offered), listener.get_address().clone());
+    let old_member = network.add_node(node, Some((listener, address)), addresses.clone());
+    network.wait_until(|network| network.count_connected(old_member) == SLOT_COUNT - 1);
+    let now = network.get_time();
+    network.get_node(1).endpoint.raise_min_member_version(now, 6);
+    let expected = Refusal::UnsupportedVersion {
+        offered,
+        supported: VersionRange { min: 6, ..VersionRange::SUPPORTED },
+    };
+    network.wait_until(|network| {
+        network.get_node(old_member).endpoint.get_last_refusal(Slot(1)) == Some(&expected)
+    });
+    let old_key = network.get_node(old_member).key;
+    assert!(!network.get_node(1).endpoint.has_session(old_key));
+    let old_client = network.add_node(
+        LocalNode::client(&network.keys.credential_key).with_versions(offered),
+        None,
+        addresses,
+    );
+    network.wait_until(|network| network.get_node(old_client).endpoint.is_connected(Slot(1)));
 }
 
 #[test]

@@ -91,13 +91,15 @@ fn a_reply_that_ends_at_the_size_limit_proves_no_loss() {
     restart_members(&mut script, 5..11);
     script.remove_rule(outage);
     script.order_recovery(0, &founders[5..11]);
-// Slot 11 has no spares, and its longer reply must precede the last one.
-script.hold_messages(move |envelope| envelope.from == founders[0] && envelope.get_kind() == MessageKind::CatchUpReply);
-for _ in 0..500 {
-script.run_for(Duration::from_millis(2));
-script.deliver_held(|_| true);
-}
-script.heal();
+    // Slot 11 has no spares, and its longer reply must precede the last one.
+    script.hold_messages(move |envelope| {
+        envelope.from == founders[0] && envelope.get_kind() == MessageKind::CatchUpReply
+    });
+    for _ in 0..500 {
+        script.run_for(Duration::from_millis(2));
+        script.deliver_held(|_| true);
+    }
+    script.heal();
     wait_until_recovered(&mut script);
     assert_eq!(script.sum_counter(|counters| counters.undecodable_writes), 0);
     check_recovery_with(script, |_| Written(V2));
