@@ -2,7 +2,7 @@
 
 use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
 
-/// These keys die with their process, so no stored or sent format depends on a label.
+/// Only the label of `SectorHeaders` is part of a stored format. The other keys die with their process.
 #[derive(Clone, Copy, Debug)]
 pub enum KeyPurpose {
     /// The tags of a member's cells.
@@ -11,6 +11,8 @@ pub enum KeyPurpose {
     MemberJitter,
     /// The nonces of a writer's sectors.
     SectorNonces,
+    /// The headers that members hold whole. The seed is the data key.
+    SectorHeaders,
 }
 
 impl KeyPurpose {
@@ -19,6 +21,7 @@ impl KeyPurpose {
             Self::ShardTags => "ramvault shard tags",
             Self::MemberJitter => "ramvault member jitter",
             Self::SectorNonces => "ramvault sector nonces",
+            Self::SectorHeaders => "ramvault sector headers",
         }
     }
 }

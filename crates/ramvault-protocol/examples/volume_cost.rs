@@ -94,7 +94,9 @@ impl Driver {
                     self.home_entry_count += u64::from(array < HOME_COUNT);
                     ArrayEvent::Acknowledged { token }
                 }
-                ArrayCommand::Read { token, .. } | ArrayCommand::ReadLabel { token, .. } => {
+                ArrayCommand::Read { token, .. }
+                | ArrayCommand::ReadLabel { token, .. }
+                | ArrayCommand::ReadHeader { token, .. } => {
                     ArrayEvent::Read { token, result: Ok(StoredValue::Unwritten) }
                 }
                 ArrayCommand::Confirm { token } => ArrayEvent::Confirmed { token },

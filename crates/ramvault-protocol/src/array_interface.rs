@@ -12,10 +12,15 @@ use crate::{Epoch, Lifecycle, LifecycleHistory, SectorIndex, Slot, SlotSet};
 /// The content of one array sector before encryption.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Plaintext {
-    /// Opaque to the array. The volume stores its sector index and version here.
+    /// The volume stores its sector index and version here. The array reads only [`Self::TOMBSTONE_BIT`].
     pub header: [u8; 16],
     /// Exactly `Geometry::body_bytes` long.
     pub body: Arc<SecretBytes>,
+}
+
+impl Plaintext {
+    /// In the little-endian header, it says that the body is all zeros, so that a read needs no shard.
+    pub const TOMBSTONE_BIT: u128 = 1 << 127;
 }
 
 pub(crate) type ArrayWrites = SmallVec<[(SectorIndex, Option<Plaintext>); 1]>;
@@ -55,6 +60,8 @@ pub enum ArrayCommand {
     Read { token: u64, sector: SectorIndex },
     /// Like `Read`, but an array whose stripes have labels returns only the header of a written sector.
     ReadLabel { token: u64, sector: SectorIndex },
+    /// Like `Read`, but returns [`StoredValue::Header`] for a written sector, even if its body is lost.
+    ReadHeader { token: u64, sector: SectorIndex },
     /// Proves that this writer owned the array, and that it had a read quorum, at some time after the submission.
     Confirm { token: u64 },
     /// Waits until every member has applied all earlier writes, and so erased what they replace.
@@ -155,6 +162,19 @@ pub enum StoredValue {
     Written(Plaintext),
     /// The header of a written sector. Only `ReadLabel` returns it.
     Label([u8; 16]),
+    /// Only `ReadHeader` returns it.
+    Header(HeaderReport),
+}
+
+/// What a read quorum holds of a sector's newest write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeaderReport {
+    /// Authenticated. `None` if no answer has it, as after a write in protocol version 5.
+    pub header: Option<[u8; 16]>,
+    /// Whether every answer with that write has the header.
+    pub is_replicated: bool,
+    /// Whether the answers hold enough primary shards for the body. If not, only a `Read` can tell that it is lost.
+    pub has_enough_shards: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -181,6 +201,8 @@ pub struct MemberStates {
     pub version_2: SlotSet,
     /// Whether a member is at its `spare_limit`, which pauses the writes.
     pub is_spare_memory_full: bool,
+    /// A hint that every member stores headers, and that one of them has a shard without its header.
+    pub has_headerless_sectors: bool,
     pub slot_count: u8,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ramvault_codec::{ErasureCode, Geometry, SecretBytes, StripeId, VerifiedStripe};
+use ramvault_codec::{EncryptedHeader, ErasureCode, Geometry, SecretBytes, StripeId, VerifiedStripe};
 use smallvec::SmallVec;
 
 use crate::message::Fetch;
@@ -21,6 +21,13 @@ pub(crate) enum Resolution {
 }
 
 impl Resolution {
+    pub fn get_version(&self) -> Option<Version> {
+        match *self {
+            Self::Unknown => None,
+            Self::Empty(version) | Self::Decoded(version, _) | Self::Undecodable(version) => Some(version),
+        }
+    }
+
     pub fn is_complete(&self) -> bool {
         matches!(self, Self::Empty(_) | Self::Decoded(..))
     }
@@ -56,12 +63,28 @@ pub(crate) fn decode_version<'a>(
     }
 }
 
+/// Returns the header that most of `answers` with a header have, or else any of them. All must be of one write.
+/// No tag has verified the header of a damaged line, so this vote (Boyer-Moore) keeps a corrupt one from spreading.
+pub(crate) fn choose_header<'a>(
+    answers: impl Iterator<Item = (Slot, SectorShards<'a>)>,
+) -> Option<&'a EncryptedHeader> {
+    let (mut chosen, mut surplus_count) = (None, 0);
+    for header in answers.filter_map(|(_, answer)| answer.header) {
+        if surplus_count == 0 {
+            chosen = Some(header);
+        }
+        surplus_count += if chosen == Some(header) { 1 } else { -1 };
+    }
+    chosen
+}
+
 /// Appends `slot`'s shards of a resolved sector to `output`, with the spare if the version is above `stable`.
 pub(crate) fn encode_resolution(
     geometry: Geometry,
     code: &ErasureCode,
     (slot, stable): (Slot, Version),
     (sector, resolution): (SectorIndex, &Resolution),
+    header: Option<&EncryptedHeader>,
     output: &mut ShardBatch,
 ) {
     let (version, content) = match *resolution {
@@ -74,10 +97,10 @@ pub(crate) fn encode_resolution(
             for (copy_index, shard) in shards.chunks_mut(geometry.shard_bytes()).enumerate() {
                 code.encode_shard(stripe, copy_index * geometry.slot_count() + slot.index(), shard);
             }
-            return;
+            return output.set_header(output.len() - 1, header);
         }
     };
-    output.push(SectorShards { sector, version, content });
+    output.push(SectorShards { sector, version, content, header });
 }
 
 /// One [`Fetch`] and its answers, all from voters of one segment.
@@ -159,6 +182,12 @@ impl Gather {
     pub fn resolve(&self, code: &mut ErasureCode, index: usize) -> Resolution {
         let Some(version) = self.find_newest_version(index) else { return Resolution::Unknown };
         self.decode(code, index, version)
+    }
+
+    /// Returns the header of the write of the sector at `index` that `resolution` names.
+    pub fn find_header(&self, index: usize, resolution: &Resolution) -> Option<&EncryptedHeader> {
+        let version = resolution.get_version()?;
+        choose_header(self.iter_answers(index).filter(|(_, answer)| answer.version == version))
     }
 
     /// Returns the same answers for only the label of the sector at `index`.

@@ -22,8 +22,8 @@ pub mod volume;
 mod writer;
 
 pub use array_interface::{
-    ArrayCommand, ArrayEvent, ArrayProbe, LabelCheckReport, MemberStates, Plaintext, ReadError, StoredValue,
-    Unavailability,
+    ArrayCommand, ArrayEvent, ArrayProbe, HeaderReport, LabelCheckReport, MemberStates, Plaintext, ReadError,
+    StoredValue, Unavailability,
 };
 pub use identifiers::{
     ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,

@@ -5,7 +5,7 @@
 
 mod compact_entries;
 mod encoding;
-pub mod since_version_6;
+pub(crate) mod since_version_6;
 
 use std::sync::Arc;
 
@@ -27,9 +27,9 @@ pub const MAX_FETCH_SECTORS: usize = 128;
 /// A sender stops adding entries to a message at this size. One more entry still fits the limit.
 pub(crate) const TARGET_MESSAGE_BYTES: usize = 96 << 10;
 
-/// Returns an upper bound on the encoded size of a message with both shards of `sector_count` sectors.
+/// Returns an upper bound on the encoded size of a message with the item, header and both shards of `sector_count` sectors.
 pub(crate) fn estimate_reply_bytes(shard_bytes: usize, sector_count: usize) -> usize {
-    sector_count * (2 * shard_bytes + 32) + 1024
+    sector_count * (2 * shard_bytes + 48) + 1024
 }
 
 /// Returns an upper bound on the encoded size of every message of an array.
@@ -276,6 +276,8 @@ pub enum Body {
         start: Version,
         promisers: SlotSet,
     },
+    /// The owner's `Fetch` of only the versions and headers. A session of version 5 gets a `Fetch`.
+    FetchHeaders(Fetch),
 }
 
 /// The sender's sectors of unknown version in `first_sector..next_sector`.
@@ -300,7 +302,7 @@ impl Body {
     /// Returns the first protocol version that has this message. An earlier session drops it.
     fn get_min_version(&self) -> u16 {
         match self {
-            Self::MajorityLevel { .. } => 6,
+            Self::MajorityLevel { .. } | Self::FetchHeaders(_) => 6,
             _ => MIN_PROTOCOL_VERSION,
         }
     }
@@ -407,6 +409,18 @@ pub struct Ack {
     pub is_spare_memory_full: bool,
     /// Always true. A writer of protocol version 5 would otherwise send every spare.
     pub counts_shards: bool,
+    #[serde(default, with = "since_version_6")]
+    pub header_coverage: HeaderCoverage,
+}
+
+/// Whether a member has the header of each sector of which it has a shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HeaderCoverage {
+    /// Protocol version 5 has no headers.
+    #[default]
+    Unknown,
+    Partial,
+    Complete,
 }
 
 /// Asks a voter for its table's shards. It answers only once it has applied `position`, which is committed.

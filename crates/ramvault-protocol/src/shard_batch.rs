@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use ramvault_codec::{Geometry, SecretBytes, wipe};
+use ramvault_codec::{EncryptedHeader, Geometry, SecretBytes, wipe};
 use serde::{Deserialize, Serialize};
 
 use crate::prefetch::{Access, prefetch_range};
@@ -37,6 +37,16 @@ pub struct SectorShards<'a> {
     pub sector: SectorIndex,
     pub version: Version,
     pub content: Content<'a>,
+    /// `None` for a discard, and for a write that a node of protocol version 5 has sent or passed on.
+    pub header: Option<&'a EncryptedHeader>,
+}
+
+/// Stands for an absent header in batches and tables. A tag is zero with probability 2^-128.
+pub(crate) const NO_HEADER: EncryptedHeader = [0; _];
+
+#[inline]
+pub(crate) fn filter_header(header: &EncryptedHeader) -> Option<&EncryptedHeader> {
+    (*header != NO_HEADER).then_some(header)
 }
 
 /// A sector's entry in a batch. It has a fixed size, so a batch is two byte strings and needs no parsing.
@@ -109,24 +119,29 @@ impl Item {
 pub struct ShardBatch {
     items: SecretBytes,
     bytes: SecretBytes,
+    /// The header of each item, through the last item that has one.
+    #[serde(default, with = "crate::message::since_version_6")]
+    headers: SecretBytes,
     /// In a `FetchReply`: how often the sender has lost a shard again that it may once have
     /// reported as lacking. Otherwise 0.
     #[serde(skip)]
     pub recurrence_count: u64,
 }
 
-/// Encodes only the items, for a message whose shards follow its last field.
+/// Encodes only the items and headers, for a message whose shards follow its last field.
 pub(crate) mod without_shards {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
     use super::ShardBatch;
+    use crate::message::since_version_6::SinceVersion6;
 
     pub fn serialize<S: Serializer>(batch: &ShardBatch, serializer: S) -> Result<S::Ok, S::Error> {
-        batch.items.serialize(serializer)
+        (&batch.items, SinceVersion6(&batch.headers)).serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<ShardBatch, D::Error> {
-        Ok(ShardBatch { items: Deserialize::deserialize(deserializer)?, ..ShardBatch::default() })
+        let (items, SinceVersion6(headers)) = Deserialize::deserialize(deserializer)?;
+        Ok(ShardBatch { items, headers, ..ShardBatch::default() })
     }
 }
 
@@ -134,6 +149,7 @@ impl ShardBatch {
     pub fn with_capacity(sector_count: usize, byte_count: usize) -> Self {
         Self {
             recurrence_count: 0,
+            headers: SecretBytes::default(),
             items: SecretBytes::with_capacity(sector_count * ITEM_BYTES),
             bytes: SecretBytes::with_capacity(byte_count),
         }
@@ -144,6 +160,7 @@ impl ShardBatch {
         version: Version,
         packed_items: &[u64],
         bytes: SecretBytes,
+        headers: SecretBytes,
     ) -> Option<Self> {
         let iter_items = || packed_items.iter().map(|&bits| Item::unpack(bits, version));
         let shard_count: usize = iter_items().map(|item| item.map(Item::count_shards)).sum::<Option<_>>()?;
@@ -153,7 +170,7 @@ impl ShardBatch {
             items.extend_from_slice(&Item { offset, ..item }.to_bytes());
             offset += item.count_shards() * shard_bytes;
         }
-        (offset == bytes.len()).then_some(Self { items, bytes, ..Self::default() })
+        (offset == bytes.len()).then_some(Self { items, bytes, headers, ..Self::default() })
     }
 
     /// Omits the versions and offsets, so it suits only a batch of one version in which nothing was erased.
@@ -173,13 +190,36 @@ impl ShardBatch {
         &self.bytes
     }
 
+    pub(crate) fn get_header_bytes(&self) -> &SecretBytes {
+        &self.headers
+    }
+
+    #[inline]
+    fn get_header(&self, index: usize) -> Option<&EncryptedHeader> {
+        filter_header(self.headers.as_chunks().0.get(index)?)
+    }
+
+    #[inline]
+    pub(crate) fn set_header(&mut self, index: usize, header: Option<&EncryptedHeader>) {
+        if header.is_some() {
+            if self.headers.capacity() == 0 {
+                self.headers =
+                    SecretBytes::with_capacity(self.items.capacity() / ITEM_BYTES * NO_HEADER.len());
+            }
+            self.headers.append_zeroed(((index + 1) * NO_HEADER.len()).saturating_sub(self.headers.len()));
+        }
+        if let Some(stored) = self.headers.as_chunks_mut().0.get_mut(index) {
+            *stored = *header.unwrap_or(&NO_HEADER);
+        }
+    }
+
     pub(crate) fn set_shard_bytes(&mut self, bytes: &[u8]) {
         self.bytes = SecretBytes::from_slice(bytes);
     }
 
     /// Returns an upper bound on the encoded size.
     pub(crate) fn estimate_encoded_bytes(&self) -> usize {
-        self.bytes.len() + 32 * (self.len() + 1)
+        self.bytes.len() + self.headers.len() + 32 * (self.len() + 1)
     }
 
     #[inline]
@@ -202,7 +242,8 @@ impl ShardBatch {
     }
 
     #[inline(always)]
-    pub fn push(&mut self, SectorShards { sector, version, content }: SectorShards<'_>) {
+    pub fn push(&mut self, SectorShards { sector, version, content, header }: SectorShards<'_>) {
+        self.set_header(self.len(), header);
         match content {
             Content::Unknown => self.push_item(sector, version, UNKNOWN),
             Content::Empty => self.push_item(sector, version, EMPTY),
@@ -250,7 +291,7 @@ impl ShardBatch {
         } else {
             Content::Unknown
         };
-        SectorShards { sector, version, content }
+        SectorShards { sector, version, content, header: self.get_header(index) }
     }
 
     pub fn iter(&self, geometry: Geometry) -> impl Iterator<Item = SectorShards<'_>> {
@@ -278,11 +319,15 @@ impl ShardBatch {
         self.get_item(index).kind & IS_LOST != 0
     }
 
-    /// Gives the item at `index`, in a batch of labels, this version and `label`. `None` is a discard.
-    pub(crate) fn replace_with_label(&mut self, index: usize, version: Version, label: Option<&[u8]>) {
-        let kind = if label.is_some() { DATA | HAS_PRIMARY } else { EMPTY };
+    /// Gives the item at `index`, which must have no shard, this `version` and `content` without a spare.
+    pub(crate) fn replace_item(&mut self, index: usize, version: Version, content: Content<'_>) {
+        let (kind, shard) = match content {
+            Content::Unknown => (UNKNOWN, None),
+            Content::Empty => (EMPTY, None),
+            Content::Data { primary, .. } => (DATA | primary.map_or(0, |_| HAS_PRIMARY), primary),
+        };
         self.set_item(index, Item { version, offset: self.bytes.len(), kind, ..self.get_item(index) });
-        self.bytes.extend_from_slice(label.unwrap_or_default());
+        self.bytes.extend_from_slice(shard.unwrap_or_default());
     }
 
     /// Adds a label to the item at `index`, which must have no shard. `None` is a discard.
@@ -306,7 +351,12 @@ impl ShardBatch {
             0 => Content::Data { primary: bytes.get(..label_geometry.shard_bytes()), spare: None },
             _ => Content::Empty,
         };
-        SectorShards { sector, version: Version(u64::from_le_bytes(*version)), content }
+        SectorShards {
+            sector,
+            version: Version(u64::from_le_bytes(*version)),
+            content,
+            header: self.get_header(index),
+        }
     }
 
     /// Accepts any `index`.
@@ -362,7 +412,7 @@ impl ShardBatch {
         }
     }
 
-    /// Returns false for a discard or an unknown version, which have no shards.
+    /// Also erases the header. Returns false for a discard or an unknown version, which have no shards.
     fn erase_shards(&mut self, geometry: Geometry, index: usize) -> bool {
         let item = self.get_item(index);
         if item.kind & DATA == 0 {
@@ -371,6 +421,7 @@ impl ShardBatch {
         let tail = self.bytes.get_mut(item.offset..).unwrap_or_default();
         tail.chunks_mut(geometry.shard_bytes()).take(item.count_shards()).for_each(wipe);
         self.set_item(index, Item { kind: DATA, ..item });
+        self.set_header(index, None);
         true
     }
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::message::{
-    Ack, Attach, Ballot, Body, ChangeLifecycle, Entry, Fetch, PrefillPosition, PrefillRequest, Presence,
-    Progress, Write,
+    Ack, Attach, Ballot, Body, ChangeLifecycle, Entry, Fetch, HeaderCoverage, PrefillPosition,
+    PrefillRequest, Presence, Progress, Write,
 };
 use ramvault_protocol::{
     ArrayId, Content, Identity, Lifecycle, LifecycleHistory, Message, MessageError, NodeKey, Occupancy,
@@ -30,7 +30,12 @@ fn create_shard_batch() -> ShardBatch {
     ];
     let mut batch = ShardBatch::default();
     for (index, content) in (0..).zip(contents) {
-        batch.push(SectorShards { sector: SectorIndex(300 + index), version: Version(400), content });
+        batch.push(SectorShards {
+            sector: SectorIndex(300 + index),
+            version: Version(400),
+            content,
+            header: None,
+        });
     }
     batch
 }
@@ -88,6 +93,7 @@ fn create_core_messages() -> Vec<Message> {
             gap: Some((first, second)),
             is_spare_memory_full: true,
             counts_shards: false,
+            header_coverage: HeaderCoverage::Unknown,
         }),
         Body::Sealed,
         Body::Fetch(Fetch { request_id, position: first, sectors: sectors.clone().into() }),
@@ -161,7 +167,14 @@ fn create_version_5_messages() -> Vec<Message> {
             challenge: Some(challenge),
         }),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2, has_seen_exit: false },
-        Body::Ack(Ack { stamp: 51, progress, gap: None, is_spare_memory_full: false, counts_shards: true }),
+        Body::Ack(Ack {
+            stamp: 51,
+            progress,
+            gap: None,
+            is_spare_memory_full: false,
+            counts_shards: true,
+            header_coverage: HeaderCoverage::Unknown,
+        }),
         Body::FetchDeclined { request_id: 1000, progress },
         Body::ProbeReply {
             probe_id: 61,
@@ -228,10 +241,35 @@ fn create_version_6_messages() -> Vec<Message> {
     let record =
         Record { format: RecordFormat::V6, majority_segment: Segment(2), ..Record::clone(&create_record()) };
     let ballot = Ballot { round: 30, proposer: Slot(1) };
+    let (mut shards, version, progress) = (create_shard_batch(), Version(400), Progress::default());
+    shards.push(SectorShards {
+        sector: SectorIndex(9),
+        version,
+        content: Content::MISSING,
+        header: Some(&[0xdd; 32]),
+    });
+    let entries = vec![Arc::new(Entry { version, shards: shards.clone() })];
     let bodies = [
         Body::Record(Arc::new(record)),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2, has_seen_exit: true },
         Body::MajorityLevel { ballot, start: Version(31), promisers: (6..13).map(Slot).collect() },
+        Body::FetchHeaders(create_fetch()),
+        Body::Write(Write {
+            stamp: 51,
+            commit: Version(2),
+            stable: Version(1),
+            sent_through: version,
+            entries,
+        }),
+        Body::RefillReply { range: 72, progress, shards },
+        Body::Ack(Ack {
+            stamp: 51,
+            progress,
+            gap: None,
+            is_spare_memory_full: false,
+            counts_shards: true,
+            header_coverage: HeaderCoverage::Complete,
+        }),
     ];
     let messages = bodies.into_iter().map(|body| Message { segment: Segment(3), body });
     create_version_5_messages().into_iter().chain(messages).collect()
@@ -291,9 +329,9 @@ fn an_entry_keeps_every_kind_of_item_and_spends_three_bytes_on_each() {
     let (version, shard) = (Version(400), Some(&[0xcc; 4][..]));
     let (primary, spare) =
         (Content::Data { primary: shard, spare: None }, Content::Data { primary: None, spare: shard });
-    shards.push(SectorShards { sector: SectorIndex(u32::MAX), version, content: spare });
+    shards.push(SectorShards { sector: SectorIndex(u32::MAX), version, content: spare, header: None });
     let shorter_length = encode_entry(shards.clone()).1.len();
-    shards.push(SectorShards { sector: SectorIndex((1 << 18) - 1), version, content: primary });
+    shards.push(SectorShards { sector: SectorIndex((1 << 18) - 1), version, content: primary, header: None });
     let (message, bytes) = encode_entry(shards);
     assert_eq!(bytes.len() - shorter_length, 3 + 4);
     assert_eq!(Message::decode(&bytes), Ok(message));
@@ -303,6 +341,6 @@ fn an_entry_keeps_every_kind_of_item_and_spends_three_bytes_on_each() {
 fn an_entry_whose_bytes_do_not_divide_into_its_shards_is_malformed() {
     let mut shards = ShardBatch::default();
     let content = Content::Data { primary: Some(&[1; 4]), spare: Some(&[2; 3]) };
-    shards.push(SectorShards { sector: SectorIndex(0), version: Version(400), content });
+    shards.push(SectorShards { sector: SectorIndex(0), version: Version(400), content, header: None });
     assert!(matches!(Message::decode(&encode_entry(shards).1), Err(MessageError::Malformed { .. })));
 }

@@ -240,7 +240,7 @@ fn the_largest_table_is_mapped_untouched_or_refused_with_both_sizes() {
     match enclave.control.assign(assignment, CONTROL_TIMEOUT) {
         Ok(()) => assert_eq!(enclave.get_status().table_bytes, 76_000_000 * 448),
         Err(ControlError::Refused(RequestError::TableExceedsMemory { table_bytes, available_bytes })) => {
-            assert!(table_bytes == 76_000_000 * 456 && available_bytes < table_bytes);
+            assert!(table_bytes == 76_000_000 * 488 && available_bytes < table_bytes);
         }
         Err(error) => panic!("{error}"),
     }

@@ -10,6 +10,7 @@ mod copied_damage;
 mod durability;
 mod erasure;
 mod fencing;
+mod headers;
 mod integrity;
 mod large_arrays;
 mod leave;

@@ -183,11 +183,12 @@ impl CellCodec {
         cell: &'a [u8],
         counter: CellCounter,
         address: CellAddress,
+        tag_mask: u128,
     ) -> Option<(Version, CellValue<'a>)> {
         if counter == UNWRITTEN_COUNTER {
             return has_zero_header(cell).then_some((Version(0), CellValue::Empty));
         }
-        self.read_with_tag(cell, counter, cell.first_chunk()?, address)
+        self.read_with_tag(cell, counter, &mask_tag(cell, tag_mask), address)
     }
 
     /// Returns `None` if the tag is bad, or if the cell has another version.
@@ -232,6 +233,13 @@ impl CellCodec {
             .verify_tag(Self::compute_nonce(address, &header), covered, tag)
             .then(|| (peek_version(&header), value))
     }
+}
+
+/// Returns the tag field of `cell` XOR `tag_mask`.
+#[inline]
+pub(super) fn mask_tag(cell: &[u8], tag_mask: u128) -> Tag {
+    let tag = cell[CellLayout::TAG].try_into().expect("the range has 16 bytes");
+    (u128::from_le_bytes(tag) ^ tag_mask).to_le_bytes()
 }
 
 pub(super) fn has_zero_header(cell: &[u8]) -> bool {

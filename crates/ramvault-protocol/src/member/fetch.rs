@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ramvault_codec::{ErasureCode, Geometry};
+use ramvault_codec::ErasureCode;
 
 use super::Member;
 use super::hints::Targets;
+use super::labels::ReplyKind;
 use crate::backoff::compute_backoff;
 use crate::gather::{Gather, Resolution};
 use crate::message::{Body, Fetch};
@@ -66,10 +67,9 @@ impl GatherTask {
 }
 
 impl Member {
-    /// The reply has the first `reply_geometry.shard_bytes()` of each shard.
-    pub(super) fn handle_read(&mut self, fetch: Fetch, reply_geometry: Geometry) {
+    pub(super) fn handle_read(&mut self, fetch: Fetch, kind: ReplyKind) {
         self.writer.last_message_time = self.now;
-        if self.answer_read(&fetch, reply_geometry) {
+        if self.answer_read(&fetch, kind) {
             return;
         }
         self.writer.is_ack_pending = true;
@@ -82,26 +82,23 @@ impl Member {
             if Cap::DeferredReads.mark_if(self.deferred_reads.len() >= self.config.limits.read_batches) {
                 self.deferred_reads.pop_front();
             }
-            self.deferred_reads.push_back((fetch, reply_geometry));
+            self.deferred_reads.push_back((fetch, kind));
         }
     }
 
     pub(super) fn answer_deferred_reads(&mut self) {
-        while let Some((fetch, reply_geometry)) =
+        while let Some((fetch, kind)) =
             self.deferred_reads.pop_front_if(|(fetch, _)| fetch.position <= self.sequence.last())
         {
-            self.answer_read(&fetch, reply_geometry);
+            self.answer_read(&fetch, kind);
         }
     }
 
     /// Returns whether it sent an answer.
-    fn answer_read(&mut self, fetch: &Fetch, reply_geometry: Geometry) -> bool {
+    fn answer_read(&mut self, fetch: &Fetch, kind: ReplyKind) -> bool {
         // Unsealed answers from a read quorum prove that no later segment has begun.
-        let reply = if self.is_voter() && !self.is_sealed() {
-            self.create_fetch_reply(fetch, reply_geometry)
-        } else {
-            None
-        };
+        let reply =
+            if self.is_voter() && !self.is_sealed() { self.create_fetch_reply(fetch, kind) } else { None };
         let Some((owner, reply)) = self.record.owner.zip(reply) else { return false };
         self.send(Destination::Node(owner.key), reply);
         true
@@ -117,12 +114,12 @@ impl Member {
         if !self.is_voter() {
             return Body::FetchDeclined { request_id: fetch.request_id, progress: self.get_progress() };
         }
-        self.create_fetch_reply(fetch, self.geometry)
+        self.create_fetch_reply(fetch, ReplyKind::ShardsAndHeader)
             .unwrap_or_else(|| Body::Status { progress: self.get_progress(), is_request: false })
     }
 
     /// Returns `None` until this member has applied the request's position.
-    fn create_fetch_reply(&mut self, fetch: &Fetch, reply_geometry: Geometry) -> Option<Body> {
+    fn create_fetch_reply(&mut self, fetch: &Fetch, kind: ReplyKind) -> Option<Body> {
         if fetch.sectors.len() > self.refill_ranges.get_fetch_limit()
             || !fetch.sectors.iter().all(|&sector| self.ranges.contains(sector))
         {
@@ -133,7 +130,7 @@ impl Member {
         if self.sequence.last() < fetch.position {
             return None;
         }
-        let mut shards = self.read_shards(&fetch.sectors, reply_geometry);
+        let mut shards = self.read_shards(&fetch.sectors, kind);
         shards.recurrence_count = self.repair.recurrence_count;
         Some(Body::FetchReply { request_id: fetch.request_id, progress: self.get_progress(), shards })
     }

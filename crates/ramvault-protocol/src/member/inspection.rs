@@ -1,5 +1,7 @@
 //! The simulator's view of a member's memory.
 
+use ramvault_codec::EncryptedHeader;
+
 use super::Member;
 use super::cell::{self, CellAddress, CellValue};
 use super::cell_block::CellBlock;
@@ -26,6 +28,8 @@ pub struct HeldShard<'a> {
     pub shard_index: usize,
     /// `None` for a discard, for a version stored without shards, and for an invalid cell.
     pub bytes: Option<&'a [u8]>,
+    /// Only a valid cell of the table has one.
+    pub header: Option<&'a EncryptedHeader>,
     pub is_discard: bool,
     pub is_valid: bool,
 }
@@ -49,6 +53,10 @@ impl Member {
                     version: cell::peek_version(cell),
                     shard_index: get_shard_index(self.slot, is_spare),
                     bytes: value.and_then(CellValue::get_shard),
+                    header: storage
+                        .headers
+                        .get(sector)
+                        .filter(|_| location == ShardLocation::Table && value.is_some()),
                     is_discard: value == Some(CellValue::Empty),
                     is_valid: value.is_some(),
                 });
@@ -92,6 +100,7 @@ impl Member {
                         version: write.version,
                         shard_index: get_shard_index(slot, is_spare),
                         bytes,
+                        header: None,
                         is_discard: false,
                         is_valid: true,
                     });
@@ -108,6 +117,18 @@ impl Member {
     /// Forgets the copy of the label of `sector`, like a refill that could not decode it.
     pub fn drop_label(&mut self, sector: SectorIndex) {
         self.storage.labels.mark_unknown(sector);
+    }
+
+    /// Has no effect on a sector without a header.
+    pub fn flip_header_bit(&mut self, sector: SectorIndex, bit: usize) {
+        let Some(mut header) = self.storage.headers.get(sector).copied() else { return };
+        header[bit / 8 % size_of::<EncryptedHeader>()] ^= 1 << (bit % 8);
+        self.storage.headers.set(sector, Some(&header), true);
+    }
+
+    /// Forgets the header of `sector`, as if a signer of protocol version 5 had written it.
+    pub fn drop_header(&mut self, sector: SectorIndex) {
+        self.storage.set_header(sector, None, true);
     }
 
     /// Flips a bit of the shard of `sector` and gives the cell a valid tag, like a fault just before tagging.

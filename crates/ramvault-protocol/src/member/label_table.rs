@@ -5,14 +5,16 @@
 use ramvault_codec::{Geometry, SecretBytes, wipe};
 
 use super::cell::CellValue;
-use crate::{SectorIndex, Version};
+use crate::{Content, SectorIndex, Version};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     /// Discarded, or at version 0 never written.
     Empty,
     Present,
-    /// The version was stored without its shard.
+    /// The version was stored without its shard, and its header replaces the label.
+    HeaderOnly,
+    /// The version was stored with neither.
     Missing,
     /// The refill could not tell the version.
     Unknown,
@@ -28,9 +30,9 @@ impl State {
 pub(super) struct LabelTable {
     /// 0 in a geometry without labels, whose table is empty.
     label_bytes: usize,
-    headers: Vec<(Version, State)>,
+    states: Vec<(Version, State)>,
     bytes: SecretBytes,
-    /// The headers whose state lacks a label.
+    /// The sectors that have neither a label nor a header.
     lacking_count: usize,
 }
 
@@ -38,8 +40,8 @@ impl LabelTable {
     pub fn new(geometry: Geometry, sector_count: u32) -> Self {
         let label_bytes = geometry.get_label_geometry().map_or(0, |geometry| geometry.shard_bytes());
         let count = if label_bytes == 0 { 0 } else { sector_count as usize };
-        let headers = vec![(Version(0), State::Empty); count];
-        Self { label_bytes, headers, bytes: SecretBytes::zeroed(count * label_bytes), lacking_count: 0 }
+        let states = vec![(Version(0), State::Empty); count];
+        Self { label_bytes, states, bytes: SecretBytes::zeroed(count * label_bytes), lacking_count: 0 }
     }
 
     pub fn get_bytes_per_sector(geometry: Geometry) -> usize {
@@ -52,16 +54,24 @@ impl LabelTable {
         self.label_bytes
     }
 
-    /// Returns the version and this slot's shard of its label, which a discard does not have.
-    pub fn get(&self, sector: SectorIndex) -> Option<(Version, Option<&[u8]>)> {
+    /// Returns `None` if the version is unknown.
+    pub fn get_version(&self, sector: SectorIndex) -> Option<Version> {
+        let &(version, state) = self.states.get(sector.0 as usize)?;
+        (state != State::Unknown).then_some(version)
+    }
+
+    /// Returns the version, with this slot's shard of its label as the primary.
+    pub fn get(&self, sector: SectorIndex) -> Option<(Version, Content<'_>)> {
         let index = sector.0 as usize;
-        match *self.headers.get(index)? {
-            (version, State::Empty) => Some((version, None)),
-            (version, State::Present) => {
-                Some((version, Some(&self.bytes[index * self.label_bytes..][..self.label_bytes])))
-            }
-            (_, State::Missing | State::Unknown) => None,
-        }
+        let &(version, state) = self.states.get(index)?;
+        let label = &self.bytes[index * self.label_bytes..][..self.label_bytes];
+        let content = match state {
+            State::Empty => Content::Empty,
+            State::Present => Content::Data { primary: Some(label), spare: None },
+            State::HeaderOnly => Content::MISSING,
+            State::Missing | State::Unknown => return None,
+        };
+        Some((version, content))
     }
 
     pub fn is_complete(&self) -> bool {
@@ -69,7 +79,7 @@ impl LabelTable {
     }
 
     pub fn mark_unknown(&mut self, sector: SectorIndex) {
-        if let Some((_, state)) = self.headers.get_mut(sector.0 as usize) {
+        if let Some((_, state)) = self.states.get_mut(sector.0 as usize) {
             self.lacking_count += usize::from(!state.lacks_label());
             *state = State::Unknown;
         }
@@ -81,12 +91,14 @@ impl LabelTable {
         sector: SectorIndex,
         version: Version,
         value: CellValue<'_>,
+        has_header: bool,
         is_newest: bool,
     ) {
         let index = sector.0 as usize;
-        let Some(header) = self.headers.get_mut(index) else { return };
-        let is_accepted = match *header {
+        let Some(entry) = self.states.get_mut(index) else { return };
+        let is_accepted = match *entry {
             (_, State::Unknown) => is_newest,
+            (stored, State::Missing) => stored <= version,
             (stored, _) => stored < version || (stored == version && value != CellValue::Missing),
         };
         if !is_accepted {
@@ -100,15 +112,16 @@ impl LabelTable {
         let state = match value {
             CellValue::Empty => State::Empty,
             CellValue::Shard(_) => State::Present,
+            CellValue::Missing if has_header => State::HeaderOnly,
             CellValue::Missing => State::Missing,
         };
         self.lacking_count += usize::from(state.lacks_label());
-        self.lacking_count -= usize::from(header.1.lacks_label());
-        *header = (version, state);
+        self.lacking_count -= usize::from(entry.1.lacks_label());
+        *entry = (version, state);
     }
 
     pub fn wipe(&mut self) {
-        self.headers.clear();
+        self.states.clear();
         wipe(&mut self.bytes);
     }
 }

@@ -1,31 +1,52 @@
-//! Serves labels, and restores those of sectors that do not decode.
+//! Serves shards, labels and headers, and restores the labels of sectors that do not decode.
 
-use ramvault_codec::{ErasureCode, Geometry, SecretBytes};
+use ramvault_codec::{ErasureCode, SecretBytes};
 
 use super::Member;
 use super::cell::CellValue;
 use crate::gather::{Gather, Resolution};
 use crate::message::{Body, Fetch, MAX_FETCH_SECTORS};
-use crate::{Destination, NodeKey, SectorIndex, ShardBatch, Version};
+use crate::{Content, Destination, NodeKey, SectorIndex, ShardBatch, Version};
+
+/// What a `FetchReply` has of each sector, besides its version.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReplyKind {
+    /// For the owner, which finds the header in the stripe.
+    Shards,
+    ShardsAndHeader,
+    LabelAndHeader,
+    Header,
+}
 
 impl Member {
-    /// Returns the committed shards of `sectors` in `reply_geometry`. A damaged cell gets its label from the copy.
-    pub(super) fn read_shards(&mut self, sectors: &[SectorIndex], reply_geometry: Geometry) -> ShardBatch {
-        let (mut shards, damaged) = self.storage.read_table(sectors, reply_geometry.shard_bytes());
+    /// Returns the committed writes of `sectors`. A damaged cell gets its version and label from the copy.
+    pub(super) fn read_shards(&mut self, sectors: &[SectorIndex], kind: ReplyKind) -> ShardBatch {
+        let has_shards = matches!(kind, ReplyKind::Shards | ReplyKind::ShardsAndHeader);
+        let prefix_bytes = match kind {
+            ReplyKind::Shards | ReplyKind::ShardsAndHeader => self.geometry.shard_bytes(),
+            ReplyKind::LabelAndHeader => self.storage.labels.label_bytes(),
+            ReplyKind::Header => 0,
+        };
+        let (mut shards, damaged) = self.storage.read_table(sectors, prefix_bytes, kind != ReplyKind::Shards);
         self.report_bad_tags(&damaged);
         for (index, &sector) in sectors.iter().enumerate() {
             if shards.is_intact(index) {
                 continue;
             }
-            match self.storage.labels.get(sector) {
-                Some((version, label)) if reply_geometry.is_label() => {
-                    shards.replace_with_label(index, version, label)
+            if let Some((version, label)) = self.storage.labels.get(sector) {
+                match (kind, label) {
+                    (ReplyKind::Header, Content::Data { .. }) => {
+                        shards.replace_item(index, version, Content::MISSING)
+                    }
+                    (_, Content::Empty) if has_shards => shards.attach_label(index, version, None),
+                    (_, Content::Data { primary: Some(bytes), .. }) if has_shards => {
+                        shards.attach_label(index, version, Some(bytes))
+                    }
+                    _ => shards.replace_item(index, version, label),
                 }
-                Some((version, label)) => shards.attach_label(index, version, label),
-                None => {}
             }
             // The proof does not cover the label.
-            if !reply_geometry.is_label() && self.repair.is_lost(sector) {
+            if has_shards && self.repair.is_lost(sector) {
                 shards.mark_lost(index);
             }
         }
@@ -37,7 +58,11 @@ impl Member {
     pub(super) fn restore_label(&mut self, gather: &Gather, index: usize) -> Option<Version> {
         let geometry = self.geometry.get_label_geometry()?;
         let (mut code, mut shard) = (ErasureCode::new(geometry), SecretBytes::zeroed(geometry.shard_bytes()));
-        let (version, value) = match gather.extract_label(geometry, index).resolve(&mut code, 0) {
+        let label = gather.extract_label(geometry, index);
+        let (sector, resolution) = (label.request.sectors[0], label.resolve(&mut code, 0));
+        let header = label.find_header(0, &resolution);
+        let (version, value) = match resolution {
+            Resolution::Undecodable(version) if header.is_some() => (version, CellValue::Missing),
             Resolution::Unknown | Resolution::Undecodable(_) => return None,
             Resolution::Empty(version) => (version, CellValue::Empty),
             Resolution::Decoded(version, stripe) => {
@@ -46,7 +71,7 @@ impl Member {
             }
         };
         // A write that the member applies ends the repair's gather.
-        self.storage.labels.record_write(gather.request.sectors[index], version, value, true);
+        self.storage.restore_label(sector, version, value, header);
         (value == CellValue::Empty).then_some(version)
     }
 
@@ -58,14 +83,7 @@ impl Member {
             self.counters.refused_messages += 1;
             return;
         }
-        let shards = match self.geometry.get_label_geometry() {
-            Some(geometry) => self.read_shards(&sectors, geometry),
-            None => {
-                let (shards, damaged) = self.storage.read_table(&sectors, 0);
-                self.report_bad_tags(&damaged);
-                shards
-            }
-        };
+        let shards = self.read_shards(&sectors, ReplyKind::LabelAndHeader);
         self.send(
             Destination::Node(key),
             Body::FetchReply { request_id, progress: self.get_progress(), shards },

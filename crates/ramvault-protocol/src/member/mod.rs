@@ -10,6 +10,7 @@ mod dead_members;
 mod evidence;
 mod fetch;
 mod forced_level;
+mod header_table;
 mod hints;
 #[cfg(feature = "inspection")]
 mod inspection;
@@ -59,6 +60,7 @@ pub use self::config::{MemberConfig, RefillMode};
 pub(crate) use self::evidence::Shortage;
 #[cfg(feature = "inspection")]
 pub use self::inspection::{HeldShard, ShardLocation};
+use self::labels::ReplyKind;
 pub use self::leave::LeaveRefusal;
 pub use self::memory_plan::MemoryPlan;
 pub use self::prefill::{PrefillKind, PrefillStage, PrefillStatus};
@@ -140,8 +142,8 @@ pub struct Member {
     /// See `set_exited_members`.
     exited_keys: Vec<crate::NodeKey>,
     catch_up: catch_up::CatchUp,
-    /// The owner's reads that wait for catch-up, oldest first, each with its reply's geometry.
-    deferred_reads: VecDeque<(Fetch, Geometry)>,
+    /// The owner's reads that wait for catch-up, oldest first, each with its reply's kind.
+    deferred_reads: VecDeque<(Fetch, ReplyKind)>,
     gathers: Vec<fetch::GatherTask>,
     /// The moving average of the time from the start of a gather to a reply.
     fetch_latency: std::time::Duration,
@@ -417,11 +419,9 @@ impl Member {
             body @ Body::OwnerReport { query, .. } => self.send(Destination::Node(query.standby), body),
             Body::OwnerHasQuorum => self.owner_quorum_time = Some(self.now),
             Body::Write(write) => self.handle_write(write),
-            Body::Fetch(fetch) => self.handle_read(fetch, self.geometry),
-            Body::FetchLabels(fetch) => match self.geometry.get_label_geometry() {
-                Some(label_geometry) => self.handle_read(fetch, label_geometry),
-                None => self.counters.refused_messages += 1,
-            },
+            Body::Fetch(fetch) => self.handle_read(fetch, ReplyKind::Shards),
+            Body::FetchLabels(fetch) => self.handle_read(fetch, ReplyKind::LabelAndHeader),
+            Body::FetchHeaders(fetch) => self.handle_read(fetch, ReplyKind::Header),
             Body::RepairHint { sectors } => self.handle_repair_hint(&sectors),
             _ => self.counters.refused_messages += 1,
         }

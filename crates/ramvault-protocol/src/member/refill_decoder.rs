@@ -115,12 +115,14 @@ impl Member {
             if matches!(resolution, Resolution::Empty(Version(0))) {
                 continue;
             }
+            let header = task.gather.find_header(index, &resolution);
             for (joiner, shards) in &mut replies {
                 encode_resolution(
                     self.geometry,
                     &self.code,
                     (*joiner, progress.stable),
                     (sector, &resolution),
+                    header,
                     shards,
                 );
             }

@@ -3,23 +3,34 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ramvault_codec::{Geometry, SecretBytes, wipe};
+use ramvault_codec::{EncryptedHeader, Geometry, SecretBytes, wipe};
 
 use super::cell::{
     self, CellAddress, CellCodec, CellCounter, CellLayout, CellValue, INVALID_COUNTER, UNWRITTEN_COUNTER,
 };
 use super::cell_block::CellBlock;
+use super::header_table::HeaderTable;
 use super::label_table::LabelTable;
 use super::spares::Spares;
 use super::table::{Cells, TableMemory};
+use crate::shard_batch::{NO_HEADER, filter_header};
 use crate::{Content, Limits, SectorIndex, SectorShards, ShardBatch, Version};
 
 /// The writes of an entry that has not been applied. Both blocks have the same sectors.
 pub(super) struct ProvisionalEntry {
     pub primaries: CellBlock,
     pub spares: CellBlock,
-    /// The label's bytes of each primary, in the same order. A commit does not check the cells' tags.
-    labels: SecretBytes,
+    /// The header and the label's bytes of each primary, in the same order. A commit does not check the cells' tags.
+    metadata: SecretBytes,
+}
+
+/// Returns the header and the label's bytes of each write in a [`ProvisionalEntry::metadata`].
+fn iter_metadata(
+    metadata: &[u8],
+    label_bytes: usize,
+) -> impl Iterator<Item = (Option<&EncryptedHeader>, &[u8])> {
+    let writes = metadata.chunks_exact(NO_HEADER.len() + label_bytes).filter_map(<[u8]>::split_first_chunk);
+    writes.map(|(header, label)| (filter_header(header), label))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,6 +70,7 @@ pub(super) struct Storage {
     /// For each sector, the counter of the one cell that is valid in `table`.
     counters: Vec<CellCounter>,
     pub labels: LabelTable,
+    pub headers: HeaderTable,
     /// No cell of the table has a higher version.
     newest_version: Version,
     pub spares: Spares,
@@ -104,6 +116,7 @@ impl Storage {
             table,
             counters: vec![UNWRITTEN_COUNTER; sector_count as usize],
             labels: LabelTable::new(geometry, sector_count),
+            headers: HeaderTable::new(sector_count),
             newest_version: Version(0),
             spares: Spares::new(limits.spare_removal_step),
             provisional: BTreeMap::new(),
@@ -125,7 +138,12 @@ impl Storage {
     }
 
     pub fn get_cells(&self) -> Cells<'_> {
-        Cells { bytes: (*self.table).as_ref(), counters: &self.counters, cell_bytes: self.cell_bytes }
+        Cells {
+            bytes: (*self.table).as_ref(),
+            counters: &self.counters,
+            headers: self.headers.as_slice(),
+            cell_bytes: self.cell_bytes,
+        }
     }
 
     fn get_cell(&self, sector: SectorIndex) -> &[u8] {
@@ -140,7 +158,12 @@ impl Storage {
     /// Returns `None` unless `cell` is exactly the last one that was stored for `sector`.
     #[inline]
     pub fn read_primary<'a>(&self, sector: SectorIndex, cell: &'a [u8]) -> Option<(Version, CellValue<'a>)> {
-        self.codec.read(cell, self.counters[sector.0 as usize], get_primary_address(sector))
+        self.codec.read(
+            cell,
+            self.counters[sector.0 as usize],
+            get_primary_address(sector),
+            self.headers.compute_tag_mask(sector),
+        )
     }
 
     pub fn write_primary(&mut self, sector: SectorIndex, version: Version, value: CellValue<'_>) {
@@ -148,6 +171,24 @@ impl Storage {
         let cell = &mut (*self.table).as_mut()[range];
         self.counters[sector.0 as usize] =
             self.codec.write(cell, get_primary_address(sector), version, value);
+        self.toggle_tag_mask(sector);
+    }
+
+    /// Adds the header's mask to the tag of a written cell, or removes it.
+    #[inline]
+    fn toggle_tag_mask(&mut self, sector: SectorIndex) {
+        if !matches!(self.counters[sector.0 as usize], UNWRITTEN_COUNTER | INVALID_COUNTER) {
+            let (tag_mask, cell) = (self.headers.compute_tag_mask(sector), self.get_cell_mut(sector));
+            let tag = cell::mask_tag(cell, tag_mask);
+            cell[CellLayout::TAG].copy_from_slice(&tag);
+        }
+    }
+
+    /// Leaves the cell of `sector` as valid or as damaged as it was.
+    pub fn set_header(&mut self, sector: SectorIndex, header: Option<&EncryptedHeader>, has_shard: bool) {
+        self.toggle_tag_mask(sector);
+        self.headers.set(sector, header, has_shard);
+        self.toggle_tag_mask(sector);
     }
 
     /// Stores the writes of a new entry, which name distinct sectors.
@@ -155,15 +196,18 @@ impl Storage {
         if shards.is_empty() {
             return;
         }
-        let iter_values =
-            || shards.iter(self.geometry).map(|write| (write.sector, split_content(write.content)));
-        let spare_count = iter_values().filter(|(_, (_, spare))| *spare != CellValue::Missing).count();
+        let spare_count = shards
+            .iter(self.geometry)
+            .filter(|write| split_content(write.content).1 != CellValue::Missing)
+            .count();
         let mut primaries = CellBlock::with_capacity(self.cell_bytes, shards.len(), shards.len());
         let mut spares = CellBlock::with_capacity(self.cell_bytes, shards.len(), spare_count);
         let label_bytes = self.labels.label_bytes();
-        let mut labels = SecretBytes::with_capacity(shards.len() * label_bytes);
-        for (sector, (primary, spare)) in iter_values() {
-            let label = labels.append_zeroed(label_bytes);
+        let mut metadata = SecretBytes::with_capacity(shards.len() * (NO_HEADER.len() + label_bytes));
+        for SectorShards { sector, content, header, .. } in shards.iter(self.geometry) {
+            let (primary, spare) = split_content(content);
+            metadata.extend_from_slice(header.unwrap_or(&NO_HEADER));
+            let label = metadata.append_zeroed(label_bytes);
             if let Some(shard) = primary.get_shard() {
                 label.copy_from_slice(&shard[..label_bytes]);
             }
@@ -172,14 +216,14 @@ impl Storage {
         }
         self.provisional_count += shards.len();
         if let Some(replaced) =
-            self.provisional.insert(version, ProvisionalEntry { primaries, spares, labels })
+            self.provisional.insert(version, ProvisionalEntry { primaries, spares, metadata })
         {
             self.provisional_count -= replaced.primaries.len();
         }
     }
 
     /// Adds the spare of a write that arrived without it, unless the write has been superseded since.
-    pub fn add_spare(&mut self, SectorShards { sector, version, content }: SectorShards<'_>) {
+    pub fn add_spare(&mut self, SectorShards { sector, version, content, .. }: SectorShards<'_>) {
         let (_, spare) = split_content(content);
         if let Some(entry) = self.provisional.get_mut(&version)
             && entry.spares.remove(sector)
@@ -260,23 +304,23 @@ impl Storage {
     pub fn apply_entry(
         &mut self,
         version: Version,
-        ProvisionalEntry { primaries, mut spares, labels }: ProvisionalEntry,
+        ProvisionalEntry { primaries, mut spares, metadata }: ProvisionalEntry,
         stable: Version,
     ) -> Vec<(SectorIndex, Outcome)> {
         let mut upcoming = primaries.iter().map(|primary| primary.sector);
         let mut outcomes = Vec::with_capacity(primaries.len());
-        for (index, primary) in primaries.iter().enumerate() {
+        let writes = primaries.iter().zip(iter_metadata(&metadata, self.labels.label_bytes()));
+        for (index, (primary, (header, label))) in writes.enumerate() {
             self.get_cells().prefetch(index, &mut upcoming);
             let outcome = self.admit(primary.sector, version, primary.is_missing(), Origin::Log);
             if outcome.is_stored() {
                 primary.copy_to_table(self.get_cell_mut(primary.sector));
                 self.counters[primary.sector.0 as usize] = primary.counter;
+                self.toggle_tag_mask(primary.sector);
             } else if !outcome.is_logged() {
                 spares.remove(primary.sector);
             }
-            let label_bytes = self.labels.label_bytes();
-            let label = primary.create_value(&labels[index * label_bytes..][..label_bytes]);
-            self.labels.record_write(primary.sector, version, label, outcome.is_stored());
+            self.store_metadata(primary.sector, version, primary.create_value(label), header, outcome);
             outcomes.push((primary.sector, outcome));
         }
         if version > stable {
@@ -288,18 +332,58 @@ impl Storage {
 
     /// Stores a write that is already known to be committed.
     pub fn store_committed(&mut self, write: SectorShards<'_>, stable: Version, origin: Origin) -> Outcome {
-        let SectorShards { sector, version, content } = write;
+        let SectorShards { sector, version, content, header } = write;
         let (primary, spare) = split_content(content);
         let outcome = self.admit(sector, version, primary == CellValue::Missing, origin);
         if outcome.is_stored() {
             self.write_primary(sector, version, primary);
             self.newest_version = self.newest_version.max(version);
         }
-        self.labels.record_write(sector, version, primary, outcome.is_stored());
+        self.store_metadata(sector, version, primary, header, outcome);
         if outcome.is_logged() && version > stable {
             self.store_spare(sector, version, spare);
         }
         outcome
+    }
+
+    /// Keeps the label and the `header` of the newest write, also if a damaged cell could not take that write.
+    fn store_metadata(
+        &mut self,
+        sector: SectorIndex,
+        version: Version,
+        label: CellValue<'_>,
+        header: Option<&EncryptedHeader>,
+        outcome: Outcome,
+    ) {
+        if outcome.is_stored() || (outcome.is_logged() && self.labels.get_version(sector) < Some(version)) {
+            self.set_header(sector, header, label.get_shard().is_some());
+        }
+        self.labels.record_write(sector, version, label, header.is_some(), outcome.is_stored());
+    }
+
+    /// Takes the `label` and `header` of a read quorum's newest write, which has not decoded. A readable cell must
+    /// have that `version`, because the header belongs to both.
+    pub fn restore_label(
+        &mut self,
+        sector: SectorIndex,
+        version: Version,
+        label: CellValue<'_>,
+        header: Option<&EncryptedHeader>,
+    ) {
+        let stored = self.find_spare_version(sector).or(self.find_newer_version(sector, Version(0)));
+        if stored.is_none_or(|stored| stored == version) && self.labels.get_version(sector) <= Some(version) {
+            // `header` may be from damaged cells, so it replaces none that a tag has verified.
+            let own_header =
+                self.find_newer_version(sector, Version(0)).and(self.headers.get(sector).copied());
+            self.store_metadata(sector, version, label, own_header.as_ref().or(header), Outcome::Stored);
+        }
+    }
+
+    /// Takes the `header` of a write that has not decoded, if the cell has that `version`.
+    pub fn restore_header(&mut self, sector: SectorIndex, version: Version, header: &EncryptedHeader) {
+        if self.find_newer_version(sector, Version(0)) == Some(version) {
+            self.set_header(sector, Some(header), false);
+        }
     }
 
     /// Records that the version of `sector` is not known, unless a write since the join has replaced it.
@@ -354,21 +438,27 @@ impl Storage {
         sectors.iter().copied().filter(has_bad_tag).collect()
     }
 
-    /// Returns the committed version of `sector`, with its spare if that still exists.
+    /// Returns the committed version of `sector`, with its spare if that still exists, and without its header.
     #[inline(always)]
     fn read_cell<'a>(&'a self, sector: SectorIndex, cell: &'a [u8]) -> CheckedShards<'a> {
         let Some((version, primary)) = self.read_primary(sector, cell) else {
-            let shards = SectorShards { sector, version: Version(0), content: Content::Unknown };
+            let shards =
+                SectorShards { sector, version: Version(0), content: Content::Unknown, header: None };
             return CheckedShards { shards, has_bad_tag: true };
         };
         let spare = self.spares.find(version, sector);
         let spare =
             spare.map_or(Some(CellValue::Missing), |cell| self.codec.read_log_cell(cell, true, version));
-        combine_cells(sector, version, Some(primary), spare)
+        combine_cells(sector, version, Some(primary), spare, None)
     }
 
     /// Returns the first `prefix_bytes` of the committed shards of `sectors`, and the sectors that have a bad tag.
-    pub fn read_table(&self, sectors: &[SectorIndex], prefix_bytes: usize) -> (ShardBatch, Vec<SectorIndex>) {
+    pub fn read_table(
+        &self,
+        sectors: &[SectorIndex],
+        prefix_bytes: usize,
+        has_headers: bool,
+    ) -> (ShardBatch, Vec<SectorIndex>) {
         let mut shards = ShardBatch::with_capacity(sectors.len(), sectors.len() * prefix_bytes);
         let (table, mut damaged) = (self.get_cells(), Vec::new());
         let mut upcoming = sectors.iter().copied();
@@ -377,6 +467,7 @@ impl Storage {
             let checked = self.read_cell(sector, table.get(sector));
             shards.push(SectorShards {
                 content: checked.shards.content.truncate(prefix_bytes),
+                header: has_headers.then(|| self.headers.get(sector)).flatten(),
                 ..checked.shards
             });
             if checked.has_bad_tag {
@@ -410,10 +501,17 @@ impl Storage {
         let committed = self.spares.iter_after(after).map(|(version, spare)| {
             let cell = self.read_primary(spare.sector, self.get_cell(spare.sector));
             let primary = cell.filter(|&(stored, _)| stored == version).map(|(_, value)| value);
-            combine_cells(spare.sector, version, primary, self.codec.read_log_cell(spare, true, version))
+            combine_cells(
+                spare.sector,
+                version,
+                primary,
+                self.codec.read_log_cell(spare, true, version),
+                self.headers.get(spare.sector),
+            )
         });
         let provisional = self.provisional.range(after.next()..).flat_map(move |(&version, entry)| {
-            entry.primaries.iter().map(move |primary| {
+            let metadata = iter_metadata(&entry.metadata, self.labels.label_bytes());
+            entry.primaries.iter().zip(metadata).map(move |(primary, (header, _))| {
                 let spare = entry.spares.find(primary.sector);
                 let spare = spare.and_then(|spare| self.codec.read_log_cell(spare, true, version));
                 combine_cells(
@@ -421,6 +519,7 @@ impl Storage {
                     version,
                     self.codec.read_log_cell(primary, false, version),
                     spare,
+                    header,
                 )
             })
         });
@@ -433,9 +532,10 @@ impl Storage {
         self.labels.wipe();
         // Writing to an untouched page would make the kernel allocate it.
         let cells = (*self.table).as_mut().chunks_exact_mut(self.cell_bytes);
-        for (cell, counter) in cells.zip(&mut self.counters) {
+        for (sector, (cell, counter)) in (0..).map(SectorIndex).zip(cells.zip(&mut self.counters)) {
             if *counter != UNWRITTEN_COUNTER || !cell::has_zero_header(cell) {
                 wipe(cell);
+                self.headers.set(sector, None, false);
                 *counter = UNWRITTEN_COUNTER;
             }
         }
@@ -449,6 +549,7 @@ fn combine_cells<'a>(
     version: Version,
     primary: Option<CellValue<'a>>,
     spare: Option<CellValue<'a>>,
+    header: Option<&'a EncryptedHeader>,
 ) -> CheckedShards<'a> {
     let content = match (primary, spare) {
         (Some(CellValue::Empty), _) | (_, Some(CellValue::Empty)) => Content::Empty,
@@ -458,7 +559,7 @@ fn combine_cells<'a>(
         },
     };
     CheckedShards {
-        shards: SectorShards { sector, version, content },
+        shards: SectorShards { sector, version, content, header },
         has_bad_tag: primary.is_none() || spare.is_none(),
     }
 }

@@ -1,5 +1,7 @@
 //! The array of cells that holds a member's committed writes, indexed by sector.
 
+use ramvault_codec::EncryptedHeader;
+
 use super::cell::CellCounter;
 use crate::SectorIndex;
 use crate::prefetch::{Access, prefetch_range};
@@ -17,6 +19,7 @@ impl<T: AsRef<[u8]> + AsMut<[u8]> + Send> TableMemory for T {}
 pub(super) struct Cells<'a> {
     pub bytes: &'a [u8],
     pub counters: &'a [CellCounter],
+    pub headers: &'a [EncryptedHeader],
     pub cell_bytes: usize,
 }
 
@@ -31,6 +34,11 @@ impl<'a> Cells<'a> {
         for sector in upcoming.take(if step_index == 0 { PREFETCH_DISTANCE } else { 1 }) {
             prefetch_range(self.get(sector).as_ptr(), self.cell_bytes, Access::Read);
             prefetch_range(self.counters[sector.0 as usize..].as_ptr().cast(), 1, Access::Read);
+            prefetch_range(
+                self.headers[sector.0 as usize].as_ptr(),
+                size_of::<EncryptedHeader>(),
+                Access::Read,
+            );
         }
     }
 }

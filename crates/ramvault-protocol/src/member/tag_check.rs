@@ -140,7 +140,7 @@ impl Member {
         if sectors.len() > MAX_FETCH_SECTORS || !sectors.iter().all(|&sector| self.ranges.contains(sector)) {
             return self.counters.refused_messages += 1;
         }
-        let (shards, damaged) = self.storage.read_table(&sectors, 0);
+        let (shards, damaged) = self.storage.read_table(&sectors, 0, false);
         self.report_bad_tags(&damaged);
         self.send_to_slot(from, Body::FetchReply { request_id, progress: self.get_progress(), shards });
     }

@@ -7,6 +7,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Entry;
+use super::since_version_6::SinceVersion6;
 use crate::{ShardBatch, Version};
 
 struct PackedItems<'a>(&'a ShardBatch);
@@ -18,18 +19,19 @@ impl Serialize for PackedItems<'_> {
 }
 
 pub fn serialize<S: Serializer>(entries: &[Arc<Entry>], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_seq(
-        entries
-            .iter()
-            .map(|entry| (entry.version, PackedItems(&entry.shards), entry.shards.get_shard_bytes())),
-    )
+    serializer.collect_seq(entries.iter().map(|entry| {
+        let Entry { version, shards } = &**entry;
+        (version, PackedItems(shards), shards.get_shard_bytes(), SinceVersion6(shards.get_header_bytes()))
+    }))
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Arc<Entry>>, D::Error> {
-    let unpack_entry = |(version, items, bytes): (Version, Vec<u64>, SecretBytes)| {
-        let shards = ShardBatch::from_packed_items(version, &items, bytes)
-            .ok_or_else(|| D::Error::custom("an entry has an invalid item, or shards of unequal length"))?;
-        Ok(Arc::new(Entry { version, shards }))
-    };
+    let unpack_entry =
+        |(version, items, bytes, SinceVersion6(headers)): (Version, Vec<u64>, SecretBytes, _)| {
+            let shards = ShardBatch::from_packed_items(version, &items, bytes, headers).ok_or_else(|| {
+                D::Error::custom("an entry has an invalid item, or shards of unequal length")
+            })?;
+            Ok(Arc::new(Entry { version, shards }))
+        };
     Vec::deserialize(deserializer)?.into_iter().map(unpack_entry).collect()
 }

@@ -50,6 +50,10 @@ impl Message {
     /// Appends the start of the encoding to `output`, and returns the rest: a reply's shards, which a
     /// transport can encrypt from where they are. Returns `None` if `version` cannot express the message.
     pub fn encode_head(&self, version: u16, output: &mut SecretBytes) -> Option<&[u8]> {
+        if let (5, Body::FetchHeaders(fetch)) = (version, &self.body) {
+            append_value(&Self { segment: self.segment, body: Body::Fetch(fetch.clone()) }, output);
+            return Some(&[]);
+        }
         if version < self.body.get_min_version() {
             return None;
         }

@@ -11,6 +11,11 @@ thread_local! {
     static IS_OMITTED: Cell<bool> = const { Cell::new(false) };
 }
 
+/// The same mark for an element of a tuple.
+#[derive(Serialize, Deserialize)]
+#[serde(bound(serialize = "T: Serialize", deserialize = "T: Default + Deserialize<'de>"))]
+pub(crate) struct SinceVersion6<T>(#[serde(with = "self")] pub T);
+
 /// Runs `convert`, which encodes or decodes one message of a session with protocol `version`.
 pub(super) fn run_in_version<T>(version: u16, convert: impl FnOnce() -> T) -> T {
     IS_OMITTED.set(version < 6);

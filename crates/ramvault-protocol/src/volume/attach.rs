@@ -164,6 +164,7 @@ impl<C> VolumeState<C> {
         let (header, body) = match stored {
             StoredValue::Written(plaintext) => (plaintext.header, Some(plaintext.body)),
             StoredValue::Label(header) => (header, None),
+            StoredValue::Header(_) => unreachable!("an attach submits no ReadHeader"),
             StoredValue::Unwritten | StoredValue::Discarded => {
                 self.lines.free_lines.push(line);
                 return Ok(());

@@ -109,7 +109,10 @@ impl<C> VolumeState<C> {
             StoredValue::Unwritten if entry.line.is_none() => return Ok(SectorValue::UNWRITTEN),
             StoredValue::Written(plaintext) => decode_value(plaintext, self.next_version),
             // The volume stores a tombstone, never an array discard, as the value of a sector.
-            StoredValue::Unwritten | StoredValue::Discarded | StoredValue::Label(_) => None,
+            StoredValue::Unwritten
+            | StoredValue::Discarded
+            | StoredValue::Label(_)
+            | StoredValue::Header(_) => None,
         };
         match decoded {
             Some((sector, value)) if sector == entry.sector => Ok(value),

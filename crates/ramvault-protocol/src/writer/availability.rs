@@ -2,7 +2,7 @@
 
 use super::ArrayWriter;
 use crate::backoff::find_earliest;
-use crate::message::Body;
+use crate::message::{Body, HeaderCoverage};
 use crate::{
     ArrayEvent, Destination, MemberStates, NodeKey, RecordFormat, Segment, Slot, SlotSet, Timestamp,
     Unavailability, Version,
@@ -106,6 +106,8 @@ impl ArrayWriter {
             late: late.intersection(voters),
             version_1: SlotSet::default(),
             version_2: SlotSet::default(),
+            has_headerless_sectors: self.iter_links().map(|(_, link)| link.header_coverage).min()
+                == Some(HeaderCoverage::Partial),
             is_spare_memory_full: self.is_spare_memory_full(),
             slot_count,
         }

@@ -60,6 +60,7 @@ impl ArrayWriter {
         if ack.stamp >= tally.acknowledged_stamp {
             tally.acknowledged_stamp = ack.stamp;
             link.is_spare_memory_full = ack.is_spare_memory_full;
+            link.header_coverage = ack.header_coverage;
         }
         if ack.stamp >= tally.resend_stamp {
             tally.gap = ack.gap;

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use ramvault_codec::{ErasureCode, Geometry, SecretBytes, SectorCipher, StripeId, VerifiedStripe};
+use ramvault_codec::{
+    EncryptedHeader, ErasureCode, Geometry, HeaderCipher, SecretBytes, SectorCipher, StripeId, VerifiedStripe,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use smallvec::SmallVec;
@@ -15,6 +17,7 @@ use crate::{Content, Plaintext, SectorIndex, SectorShards, ShardBatch, Slot, Slo
 pub(super) struct Encoder {
     pub geometry: Geometry,
     pub cipher: SectorCipher,
+    pub header_cipher: HeaderCipher,
     pub code: ErasureCode,
 }
 
@@ -46,16 +49,17 @@ impl EncodeJob {
         let version = self.version;
         let slots = (0..geometry.slot_count() as u8).map(Slot);
         let mut batches: SmallVec<[_; 16]> = slots.clone().map(|slot| self.create_batch(slot)).collect();
-        for (sector, stripe) in self.encrypt_writes() {
+        for (sector, stripe, header) in self.encrypt_writes() {
             let Some(stripe) = stripe else {
                 for batch in &mut batches {
-                    batch.push(SectorShards { sector, version, content: Content::Empty });
+                    batch.push(SectorShards { sector, version, content: Content::Empty, header: None });
                 }
                 continue;
             };
             let mut primaries = SmallVec::<[_; 16]>::new();
             for (slot, batch) in slots.clone().zip(&mut batches) {
                 let has_spare = self.spare_slots.contains(slot);
+                batch.set_header(batch.len(), header.as_ref());
                 let shards = batch.reserve_shards(geometry, sector, version, has_spare);
                 let (primary, spare) = shards.split_at_mut(geometry.shard_bytes());
                 if has_spare {
@@ -74,10 +78,17 @@ impl EncodeJob {
         let Encoder { geometry, ref code, .. } = *self.encoder;
         let (version, mut shards) = (self.version, self.create_batch(slot));
         let stable = if self.spare_slots.contains(slot) { Version(0) } else { version };
-        for (sector, stripe) in self.encrypt_writes() {
+        for (sector, stripe, header) in self.encrypt_writes() {
             let resolution =
                 stripe.map_or(Resolution::Empty(version), |stripe| Resolution::Decoded(version, stripe));
-            encode_resolution(geometry, code, (slot, stable), (sector, &resolution), &mut shards);
+            encode_resolution(
+                geometry,
+                code,
+                (slot, stable),
+                (sector, &resolution),
+                header.as_ref(),
+                &mut shards,
+            );
         }
         Entry { version, shards }
     }
@@ -87,12 +98,12 @@ impl EncodeJob {
         let Encoder { geometry, ref code, .. } = *self.encoder;
         let (version, mut shards) = (self.version, self.create_batch(slot));
         let mut spare = SecretBytes::zeroed(geometry.shard_bytes());
-        for (sector, stripe) in self.encrypt_writes() {
+        for (sector, stripe, _) in self.encrypt_writes() {
             let content = stripe.map_or(Content::Empty, |stripe| {
                 code.encode_shard(&stripe, geometry.slot_count() + slot.index(), &mut spare);
                 Content::Data { primary: None, spare: Some(&spare) }
             });
-            shards.push(SectorShards { sector, version, content });
+            shards.push(SectorShards { sector, version, content, header: None });
         }
         Entry { version, shards }
     }
@@ -103,15 +114,19 @@ impl EncodeJob {
         ShardBatch::with_capacity(self.writes.len(), shard_count * self.encoder.geometry.shard_bytes())
     }
 
-    /// A discard has no stripe.
-    fn encrypt_writes(&self) -> impl Iterator<Item = (SectorIndex, Option<VerifiedStripe>)> {
+    /// A discard has no stripe and no header.
+    fn encrypt_writes(
+        &self,
+    ) -> impl Iterator<Item = (SectorIndex, Option<VerifiedStripe>, Option<EncryptedHeader>)> {
         let mut nonces = ChaCha20Rng::from_seed(self.nonce_seed);
         self.writes.iter().map(move |(sector, value)| {
             let id = StripeId { sector: sector.0, version: self.version.0 };
             let encrypt = |Plaintext { header, body }: &Plaintext| {
-                self.encoder.cipher.encrypt(id, nonces.random(), header, body)
+                let Encoder { cipher, header_cipher, .. } = &*self.encoder;
+                (cipher.encrypt(id, nonces.random(), header, body), header_cipher.encrypt(id, header))
             };
-            (*sector, value.as_ref().map(encrypt))
+            let (stripe, header) = value.as_ref().map(encrypt).unzip();
+            (*sector, stripe, header)
         })
     }
 }
@@ -126,7 +141,8 @@ mod tests {
     fn a_resent_part_equals_the_first_one_byte_for_byte() {
         let geometry = Geometry::STANDARD;
         let cipher = SectorCipher::new(&DataKey::from_bytes([1; 32]), [2; 32], geometry);
-        let encoder = Arc::new(Encoder { geometry, cipher, code: ErasureCode::new(geometry) });
+        let header_cipher = HeaderCipher::new(&DataKey::from_bytes([1; 32]), [2; 32]);
+        let encoder = Arc::new(Encoder { geometry, cipher, header_cipher, code: ErasureCode::new(geometry) });
         let value = Plaintext { header: [3; 16], body: Arc::new(SecretBytes::zeroed(geometry.body_bytes())) };
         let writes: Arc<[_]> =
             [(SectorIndex(9), Some(value.clone())), (SectorIndex(4), None), (SectorIndex(7), Some(value))]

@@ -1,6 +1,7 @@
 //! Checks before an attach that every label can be read.
 
 use super::ArrayWriter;
+use super::headers::decrypt_header;
 use crate::backoff::{compute_backoff, find_earliest};
 use crate::gather::Gather;
 use crate::message::Body;
@@ -80,6 +81,7 @@ impl ArrayWriter {
         let is_unreadable = |&index: &usize| {
             gather.iter_replies().filter(|(_, shards)| shards.is_intact(index)).count()
                 < self.geometry.data_count()
+                && decrypt_header(&self.encoder.header_cipher, gather, index).is_none()
                 && !gather.resolve(code, index).is_complete()
         };
         *unreadable_sector =

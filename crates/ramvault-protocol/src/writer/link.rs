@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::ArrayWriter;
-use crate::message::{Presence, Progress};
+use crate::message::{HeaderCoverage, Presence, Progress};
 use crate::{Slot, SlotSet, Timestamp, Version};
 
 /// Keeps every timeout that derives from the round trip in range, whatever the clock does.
@@ -43,6 +43,8 @@ pub(super) struct Link {
     pub is_voter: bool,
     /// It outlives a segment and precedes the attach, or each of those would add a window of writes.
     pub is_spare_memory_full: bool,
+    /// From its last acknowledgment.
+    pub header_coverage: HeaderCoverage,
     pub presence: Option<Presence>,
     /// Whether the last message was an `Inquire`.
     pub is_inquiring: bool,

@@ -5,6 +5,7 @@ mod availability;
 mod commit;
 mod config;
 mod encoder;
+mod headers;
 mod labels;
 mod lifecycle;
 mod link;
@@ -18,7 +19,7 @@ mod spares;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use ramvault_codec::{DataKey, ErasureCode, Geometry, KeyPurpose, SectorCipher, derive_key};
+use ramvault_codec::{DataKey, ErasureCode, Geometry, HeaderCipher, KeyPurpose, SectorCipher, derive_key};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -104,6 +105,7 @@ impl ArrayWriter {
             encoder: Arc::new(encoder::Encoder {
                 geometry,
                 cipher: SectorCipher::new(&data_key, genesis.compute_id().0, geometry),
+                header_cipher: HeaderCipher::new(&data_key, genesis.compute_id().0),
                 code: ErasureCode::new(geometry),
             }),
             code: ErasureCode::new(geometry),
@@ -192,9 +194,14 @@ impl ArrayWriter {
                 }
                 self.log.queue.push_back(log::QueuedWrite { token: log::Token::Write(token), writes });
             }
+            ArrayCommand::ReadLabel { token, sector } if self.label_code.is_some() => {
+                self.queue_read(token, sector, read::ReadKind::Label)
+            }
             ArrayCommand::Read { token, sector } | ArrayCommand::ReadLabel { token, sector } => {
-                assert!(sector.0 < self.sector_count, "sector {sector} is out of range");
-                self.queue_read(token, sector, matches!(command, ArrayCommand::ReadLabel { .. }));
+                self.queue_read(token, sector, read::ReadKind::Value)
+            }
+            ArrayCommand::ReadHeader { token, sector } => {
+                self.queue_read(token, sector, read::ReadKind::Header)
             }
             ArrayCommand::Confirm { token } => self.queue_confirmation(token),
             ArrayCommand::WaitStable { token } => {

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ramvault_codec::StripeId;
+use ramvault_codec::{SecretBytes, StripeId};
 
+use super::headers::{decrypt_header, resolve_header};
 use super::log::SectorWrite;
 use super::{ArrayWriter, WriterConfig};
 use crate::backoff::{compute_backoff, find_earliest};
@@ -13,11 +14,11 @@ use crate::gather::{Gather, Resolution};
 use crate::member::Shortage;
 use crate::message::Body;
 use crate::{
-    ArrayEvent, Cap, Plaintext, ReadError, SectorIndex, ShardBatch, Slot, SlotSet, StoredValue, Timestamp,
-    Version,
+    ArrayEvent, Cap, HeaderReport, Plaintext, ReadError, SectorIndex, ShardBatch, Slot, SlotSet, StoredValue,
+    Timestamp, Version,
 };
 
-/// The replies to this many batches of labels are a sixth of the bytes of one batch of whole sectors.
+/// The replies to this many batches of labels or headers are under half the bytes of one batch of whole sectors.
 const LABEL_BATCH_FACTOR: usize = 4;
 
 /// After this many retries, a batch that waits for members beyond its quorum no longer holds the queue back.
@@ -29,10 +30,19 @@ const SMALL_BATCH_SECTORS: usize = 4;
 /// While a batch has been open for this long, the link may be saturated, and no larger batch asks every member.
 const SATURATION_DELAY: Duration = Duration::from_millis(100);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ReadKind {
+    Value,
+    Label,
+    Header,
+    /// A `Value` whose body is proven lost. It is `Corrupt` unless the header is a tombstone's.
+    LostValue,
+}
+
 struct Read {
     token: u64,
     sector: SectorIndex,
-    is_label: bool,
+    kind: ReadKind,
     /// It restarts when the read is first sent, so that no reply is wasted on one that waited long in the queue.
     deadline: Timestamp,
     is_sent: bool,
@@ -45,6 +55,7 @@ struct Read {
 
 struct ReadBatch {
     gather: Gather,
+    kind: ReadKind,
     /// The unanswered reads, ascending by sector.
     reads: Vec<Read>,
     send_time: Timestamp,
@@ -86,7 +97,8 @@ impl Reads {
     /// A partial batch waits behind `max_open_entries` others, so batches grow with the round trip.
     fn can_start_batch(&self, config: &WriterConfig) -> bool {
         let Some(read) = self.queue.front() else { return false };
-        let limit = config.limits.read_batches * if read.is_label { LABEL_BATCH_FACTOR } else { 1 };
+        let limit =
+            config.limits.read_batches * if read.kind == ReadKind::Value { 1 } else { LABEL_BATCH_FACTOR };
         !Cap::ReadBatches.mark_if(self.batches.len() >= limit)
             && (self.queue.len() >= config.limits.fetch_sectors
                 || self.count_open_batches() < config.max_open_entries)
@@ -103,8 +115,15 @@ impl Reads {
             for (sector, value) in writes {
                 let first = batch.reads.partition_point(|read| read.sector < *sector);
                 for read in batch.reads[first..].iter_mut().take_while(|read| read.sector == *sector) {
-                    read.overtaking_value =
-                        Some(value.clone().map_or(StoredValue::Discarded, StoredValue::Written));
+                    read.overtaking_value = Some(match value {
+                        None => StoredValue::Discarded,
+                        Some(value) if read.kind == ReadKind::Header => StoredValue::Header(HeaderReport {
+                            header: Some(value.header),
+                            is_replicated: true,
+                            has_enough_shards: true,
+                        }),
+                        Some(value) => StoredValue::Written(value.clone()),
+                    });
                 }
             }
         }
@@ -112,18 +131,11 @@ impl Reads {
 }
 
 impl ArrayWriter {
-    pub(super) fn queue_read(&mut self, token: u64, sector: SectorIndex, is_label: bool) {
-        let is_label = is_label && self.label_code.is_some();
+    pub(super) fn queue_read(&mut self, token: u64, sector: SectorIndex, kind: ReadKind) {
+        assert!(sector.0 < self.sector_count, "sector {sector} is out of range");
         let deadline = self.now + self.config.read_timeout;
-        let read = Read {
-            token,
-            sector,
-            is_label,
-            deadline,
-            is_sent: false,
-            overtaking_value: None,
-            shortage: None,
-        };
+        let read =
+            Read { token, sector, kind, deadline, is_sent: false, overtaking_value: None, shortage: None };
         self.reads.queue.push_back(read);
     }
 
@@ -149,10 +161,13 @@ impl ArrayWriter {
         self.repeat_lost_requests();
         while self.reads.can_start_batch(&self.config) {
             let limit = Cap::ReadSectors.truncate(self.reads.queue.len(), self.config.limits.fetch_sectors);
-            let is_label = self.reads.queue[0].is_label;
-            let read_count =
-                self.reads.queue.iter().take(limit).take_while(|read| read.is_label == is_label).count();
-            let geometry = self.geometry.get_label_geometry().filter(|_| is_label).unwrap_or(self.geometry);
+            let kind = self.reads.queue[0].kind;
+            let read_count = self.reads.queue.iter().take(limit).take_while(|read| read.kind == kind).count();
+            let geometry = self
+                .geometry
+                .get_label_geometry()
+                .filter(|_| kind == ReadKind::Label)
+                .unwrap_or(self.geometry);
             let mut reads: Vec<_> = self.reads.queue.drain(..read_count).collect();
             for read in reads.iter_mut().filter(|read| !read.is_sent) {
                 (read.is_sent, read.deadline) = (true, self.now + self.config.read_timeout);
@@ -173,6 +188,7 @@ impl ArrayWriter {
             let retry_time = self.now + self.get_retry_timeout().min(self.config.read_timeout);
             let mut batch = ReadBatch {
                 gather,
+                kind,
                 reads,
                 send_time: self.now,
                 hedge_time: None,
@@ -181,7 +197,7 @@ impl ArrayWriter {
                 is_suspect: false,
                 overdue_slots: Vec::new(),
             };
-            self.ask_slots(&mut batch.gather, slots);
+            self.ask_slots(&mut batch, slots);
             self.reads.batches.push(batch);
         }
     }
@@ -223,7 +239,7 @@ impl ArrayWriter {
             let lost_slots: SlotSet =
                 batch.overdue_slots.extract_if(.., is_lost).map(|(slot, _)| slot).collect();
             let slots = lost_slots.difference(batch.gather.get_answered_slots());
-            self.ask_slots(&mut batch.gather, slots);
+            self.ask_slots(batch, slots);
         }
         self.reads.batches = batches;
     }
@@ -238,11 +254,15 @@ impl ArrayWriter {
         }
     }
 
-    fn ask_slots(&mut self, gather: &mut Gather, slots: SlotSet) {
+    fn ask_slots(&mut self, ReadBatch { gather, kind, .. }: &mut ReadBatch, slots: SlotSet) {
         gather.asked = gather.asked.union(slots);
         for slot in slots.iter() {
             self.links[slot.index()].record_request(self.now);
-            let create_body = if gather.geometry().is_label() { Body::FetchLabels } else { Body::Fetch };
+            let create_body = match kind {
+                ReadKind::Value => Body::Fetch,
+                ReadKind::Label => Body::FetchLabels,
+                ReadKind::Header | ReadKind::LostValue => Body::FetchHeaders,
+            };
             self.send_to_slot(slot, create_body(gather.request.clone()));
         }
     }
@@ -256,8 +276,12 @@ impl ArrayWriter {
             {
                 None => batch.reads.push(read),
                 Some(later) if read.shortage.as_ref().and_then(|first| first.confirm(&later)).is_some() => {
-                    self.events
-                        .push_back(ArrayEvent::Read { token: read.token, result: Err(ReadError::Corrupt) })
+                    if read.kind == ReadKind::Value {
+                        self.reads.requeue_read(Read { kind: ReadKind::LostValue, shortage: None, ..read });
+                    } else {
+                        let result = Err(ReadError::Corrupt);
+                        self.events.push_back(ArrayEvent::Read { token: read.token, result });
+                    }
                 }
                 Some(first) => self.reads.requeue_read(Read { shortage: Some(Box::new(first)), ..read }),
             }
@@ -284,9 +308,9 @@ impl ArrayWriter {
         let unanswered = self.record.get_occupied_slots().difference(batch.gather.get_answered_slots());
         let asked = batch.gather.asked;
         if batch.hedge_time.take_if(|time| *time <= self.now).is_some() {
-            self.ask_slots(&mut batch.gather, unanswered.difference(asked));
+            self.ask_slots(&mut batch, unanswered.difference(asked));
         } else if batch.gather.request.sectors.len() <= SMALL_BATCH_SECTORS {
-            self.ask_slots(&mut batch.gather, unanswered);
+            self.ask_slots(&mut batch, unanswered);
         } else {
             self.mark_overdue(&mut batch, unanswered.intersection(asked));
         }
@@ -326,18 +350,22 @@ impl ArrayWriter {
         let is_exhausted = occupied.difference(gather.get_answered_slots()).is_empty();
         let mut faults = Vec::new();
         for mut read in std::mem::take(&mut batch.reads) {
-            let Read { token, sector, is_label, .. } = read;
-            let value = read.overtaking_value.take().or_else(|| {
+            let Read { token, sector, kind, .. } = read;
+            let is_label = kind == ReadKind::Label;
+            let result = read.overtaking_value.take().map(Ok).or_else(|| {
                 let index = gather.find_index(sector)?;
+                if let Some(result) = self.answer_from_header(gather, index, kind) {
+                    return Some(result);
+                }
                 let code = self.label_code.as_mut().filter(|_| is_label).unwrap_or(&mut self.code);
                 let resolution = gather.resolve(code, index);
                 if batch.is_suspect {
                     faults.extend(gather.list_faults(code, [(index, &resolution)].into_iter()));
                 }
-                self.decrypt_resolution(sector, resolution, is_label)
+                self.decrypt_resolution(sector, resolution, is_label).map(Ok)
             });
-            match value {
-                Some(value) => self.events.push_back(ArrayEvent::Read { token, result: Ok(value) }),
+            match result {
+                Some(result) => self.events.push_back(ArrayEvent::Read { token, result }),
                 None => batch.reads.push(read),
             }
         }
@@ -350,8 +378,32 @@ impl ArrayWriter {
         if !batch.reads.is_empty() {
             batch.is_suspect = true;
             let unasked = occupied.difference(batch.gather.asked);
-            self.ask_slots(&mut batch.gather, unasked);
+            self.ask_slots(&mut batch, unasked);
             self.reads.batches.push(batch);
+        }
+    }
+
+    /// Returns `None` if a read of `kind` needs shards, or more answers.
+    fn answer_from_header(
+        &self,
+        gather: &Gather,
+        index: usize,
+        kind: ReadKind,
+    ) -> Option<Result<StoredValue, ReadError>> {
+        let cipher = &self.encoder.header_cipher;
+        match kind {
+            ReadKind::Value => None,
+            ReadKind::Label => Some(Ok(StoredValue::Label(decrypt_header(cipher, gather, index)?))),
+            ReadKind::Header => resolve_header(cipher, gather, index).map(Ok),
+            ReadKind::LostValue => Some(match resolve_header(cipher, gather, index)? {
+                StoredValue::Header(HeaderReport { header: Some(header), .. })
+                    if u128::from_le_bytes(header) & Plaintext::TOMBSTONE_BIT != 0 =>
+                {
+                    let body = Arc::new(SecretBytes::zeroed(self.geometry.body_bytes()));
+                    Ok(StoredValue::Written(Plaintext { header, body }))
+                }
+                _ => Err(ReadError::Corrupt),
+            }),
         }
     }
 

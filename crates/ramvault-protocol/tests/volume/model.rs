@@ -45,9 +45,10 @@ pub struct Connection {
 impl Connection {
     pub fn send(&mut self, command: ArrayCommand) {
         match command {
-            ArrayCommand::Read { .. } | ArrayCommand::ReadLabel { .. } | ArrayCommand::Confirm { .. } => {
-                self.unordered_commands.push(command)
-            }
+            ArrayCommand::Read { .. }
+            | ArrayCommand::ReadLabel { .. }
+            | ArrayCommand::ReadHeader { .. }
+            | ArrayCommand::Confirm { .. } => self.unordered_commands.push(command),
             _ => self.ordered_commands.push_back(command),
         }
     }
@@ -127,6 +128,18 @@ impl ModelArray {
             }
             ArrayCommand::ReadLabel { token, sector } => {
                 ArrayEvent::Read { token, result: self.read_cell(sector.0, true) }
+            }
+            ArrayCommand::ReadHeader { token, sector } => {
+                let has_enough_shards = self.read_cell(sector.0, false).is_ok();
+                let result = self.read_cell(sector.0, true).map(|value| match value {
+                    StoredValue::Label(header) => StoredValue::Header(ramvault_protocol::HeaderReport {
+                        header: Some(header),
+                        is_replicated: true,
+                        has_enough_shards,
+                    }),
+                    value => value,
+                });
+                ArrayEvent::Read { token, result }
             }
             ArrayCommand::Confirm { token } => ArrayEvent::Confirmed { token },
             ArrayCommand::WaitStable { token } => {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ramvault_codec::SecretBytes;
 use ramvault_protocol::{
-    ArrayCommand, ArrayEvent, ArrayWriter, Peer, Plaintext, ReadError, SectorIndex, Slot, StoredValue,
-    Timestamp, WriterSetup,
+    ArrayCommand, ArrayEvent, ArrayWriter, HeaderReport, Peer, Plaintext, ReadError, SectorIndex, Slot,
+    StoredValue, Timestamp, WriterSetup,
 };
 
 use super::node::{Node, Process};
@@ -21,6 +21,8 @@ pub enum ReadValue {
     Unwritten,
     Discarded,
     Written(u64),
+    /// A `ReadHeader` found a write without a header.
+    Headerless,
     Unavailable,
     Corrupt,
     Fenced,
@@ -117,6 +119,12 @@ impl Cluster {
         token
     }
 
+    pub fn begin_header_read(&mut self, writer: NodeId, sector: u32) -> u64 {
+        let token = self.create_token();
+        self.submit(writer, ArrayCommand::ReadHeader { token, sector: SectorIndex(sector) });
+        token
+    }
+
     pub fn begin_confirm(&mut self, writer: NodeId) -> u64 {
         let token = self.create_token();
         self.submit(writer, ArrayCommand::Confirm { token });
@@ -165,9 +173,12 @@ impl Cluster {
             None => self.is_fenced(writer).then_some(ReadValue::Fenced),
             Some(Ok(StoredValue::Unwritten)) => Some(ReadValue::Unwritten),
             Some(Ok(StoredValue::Discarded)) => Some(ReadValue::Discarded),
-            Some(Ok(StoredValue::Written(Plaintext { header, .. }) | StoredValue::Label(header))) => {
-                Some(ReadValue::Written(u128::from_le_bytes(*header) as u64))
-            }
+            Some(Ok(
+                StoredValue::Written(Plaintext { header, .. })
+                | StoredValue::Label(header)
+                | StoredValue::Header(HeaderReport { header: Some(header), .. }),
+            )) => Some(ReadValue::Written(u128::from_le_bytes(*header) as u64)),
+            Some(Ok(StoredValue::Header(_))) => Some(ReadValue::Headerless),
             Some(Err(ReadError::Unavailable(_))) => Some(ReadValue::Unavailable),
             Some(Err(ReadError::Corrupt)) => Some(ReadValue::Corrupt),
         }

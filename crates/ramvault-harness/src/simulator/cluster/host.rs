@@ -19,6 +19,8 @@ pub enum Corruption {
     FlipLogBit(usize),
     /// Flips this bit of the table's shard and gives the cell a valid tag. Only the member itself could.
     FlipBitAndRetag(usize),
+    /// Flips this bit of the sector's header, which is outside the cell.
+    FlipHeaderBit(usize),
     /// Exchanges the table's cell with that of another sector.
     SwapWith(u32),
     /// Overwrites the table's cell, for example with an old result of [`Cluster::copy_cell`].
@@ -308,6 +310,7 @@ impl Cluster {
                 cells.for_each(|(_, cell)| flip_bit(cell, bit));
             }
             Corruption::FlipBitAndRetag(bit) => member.flip_bit_and_retag(SectorIndex(sector), bit),
+            Corruption::FlipHeaderBit(bit) => member.flip_header_bit(SectorIndex(sector), bit),
             Corruption::ReplaceLog(replacement) => {
                 let cells = member.iter_log_cells_mut().filter(|(other, _)| other.0 == sector);
                 cells.for_each(|(_, cell)| cell.copy_from_slice(&replacement));
@@ -326,6 +329,10 @@ impl Cluster {
     /// With a damaged cell, the member then cannot answer for the label.
     pub fn drop_label(&mut self, id: NodeId, sector: u32) {
         self.get_member_mut(id).0.drop_label(SectorIndex(sector));
+    }
+
+    pub fn drop_header(&mut self, id: NodeId, sector: u32) {
+        self.get_member_mut(id).0.drop_header(SectorIndex(sector));
     }
 
     /// Exempts a sector from durability, so that it can be corrupted on more members than parity covers.

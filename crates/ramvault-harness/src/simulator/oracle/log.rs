@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use ramvault_codec::{ErasureCode, Geometry, SectorCipher, StripeId};
+use ramvault_codec::{EncryptedHeader, ErasureCode, Geometry, SectorCipher, StripeId};
 use ramvault_protocol::message::Entry;
 use ramvault_protocol::{ArrayWriter, Content, Epoch, Plaintext, SectorIndex, Segment, Slot, Version};
 
@@ -17,6 +17,7 @@ pub(super) struct SectorWrite {
     shards: Vec<u8>,
     /// Bit `2 * slot` is set if that slot's primary is known, and the next bit for its spare.
     known_shards: u32,
+    pub header: Option<EncryptedHeader>,
     /// Set at commit. `None` is a discard.
     pub plaintext: Option<Plaintext>,
 }
@@ -116,6 +117,7 @@ impl ReferenceLog {
                 version,
                 shards: vec![0; if sent.content == Content::Empty { 0 } else { stripe_bytes }],
                 known_shards: 0,
+                header: sent.header.copied(),
                 plaintext: None,
             };
             entry.shards.iter(*geometry).map(create_write).collect()

@@ -75,12 +75,13 @@ fn the_homes_serve_after_the_loss_of_the_cache_array() {
     assert!(matches!(result, Some(Ok(_))), "an intact home is unreadable: {result:?}");
 }
 
-/// The damaged members also lack their copies of the label.
+/// The damaged members also lack their copies of the label, and no member has the header.
 fn start_with_unreadable_label(geometry: Geometry) -> (Cluster, Signer) {
     let (mut cluster, signer) = start_with_damaged_line(geometry, [SHARD_BIT; DAMAGED_COUNT]);
     for member in cluster.get_members(CACHE_ARRAY).into_iter().take(DAMAGED_COUNT) {
         cluster.drop_label(member, LINE);
     }
+    cluster.get_members(CACHE_ARRAY).into_iter().for_each(|member| cluster.drop_header(member, LINE));
     (cluster, signer)
 }
 
@@ -184,6 +185,20 @@ fn the_label_of_a_line_survives_zeroed_cells_on_all_members_and_their_replacemen
 }
 
 #[test]
+fn an_attach_learns_the_sector_of_a_line_from_one_header() {
+    let (mut cluster, _owner) = start_with_damaged_line(Geometry::CACHE, [SHARD_BIT; DAMAGED_COUNT]);
+    for member in cluster.get_members(CACHE_ARRAY).into_iter().take(SLOT_COUNT - 1) {
+        cluster.drop_label(member, LINE);
+        cluster.drop_header(member, LINE);
+    }
+    let mut signer = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    let reads = [SECTOR, SECTOR + 1].map(|sector| signer.submit(Operation::Read { sector: sector.into() }));
+    let [damaged, intact] = reads.map(|read| signer.wait_for_result(&mut cluster, read, SETTLING_TIME));
+    assert!(matches!(intact, Some(Ok(_))), "an intact sector is unreadable: {intact:?}");
+    assert!(matches!(damaged, Some(Err(VolumeError::Corrupt(_)))), "{damaged:?}");
+}
+
+#[test]
 fn the_label_of_a_lost_line_survives_refills() {
     let (mut cluster, _) = start_with_damaged_line(Geometry::CACHE, [BODY_BIT; DAMAGED_COUNT]);
     for slot in DAMAGED_COUNT..DAMAGED_COUNT + 4 {
@@ -199,6 +214,8 @@ fn the_label_of_a_lost_line_survives_refills() {
 #[test]
 fn a_voter_without_the_label_of_a_lost_line_adds_no_margin() {
     let (mut cluster, _) = start_with_damaged_line(Geometry::CACHE, [BODY_BIT; DAMAGED_COUNT]);
+    // A header would replace the label.
+    cluster.get_members(CACHE_ARRAY).into_iter().for_each(|member| cluster.drop_header(member, LINE));
     let joiner = cluster.restart_member(CACHE_ARRAY, 0);
     let replies = cluster.hold_messages(move |envelope| {
         envelope.to == joiner && matches!(envelope.message.body, Body::FetchReply { .. })
