@@ -33,6 +33,7 @@ tests:
       - {series: 'ramvault_member_voter{volume="v", array="0", role="home"}', values: '3x20'}
       - {series: 'ramvault_array_voters{volume="v", array="0", role="home"}', values: '13x2 11x2 13x2 9x2'}
       - {series: 'ramvault_array_healthy_members{volume="v", array="0", role="home"}', values: '13x2 11x2 9x2 9x2'}
+      - {series: 'ramvault_array_recoverable{volume="v", array="1", role="home"}', values: '0x8 1x2'}
       - {series: 'ramvault_array_lost{volume="v", array="0", role="home"}', values: '0x8 1x2'}
       - {series: 'ramvault_member_isolated{instance="a"}', values: '0x2 1x2 0x5'}
     promql_expr_test:
@@ -51,6 +52,7 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="RamvaultArrayLost"}', value: 1}
+          - {labels: '{alertname="RamvaultArrayRecoverable"}', value: 1}
           - {labels: '{alertname="RamvaultArrayUnavailable"}', value: 1}
           - {labels: '{alertname="RamvaultArrayDegraded"}', value: 1}
   - name: a refill advances and then stalls

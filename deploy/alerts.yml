@@ -3,8 +3,7 @@
 groups:
   - name: ramvault
     rules:
-      # Each host reports what the members of its arrays see of each other. Hosts of release 0.1.0 report
-      # only their own members.
+      # Each host reports what the members of its arrays see of each other.
       - record: ramvault:array_voters
         expr: max by (volume, array, role) (ramvault_array_voters) or sum by (volume, array, role) (ramvault_member_voter)
       - record: ramvault:array_healthy_members
@@ -17,6 +16,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Array {{ $labels.array }} has too few members with shards, and can never serve again."
+      - alert: RamvaultArrayRecoverable
+        expr: max by (volume, array, role) (ramvault_array_recoverable) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Array {{ $labels.array }} has lost too many members for a refill. Keep the signer running, and run `ramvault recover`."
       - alert: RamvaultArrayUnavailable
         expr: ramvault:array_voters < max by (volume, array, role) (ramvault_array_required_voters)
         labels: {severity: critical}

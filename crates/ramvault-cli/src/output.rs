@@ -16,3 +16,19 @@ pub fn write_output(bytes: &[u8]) -> anyhow::Result<bool> {
 pub fn format_count(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
+
+/// Asks on a terminal whether to accept `consequence`. Fails without one, or if the answer is not yes.
+pub fn confirm_action(consequence: &str) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        std::io::IsTerminal::is_terminal(&std::io::stdin()),
+        "{consequence}; pass --yes to confirm"
+    );
+    eprint!("warning: {consequence}. Continue? [y/N] ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    anyhow::ensure!(
+        ["y", "yes"].contains(&answer.trim().to_lowercase().as_str()),
+        "cancelled; nothing has changed"
+    );
+    Ok(())
+}

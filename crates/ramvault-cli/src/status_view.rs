@@ -1,5 +1,6 @@
 //! The cluster's status as text for people.
 
+mod losses;
 mod standbys;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +11,7 @@ use ramvault_host::{
     ArrayRole, ArrayState, ArrayStatus, ClusterStatus, HostStatus, LifecycleState, MemberState, SlotStatus,
 };
 
+pub use self::losses::format_lost_sectors;
 pub use self::standbys::{format_standby_warning, print_standbys};
 use crate::output::format_count;
 
@@ -77,10 +79,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     lines.extend(status.hosts.iter().map(|host| format_host_row(status, host)));
     lines.extend(standbys::format_standby_summary(status).map(|summary| format!("\n{summary}")));
     lines.extend(standbys::format_occupied_standbys(status));
-    let lost = status.arrays.iter().enumerate().filter(|(_, array)| array.state == ArrayState::Lost);
-    lines.extend(lost.map(|(index, _)| {
-        format!("error: array {index} is lost: too few members have their shards for a refill")
-    }));
+    lines.extend(losses::format_array_errors(status).chain(format_lost_sectors(status)));
     lines.extend(
         status
             .arrays

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use ramvault_channel::{Evidence, MinReleaseOrder, Refusal};
 use ramvault_protocol::{
-    ArrayId, Genesis, MemberConfig, MemberStatus, NodeKey, PrefillKind, Release, Slot, SlotSet, Timestamp,
+    ArrayId, Genesis, MemberConfig, MemberStatus, NodeKey, PrefillKind, RecoverError, RecoverOrder, Release,
+    Slot, SlotSet, Timestamp,
 };
 use ramvault_transport::{Address, TransportStatus};
 use serde::{Deserialize, Serialize};
@@ -59,11 +60,15 @@ pub enum Request {
     Leave { margin: u8, companions: SlotSet },
     /// Like `Leave`, but the member stays until a successor is ready to take its slot.
     HandOver { margin: u8 },
-    /// Replaces [`Assignment::dead_members`].
-    SetDeadMembers { keys: Vec<NodeKey>, prefill: PrefillKind },
-    /// No host seems to run this member. While its record lists that one, a candidate reports that it is blank,
-    /// so that signers and `status` learn of a loss. It still replaces the member only once it has filled.
-    SetMissingMember(Option<NodeKey>),
+    /// Extends [`Assignment::dead_members`] and [`Assignment::exited_members`].
+    SetDeadMembers {
+        keys: Vec<NodeKey>,
+        #[serde(default)]
+        exited_keys: Vec<NodeKey>,
+        prefill: PrefillKind,
+    },
+    /// Lets a majority seal remove the members that the order names. The status shows the outcome.
+    Recover(RecoverOrder),
     /// Asks these members for their role. The status shows their answers.
     SurveyPeers(SlotSet),
     /// Limits a joiner's open ranges for 3 s; at 0 it requests none. Answered with [`Response::Status`].
@@ -118,6 +123,9 @@ pub struct Assignment {
     /// ordinary joiner, and any other only after its `prefill`, unless the array has a member of protocol version 1.
     #[serde(default)]
     pub dead_members: Option<Vec<NodeKey>>,
+    /// Those of `dead_members` that the host saw exit. Only for these does a cache array seal without an operator.
+    #[serde(default)]
+    pub exited_members: Vec<NodeKey>,
 }
 
 impl Assignment {
@@ -137,6 +145,7 @@ impl Assignment {
             prefill: None,
             incumbent_address: None,
             dead_members: None,
+            exited_members: Vec::new(),
         }
     }
 }
@@ -158,6 +167,9 @@ pub struct EnclaveStatus {
     pub release: Release,
     pub array_id: ArrayId,
     pub slot: Slot,
+    /// The enclave's time, which a [`RecoverOrder`] needs as its challenge.
+    #[serde(default)]
+    pub clock: Timestamp,
     pub member: MemberStatus,
     pub transport: TransportStatus,
     /// Whether the owner in the member's record has a session.
@@ -169,17 +181,15 @@ pub struct EnclaveStatus {
     pub memory_lock: MemoryLock,
     /// Iterations of the event loop that followed a sleep.
     pub wakeup_count: u64,
-    /// `None` from an enclave of release 0.1.0, which takes no `SurveyPeers`.
-    #[serde(default)]
-    pub peers: Option<PeerView>,
+    pub peers: PeerView,
     /// Whether the enclave is a candidate for an occupied slot, or is blank and its record lists a member that
     /// `incumbent_join_segment` covers.
     #[serde(default)]
     pub may_have_incumbent: bool,
-    /// False from a build that ignores [`Assignment::dead_members`].
+    /// Only daemons and commands of release 0.3.0 read it.
     #[serde(default)]
     pub supports_standbys: bool,
-    /// The build makes its peers check all their cells before it leaves without a successor.
+    /// False from a build below protocol version 5, which hosts refuse.
     #[serde(default)]
     pub has_tag_check: bool,
     /// It has replaced its incumbent, but another process keeps the slot's port, so no signer reaches it.
@@ -249,4 +259,6 @@ pub enum RequestError {
     SlotOutOfRange { slot: Slot, slot_count: usize },
     #[error("this array's release key did not sign the order to raise min_release to {min_release}")]
     UnsignedOrder { min_release: Release },
+    #[error(transparent)]
+    InvalidRecoverOrder(RecoverError),
 }

@@ -163,13 +163,12 @@ impl Enclave {
                 service.limit_refill(now, range_count);
                 Ok(Response::Status(Box::new(service.get_status(now, self.wakeup_count))))
             }
-            (Request::SetDeadMembers { keys, prefill }, Some(service)) => {
-                service.set_dead_members(now, keys, prefill);
+            (Request::SetDeadMembers { keys, exited_keys, prefill }, Some(service)) => {
+                service.set_dead_members(now, keys, exited_keys, prefill);
                 Ok(Response::Done)
             }
-            (Request::SetMissingMember(key), Some(service)) => {
-                service.missing_member = key;
-                Ok(Response::Done)
+            (Request::Recover(order), Some(service)) => {
+                service.request_recovery(now, &order).map(|()| Response::Done)
             }
             (Request::RenewJoinLease { challenge }, Some(service)) => {
                 service.join_lease.extend_expiry(now, challenge);

@@ -8,7 +8,7 @@ use ramvault_channel::{BootKey, EvidenceVerifier, LocalNode, MinReleaseOrder, ge
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
     ArrayId, Destination, Identity, Member, MemberSetup, MemoryPlan, Message, NodeKey, Peer, PrefillKind,
-    PrefillStage, Role, Segment, Slot, SlotSet, Timestamp, Transmit,
+    PrefillStage, RecoverOrder, Role, Segment, Slot, SlotSet, Timestamp, Transmit,
 };
 use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
@@ -67,6 +67,7 @@ impl PreparedMember {
         if let Some(join_segment) = assignment.incumbent_join_segment {
             member.set_incumbent(Segment(join_segment), assignment.incumbent_margin);
         }
+        member.set_exited_members(assignment.exited_members.clone());
         if let Some(kind) = assignment.prefill {
             match &assignment.dead_members {
                 Some(keys) => member.set_dead_members(now, keys.clone(), kind),
@@ -103,8 +104,8 @@ pub(crate) struct Service {
     logged_state: (Role, Segment),
     survey: Survey,
     incumbent_join_segment: Option<u64>,
-    /// See `Request::SetMissingMember`.
-    pub(crate) missing_member: Option<NodeKey>,
+    dead_members: Vec<NodeKey>,
+    exited_members: Vec<NodeKey>,
     listener_takeover: Option<ListenerTakeover>,
     pub(crate) join_lease: JoinLease,
 }
@@ -121,6 +122,8 @@ impl Service {
             incumbent_join_segment,
             incumbent_address,
             prefill,
+            dead_members,
+            exited_members,
             ..
         }: Assignment,
         boot_key: BootKey,
@@ -165,7 +168,8 @@ impl Service {
             trim_at: None,
             traffic_bytes: 0,
             survey: Survey::default(),
-            missing_member: None,
+            dead_members: dead_members.unwrap_or_default(),
+            exited_members,
             join_lease: JoinLease::new(now, prefill),
             incumbent_join_segment,
         })
@@ -258,10 +262,7 @@ impl Service {
                 if matches!(message.body, Body::Inquire { .. } | Body::Attach(_)) {
                     self.member.set_owner_connected(self.is_owner_connected());
                 }
-                if matches!(
-                    message.body,
-                    Body::Join { .. } | Body::IncumbentIsMissing { .. } | Body::RefillCheck { .. }
-                ) {
+                if matches!(message.body, Body::Join { .. } | Body::RefillCheck { .. }) {
                     let members = self.member.record().iter_members();
                     let disconnected = members.filter(|(_, member)| !self.endpoint.has_session(member.key));
                     let slots = disconnected.map(|(slot, _)| slot).collect();
@@ -270,14 +271,6 @@ impl Service {
                 self.join_lease.is_required |= self.member.role() == Role::Prefilling
                     && self.member.record().find_slot(from.key()) == Some(self.slot);
                 self.survey.observe_message(now, from, &message, self.member.record());
-                let segment = message.segment;
-                if matches!(from, Peer::Client(_))
-                    && self.is_incumbent_missing()
-                    && segment == self.member.record().segment
-                {
-                    let (destination, body) = (Destination::Node(from.key()), Body::Blank);
-                    self.endpoint.send(now, &Transmit { destination, message: Message { segment, body } });
-                }
                 let is_ready_successor = matches!(&message.body, Body::Prefill(request)
                     if request.slot == self.slot && request.stage >= PrefillStage::Ready);
                 self.member.handle_message(now, from, message);
@@ -317,11 +310,6 @@ impl Service {
             if !self.join_lease.restrict_message(now, &mut transmit.message.body) {
                 continue;
             }
-            if matches!(transmit.message.body, Body::Prefill(_)) && self.is_incumbent_missing() {
-                let (segment, body) =
-                    (transmit.message.segment, Body::IncumbentIsMissing { slot: self.slot });
-                self.endpoint.send(now, &Transmit { message: Message { segment, body }, ..transmit });
-            }
             if !(matches!(transmit.message.body, Body::Blank) && self.may_have_incumbent()) {
                 self.endpoint.send(now, &transmit);
             }
@@ -357,8 +345,31 @@ impl Service {
         self.member.request_handover(now, margin);
     }
 
-    pub(crate) fn set_dead_members(&mut self, now: Timestamp, keys: Vec<NodeKey>, prefill: PrefillKind) {
-        self.member.set_dead_members(now, keys, prefill);
+    pub(crate) fn set_dead_members(
+        &mut self,
+        now: Timestamp,
+        keys: Vec<NodeKey>,
+        exited_keys: Vec<NodeKey>,
+        prefill: PrefillKind,
+    ) {
+        // A restarted daemon no longer knows that the listed member is dead, so the enclave keeps that key.
+        let incumbent_key = self.member.record().slots[self.slot.index()].member.map(|member| member.key);
+        for (known_keys, new_keys) in
+            [(&mut self.dead_members, keys), (&mut self.exited_members, exited_keys)]
+        {
+            known_keys.retain(|key| Some(*key) == incumbent_key && !new_keys.contains(key));
+            known_keys.extend(new_keys);
+        }
+        self.member.set_exited_members(self.exited_members.clone());
+        self.member.set_dead_members(now, self.dead_members.clone(), prefill);
+    }
+
+    pub(crate) fn request_recovery(
+        &mut self,
+        now: Timestamp,
+        order: &RecoverOrder,
+    ) -> Result<(), RequestError> {
+        self.member.request_recovery(now, order).map_err(RequestError::InvalidRecoverOrder)
     }
 
     pub(crate) fn limit_refill(&mut self, now: Timestamp, range_count: u32) {
@@ -374,19 +385,12 @@ impl Service {
         self.survey.send_probes(now, slots, self.member.record(), &mut self.endpoint);
     }
 
-    fn is_incumbent_missing(&self) -> bool {
-        let incumbent = self.member.record().slots[self.slot.index()].member;
-        self.member.role() == Role::Prefilling
-            && incumbent.is_some_and(|member| Some(member.key) == self.missing_member)
-    }
-
     fn may_have_incumbent(&self) -> bool {
         let occupancy = self.member.record().slots[self.slot.index()];
         let is_covered =
             self.incumbent_join_segment.is_some_and(|segment| occupancy.join_segment.0 <= segment);
         let role = self.member.role();
         self.member.may_have_live_incumbent()
-            && !self.is_incumbent_missing()
             && (role == Role::Prefilling || (role == Role::Blank && is_covered))
     }
 
@@ -396,6 +400,7 @@ impl Service {
             release: self.identity.release,
             array_id: self.array_id,
             slot: self.slot,
+            clock: now,
             member: self.member.get_status(),
             transport: self.endpoint.get_status(),
             is_owner_connected: self.is_owner_connected(),
@@ -404,7 +409,7 @@ impl Service {
             table_bytes: self.table_bytes,
             memory_lock: self.memory_lock.clone(),
             wakeup_count,
-            peers: Some(self.survey.get_view(now, self.member.record(), &self.endpoint)),
+            peers: self.survey.get_view(now, self.member.record(), &self.endpoint),
             may_have_incumbent: self.may_have_incumbent(),
             supports_standbys: true,
             has_tag_check: true,

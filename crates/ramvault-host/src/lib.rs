@@ -34,7 +34,8 @@ mod volume_identity;
 pub use affinity::{CpuAffinity, SignerCpus};
 pub use builds::{Build, find_enclave_binary};
 pub use cluster::{
-    Cluster, MoveOptions, Progress, RotationReport, StandbyOptions, UpgradeOptions, VolumeOptions,
+    ArrayRecovery, Cluster, DeadMember, MoveOptions, Progress, RecoveryPlan, RotationReport, StandbyOptions,
+    UpgradeOptions, VolumeOptions,
 };
 pub use control::ValueSignature;
 pub use deployment::{Deployment, HostConfig};

@@ -16,7 +16,7 @@ use array::Observations;
 pub(crate) use collection::{OwnHost, STATUS_TIMEOUT, StatusSources};
 pub use lifecycle::{LifecycleState, LifecycleStatus};
 use ramvault_enclave::control::{EnclaveStatus, MemoryLock, PeerAnswer};
-use ramvault_protocol::{Epoch, MemberStatus, Release, Role, Slot, VolumeId};
+use ramvault_protocol::{Epoch, MemberStatus, Release, Role, VolumeId};
 use serde::{Deserialize, Serialize};
 pub(crate) use slot_hosts::Presence;
 pub use slot_hosts::SlotHosts;
@@ -68,8 +68,11 @@ pub struct HostStatus {
 pub enum ArrayState {
     Healthy,
     Degraded,
+    /// Too few voters answer, and the others may return.
     Unavailable,
-    /// Too few members have their shards for a refill. Nothing that destroys data may depend on this.
+    /// Too many members are dead for a refill, so only a majority seal helps.
+    Recoverable,
+    /// Too many members are dead for any seal. Nothing that destroys data may depend on this.
     Lost,
 }
 
@@ -166,14 +169,16 @@ pub struct MemberReport {
     pub disconnected_slots: Vec<u8>,
     /// The slots in which it has a session with the member that its record lists.
     pub connected_members: Vec<u8>,
-    /// It is blank, and its host knows that the listed member may still run elsewhere.
+    /// It is blank, and the listed member may still run elsewhere.
     pub may_have_incumbent: bool,
-    /// It is blank, and the listed member's exit was observed or declared. A candidate's host only assumes that.
+    /// It is blank, and the listed member's exit was observed or declared.
     pub is_incumbent_dead: bool,
     /// Only commands of release 0.3.0 read it.
     pub supports_standbys: bool,
     /// False for an enclave below protocol version 5.
     pub has_tag_check: bool,
+    /// False until an upgrade from release 0.3.0 has raised `min_release`.
+    pub supports_majority_seal: bool,
     /// Protocol and transport events since the enclave started. Zero counts are omitted.
     pub counters: BTreeMap<String, u64>,
 }
@@ -192,14 +197,14 @@ impl From<EnclaveStatus> for MemberReport {
         counters.extend(member.counters.iter().map(|(name, count)| (name.to_owned(), count)));
         counters.retain(|_, count| *count > 0);
         let links = (0..).zip(&status.transport.slots).filter(|&(slot, _)| slot != status.slot.0);
-        let connected_members = status.peers.as_ref().map(|peers| peers.connected).unwrap_or_default();
         Self {
             disconnected_slots: links.filter(|(_, link)| !link.is_connected).map(|(slot, _)| slot).collect(),
-            connected_members: connected_members.iter().map(|slot| slot.0).collect(),
+            connected_members: status.peers.connected.iter().map(|slot| slot.0).collect(),
             may_have_incumbent: status.may_have_incumbent,
             is_incumbent_dead: member.role == Role::Blank && !status.may_have_incumbent,
             supports_standbys: status.supports_standbys,
             has_tag_check: status.has_tag_check,
+            supports_majority_seal: member.supports_majority_seal,
             state: match member.role {
                 Role::Voter if status.is_port_blocked => MemberState::Unreachable,
                 Role::Voter => MemberState::Voter,
@@ -239,6 +244,7 @@ impl fmt::Display for ArrayState {
             Self::Healthy => "healthy",
             Self::Degraded => "degraded",
             Self::Unavailable => "unavailable",
+            Self::Recoverable => "recoverable",
             Self::Lost => "lost",
         })
     }
@@ -280,6 +286,11 @@ impl SlotStatus {
 
     pub fn get_id(&self) -> SlotId {
         SlotId { array: self.array, slot: self.slot }
+    }
+
+    /// Returns whether the slot has a voter that its peers reach, or a member that refills.
+    pub(crate) fn holds_slot(&self) -> bool {
+        self.report.state != MemberState::Unreachable && !self.report.is_blank
     }
 
     pub fn is_voter(&self) -> bool {
@@ -367,9 +378,6 @@ impl ClusterStatus {
         for &(array, answer) in peer_answers {
             observations.entry(array).or_default().peer_answers.push(answer);
         }
-        for displaced in answers.values().filter(|status| status.pid.is_some() && !status.report.is_blank) {
-            observations.entry(displaced.array).or_default().displaced_slots.insert(Slot(displaced.slot));
-        }
         let failed_addresses = BTreeSet::from_iter(failed_probes.iter().map(|&(_, address)| address));
         let mut members = members.into_iter();
         let arrays = layout.arrays.iter().zip(standbys).enumerate().map(|(index, (array, standbys))| {
@@ -383,7 +391,7 @@ impl ClusterStatus {
             seen.listening_standby_count = listening.count();
             let status = ArrayStatus {
                 standbys,
-                ..ArrayStatus::new(array.role, array.genesis.geometry.read_quorum(), members, &seen)
+                ..ArrayStatus::new(array.role, array.genesis.geometry, members, &seen)
             };
             let other_answers: Vec<_> = answers.values().filter(|answer| answer.array == index).collect();
             ArrayStatus { slot_hosts: SlotHosts::new(array, &status, &other_answers, &hosts), ..status }

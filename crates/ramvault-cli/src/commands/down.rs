@@ -6,6 +6,7 @@ use anyhow::ensure;
 use ramvault_host::{Cluster, Deployment, LOCAL_HOST_NAME};
 
 use crate::arguments::ClusterArguments;
+use crate::output::confirm_action;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -31,19 +32,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         "{shown_path} has no cluster"
     );
     let is_local = !deployment_path.exists() || Deployment::load(&deployment_path)?.local;
-    if !arguments.yes && std::io::stdin().is_terminal() {
-        eprint!("Stopping the cluster in {shown_path} erases all of its data. Continue? [y/N] ");
-        let mut answer = String::new();
-        std::io::stdin().read_line(&mut answer)?;
-        ensure!(
-            ["y", "yes"].contains(&answer.trim().to_lowercase().as_str()),
-            "cancelled; nothing has changed"
-        );
-    } else if !arguments.yes {
-        ensure!(
-            is_local,
-            "stopping the deployment in {shown_path} erases all of its data; pass --yes to confirm"
-        );
+    if !arguments.yes && (!is_local || std::io::stdin().is_terminal()) {
+        confirm_action(&format!("stopping the cluster in {shown_path} erases all of its data"))?;
     }
     let _lock = is_local.then(|| directory.lock_local_cluster()).transpose()?;
     match Cluster::erase(&directory, arguments.force)? {

@@ -15,6 +15,7 @@ mod keygen;
 mod migrate;
 mod move_slots;
 mod nbd;
+mod recover;
 mod restart_host;
 mod rotate_key;
 mod sector;
@@ -58,6 +59,8 @@ pub enum Command {
     Move(move_slots::Arguments),
     /// Give up dead members whose replacements cannot finish filling
     DeclareDead(declare_dead::Arguments),
+    /// Let arrays that have lost 4 to 6 members serve again, without the sectors that needed those
+    Recover(recover::Arguments),
     /// Choose again the hosts that take a dead host's slots, or change the grace period
     AssignStandbys(assign_standbys::Arguments),
     /// Copy every sector to an empty volume, and retire this one for good
@@ -99,6 +102,7 @@ impl Command {
             Self::Create(arguments) => create::run(arguments),
             Self::Move(arguments) => move_slots::run(arguments),
             Self::DeclareDead(arguments) => declare_dead::run(arguments),
+            Self::Recover(arguments) => recover::run(arguments),
             Self::AssignStandbys(arguments) => assign_standbys::run(arguments),
             Self::Migrate(arguments) => migrate::run(arguments),
             Self::Upgrade(arguments) => upgrade::run(arguments),

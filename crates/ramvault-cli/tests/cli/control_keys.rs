@@ -63,41 +63,6 @@ fn the_status_key_serves_only_status_until_it_is_rotated() {
 }
 
 #[test]
-fn a_rotation_retires_the_key_that_the_hosts_of_the_first_release_hold() {
-    let mut deployment = TestDeployment::start(&DOMAINS, "");
-    let keys_path = deployment.directory.path().join("keys");
-    let secret_key = read_json(&keys_path.join("control.key"))["secret_key"].take();
-    let key_file = json!({"format_version": 1, "kind": "control", "secret_key": secret_key});
-    fs::write(keys_path.join("control.key"), key_file.to_string()).unwrap();
-    ["control.pub", "status.key"].iter().for_each(|name| fs::remove_file(keys_path.join(name)).unwrap());
-    for host in &mut deployment.hosts {
-        host.kill();
-        fs::remove_file(host.directory().path().join("keys/control.pub")).unwrap();
-        fs::copy(keys_path.join("control.key"), host.directory().path().join("keys/control.key")).unwrap();
-        host.start();
-    }
-    let (cluster, mut hosts) = deployment.create_volume(&["--arrays", "1", "--sectors", "64"]);
-    let host_directory = hosts[0].directory();
-    for directory in [host_directory.path(), copy_directory(cluster.directory(), "control.key").path()] {
-        assert_success(run_command(directory, &["status"]));
-    }
-
-    let pids: Vec<_> = cluster.get_status().iter_members().map(|member| member.pid).collect();
-    assert_success(cluster.run(&["rotate-key"]));
-    assert_refusal(run_command(host_directory.path(), &["down", "--yes", "--force"]), "is retired");
-    assert_refusal(run_command(host_directory.path(), &["rotate-key"]), "is retired");
-    assert!(cluster.get_status().iter_members().map(|member| member.pid).eq(pids));
-    assert_success(run_command(copy_directory(cluster.directory(), "status.key").path(), &["status"]));
-
-    // A reinstalled host starts from the retired key, and must verify a layout that this key signed.
-    hosts[1].kill();
-    hosts[1].remove_state();
-    hosts[1].start();
-    cluster.wait_until_healthy();
-    assert_eq!(get_key_generation(&hosts[1]), 1);
-}
-
-#[test]
 fn a_host_that_was_down_learns_the_rotations_from_the_others() {
     let (cluster, mut hosts) = start_cluster();
     hosts[0].kill_daemon();

@@ -41,13 +41,13 @@ fn data_survives_the_replacement_of_all_enclaves_three_at_a_time_under_load() {
 }
 
 #[test]
-fn reads_refuse_with_the_cause_after_four_simultaneous_losses() {
+fn reads_refuse_with_the_cause_after_seven_simultaneous_losses() {
     let cluster = start_with_value();
-    cluster.kill_slots(&[0, 4, 8, 12]);
-    assert_refusal(cluster.read_sector(3), "9 of");
+    cluster.kill_slots(&[0, 2, 4, 6, 8, 10, 12]);
+    assert_refusal(cluster.read_sector(3), "6 of");
     assert_refusal(cluster.write_sector(3, b"other"), "unavailable");
     let status = cluster.wait_for_reports();
-    assert_eq!((status.get_state(), status.arrays[0].loss_tolerance), (ArrayState::Lost, -1));
+    assert_eq!((status.get_state(), status.arrays[0].loss_tolerance), (ArrayState::Lost, -4));
 }
 
 #[test]

@@ -271,20 +271,20 @@ fn a_fourth_loss_is_permanent_in_every_tool_and_a_pause_is_not() {
     let metrics_address = cluster.cluster().deployment().hosts[0].metrics_address.clone().unwrap();
     let read_log = || std::fs::read_to_string(cluster.directory().join("hosts/local/host.log")).unwrap();
 
-    // Three blank enclaves cannot join while a fourth member is paused.
-    let pids = [0, 1, 2, 3].map(|slot| cluster.get_pid(0, slot));
+    // Six blank enclaves cannot join while a seventh member is paused.
+    let pids = [0, 1, 2, 3, 4, 5, 6].map(|slot| cluster.get_pid(0, slot));
     pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
-    pids[..3].iter().for_each(|&pid| send_signal(pid, Signal::KILL));
-    wait_until("the signer sees three blank enclaves", || {
+    pids[..6].iter().for_each(|&pid| send_signal(pid, Signal::KILL));
+    wait_until("the signer sees six blank enclaves", || {
         let error = volume.read(2).wait().unwrap_err();
         assert!(error.is_retryable(), "{error}");
-        error.to_string().contains("slots [0, 1, 2] restarted blank, slots [3] unreachable")
+        error.to_string().contains("slots [0, 1, 2, 3, 4, 5] restarted blank, slots [6] unreachable")
     });
     assert_eq!(cluster.get_status().get_state(), ArrayState::Unavailable);
     assert_eq!(sum_metric(&metrics_address, "array_lost"), 0.0);
     assert!(!read_log().contains("array lost"));
 
-    send_signal(pids[3], Signal::KILL);
+    send_signal(pids[6], Signal::KILL);
     wait_until("the host logs the loss", || {
         read_log().lines().any(|line| line.contains("array lost") && line.contains(r#""ERROR""#))
     });
@@ -419,7 +419,7 @@ fn a_move_is_refused_if_its_target_cannot_reach_its_source() {
 #[test]
 fn the_status_of_a_lost_array_with_a_paused_member_takes_at_most_2_s() {
     let cluster = TestCluster::start(1, 64);
-    cluster.kill_members(&[(0, 0), (0, 1), (0, 2), (0, 3)]);
+    cluster.kill_members(&[0, 1, 2, 3, 4, 5, 6].map(|slot| (0, slot)));
     send_signal(cluster.get_pid(1, 0), Signal::STOP);
     wait_until("the array is lost", || {
         let (start, state) = (std::time::Instant::now(), cluster.get_status().get_state());
@@ -457,7 +457,7 @@ fn status_names_the_spare_limit_only_while_writes_pause() {
 }
 
 #[test]
-fn a_reboot_that_blocks_a_joiners_refill_is_reported_as_a_loss() {
+fn recover_ends_a_reboot_that_blocks_a_joiners_refill() {
     let arguments = ["--arrays=1", "--sectors=160000", "--refill-seconds=10"];
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&arguments);
     cluster.attach_for_direct_writes().write(0, b"value").wait().unwrap();
@@ -473,5 +473,7 @@ fn a_reboot_that_blocks_a_joiners_refill_is_reported_as_a_loss() {
     });
     hosts[host_index].kill();
     hosts[host_index].start();
-    wait_until("the array is lost", || cluster.get_status().get_state() == ArrayState::Lost);
+    assert_eq!(cluster.wait_for_reports().get_state(), ArrayState::Unavailable);
+    assert_success(cluster.run(&["recover", "--all", "--yes"]));
+    cluster.wait_until_healthy();
 }

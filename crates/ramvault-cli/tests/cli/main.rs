@@ -20,6 +20,7 @@ mod monitoring;
 mod nbd;
 mod operations_chaos;
 mod planned_work;
+mod recovery;
 mod relay;
 mod signer_memory;
 mod standby;

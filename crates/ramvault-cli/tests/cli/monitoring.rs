@@ -113,6 +113,8 @@ fn refused_connections_restarts_and_a_loss_raise_their_alerts() {
     }
     wait_for_alert(&cluster, &before, "RamvaultCrashLoop");
     cluster.kill_slots(&[0, 1, 2, 3]);
+    wait_for_alert(&cluster, &before, "RamvaultArrayRecoverable");
+    cluster.kill_slots(&[4, 5, 6]);
     wait_for_alert(&cluster, &before, "RamvaultArrayLost");
     wait_for_alert(&cluster, &before, "RamvaultRefillStalled");
 }

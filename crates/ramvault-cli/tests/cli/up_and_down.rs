@@ -371,12 +371,12 @@ fn down_refuses_behind_relays_until_a_signer_has_closed_the_volume() {
 
 /// The hosts would report the same on machines that replace two cut-off ones, whose members still run.
 #[test]
-fn down_refuses_after_a_killed_signer_while_hosts_only_assume_a_loss() {
+fn down_refuses_after_a_killed_signer_and_two_reboots() {
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
     start_and_kill_signer(&cluster);
     hosts[..2].iter_mut().for_each(|host| host.kill());
     hosts[..2].iter_mut().for_each(|host| host.start());
-    cluster.wait_for_status(|status| status.arrays.iter().all(|array| array.state == ArrayState::Lost));
+    assert_eq!(cluster.wait_for_reports().get_state(), ArrayState::Unavailable);
     assert_refusal(run_down(cluster.directory()), "may be paused or cut off");
 }
 

@@ -57,21 +57,12 @@ fn an_upgrade_under_load_replaces_one_slot_per_array_at_a_time() {
 #[test]
 fn an_upgrade_replaces_the_members_of_the_arrays_beside_a_lost_home() {
     let cluster = TestCluster::start(1, 64);
-    cluster.kill_members(&[0, 1, 2, 3].map(|slot| (0, slot)));
+    cluster.kill_members(&[0, 1, 2, 3, 4, 5, 6].map(|slot| (0, slot)));
     cluster.wait_for_status(|status| status.arrays[0].state == ArrayState::Lost);
     let binary = sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2");
     let output = cluster.run(&["upgrade", &binary, "--keep-min-release"]);
-    cluster.wait_for_status(|status| {
-        let array = &status.arrays[0];
-        array.state == ArrayState::Lost && array.members[..4].iter().all(|member| member.release == 2)
-    });
     for member in cluster.get_status().iter_members() {
-        assert_eq!(
-            member.release,
-            if member.array == 0 && member.slot >= 4 { 1 } else { 2 },
-            "{}: {output:?}",
-            member.get_id()
-        );
+        assert_eq!(member.release, if member.array == 0 { 1 } else { 2 }, "{}: {output:?}", member.get_id());
         assert!(member.report.min_release <= 1);
     }
     assert_refusal(output, "arrays [0] are lost");
@@ -80,7 +71,7 @@ fn an_upgrade_replaces_the_members_of_the_arrays_beside_a_lost_home() {
 #[test]
 fn an_upgrade_raises_min_release_only_in_the_arrays_beside_a_lost_home() {
     let cluster = TestCluster::start(1, 64);
-    cluster.kill_members(&[0, 1, 2, 3].map(|slot| (0, slot)));
+    cluster.kill_members(&[0, 1, 2, 3, 4, 5, 6].map(|slot| (0, slot)));
     cluster.wait_for_status(|status| status.arrays[0].state == ArrayState::Lost);
     let binary = sign_binary(&cluster, &write_binary(cluster.directory(), "second"), "2");
     for _ in 0..2 {
@@ -97,21 +88,6 @@ fn an_upgrade_raises_min_release_only_in_the_arrays_beside_a_lost_home() {
     }
     cluster.kill_member(1, 0);
     cluster.wait_for_status(|status| status.arrays[1].state == ArrayState::Healthy);
-}
-
-#[test]
-fn the_blank_slots_of_a_lost_array_get_no_build_that_no_voter_runs() {
-    let cluster = TestCluster::start_with(&["--arrays", "1", "--sectors", "64"]);
-    cluster.kill_members(&[0, 1, 2, 3].map(|slot| (0, slot)));
-    cluster.wait_for_status(|status| status.arrays[0].state == ArrayState::Lost);
-    let (path, VersionRange { min, max }) = (cluster.directory().join("broken"), VersionRange::SUPPORTED);
-    crate::support::compile_fake_enclave(&path, min, max);
-    assert_refusal(cluster.run(&["upgrade", &sign_binary(&cluster, &path, "2")]), "arrays [0] are lost");
-    // A status adopts the hosts' layout.
-    cluster.get_status();
-    let layout = cluster.cluster().get_layout();
-    assert!(layout.iter_members().all(|(_, member)| member.certificate.release == 1), "a slot got the build");
-    cluster.wait_for_status(|status| status.arrays[0].state == ArrayState::Lost);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use ramvault::Geometry;
 
 use super::{Cluster, POLL_INTERVAL};
 use crate::control::{ChangeRequest, HostReport, Request};
@@ -26,8 +27,9 @@ impl Cluster {
                 self.hosts.create_client(host),
             ));
             ensure!(
-                array.state <= ArrayState::Degraded,
-                "array {} has only {} reachable voters, too few to refill from",
+                array.state <= ArrayState::Degraded
+                    || completes_loss(array, slots, layout.arrays[id.array].genesis.geometry),
+                "array {} has only {} reachable voters, too few to refill from; see `ramvault recover`",
                 id.array,
                 array.count_voters()
             );
@@ -57,7 +59,7 @@ impl Cluster {
     }
 
     /// Returns every slot of the hosts that have answered in `status`, which keeps only one answer per slot.
-    fn collect_slot_answers(&self, status: &ClusterStatus) -> Result<Vec<SlotStatus>> {
+    pub(super) fn collect_slot_answers(&self, status: &ClusterStatus) -> Result<Vec<SlotStatus>> {
         let reports = self.hosts.run_on_hosts(
             |host| status.hosts.iter().any(|other| other.name == host.name && other.error.is_none()),
             |client| client.send_request::<HostReport>(Request::GetStatus { known_generation: u64::MAX }),
@@ -69,12 +71,7 @@ impl Cluster {
 /// Returns the join segment of the member of `id`, or refuses if anything shows that it is alive or needed.
 fn find_silent_occupancy(array: &ArrayStatus, answers: &[SlotStatus], id: SlotId) -> Result<u64> {
     let member = &array.members[usize::from(id.slot)];
-    // The member may run where the layout no longer puts it, and any enclave that does not answer may be it.
-    for answer in answers.iter().chain([member]).filter(|answer| answer.get_id() == id) {
-        if let Some(pid) = answer.pid.filter(|_| !answer.report.is_blank) {
-            bail!("the member of {id} is not dead: host {} runs it as process {pid}", answer.host);
-        }
-    }
+    check_no_enclave(member, answers)?;
     let has_session = array.members.iter().any(|peer| peer.report.connected_members.contains(&id.slot));
     ensure!(!has_session, "the member of {id} is not dead: it has a session with another enclave");
     ensure!(
@@ -83,4 +80,22 @@ fn find_silent_occupancy(array: &ArrayStatus, answers: &[SlotStatus], id: SlotId
         member.host
     );
     array.find_join_segment(id.slot).with_context(|| format!("{id} is vacant"))
+}
+
+/// Fails if a host that answers may run the slot's member.
+pub(super) fn check_no_enclave(member: &SlotStatus, answers: &[SlotStatus]) -> Result<()> {
+    let id = member.get_id();
+    // The member may run where the layout no longer puts it, and any enclave that does not answer may be it.
+    for answer in answers.iter().chain([member]).filter(|answer| answer.get_id() == id) {
+        if let Some(pid) = answer.pid.filter(|_| !answer.report.is_blank) {
+            bail!("the member of {id} is not dead: host {} runs it as process {pid}", answer.host);
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether `array` is lost without `slots`. After reboots, only a declaration tells signers and `migrate` that.
+fn completes_loss(array: &ArrayStatus, slots: &[SlotId], geometry: Geometry) -> bool {
+    let is_dead = |member: &&SlotStatus| array.is_slot_unfilled(member) || slots.contains(&member.get_id());
+    array.members.iter().filter(is_dead).count() > array.get_max_losses(geometry)
 }

@@ -337,7 +337,7 @@ impl Cluster {
     }
 
     /// Returns the new host of every slot of `source`, or refuses before anything has changed.
-    fn place_slots(
+    pub(super) fn place_slots(
         &self,
         layout: &Layout,
         status: &ClusterStatus,
@@ -451,7 +451,7 @@ fn check_source(status: &ClusterStatus, source: &str, is_dead: bool) -> Result<(
         }
         ensure!(
             array.state <= ArrayState::Degraded,
-            "array {index} has only {} reachable voters, too few to refill from; bring unreachable hosts back first",
+            "array {index} has only {} reachable voters, too few to refill from; bring unreachable hosts back, or run `ramvault recover` first",
             array.count_voters()
         );
     }

@@ -57,7 +57,7 @@ impl Cluster {
     }
 
     /// Uploads each build of `layout` to the selected hosts that lack it.
-    fn distribute_builds(
+    pub(super) fn distribute_builds(
         &self,
         layout: &Layout,
         status: &ClusterStatus,

@@ -26,6 +26,10 @@ impl Cluster {
         let status = self.settle_layout()?;
         let (layout, certificate) = (self.get_layout(), build.certificate());
         let release = certificate.release;
+        ensure!(
+            status.arrays.iter().all(|array| array.state != ArrayState::Recoverable),
+            "an array has too few voters; run `ramvault recover` first"
+        );
         build.check_signer(&layout.arrays[0].genesis.release_key)?;
         check_min_release(&status, release)?;
         for (id, member) in layout.iter_members() {

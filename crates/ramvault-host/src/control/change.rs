@@ -1,10 +1,10 @@
 //! The operator's requests for agreement, creation and maintenance.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ramvault_protocol::{ArrayId, Epoch};
+use ramvault_protocol::{ArrayId, Epoch, RecoverOrder};
 use serde::{Deserialize, Serialize};
 
 use crate::agreement::Phase;
@@ -41,6 +41,10 @@ pub(crate) enum ChangeRequest {
     },
     /// `bool`, whether the host has a candidate for `slot`: that may replace the member of `join_segment` unfilled.
     DeclareDead { slot: SlotId, join_segment: u64 },
+    /// `Vec<VoterChallenge>`, from this host's voters in `arrays`.
+    GetVoterChallenges { arrays: BTreeSet<usize> },
+    /// `()`: passes each order to the voters whose challenges it has. The request's signature is that of the orders.
+    Recover { orders: Vec<RecoverOrder> },
     /// `Vec<SocketAddr>`: up to `count` further addresses for standbys, which are kept until the next layout.
     ReserveStandbys { count: usize },
     /// `()`: like `EraseVolume`, for a host without a layout whose enclaves all belong to these arrays.

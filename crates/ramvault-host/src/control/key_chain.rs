@@ -104,7 +104,7 @@ impl KeyChain {
         anyhow::ensure!(
             !self.get_current().is_shared,
             "the control key is shared with the hosts, which this release does not support; with release 0.3.0, run \
-             `ramvault rotate-key control` while every host answers"
+             `ramvault rotate-key control` while every host answers, and give each host the new keys/control.pub"
         );
         Ok(())
     }

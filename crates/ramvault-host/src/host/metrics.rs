@@ -17,11 +17,14 @@ type MemberMetric = (&'static str, MetricType, &'static str, fn(&SlotStatus) -> 
 
 type ArrayMetric = (&'static str, &'static str, fn(&ArrayStatus) -> f64);
 
-const ARRAY_METRICS: [ArrayMetric; 5] = [
+const ARRAY_METRICS: [ArrayMetric; 6] = [
     ("array_voters", "Voters that reach each other", |array| array.count_voters() as f64),
     ("array_healthy_members", "Such voters without damaged sectors", |array| array.count_healthy() as f64),
     ("array_free_standbys", "Standbys that could take a slot", |array| array.count_free_standbys() as f64),
     ("array_occupied_standbys", "Standbys that have a slot", |array| array.count_occupied_standbys() as f64),
+    ("array_recoverable", "1 if only a majority seal lets it serve again", |array| {
+        (array.state == ArrayState::Recoverable).into()
+    }),
     ("array_lost", "1 if the array can never serve again", |array| (array.state == ArrayState::Lost).into()),
 ];
 

@@ -203,7 +203,9 @@ impl Service {
                 | Request::GetHeartbeat
                 | Request::ListOtherOccupants
                 | Request::Change(ChangeRequest::AnnounceReboot { .. } | ChangeRequest::RecordMigration)
-                | Request::Change(ChangeRequest::ClaimMemory { .. })
+                | Request::Change(
+                    ChangeRequest::ClaimMemory { .. } | ChangeRequest::GetVoterChallenges { .. }
+                )
                 | Request::ProbeAddresses { .. }
         ) || request.is_rotation();
         let is_discovery =
@@ -290,6 +292,10 @@ impl Service {
                 let Some(layout) = layout else { bail!("the host does not have this volume") };
                 self.directory.record_host_migration(&self.config.name, layout.volume_id)?;
             }
+            ChangeRequest::GetVoterChallenges { arrays } => {
+                return Ok(to_value(self.supervisor.collect_voter_challenges(&arrays))?);
+            }
+            ChangeRequest::Recover { orders } => self.supervisor.deliver_recover_orders(&orders),
             ChangeRequest::HoldDrain => self.hold_drain()?,
             ChangeRequest::CancelDrain => self.cancel_drain(),
             ChangeRequest::Undrain => self.undrain_host()?,

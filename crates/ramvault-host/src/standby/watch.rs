@@ -96,18 +96,6 @@ impl Round<'_> {
         2 * slots.count() > self.layout.arrays[array].members.len()
     }
 
-    /// Returns whether no other host runs a member for the slot, and the array has too few voters to fill one.
-    /// This host's enclave may then report that it is blank, so that signers and `status` learn of a loss.
-    pub fn is_member_lost(&self, id: SlotId) -> bool {
-        let array = &self.layout.arrays[id.array];
-        let standby_hosts = array.standbys.iter().map(|standby| &standby.host);
-        let has_member = |host: &String| self.find_stage(host, id).is_some_and(Stage::is_member);
-        let has_voter = |id: &SlotId| self.iter_holders(*id).any(|(.., slot)| slot.stage == Stage::Voter);
-        standby_hosts.chain([&self.layout.get_member(id).host]).all(|host| self.heartbeats.contains_key(host))
-            && !self.heartbeats.keys().any(has_member)
-            && self.iter_slots(id.array).filter(has_voter).count() < array.genesis.geometry.read_quorum()
-    }
-
     /// Returns whether another host reports a voter that joined after `join_segment`. The report may be of any age,
     /// because an enclave has one occupancy in its life.
     pub fn has_remote_voter(&self, id: SlotId, join_segment: u64) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use ramvault::Geometry;
 use ramvault_enclave::control::PeerAnswer;
 use ramvault_protocol::{Slot, SlotSet};
 
@@ -15,8 +16,6 @@ pub(super) struct Observations {
     pub failed_probes: BTreeSet<(String, u8)>,
     /// What members without an answer of their own told their peers.
     pub peer_answers: Vec<PeerAnswer>,
-    /// The slots of which a host outside the layout's choice still runs a member.
-    pub displaced_slots: SlotSet,
     /// Each may run members that a standby or a newer layout has put there.
     pub silent_hosts: Vec<String>,
     /// The standbys of silent hosts whose addresses accept every host's connections.
@@ -26,7 +25,7 @@ pub(super) struct Observations {
 impl ArrayStatus {
     pub(super) fn new(
         role: ArrayRole,
-        read_quorum: usize,
+        geometry: Geometry,
         members: Vec<SlotStatus>,
         seen: &Observations,
     ) -> Self {
@@ -43,14 +42,18 @@ impl ArrayStatus {
         let standby_slots = array.find_unreported_occupants(seen);
         array.adopt_peer_answers(&seen.peer_answers, standby_slots);
         array.exclude_replaced_voters();
-        let lost_count = array.count_lost_slots(read_quorum, seen);
+        let (unfilled_count, read_quorum) =
+            (array.count_unfilled_slots(geometry, seen), geometry.read_quorum());
         array.exclude_isolated_voters(&seen.failed_probes, standby_slots);
         let slot_count = array.members.len();
         array.loss_tolerance = array.count_healthy() as i32 - read_quorum as i32;
         array.state = match array.count_voters() {
             _ if array.count_healthy() == slot_count => ArrayState::Healthy,
             count if count >= read_quorum => ArrayState::Degraded,
-            _ if lost_count + read_quorum > slot_count => ArrayState::Lost,
+            _ if unfilled_count > array.get_max_losses(geometry) => ArrayState::Lost,
+            count if unfilled_count > geometry.loss_tolerance() && count >= geometry.majority_quorum() => {
+                ArrayState::Recoverable
+            }
             _ => ArrayState::Unavailable,
         };
         if array.state > ArrayState::Degraded {
@@ -123,35 +126,58 @@ impl ArrayStatus {
         }
     }
 
-    /// Counts the slots that cannot vote again without a refill. Silence is never evidence.
-    fn count_lost_slots(&self, read_quorum: usize, seen: &Observations) -> usize {
+    /// True also if no listed member answers, so that missing answers never make an array lost.
+    pub(crate) fn supports_majority_seal(&self) -> bool {
+        let mut members =
+            self.members.iter().filter(|member| member.has_answered() && !member.report.is_blank).peekable();
+        members.peek().is_none() || members.any(|member| member.report.supports_majority_seal)
+    }
+
+    /// Returns the most unfilled slots with which the array can serve again.
+    pub(crate) fn get_max_losses(&self, geometry: Geometry) -> usize {
+        geometry.slot_count()
+            - if self.supports_majority_seal() { geometry.majority_quorum() } else { geometry.read_quorum() }
+    }
+
+    /// Returns whether the slot's member in the newest record was seen to exit, or was declared dead.
+    pub(crate) fn is_member_dead(&self, SlotStatus { slot, report, .. }: &SlotStatus) -> bool {
+        report.is_blank
+            && !report.may_have_incumbent
+            && report.join_segments.get(usize::from(*slot)) == Some(&self.find_join_segment(*slot))
+    }
+
+    /// Returns whether the slot cannot vote again without a refill from a read quorum. Silence is never evidence.
+    pub(crate) fn is_slot_unfilled(&self, member: &SlotStatus) -> bool {
+        // A paused enclave may have a later record that lists it.
+        let is_vacant = member.pid.is_none()
+            && self.find_newest_member().is_some()
+            && self.find_join_segment(member.slot).is_none();
+        is_vacant || self.is_member_dead(member) || member.report.is_refill_blocked
+    }
+
+    fn count_unfilled_slots(&self, geometry: Geometry, seen: &Observations) -> usize {
         let segment = self.find_newest_member().map_or(0, |member| member.report.segment);
-        let current =
-            || self.members.iter().filter(|member| member.has_answered() && member.report.segment == segment);
-        // With fewer voters in this segment, a later record could have refilled a vacant slot unseen.
-        let is_record_current =
-            current().filter(|member| member.is_voter()).count() + read_quorum > self.members.len();
-        let is_lost = |member: &&SlotStatus| {
-            let (report, slot) = (&member.report, Slot(member.slot));
-            let has_incumbent = report.may_have_incumbent
-                || seen.displaced_slots.contains(slot)
-                || current().any(|peer| peer.report.connected_members.contains(&member.slot));
-            match report.state {
-                _ if is_record_current && self.find_join_segment(member.slot).is_none() => true,
-                MemberState::Refilling if report.is_blank => !has_incumbent,
-                // With every range in place or on its way, it can become a voter without a read quorum.
-                MemberState::Refilling => report.is_refill_blocked,
-                MemberState::Voter | MemberState::Unreachable => false,
-            }
+        let is_unsealed_voter = |member: &&SlotStatus| {
+            member.has_answered()
+                && member.is_voter()
+                && member.report.segment == segment
+                && !member.report.is_sealed
         };
+        // With fewer, a later record could have refilled slots on the silent hosts.
+        let is_record_current =
+            self.members.iter().filter(is_unsealed_voter).count() >= geometry.blocking_quorum();
         // A host has at most as many members as the array can lose.
         let count_free_positions = |host: &String| {
             let known_count = self.members.iter().filter(|member| member.host == *host).count();
-            (self.members.len() - read_quorum).saturating_sub(known_count)
+            geometry.loss_tolerance().saturating_sub(known_count)
         };
         let unseen_count =
             if is_record_current { 0 } else { seen.silent_hosts.iter().map(count_free_positions).sum() };
-        self.members.iter().filter(is_lost).count().saturating_sub(unseen_count)
+        self.members
+            .iter()
+            .filter(|member| self.is_slot_unfilled(member))
+            .count()
+            .saturating_sub(unseen_count)
     }
 
     /// Keeps as voters the largest set in which all reach each other, in both directions. The probes of

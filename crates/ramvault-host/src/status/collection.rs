@@ -55,7 +55,7 @@ impl StatusSources<'_> {
         let layout =
             select_layout(&Vec::from_iter(reports.iter().filter_map(|(_, report)| report.as_ref().ok())));
         let first = ClusterStatus::new(&layout, &reports, &peer_answers);
-        if first.get_state() != ArrayState::Lost {
+        if first.get_state() < ArrayState::Recoverable {
             return first;
         }
         // Hosts answer at different times. Only slots that are unchanged in a second round were down at once.
@@ -63,7 +63,7 @@ impl StatusSources<'_> {
         self.refresh_slots(&mut reports);
         let mut second = ClusterStatus::new(&layout, &reports, &peer_answers);
         for (array, earlier) in second.arrays.iter_mut().zip(&first.arrays) {
-            if array.state == ArrayState::Lost && !is_loss_unchanged(earlier, array) {
+            if array.state >= ArrayState::Recoverable && !is_loss_unchanged(earlier, array) {
                 array.state = ArrayState::Unavailable;
             }
         }
@@ -253,5 +253,5 @@ fn is_loss_unchanged(earlier: &ArrayStatus, later: &ArrayStatus) -> bool {
             .map(|member| (member.slot, member.pid, member.report.is_blank, member.report.refill_progress))
             .collect()
     };
-    earlier.state == ArrayState::Lost && list_joiners(earlier) == list_joiners(later)
+    earlier.state == later.state && list_joiners(earlier) == list_joiners(later)
 }

@@ -1,50 +1,39 @@
-//! Members that this host's candidates wait for, because it has not seen them exit.
-//!
-//! Only an operator can declare one dead. The hosts' own guess is reported, and permits nothing.
+//! The members that this host knows to be dead: it saw them exit, or an operator has declared them dead.
 
 use ramvault_protocol::{NodeKey, PrefillStage};
 
 use super::Supervisor;
-use super::slot::SlotState;
 use crate::SlotId;
 
-#[derive(Clone, Copy)]
-pub(crate) struct AwaitedMember {
-    pub id: SlotId,
-    key: NodeKey,
-    /// A command has named it in the layout, so it may run on a host that the layout no longer lists.
-    pub is_named: bool,
+/// A member that is forgotten is replaced after a prefill, which only takes longer.
+const MAX_DEAD_MEMBER_COUNT: usize = 8;
+
+/// The last dead members of one slot, oldest first.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(super) struct DeadMembers {
+    pub keys: Vec<NodeKey>,
+    /// Those of `keys` whose exit this host saw.
+    pub exited_keys: Vec<NodeKey>,
 }
 
-/// Returns the occupant for which the slot's only enclave waits, unless that enclave has promised its swap.
-/// Until then the swap needs a read quorum, but afterwards a ballot may already be under way.
-fn find_awaited_member(slot: &SlotState) -> Option<AwaitedMember> {
-    let ([enclave], (_, array)) = (&slot.enclaves[..], slot.get_target()?.array.as_ref()?) else {
-        return None;
-    };
-    let index = usize::from(slot.id.slot);
-    let occupancy = enclave.read_last_status(|status| {
-        status.member.prefill.filter(|prefill| prefill.stage < PrefillStage::Promised)?;
-        status.member.record.slots.get(index).copied()
-    })??;
-    let (key, join_segment) = (occupancy.member?.key, occupancy.join_segment.0);
-    let is_named = array.members[index].abandoned_join_segment >= Some(join_segment);
-    Some(AwaitedMember { id: slot.id, key, is_named })
+impl DeadMembers {
+    pub fn record_declaration(&mut self, key: NodeKey) {
+        append_key(&mut self.keys, key);
+    }
+
+    pub fn record_exit(&mut self, key: NodeKey) {
+        append_key(&mut self.keys, key);
+        append_key(&mut self.exited_keys, key);
+    }
+}
+
+fn append_key(keys: &mut Vec<NodeKey>, key: NodeKey) {
+    keys.retain(|other| *other != key);
+    keys.drain(..keys.len().saturating_sub(MAX_DEAD_MEMBER_COUNT - 1));
+    keys.push(key);
 }
 
 impl Supervisor {
-    pub(crate) fn list_awaited_members(&self) -> Vec<AwaitedMember> {
-        self.shared.table.lock().slots.values().filter_map(find_awaited_member).collect()
-    }
-
-    /// Has the candidates for `members`, and no others, report their slots as lost.
-    pub(crate) fn set_missing_members(&self, members: &[AwaitedMember]) {
-        for slot in self.shared.table.lock().slots.values() {
-            let key = members.iter().find(|member| member.id == slot.id).map(|member| member.key);
-            slot.enclaves.iter().for_each(|enclave| enclave.set_missing_member(key));
-        }
-    }
-
     /// Lets the slot's enclave replace the member of `join_segment` before it has filled. Returns false if this
     /// host has no candidate for that occupancy.
     pub(crate) fn declare_dead_member(&self, id: SlotId, join_segment: u64) -> bool {
@@ -62,9 +51,25 @@ impl Supervisor {
                 // Only an enclave without shards can join.
                 enclave.cancel_candidacy();
             }
-            slot.record_dead_member(key);
+            slot.dead_members.record_declaration(key);
             is_declared = true;
         });
         is_declared
     }
+}
+
+#[test]
+fn only_the_last_dead_members_are_kept() {
+    let mut members = DeadMembers::default();
+    let keys = Vec::from_iter((0..2 * MAX_DEAD_MEMBER_COUNT as u8).map(|index| NodeKey([index; 32])));
+    keys.iter().flat_map(|key| [key, key]).for_each(|&key| members.record_exit(key));
+    assert_eq!(members.keys, keys[MAX_DEAD_MEMBER_COUNT..]);
+    assert_eq!(members.exited_keys, members.keys);
+}
+
+#[test]
+fn a_declared_death_is_no_observed_exit() {
+    let mut members = DeadMembers::default();
+    members.record_declaration(NodeKey([1; 32]));
+    assert_eq!((members.keys.len(), members.exited_keys.len()), (1, 0));
 }

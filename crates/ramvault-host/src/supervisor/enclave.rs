@@ -22,9 +22,10 @@ use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
 use ramvault_channel::{Evidence, MinReleaseOrder, ReleaseCertificate};
 use ramvault_enclave::control::{Assignment, EnclaveStatus, Request};
-use ramvault_protocol::{ArrayId, NodeKey, PrefillKind, Role, Slot, SlotSet, Timestamp};
+use ramvault_protocol::{ArrayId, NodeKey, PrefillKind, RecoverOrder, Role, Slot, SlotSet, Timestamp};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
+use super::dead_members::DeadMembers;
 use super::discovery::{EnclaveLabel, FoundEnclave};
 use super::leave_rule::create_cancellation;
 use super::line_reader::LineReader;
@@ -71,9 +72,7 @@ struct State {
     array: Option<Arc<ArrayLayout>>,
     is_assignment_sent: bool,
     /// See [`Assignment::dead_members`].
-    dead_members: Option<Vec<NodeKey>>,
-    /// The key of the last `SetMissingMember`. `None` if an earlier host process may have sent one.
-    missing_member: Option<Option<NodeKey>>,
+    dead_members: Option<DeadMembers>,
     /// The lowest challenge that gets the next `RenewJoinLease`.
     lease_renewal_time: Timestamp,
     is_adopted: bool,
@@ -129,7 +128,6 @@ impl Enclave {
     pub(super) fn boot(&self, certificate: &ReleaseCertificate, is_successor: bool) {
         let mut state = self.state.lock();
         (state.certificate, state.is_successor) = (Some(certificate.clone()), is_successor);
-        state.missing_member = Some(None);
         // A successor dials all its peers, so nobody needs its first port.
         let port = if is_successor { 0 } else { self.listen_address.port() };
         let requests = [
@@ -279,21 +277,23 @@ impl Enclave {
 
     /// Assigns the enclave as soon as it has booted. A later call sends the addresses and `dead_members` that it lacks.
     /// Only a fault test omits `dead_members`, for a clone that replaces any silent member.
-    pub(super) fn set_array(&self, array: &Arc<ArrayLayout>, dead_members: Option<&[NodeKey]>) {
+    pub(super) fn set_array(&self, array: &Arc<ArrayLayout>, dead_members: Option<&DeadMembers>) {
         let mut state = self.state.lock();
         state.array = Some(array.clone());
-        let dead_members = dead_members.map(<[_]>::to_vec);
+        let dead_members = dead_members.cloned();
         if !state.is_assignment_sent {
             state.dead_members = dead_members;
             return self.send_assignment(&mut state);
         }
         let may_join = state.status.as_ref().is_none_or(|(_, status)| status.member.role != Role::Voter);
-        if let Some(keys) = dead_members.filter(|keys| may_join && state.dead_members.as_ref() != Some(keys))
+        if let Some(members) =
+            dead_members.filter(|members| may_join && state.dead_members.as_ref() != Some(members))
         {
+            let DeadMembers { keys, exited_keys } = members.clone();
             let request =
-                Request::SetDeadMembers { keys: keys.clone(), prefill: self.get_prefill_kind(array) };
+                Request::SetDeadMembers { keys, exited_keys, prefill: self.get_prefill_kind(array) };
             state.dead_members =
-                self.send_request(&mut state, RequestKind::Other, &request, &[]).then_some(keys);
+                self.send_request(&mut state, RequestKind::Other, &request, &[]).then_some(members);
         }
         state.sent_addresses.resize(array.members.len(), None);
         for (index, member) in array.members.iter().enumerate() {
@@ -308,14 +308,8 @@ impl Enclave {
         }
     }
 
-    pub(super) fn set_missing_member(&self, key: Option<NodeKey>) {
-        let mut state = self.state.lock();
-        let is_candidate = state.status.as_ref().is_some_and(|(_, status)| status.member.prefill.is_some());
-        if is_candidate && state.missing_member != Some(key) {
-            let is_sent =
-                self.send_request(&mut state, RequestKind::Other, &Request::SetMissingMember(key), &[]);
-            state.missing_member = is_sent.then_some(key);
-        }
+    pub(super) fn request_recovery(&self, order: &RecoverOrder) {
+        self.send_request(&mut self.state.lock(), RequestKind::Other, &Request::Recover(order.clone()), &[]);
     }
 
     /// Makes the enclave exit, unless it votes by then.
@@ -481,7 +475,8 @@ impl Enclave {
             refill_limit: array.member_config.max_refill_rate.is_none().then_some(0),
             incumbent_margin: member.join_margin.unwrap_or(0),
             prefill,
-            dead_members: state.dead_members.clone(),
+            dead_members: state.dead_members.clone().map(|members| members.keys),
+            exited_members: state.dead_members.clone().unwrap_or_default().exited_keys,
             incumbent_join_segment,
             incumbent_address: state.is_successor.then(|| self.listen_address.into()),
             polling_time: Duration::from_micros(array.polling_us),

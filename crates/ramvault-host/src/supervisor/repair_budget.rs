@@ -77,7 +77,6 @@ pub(super) struct RefillProgress {
 impl RefillProgress {
     /// Returns `None` for a voter.
     pub fn from_status(EnclaveStatus { member, peers, .. }: &EnclaveStatus) -> Option<Self> {
-        let connected = peers.as_ref().map(|peers| peers.connected).unwrap_or_default();
         // A successor waits for its share before it asks its sources, and a standby for the member's silence.
         let may_fill = member.prefill.is_some_and(|prefill| {
             prefill.kind == PrefillKind::Successor || prefill.stage > PrefillStage::Waiting
@@ -86,7 +85,7 @@ impl RefillProgress {
             (member.role == Role::Refilling || may_fill) && member.refilled_range_count < member.range_count;
         (member.role != Role::Voter).then(|| Self {
             range_count: member.refilled_range_count,
-            voter_count: needs_ranges.then(|| member.likely_voters.intersection(connected).len()),
+            voter_count: needs_ranges.then(|| member.likely_voters.intersection(peers.connected).len()),
         })
     }
 }

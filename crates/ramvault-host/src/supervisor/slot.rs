@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ramvault_channel::ReleaseCertificate;
-use ramvault_protocol::{ArrayId, NodeKey, Role};
+use ramvault_protocol::{ArrayId, Role};
 
+use super::dead_members::DeadMembers;
 use super::discovery::EnclaveLabel;
 use super::enclave::Enclave;
 use super::leave::LeaveCause;
@@ -24,8 +25,6 @@ const IMMEDIATE_RESTART_COUNT: u32 = 3;
 const MAX_EARLY_EXIT_COUNT: u32 = 8;
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(5);
-/// A member that is forgotten is replaced after a prefill, which only takes longer.
-const MAX_DEAD_MEMBER_COUNT: usize = 8;
 
 fn compute_backoff(crash_count: u32) -> Duration {
     match crash_count.checked_sub(IMMEDIATE_RESTART_COUNT + 1) {
@@ -101,8 +100,7 @@ pub(super) struct SlotState {
     /// The earliest time of the next start.
     pub start_time: Instant,
     pub start_count: u64,
-    /// The keys of the slot's last enclaves that are known to have exited, oldest first.
-    pub dead_members: Vec<NodeKey>,
+    pub dead_members: DeadMembers,
     /// Set only by fault tests, until the next target: as on a hostile host, its enclaves replace any silent member.
     pub omits_dead_members: bool,
     /// Consecutive crashes, and the cause of the last.
@@ -127,7 +125,7 @@ impl SlotState {
             replacement_method: ReplacementMethod::default(),
             start_time: Instant::now(),
             start_count: 0,
-            dead_members: Vec::new(),
+            dead_members: DeadMembers::default(),
             omits_dead_members: false,
             crash_count: 0,
             crash_cause: String::new(),
@@ -154,12 +152,6 @@ impl SlotState {
         self.omits_dead_members = false;
         self.intent = Intent::Run(Target { certificate: certificate.clone(), label, array });
         self.reserve_port();
-    }
-
-    pub fn record_dead_member(&mut self, key: NodeKey) {
-        self.dead_members.retain(|other| *other != key);
-        self.dead_members.drain(..self.dead_members.len().saturating_sub(MAX_DEAD_MEMBER_COUNT - 1));
-        self.dead_members.push(key);
     }
 
     /// If the port is taken, the enclave fails to listen, and is restarted with backoff.
@@ -208,7 +200,7 @@ impl SlotState {
         if self.early_exit_count > MAX_EARLY_EXIT_COUNT && self.get_target().is_some_and(Target::has_standbys)
         {
             // Each `Join` would begin a new occupancy, for which a standby must start over.
-            self.dead_members.clear();
+            self.dead_members = DeadMembers::default();
         }
         // A kill from outside says nothing about the next start, however often it happens.
         let crash_status = status.filter(|status| status.signal() != Some(libc::SIGKILL));
@@ -242,15 +234,6 @@ impl SlotState {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn only_the_last_dead_members_are_kept() {
-        let address = ([127, 0, 0, 1], 1).into();
-        let mut slot = SlotState::new(SlotId { array: 0, slot: 0 }, address, address);
-        let keys = Vec::from_iter((0..2 * MAX_DEAD_MEMBER_COUNT as u8).map(|index| NodeKey([index; 32])));
-        keys.iter().flat_map(|key| [key, key]).for_each(|&key| slot.record_dead_member(key));
-        assert_eq!(slot.dead_members, keys[MAX_DEAD_MEMBER_COUNT..]);
-    }
 
     #[test]
     fn only_a_kill_is_blamed_on_the_oom_killer() {

@@ -53,7 +53,7 @@ impl StandbyPorts {
 }
 
 fn get_stage(status: &EnclaveStatus, read_quorum: usize) -> Stage {
-    let connected_count = status.peers.as_ref().map_or(0, |peers| peers.connected.len());
+    let connected_count = status.peers.connected.len();
     match (status.member.role, status.member.prefill) {
         (Role::Voter, _) => Stage::Voter,
         (Role::Refilling, _) => Stage::Refilling,

@@ -167,7 +167,7 @@ impl SlotTable {
         let is_planned =
             self.slots.get(&id).is_some_and(|slot| self.get_pending_leave(slot, enclave).is_some());
         let Some(slot) = self.slots.get_mut(&id) else { return };
-        enclave.get_key().into_iter().for_each(|key| slot.record_dead_member(key));
+        enclave.get_key().into_iter().for_each(|key| slot.dead_members.record_exit(key));
         let Some(index) = slot.enclaves.iter().position(|other| Arc::ptr_eq(other, enclave)) else { return };
         slot.enclaves.remove(index);
         slot.reserve_port();

@@ -31,6 +31,10 @@ fn an_array_whose_joiners_cannot_finish_their_refill_is_lost() {
         })
     });
     fixture.get_enclave(HOME, 3).unwrap().kill();
+    wait_until("status shows the fourth loss", || {
+        fixture.cluster().get_status().get_state() == ArrayState::Recoverable
+    });
+    (4..7).for_each(|slot| fixture.get_enclave(HOME, slot).unwrap().kill());
     wait_until("status shows the loss", || fixture.cluster().get_status().get_state() == ArrayState::Lost);
     wait_until("the signer sees the loss", || matches!(volume.read(1).wait(), Err(Error::Lost { .. })));
     wait_until("a new signer sees the loss", || {

@@ -61,6 +61,12 @@ fn corrupt_stable_sector(cluster: &TestCluster) {
     memory.write_cell(SectorIndex(8), &cell).unwrap();
 }
 
+fn assert_recovery(cluster: &TestCluster) {
+    assert!(cluster.wait_for_reports().arrays[0].state > ArrayState::Degraded);
+    assert_success(cluster.run(&["recover", "--all", "--yes", "--timeout-seconds=120"]));
+    cluster.wait_until_healthy();
+}
+
 fn send_signals(pids: &[u32], signal: Signal) {
     pids.iter().for_each(|&pid| send_signal(pid, signal));
 }
@@ -101,7 +107,7 @@ fn a_standby_that_sees_too_few_voters_removes_no_paused_member() {
 }
 
 #[test]
-fn a_fourth_loss_while_a_rebooted_host_fills_is_reported() {
+fn a_fourth_loss_while_a_rebooted_host_fills_is_recovered() {
     let (cluster, mut hosts) = start_deployment(5, &[SLOW_REFILL]);
     let slots = list_slots(&cluster, "h0");
     hosts[0].kill();
@@ -112,15 +118,12 @@ fn a_fourth_loss_while_a_rebooted_host_fills_is_reported() {
     });
     hosts[1].kill();
     hosts[1].start();
-    wait_until("the array is lost", || cluster.get_status().get_state() == ArrayState::Lost);
-    wait_until("a signer learns of the loss", || {
-        matches!(cluster.attach_with_options(Default::default()), Err(ramvault::Error::Lost { .. }))
-    });
+    assert_recovery(&cluster);
 }
 
 /// Its swap needs the promises of 10 voters, like any other replacement.
 #[test]
-fn a_fourth_loss_beside_a_filled_successor_is_reported() {
+fn a_fourth_loss_beside_a_filled_successor_is_recovered() {
     let (cluster, _hosts) = start_deployment(7, &["--standbys=0", SLOW_REFILL]);
     let pids = Vec::from_iter((0..13).map(|slot| cluster.get_pid(0, slot)));
     let (moved_slots, other_slots) =
@@ -139,10 +142,7 @@ fn a_fourth_loss_beside_a_filled_successor_is_reported() {
     });
     send_signals(&lost_pids, Signal::STOP);
     send_signals(&lost_pids, Signal::KILL);
-    wait_until("the array is lost", || cluster.get_status().get_state() == ArrayState::Lost);
-    wait_until("a signer learns of the loss", || {
-        matches!(cluster.attach_with_options(Default::default()), Err(ramvault::Error::Lost { .. }))
-    });
+    assert_recovery(&cluster);
 }
 
 /// Creates a volume whose build lacks the feature that the string `name` stands for.
@@ -167,13 +167,15 @@ pub fn start_deployment_without(
 
 /// After the power loss, each candidate knows only the first record, whose occupancy the `move` has named.
 #[test]
-fn a_power_loss_after_a_move_of_every_slot_is_reported() {
+fn a_power_loss_after_a_move_of_every_slot_can_be_declared() {
     let (cluster, mut hosts) = start_deployment(6, &["--standbys=0"]);
     for name in ["h0", "h1", "h2", "h3", "h4", "h5"] {
         assert_success(cluster.run(&["move", "--from", name, "--margin=2"]));
     }
     hosts.iter_mut().for_each(TestHost::kill);
     hosts.iter_mut().for_each(TestHost::start);
+    assert_eq!(cluster.wait_for_reports().get_state(), ArrayState::Unavailable);
+    assert_success(cluster.run(&["declare-dead", "--array=1", "--slots=0,1,2,3,4,5,6,7,8,9,10,11,12"]));
     wait_until("the array is lost", || cluster.get_status().get_state() == ArrayState::Lost);
     wait_until("a signer learns of the loss", || {
         matches!(cluster.attach_with_options(Default::default()), Err(ramvault::Error::Lost { .. }))

@@ -145,7 +145,7 @@ fn a_standby_takes_the_slot_of_a_paused_candidate_without_a_successor() {
     let (cluster, mut hosts) = start_deployment(7, &["--grace-seconds=2", "--refill-seconds=10"]);
     limit_memory(&hosts[6]);
     let pid = pause_candidate(&cluster, &mut hosts[6]);
-    assert!(cluster.wait_until_healthy().iter_members().all(|member| member.host != "h6"));
+    assert!(cluster.wait_until_healthy().arrays[0].members.iter().all(|member| member.host != "h6"));
     assert!(is_running(pid));
 }
 

@@ -158,11 +158,12 @@ impl Usage {
         }
     }
 
-    /// Returns whether the cache array has a read quorum of members without a report that `is_proof`.
+    /// Returns whether the cache array has a majority of members without a report that `is_proof`. Those could
+    /// have replaced the others, and serve a signer.
     fn has_unproven_quorum(&self, volume: &VolumeIdentity, is_proof: fn(&MemberReport) -> bool) -> bool {
         volume.arrays.iter().zip(&self.0).filter(|(array, _)| array.is_cache).any(|(array, reports)| {
             let unproven = reports.iter().filter(|report| !report.as_ref().is_some_and(is_proof));
-            unproven.count() >= array.genesis.geometry.read_quorum()
+            unproven.count() >= array.genesis.geometry.majority_quorum()
         })
     }
 
@@ -246,7 +247,7 @@ mod tests {
         let is_permitted = |reports: &[&MemberReport]| {
             create_usage(reports).check_no_migration(&volume, &directory, || bail!("timeout")).is_ok()
         };
-        assert!(!is_permitted(&[&blank, &blank, &blank, &voter]) && !is_permitted(&[&sealed; 4]));
-        assert!(is_permitted(&[&voter; 4]) && is_permitted(&[&blank; 13]));
+        assert!(!is_permitted(&[&blank, &blank, &blank, &voter]) && !is_permitted(&[&sealed; 7]));
+        assert!(!is_permitted(&[&voter; 6]) && is_permitted(&[&voter; 7]) && is_permitted(&[&blank; 13]));
     }
 }

@@ -68,8 +68,8 @@ pub(super) struct Health {
     probe_ports: Mutex<Vec<(u64, ProbePorts)>>,
     /// The last role and refilled range count of each slot's process.
     progress: Mutex<BTreeMap<SlotId, (u32, Role, u32)>>,
-    /// The arrays whose loss has been logged.
-    lost_arrays: Mutex<BTreeSet<usize>>,
+    /// The arrays that have been logged as recoverable or lost.
+    lost_arrays: Mutex<BTreeMap<usize, ArrayState>>,
     next_loss_check: Mutex<Option<Instant>>,
 }
 
@@ -125,7 +125,9 @@ impl OwnHost for Service {
         let Some(layout) = self.get_layout() else { return Vec::new() };
         let deadline = Instant::now() + SURVEY_TIMEOUT;
         let get_view = |enclave: &Enclave| {
-            enclave.get_status(deadline.saturating_duration_since(Instant::now()).min(ENCLAVE_TIMEOUT))?.peers
+            enclave
+                .get_status(deadline.saturating_duration_since(Instant::now()).min(ENCLAVE_TIMEOUT))
+                .map(|status| status.peers)
         };
         let start_survey = |id: SlotId| {
             let asked: SlotSet =
@@ -247,9 +249,17 @@ impl Service {
         self.health.has_fault.store(!is_healthy(&status), Ordering::Relaxed);
         let mut lost_arrays = self.health.lost_arrays.lock();
         for (array, array_status) in status.arrays.iter().enumerate() {
-            if array_status.state == ArrayState::Lost && lost_arrays.insert(array) {
+            if array_status.state >= ArrayState::Recoverable
+                && lost_arrays.insert(array, array_status.state) != Some(array_status.state)
+            {
                 let (voter_count, role) = (array_status.count_voters(), array_status.role.to_string());
-                tracing::error!(array, role, voter_count, "array lost: too few voters remain for a refill");
+                tracing::error!(
+                    array,
+                    role,
+                    voter_count,
+                    "array {}: too few voters remain for a refill",
+                    array_status.state
+                );
             }
         }
         status
@@ -272,7 +282,8 @@ impl Service {
             if member.role == Role::Voter && progress.contains_key(&id) {
                 lost_arrays.remove(&id.array);
             }
-            is_stalled |= progress.insert(id, current) == Some(current) && !lost_arrays.contains(&id.array);
+            is_stalled |= progress.insert(id, current) == Some(current)
+                && lost_arrays.get(&id.array) != Some(&ArrayState::Lost);
         }
         let (mut next_check, start_time) = (self.health.next_loss_check.lock(), Instant::now());
         if is_stalled && next_check.is_none_or(|time| time <= start_time) {

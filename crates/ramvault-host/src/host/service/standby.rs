@@ -23,7 +23,7 @@ use crate::standby::{
     find_current_occupancy,
 };
 use crate::status::STATUS_TIMEOUT;
-use crate::supervisor::{AwaitedMember, HungEnclave};
+use crate::supervisor::HungEnclave;
 use crate::{Layout, SlotId, SlotStatus, StandbyLayout};
 
 /// A death is noticed at most this fraction of the grace period late, within `ROUND_INTERVALS`.
@@ -167,17 +167,10 @@ impl Service {
     fn run_round(&self, layout: &Arc<Layout>, start_time: Instant) {
         let mut watch = self.standbys.watch.lock();
         watch.expect_reboot(std::mem::take(&mut *self.standbys.rebooting_slots.lock()));
-        // Read before the heartbeats, which then show whether these members still run anywhere.
-        let awaited = self.supervisor.list_awaited_members();
         let hung_enclaves = self.supervisor.list_hung_enclaves();
-        let (mut heartbeats, is_complete) =
-            self.collect_heartbeats(layout, &awaited, !hung_enclaves.is_empty());
+        let mut heartbeats = self.collect_heartbeats(layout, !hung_enclaves.is_empty());
         let host_name = self.config.name.as_str();
         let round = Round { layout, host_name, heartbeats: &heartbeats };
-        let is_missing = |member: &&AwaitedMember| {
-            layout.has_slot(member.id) && round.is_member_lost(member.id) && (is_complete || !member.is_named)
-        };
-        self.supervisor.set_missing_members(&Vec::from_iter(awaited.iter().filter(is_missing).copied()));
         for array in self.supervisor.list_outdated_arrays() {
             if let Some(min_release) = round.find_min_release(array) {
                 self.supervisor.kill_retired_enclaves(layout.arrays[array].genesis.compute_id(), min_release);
@@ -289,33 +282,23 @@ impl Service {
         }
     }
 
-    /// Asks the hosts of the arrays in which this host has a standby or an outdated enclave, and those that may run
-    /// one of `awaited`. With `has_hung_enclave` it asks all, because any may run that slot's voter.
-    /// Also returns whether all have answered.
-    fn collect_heartbeats(
-        &self,
-        layout: &Layout,
-        awaited: &[AwaitedMember],
-        has_hung_enclave: bool,
-    ) -> (BTreeMap<String, Heartbeat>, bool) {
+    /// Asks the hosts of the arrays in which this host has a standby or an outdated enclave. With `has_hung_enclave` it
+    /// asks all, because any may run that slot's voter.
+    fn collect_heartbeats(&self, layout: &Layout, has_hung_enclave: bool) -> BTreeMap<String, Heartbeat> {
         let own_standbys = layout.iter_standbys().filter(|(_, standby)| standby.host == self.config.name);
-        let indexes =
-            own_standbys.map(|(array, _)| array).chain(awaited.iter().map(|member| member.id.array));
-        let needs_all_hosts = has_hung_enclave || awaited.iter().any(|member| member.is_named);
-        let indexes = indexes.chain(self.supervisor.list_outdated_arrays());
+        let indexes = own_standbys.map(|(array, _)| array).chain(self.supervisor.list_outdated_arrays());
         let arrays = indexes.filter_map(|index| layout.arrays.get(index));
         let names: BTreeSet<_> = arrays.flat_map(|array| array.iter_hosts()).collect();
-        if names.is_empty() && !needs_all_hosts {
+        if names.is_empty() && !has_hung_enclave {
             return Default::default();
         }
         let mut clients = self.create_peer_clients();
-        clients.retain(|client| needs_all_hosts || names.contains(client.host.name.as_str()));
+        clients.retain(|client| has_hung_enclave || names.contains(client.host.name.as_str()));
         let results = query_hosts(clients, PEER_TIMEOUT, |client| {
             Ok((client.host.name.clone(), client.send_request(Request::GetHeartbeat)?))
         });
-        let is_complete = results.iter().all(Result::is_ok);
         let own_heartbeat = (self.config.name.clone(), self.create_heartbeat());
-        (results.into_iter().flatten().chain([own_heartbeat]).collect(), is_complete)
+        results.into_iter().flatten().chain([own_heartbeat]).collect()
     }
 
     /// Returns those of `slots` whose member answers a peer and is not stalled. One host per array asks.

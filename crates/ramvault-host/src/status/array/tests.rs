@@ -7,6 +7,7 @@ fn create_members() -> Vec<SlotStatus> {
         report: MemberReport {
             state: MemberState::Voter,
             refill_progress: 1.0,
+            supports_majority_seal: true,
             join_segments: vec![Some(0); 13],
             ..Default::default()
         },
@@ -26,7 +27,7 @@ fn restart_blank(member: &mut SlotStatus) {
 }
 
 fn derive_status(members: &[SlotStatus], seen: &Observations) -> ArrayStatus {
-    ArrayStatus::new(ArrayRole::Home, 10, members.to_vec(), seen)
+    ArrayStatus::new(ArrayRole::Home, Geometry::STANDARD, members.to_vec(), seen)
 }
 
 fn derive_state(members: &[SlotStatus]) -> (ArrayState, i32) {
@@ -99,7 +100,7 @@ fn a_peer_answer_counts_only_for_the_newest_occupant() {
 }
 
 #[test]
-fn the_fourth_slot_that_needs_a_refill_loses_the_array() {
+fn the_fourth_slot_that_needs_a_refill_makes_the_array_recoverable() {
     let mut members = create_members();
     members[..3].iter_mut().for_each(restart_blank);
     members[3].report = MemberReport::default();
@@ -109,61 +110,58 @@ fn the_fourth_slot_that_needs_a_refill_loses_the_array() {
         .iter_mut()
         .filter(|member| member.has_answered())
         .for_each(|member| member.report.join_segments[3] = None);
-    assert_eq!(derive_state(&vacated).0, ArrayState::Lost);
+    assert_eq!(derive_state(&vacated).0, ArrayState::Recoverable);
 
     members[3].report = MemberReport { state: MemberState::Refilling, ..members[4].report.clone() };
     assert_eq!(derive_state(&members).0, ArrayState::Unavailable);
     members[3].report.is_refill_blocked = true;
-    assert_eq!(derive_state(&members).0, ArrayState::Lost);
+    assert_eq!(derive_state(&members).0, ArrayState::Recoverable);
 }
 
 #[test]
-fn a_blank_enclave_beside_a_known_incumbent_is_no_loss() {
+fn the_seventh_exit_loses_an_array_and_the_fourth_one_of_release_0_3() {
+    use ArrayState::{Lost, Recoverable};
+    for (exit_count, supports_majority_seal, expected) in
+        [(6, true, Recoverable), (7, true, Lost), (4, false, Lost)]
+    {
+        let mut members = create_members();
+        members.iter_mut().for_each(|member| member.report.supports_majority_seal = supports_majority_seal);
+        members[..exit_count].iter_mut().for_each(restart_blank);
+        assert_eq!(derive_state(&members).0, expected);
+    }
+}
+
+#[test]
+fn the_exit_of_an_earlier_occupant_is_no_loss() {
     let mut members = create_members();
     members[..4].iter_mut().for_each(restart_blank);
-    assert_eq!(derive_state(&members).0, ArrayState::Lost);
-    let displaced = Observations { displaced_slots: SlotSet::from_iter([Slot(0)]), ..Default::default() };
-    assert_eq!(derive_status(&members, &displaced).state, ArrayState::Unavailable);
-    let mut abandoned = members.clone();
-    abandoned[0].report.may_have_incumbent = true;
-    assert_eq!(derive_state(&abandoned).0, ArrayState::Unavailable);
-    members[12].report.connected_members = vec![0];
+    assert_eq!(derive_state(&members).0, ArrayState::Recoverable);
+    for member in &mut members[4..] {
+        (member.report.segment, member.report.join_segments[0]) = (1, Some(1));
+    }
     assert_eq!(derive_state(&members).0, ArrayState::Unavailable);
 }
 
 #[test]
 fn blank_enclaves_are_no_loss_while_silent_hosts_may_have_healed_their_slots() {
     let mut members = create_members();
-    members[..4].iter_mut().for_each(restart_blank);
-    members[4..].iter_mut().for_each(|member| member.report = MemberReport::default());
+    members[..7].iter_mut().for_each(restart_blank);
+    members[7..].iter_mut().for_each(|member| member.report = MemberReport::default());
     let derive_with_silent_hosts = |members: &[SlotStatus], first_host: u8| {
         let silent_hosts = (first_host..13).map(|host| host.to_string()).collect();
         derive_status(members, &Observations { silent_hosts, ..Default::default() }).state
     };
-    assert_eq!(derive_with_silent_hosts(&members, 4), ArrayState::Unavailable);
+    assert_eq!(derive_with_silent_hosts(&members, 7), ArrayState::Unavailable);
 
-    // Four voters show that no later record exists.
-    members[4..8].clone_from_slice(&create_members()[4..8]);
-    assert_eq!(derive_with_silent_hosts(&members, 8), ArrayState::Lost);
+    // Only seven unsealed voters show that no later record exists.
+    members[4..11].clone_from_slice(&create_members()[4..11]);
+    assert_eq!(derive_with_silent_hosts(&members, 11), ArrayState::Recoverable);
+    members[4].report.is_sealed = true;
+    assert_eq!(derive_with_silent_hosts(&members, 11), ArrayState::Unavailable);
     // Three hosts cannot run ten voters.
     members[..10].clone_from_slice(&create_members()[..10]);
     members[..10].iter_mut().for_each(restart_blank);
     assert_eq!(derive_with_silent_hosts(&members, 10), ArrayState::Lost);
-}
-
-/// Open: a reboot gives the same answers (`journal/bugs/replacement-machines-reported-a-loss.md`).
-#[test]
-#[should_panic(expected = "an intact array is reported as lost")]
-fn new_machines_at_the_addresses_of_cut_off_members_are_no_loss() {
-    let members = create_members();
-    assert_eq!(derive_state(&members).0, ArrayState::Healthy);
-    // Slots 0 to 3 still vote behind a partition. The new hosts have seen no exit, and know of no incumbent.
-    let mut answers = members.clone();
-    answers[..4].iter_mut().for_each(restart_blank);
-    for answer in &mut answers[4..] {
-        answer.report.connected_members = (4..13).filter(|&slot| slot != answer.slot).collect();
-    }
-    assert_ne!(derive_state(&answers).0, ArrayState::Lost, "an intact array is reported as lost");
 }
 
 #[test]

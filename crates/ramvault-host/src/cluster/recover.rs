@@ -1,0 +1,248 @@
+//! The operator's permission for a majority seal (`journal/recover-command.md`).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use ramvault_protocol::{PrefillKind, RecoverOrder};
+
+use super::dead_members::check_no_enclave;
+use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
+use crate::control::{Access, ChangeRequest, Request, query_hosts};
+use crate::status::Presence;
+use crate::supervisor::VoterChallenge;
+use crate::{ArrayRole, ArrayState, ArrayStatus, ClusterStatus, Layout, SlotId, SlotStatus};
+
+/// An enclave that has just started may be a paused member until it has answered its host.
+const PLAN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What [`Cluster::recover_arrays`] will do. The operator confirms it first.
+pub struct RecoveryPlan {
+    pub arrays: BTreeMap<usize, ArrayRecovery>,
+    /// The new host of each slot whose own host can start no enclave.
+    pub targets: BTreeMap<SlotId, String>,
+}
+
+pub struct ArrayRecovery {
+    pub role: ArrayRole,
+    pub voter_count: usize,
+    pub dead_members: Vec<DeadMember>,
+}
+
+/// A member that the seal removes.
+pub struct DeadMember {
+    pub slot: u8,
+    /// The hosts on which it may still run. Empty if it was seen to exit or was declared dead.
+    pub possible_hosts: Vec<String>,
+    join_segment: u64,
+}
+
+impl Cluster {
+    /// Plans for `array`, or else for every array without a read quorum. It changes nothing.
+    /// Also returns why each array that the plan omits cannot be recovered.
+    pub fn plan_recovery(&self, array: Option<usize>) -> Result<(RecoveryPlan, Vec<String>)> {
+        self.hosts.keyring.select_key(Access::Change)?;
+        let (start, array_count) = (Instant::now(), self.get_layout().arrays.len());
+        if let Some(index) = array {
+            ensure!(
+                index < array_count,
+                "the volume has no array {index}; expected 0 to {}",
+                array_count - 1
+            );
+        }
+        loop {
+            let mut status = self.get_status();
+            status.check_releases()?;
+            let (answers, mut layout) =
+                (self.collect_slot_answers(&status)?, Layout::clone(&self.get_layout()));
+            self.check_standby_hosts(&layout, &status)?;
+            let (mut plan, mut refusals) =
+                (RecoveryPlan { arrays: BTreeMap::new(), targets: BTreeMap::new() }, Vec::new());
+            for index in array.map_or(0..array_count, |index| index..index + 1) {
+                if status.arrays[index].state <= ArrayState::Degraded {
+                    continue;
+                }
+                let result = plan_array(&layout, &status, &answers, index).and_then(|recovery| {
+                    plan.targets.extend(self.place_joiners(&mut layout, &mut status, index)?);
+                    plan.arrays.insert(index, recovery);
+                    Ok(())
+                });
+                refusals.extend(result.err().map(|error| format!("cannot recover array {index}: {error:#}")));
+            }
+            if refusals.is_empty() || start.elapsed() >= PLAN_TIMEOUT {
+                return Ok((plan, refusals));
+            }
+        }
+    }
+
+    /// Returns the status in which every array of `plan` has a read quorum. Running it again continues.
+    pub fn recover_arrays(
+        &self,
+        plan: &RecoveryPlan,
+        timeout: Duration,
+        progress: Progress,
+    ) -> Result<ClusterStatus> {
+        if !plan.targets.is_empty() {
+            progress("starting enclaves", 0, plan.targets.len() as u64);
+            self.start_joiners(plan)?;
+        }
+        let start = Instant::now();
+        loop {
+            let status = self.get_status();
+            let pending = Vec::from_iter(
+                plan.arrays.keys().filter(|&&index| status.arrays[index].state > ArrayState::Degraded),
+            );
+            if pending.is_empty() {
+                return Ok(status);
+            }
+            ensure!(
+                start.elapsed() < timeout,
+                "arrays {pending:?} have too few voters after {timeout:?}; see `ramvault status`, and run the command again"
+            );
+            let percent =
+                plan.arrays.keys().map(|&index| compute_refill_percent(&status.arrays[index])).sum();
+            progress(
+                if percent == 0 { "sealing" } else { "refilling" },
+                percent,
+                100 * plan.arrays.len() as u64,
+            );
+            self.send_orders(plan, &status);
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Gives other hosts as many of the array's slots without an enclave as fit, in `layout` and `status` too.
+    /// Fails if the array would stay below a read quorum, because the seal would then destroy shards for nothing.
+    fn place_joiners(
+        &self,
+        layout: &mut Layout,
+        status: &mut ClusterStatus,
+        index: usize,
+    ) -> Result<BTreeMap<SlotId, String>> {
+        let lacks_host = |member: &&SlotStatus| {
+            !member.holds_slot() && (!is_reachable(status, &member.host) || is_drained(status, &member.host))
+        };
+        let slots =
+            Vec::from_iter(status.arrays[index].members.iter().filter(lacks_host).map(SlotStatus::get_id));
+        let (mut targets, mut errors) = (BTreeMap::new(), Vec::new());
+        for id in slots {
+            match self.place_slots(layout, status, &layout.get_member(id).host, &[id], &[]) {
+                Ok(target) => {
+                    layout.get_member_mut(id).host = target[&id].clone();
+                    status.arrays[index].slot_hosts.add_host(id.slot, &target[&id], Presence::Member);
+                    targets.extend(target);
+                }
+                Err(error) => errors.push(error),
+            }
+        }
+        ensure!(
+            errors.len() <= layout.arrays[index].genesis.geometry.loss_tolerance(),
+            "{} of its slots would have no enclave; start their hosts, or add hosts to hosts.toml: {:#}",
+            errors.len(),
+            errors[0]
+        );
+        Ok(targets)
+    }
+
+    fn start_joiners(&self, plan: &RecoveryPlan) -> Result<()> {
+        let _lock = self.hosts.lock_directory()?;
+        let (status, base) = (self.settle_layout()?, self.get_layout());
+        self.distribute_builds(&base, &status, |host| plan.targets.values().any(|name| *name == host.name))?;
+        self.publish_layout(base.clone(), &status);
+        let mut layout = Layout::clone(&base);
+        for (&id, name) in &plan.targets {
+            let array = &status.arrays[id.array];
+            let current = &array.members[usize::from(id.slot)];
+            // Since the plan, the slot's host may have returned, or a standby may have taken the slot.
+            if current.pid.is_none() && !current.holds_slot() {
+                let (client, member) =
+                    (self.hosts.create_client(self.deployment().get_host(name)?), layout.get_member_mut(id));
+                (member.host, member.address) =
+                    (name.clone(), client.send_request(Request::ReserveSlot { slot: id })?);
+                member.abandoned_join_segment = array.find_join_segment(id.slot);
+                (member.join_margin, member.prefill) = (None, Some(PrefillKind::Successor));
+            }
+        }
+        if layout.has_same_plan(&base) { Ok(()) } else { self.commit_layout(&base, layout, &status) }
+    }
+
+    /// One voter per array suffices, and the caller repeats this, so a host may fail.
+    fn send_orders(&self, plan: &RecoveryPlan, status: &ClusterStatus) {
+        let clients = self.hosts.create_clients(|host| is_reachable(status, &host.name));
+        let arrays = BTreeSet::from_iter(
+            plan.arrays.keys().copied().filter(|&index| status.arrays[index].state > ArrayState::Degraded),
+        );
+        let request = ChangeRequest::GetVoterChallenges { arrays: arrays.clone() };
+        let answers = query_hosts(clients.clone(), STATUS_TIMEOUT, move |client| {
+            client.send_request::<Vec<VoterChallenge>>(Request::Change(request.clone()))
+        });
+        let voters = Vec::from_iter(answers.into_iter().flatten().flatten());
+        let layout = self.get_layout();
+        let orders =
+            arrays.iter().filter_map(|&index| create_order(&layout, index, &plan.arrays[&index], &voters));
+        let request = ChangeRequest::Recover { orders: orders.collect() };
+        query_hosts(clients, STATUS_TIMEOUT, move |client| {
+            client.send_request::<()>(Request::Change(request.clone()))
+        });
+    }
+}
+
+fn plan_array(
+    layout: &Layout,
+    status: &ClusterStatus,
+    answers: &[SlotStatus],
+    index: usize,
+) -> Result<ArrayRecovery> {
+    let array = &status.arrays[index];
+    let (voter_count, majority) =
+        (array.count_voters(), layout.arrays[index].genesis.geometry.majority_quorum());
+    ensure!(
+        voter_count >= majority,
+        "only {voter_count} voters reach each other, and only {majority} can prove which versions are the latest"
+    );
+    ensure!(array.supports_majority_seal(), ramvault_protocol::RecoverError::Unsupported);
+    let mut dead_members = Vec::new();
+    for member in array.members.iter().filter(|member| !member.holds_slot()) {
+        let Some(join_segment) = array.find_join_segment(member.slot) else { continue };
+        check_no_enclave(member, answers).context("resume or reconnect each live member, or end it")?;
+        let possible_hosts = status.hosts.iter().map(|host| host.name.clone()).filter(|name| {
+            !array.is_member_dead(member)
+                && array.slot_hosts.list_slots(|host| host == name).contains(&member.slot)
+        });
+        dead_members.push(DeadMember {
+            slot: member.slot,
+            possible_hosts: possible_hosts.collect(),
+            join_segment,
+        });
+    }
+    Ok(ArrayRecovery { role: array.role, voter_count, dead_members })
+}
+
+/// Names only the occupancies that the operator has confirmed, however the record has changed since.
+fn create_order(
+    layout: &Layout,
+    index: usize,
+    recovery: &ArrayRecovery,
+    voters: &[VoterChallenge],
+) -> Option<RecoverOrder> {
+    let array_id = layout.arrays[index].genesis.compute_id();
+    let voters = voters.iter().filter(|voter| voter.array_id == array_id);
+    let record = &voters.clone().max_by_key(|voter| voter.record.segment)?.record;
+    let find_key = |dead: &DeadMember| {
+        let occupancy = record.slots.get(usize::from(dead.slot))?;
+        (occupancy.join_segment.0 == dead.join_segment).then_some(occupancy.member?.key)
+    };
+    Some(RecoverOrder {
+        array_id,
+        segment: record.segment,
+        dead_keys: recovery.dead_members.iter().filter_map(find_key).collect(),
+        challenges: voters.map(|voter| (voter.key, voter.clock)).collect(),
+    })
+}
+
+/// Goes by the slowest joiner.
+fn compute_refill_percent(array: &ArrayStatus) -> u64 {
+    let joiners = array.members.iter().filter(|member| member.holds_slot() && !member.is_voter());
+    let percent = joiners.map(|member| (member.report.refill_progress * 100.0) as u64).min();
+    if array.state <= ArrayState::Degraded { 100 } else { percent.unwrap_or(0) }
+}
