@@ -1,4 +1,4 @@
-# New machines at the addresses of cut-off ones report a loss (open)
+# New machines at the addresses of cut-off ones report a loss
 
 **Found by** a model's review of `down`, and by a model tester of volumes on real processes.
 
@@ -18,8 +18,8 @@ A rule therefore either reports a loss that is not permanent, or never reports o
 | Count only observed or declared exits | The same for every reboot |
 | Have a cut-off member erase itself after a timeout | That makes the answer true by losing the data in any long partition |
 
-## What limits the harm
+## Fix
 
-[`down`](down-trusted-an-assumed-loss.md) refuses in this state, and [`upgrade`](upgrade-made-a-false-loss-real.md) leaves that array's `min_release`. The runbook says to check first that the old machines are down.
+The second rejected rule was right. Its cost was that a loss by reboots blocked every attach without a cache array, and that mode is [deleted](../deleted-modes.md). A slot now counts only if its member was seen to exit or was declared dead. Both histories report `unavailable`, and the operator, who can look at the machines, decides with [`recover`](../recover-command.md).
 
-**Test.** `new_machines_at_the_addresses_of_cut_off_members_are_no_loss` is expected to fail.
+**Test.** `reboots_are_no_loss_and_one_recover_ends_them`.
