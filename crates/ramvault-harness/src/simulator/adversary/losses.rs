@@ -139,7 +139,10 @@ impl Adversary {
                 && self.losses.get_kind(cluster, other).is_some_and(|kind| kind != LossKind::Reboot)
         }));
         if self.losses.standbys.contains(&node) {
-            cluster.set_dead_members(node, &members, PrefillKind::Standby);
+            // Each call restarts the standby's wait for its swap.
+            if cluster.get_member(node).may_have_live_incumbent() {
+                cluster.set_dead_members(node, &members, PrefillKind::Standby);
+            }
             if cluster.get_member(node).role() == Role::Prefilling
                 && !cluster.get_member(node).may_have_live_incumbent()
             {
