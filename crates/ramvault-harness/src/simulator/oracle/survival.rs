@@ -45,6 +45,10 @@ impl ArrayOracle {
         self.lost_sectors.contains(&sector) || self.survival.corrupted_sectors.contains(&sector)
     }
 
+    pub(super) fn is_undecodable(&self, sector: SectorIndex, version: Version) -> bool {
+        self.survival.undecodable_writes.contains(&(sector, version))
+    }
+
     /// Returns the values that losses have made undecodable.
     pub fn iter_undecodable_plaintexts(&self) -> impl Iterator<Item = &Plaintext> {
         let writes = self.survival.undecodable_writes.iter();
@@ -63,7 +67,7 @@ impl ArrayOracle {
         for (&sector, &exempt_version) in &self.exempt_versions {
             let Some(&version) = self.log.get_versions(sector).last() else { continue };
             if version > exempt_version
-                || self.survival.undecodable_writes.contains(&(sector, version))
+                || self.is_undecodable(sector, version)
                 || self.log.get_write(sector, version).is_some_and(|write| write.is_discard())
             {
                 continue;
