@@ -57,8 +57,8 @@ pub struct Options {
     /// because it takes 4.4 KB of memory per written sector, and reads the whole volume after each attach. Turn
     /// it on if updates of cold sectors decide the latency (`journal/hot-sectors.md`).
     pub keep_volume_in_memory: bool,
-    /// If false, the signer ignores [`Addresses::relays`](crate::Addresses::relays), and dials every member directly.
-    pub use_relays: bool,
+    /// `None` dials every member directly instead of through the relays of [`Addresses`](crate::Addresses).
+    pub relay_interval: Option<()>,
     /// Switches for trade-offs.
     pub tuning: Tuning,
 }
@@ -78,7 +78,7 @@ impl Default for Options {
             write_routing: config.write_routing,
             keep_volume_in_memory: config.keep_volume_in_memory,
             tuning: Tuning::default(),
-            use_relays: true,
+            relay_interval: Some(()),
         }
     }
 }

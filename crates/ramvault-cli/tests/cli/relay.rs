@@ -70,12 +70,12 @@ fn a_relay_keeps_the_port_that_the_kernel_picked_and_status_lists_it() {
 }
 
 #[test]
-fn a_signer_without_use_relays_connects_to_no_relay() {
+fn a_signer_without_a_relay_interval_connects_to_no_relay() {
     let (cluster, _hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&SMALL_VOLUME);
     let relays = load_addresses(&cluster).relays;
     assert_eq!(relays.len(), DOMAINS.len());
     let options = Options { attach_timeout: TIMEOUT, operation_timeout: TIMEOUT, ..Options::default() };
-    let volume = cluster.attach_with_options(Options { use_relays: false, ..options }).unwrap();
+    let volume = cluster.attach_with_options(Options { relay_interval: None, ..options }).unwrap();
     let load = UpdateLoad::start(volume);
     load.wait_for_progress();
     assert!(!relays.iter().any(has_connection));

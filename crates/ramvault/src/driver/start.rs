@@ -46,7 +46,7 @@ impl Driver {
         let home_count = layout.home_count();
         let home_thread_count = options.get_home_thread_count(home_count);
         let socket_count: usize = addresses.iter_arrays().map(Vec::len).sum();
-        let relays = if options.use_relays { &addresses.relays[..] } else { &[] };
+        let relays = if options.relay_interval.is_some() { &addresses.relays[..] } else { &[] };
         // A socket for each relay, an eventfd for each array, and an epoll instance with its clone.
         let relay_descriptor_count =
             if relays.is_empty() { 0 } else { relays.len() + layout.array_count() + 2 };
