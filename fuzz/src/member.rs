@@ -63,6 +63,7 @@ impl Array {
             credential_key: [0; 32],
             min_release: 1,
             founders: (0..SLOT_COUNT).map(create_identity).collect(),
+            import_source: None,
         };
         let (now, key, data_key) = (Timestamp::ZERO, NodeKey([0xff; 32]), DataKey::from_bytes([1; 32]));
         let setup = WriterSetup {

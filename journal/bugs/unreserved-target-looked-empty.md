@@ -20,3 +20,10 @@ But the failing test could pass only by gaining that step. The operator has to c
 
 Take two runs that create a volume with the same random bytes. In the first, a signer attaches, and must read an empty volume. In the second, a migration to it has begun, and the host holds all of that migration's messages before the same signer attaches.
 Every member and the signer get the same input in both, so they give the same answer. Only the creation or the signer's own input can differ, and both are the operator's choice of which volume is meant, which the documented rule takes from the source.
+
+## Fix
+
+The creation now differs. `--import-from` puts the source into every genesis, so the first record is `Importing`, and no record changes to that state any more. A migration takes no other target, so no credential that a migration can activate ever opens an empty volume.
+The objection above was wrong in that respect: an ordinary new volume is still empty, but it can never become the successor. [The decision](../importing-genesis.md) has the formats.
+
+The expected failure is now `a_target_refuses_signers_before_any_migration`, and passes. `a_signer_that_tries_the_target_first_never_reads_an_empty_one` crashes a migration at every message.

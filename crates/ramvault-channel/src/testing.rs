@@ -53,6 +53,7 @@ impl TestKeys {
             credential_key: self.credential_key.get_public_key(),
             min_release: FOUNDER_RELEASE,
             founders: founder_keys.iter().map(|&key| Identity { key, release: FOUNDER_RELEASE }).collect(),
+            import_source: None,
         }
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::builder::RangedU64ValueParser;
 use clap::value_parser;
-use ramvault::Geometry;
+use ramvault::{Geometry, VolumeId};
 use ramvault_host::{
     Build, Cluster, ClusterDirectory, KeyKind, StandbyPolicy, VolumeOptions, find_enclave_binary,
 };
@@ -37,6 +37,10 @@ pub struct VolumeArguments {
     /// Capacity in 4 KiB sectors
     #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().sector_count)]
     sectors: u64,
+
+    /// Create the target of a migration from the volume in OLD. It serves once `migrate` has finished
+    #[arg(long, value_name = "OLD")]
+    import_from: Option<PathBuf>,
 
     /// Members of the cache array that may be down at once, besides the 10 that it needs
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(3..=5))]
@@ -109,7 +113,21 @@ impl VolumeArguments {
                 ..MemberConfig::default()
             },
             standby_policy,
+            import_source: self.load_import_source()?,
         })
+    }
+
+    fn load_import_source(&self) -> anyhow::Result<Option<VolumeId>> {
+        let Some(path) = &self.import_from else { return Ok(None) };
+        let layout = Cluster::open(path).context("invalid --import-from")?.get_layout();
+        anyhow::ensure!(
+            self.sectors >= layout.capacity,
+            "--sectors is {}, expected at least the {} of the volume in {}",
+            self.sectors,
+            layout.capacity,
+            path.display()
+        );
+        Ok(Some(VolumeId(layout.volume_id)))
     }
 
     fn load_build(&self, directory: &ClusterDirectory) -> anyhow::Result<Build> {

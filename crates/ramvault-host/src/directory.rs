@@ -1,5 +1,6 @@
 //! The files of a cluster directory. `docs/reference.md` says which machine needs which.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
@@ -32,6 +33,24 @@ impl ClusterDirectory {
 
     pub(crate) fn get_started_migration_path(&self) -> PathBuf {
         self.path().join("migrating.json")
+    }
+
+    /// The sectors that stopped a migration to this volume. The lists are numbered from 1.
+    pub fn get_sector_list_path(&self, number: u64) -> PathBuf {
+        self.0.join(match number {
+            1 => "uncopied-sectors.txt".to_owned(),
+            _ => format!("uncopied-sectors.{number}.txt"),
+        })
+    }
+
+    pub fn list_sector_list_numbers(&self) -> Result<BTreeSet<u64>> {
+        let parse_number = |name: &str| match name.strip_prefix("uncopied-sectors.")? {
+            "txt" => Some(1),
+            rest => rest.strip_suffix(".txt")?.parse::<u32>().ok().map(u64::from),
+        };
+        let entries = self.0.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let entries = entries.with_context(|| format!("cannot list {}", self.0.display()))?;
+        Ok(entries.iter().filter_map(|entry| parse_number(entry.file_name().to_str()?)).collect())
     }
 
     pub fn get_credential_path(&self) -> PathBuf {
@@ -91,12 +110,21 @@ impl ClusterDirectory {
             })?;
         }
         self.remove_executables()?;
-        let paths = [
+        self.list_volume_paths()?.iter().try_for_each(|path| remove_path(path))
+    }
+
+    /// Returns every file of the operator that belongs to one volume, and that the next one must not inherit.
+    pub(crate) fn list_volume_paths(&self) -> Result<Vec<PathBuf>> {
+        let mut paths = vec![
+            self.get_credential_path(),
             self.get_addresses_path(),
             self.get_layout_path(),
             self.get_started_migration_path(),
             self.get_migration_path(),
         ];
-        paths.iter().try_for_each(|path| remove_path(path))
+        paths.extend(
+            self.list_sector_list_numbers()?.into_iter().map(|number| self.get_sector_list_path(number)),
+        );
+        Ok(paths)
     }
 }

@@ -68,13 +68,7 @@ pub fn prepare_local_directory(directory: &ClusterDirectory) -> Result<LocalPrep
             "enclaves of another volume were started from {shown_path}; move their directory back"
         );
     } else {
-        let paths = [
-            directory.get_credential_path(),
-            directory.get_layout_path(),
-            directory.get_addresses_path(),
-            directory.get_started_migration_path(),
-            directory.get_migration_path(),
-        ];
+        let paths = directory.list_volume_paths()?;
         if let Some(path) = paths.iter().find(|path| path.exists() && deployment.is_none()) {
             bail!(
                 "{} exists, and without hosts.toml its volume may be running on other machines; use another --dir",

@@ -23,7 +23,7 @@ pub enum Lifecycle {
     /// Serves signers.
     #[default]
     Active,
-    /// Receives a copy, and serves no signer until `source` has retired.
+    /// Receives a copy, and serves no signer until `source` has retired. Only a genesis begins it.
     Importing {
         /// The volume that is being copied.
         source: VolumeId,
@@ -53,7 +53,7 @@ impl Lifecycle {
     pub(crate) fn can_change_to(self, next: Self) -> bool {
         matches!(
             (self, next),
-            (Self::Active, Self::Importing { .. } | Self::Retired { .. })
+            (Self::Active, Self::Retired { .. })
                 | (Self::Importing { .. }, Self::Active | Self::Retired { successor: Some(_) })
         )
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::{MAX_MESSAGE_BYTES, estimate_largest_message_bytes};
 use crate::{
     ArrayId, Destination, Epoch, Identity, Lifecycle, LifecycleHistory, NodeKey, Release, Segment, Slot,
-    SlotSet, Version,
+    SlotSet, Version, VolumeId,
 };
 
 /// No array reaches this. It leaves a writer 2^63 sequence numbers, so that a peer's record cannot overflow them.
@@ -26,6 +26,24 @@ pub struct Genesis {
     pub min_release: Release,
     /// The first member of each slot.
     pub founders: Vec<Identity>,
+    /// The array starts as `Lifecycle::Importing` from this volume. A program that drops the field computes another id.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "text_only")]
+    pub import_source: Option<VolumeId>,
+}
+
+/// Omits a field from the binary encoding, which the ids and credentials of existing volumes pin.
+mod text_only {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() { value.serialize(serializer) } else { serializer.serialize_unit() }
+    }
+
+    pub fn deserialize<'de, T: Default + Deserialize<'de>, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        if deserializer.is_human_readable() { T::deserialize(deserializer) } else { Ok(T::default()) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,7 +64,9 @@ pub enum GenesisError {
 
 impl Genesis {
     pub fn compute_id(&self) -> ArrayId {
-        let encoded = postcard::to_vec(&("ramvault genesis 1", self)).expect("a vector accepts any genesis");
+        let mut encoded =
+            postcard::to_vec(&("ramvault genesis 1", self)).expect("a vector accepts any genesis");
+        encoded.extend(self.import_source.iter().flat_map(|source| source.0.0));
         ArrayId(compute_digest(&encoded))
     }
 
@@ -84,7 +104,7 @@ impl Genesis {
             slots: self.founders.iter().map(create_occupancy).collect(),
             owner: None,
             min_release: self.min_release,
-            lifecycle: Lifecycle::Active,
+            lifecycle: self.import_source.map_or(Lifecycle::Active, |source| Lifecycle::Importing { source }),
             swapped_slot: None,
             history: LifecycleHistory::Unknown,
             format: RecordFormat::V5,

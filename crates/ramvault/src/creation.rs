@@ -8,7 +8,7 @@ use ramvault_protocol::volume::{LayoutError, compute_default_line_count, compute
 use ramvault_protocol::{GenesisError, NodeKey};
 
 use crate::memory::protect_process_memory;
-use crate::{ArrayName, Credential, Evidence, Genesis, Geometry, Release, SECTOR_BYTES};
+use crate::{ArrayName, Credential, Evidence, Genesis, Geometry, Release, SECTOR_BYTES, VolumeId};
 
 /// The default of [`VolumeSpec::cache_line_count`].
 pub const DEFAULT_CACHE_LINE_COUNT: u32 = 65_536;
@@ -84,6 +84,16 @@ pub fn check_cache_geometry(geometry: Option<Geometry>) -> Result<(), Unsupporte
 /// The host must then hand each array's [`Genesis`], from [`Credential::homes`] and
 /// [`Credential::cache`], to that array's enclaves. The credential itself goes only to signers.
 pub fn create_volume(spec: &VolumeSpec) -> Result<Credential, CreateError> {
+    create_credential(spec, None)
+}
+
+/// Like [`create_volume`], but the volume refuses every signer until a migration from `source` has activated it.
+/// Its hosts, enclaves and signers need release 0.4.0 or later.
+pub fn create_migration_target(spec: &VolumeSpec, source: VolumeId) -> Result<Credential, CreateError> {
+    create_credential(spec, Some(source))
+}
+
+fn create_credential(spec: &VolumeSpec, import_source: Option<VolumeId>) -> Result<Credential, CreateError> {
     let home_sector_count = compute_home_sector_count(spec.capacity, spec.homes.len())?;
     check_cache_geometry(Some(spec.cache.geometry)).map_err(|_| CreateError::CacheGeometry)?;
     let line_count = get_cache_line_count(spec.capacity, spec.cache_line_count);
@@ -111,6 +121,7 @@ pub fn create_volume(spec: &VolumeSpec) -> Result<Credential, CreateError> {
             credential_key: credential_key.get_public_key(),
             min_release: spec.min_release,
             founders: identities.collect::<Result<_, _>>()?,
+            import_source,
         };
         genesis.validate().map_err(|cause| CreateError::Genesis { array, cause })?;
         Ok(genesis)

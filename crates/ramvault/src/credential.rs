@@ -2,7 +2,7 @@
 //!
 //! The format is [`MAGIC`], a little-endian `u32` format version, the postcard encoding of
 //! [`Contents`], the data key, the signing key, and the SHA-256 of all that, which detects
-//! truncation and accidental damage.
+//! truncation and accidental damage. In version 2, the `import_source` of every genesis follows the version.
 
 use std::fmt;
 use std::fs::File;
@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 
 use ramvault_channel::CredentialKey;
 use ramvault_codec::{DataKey, SecretBytes, compute_digest};
+use ramvault_protocol::ArrayId;
 use ramvault_protocol::volume::{LayoutError, VolumeLayout, compute_home_sector_count};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,8 @@ use crate::{Genesis, SECTOR_BYTES, UnsupportedVolume, VolumeId, check_cache_geom
 
 const MAGIC: &[u8; 20] = b"ramvault credential\n";
 const FORMAT_VERSION: u32 = 1;
+/// Only the target of a migration has it, so that release 0.3.0 reads every other credential.
+const TARGET_FORMAT_VERSION: u32 = 2;
 const DIGEST_BYTES: usize = 32;
 const KEY_BYTES: usize = 32;
 
@@ -61,7 +64,9 @@ pub enum CredentialError {
     Permissions { path: PathBuf, mode: u32 },
     #[error("not a ramvault credential")]
     NotACredential,
-    #[error("the credential has format version {actual}, and this build reads version {FORMAT_VERSION}")]
+    #[error(
+        "the credential has format version {actual}, and this build reads versions {FORMAT_VERSION} and {TARGET_FORMAT_VERSION}"
+    )]
     UnsupportedVersion { actual: u32 },
     #[error("the credential is damaged: {cause}")]
     Damaged { cause: String },
@@ -116,7 +121,11 @@ impl Credential {
         let contents =
             Contents { capacity: self.capacity, homes: self.homes.clone(), cache: Some(self.cache.clone()) };
         let mut bytes = SecretBytes::from_slice(MAGIC);
-        bytes.extend_from_slice(&FORMAT_VERSION.to_le_bytes());
+        let import_source = self.homes[0].import_source;
+        bytes.extend_from_slice(
+            &import_source.map_or(FORMAT_VERSION, |_| TARGET_FORMAT_VERSION).to_le_bytes(),
+        );
+        import_source.iter().for_each(|source| bytes.extend_from_slice(&source.0.0));
         bytes.extend_from_slice(&postcard::to_vec(&contents).expect("a vector accepts any credential"));
         bytes.extend_from_slice(self.data_key.expose_bytes());
         bytes.extend_from_slice(self.credential_key.expose_bytes());
@@ -132,7 +141,7 @@ impl Credential {
         let rest = bytes.strip_prefix(MAGIC).ok_or(CredentialError::NotACredential)?;
         let (version, rest) = rest.split_first_chunk().ok_or_else(create_truncation_error)?;
         let actual = u32::from_le_bytes(*version);
-        if actual != FORMAT_VERSION {
+        if ![FORMAT_VERSION, TARGET_FORMAT_VERSION].contains(&actual) {
             return Err(CredentialError::UnsupportedVersion { actual });
         }
         let (rest, digest) = rest.split_last_chunk::<DIGEST_BYTES>().ok_or_else(create_truncation_error)?;
@@ -142,8 +151,14 @@ impl Credential {
         let (rest, credential_key) =
             rest.split_last_chunk::<KEY_BYTES>().ok_or_else(create_truncation_error)?;
         let (rest, data_key) = rest.split_last_chunk::<KEY_BYTES>().ok_or_else(create_truncation_error)?;
-        let Contents { capacity, homes, cache } =
+        let (import_source, rest) = match rest.split_first_chunk().filter(|_| actual == TARGET_FORMAT_VERSION)
+        {
+            Some((source, rest)) => (Some(VolumeId(ArrayId(*source))), rest),
+            None => (None, rest),
+        };
+        let Contents { capacity, mut homes, mut cache } =
             postcard::from_bytes_exact(rest).map_err(CredentialError::from_damage)?;
+        homes.iter_mut().chain(&mut cache).for_each(|genesis| genesis.import_source = import_source);
         let cache = cache.ok_or(UnsupportedVolume::NoCacheArray)?;
         check_cache_geometry(Some(cache.geometry))?;
         let (data_key, credential_key) =

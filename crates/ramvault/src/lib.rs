@@ -67,7 +67,7 @@ pub use addresses::Addresses;
 pub use affinity::set_thread_cpus;
 pub use creation::{
     ArraySpec, CreateError, DEFAULT_CACHE_LINE_COUNT, UnsupportedVolume, VolumeSpec, check_cache_geometry,
-    create_volume, get_cache_line_count, get_home_sector_count,
+    create_migration_target, create_volume, get_cache_line_count, get_home_sector_count,
 };
 pub use credential::{Credential, CredentialError};
 pub use error::{ConnectionFailures, Error};

@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ramvault_protocol::migration::{self, Environment, FailedTarget, Migration, Side, VolumeDescription};
+use ramvault_protocol::migration::{
+    self, Environment, FailedTarget, Failure, Migration, Side, VolumeDescription,
+};
 use ramvault_protocol::volume::{
-    ArraySurvey, AttachCondition, Operation as VolumeOperation, Outcome, UnknownCause, VolumeError,
-    VolumeState, VolumeStatus,
+    ArraySurvey, AttachCondition, Operation as VolumeOperation, Outcome, VolumeError, VolumeState,
+    VolumeStatus,
 };
 
 use crate::driver::Driver;
@@ -30,7 +32,7 @@ pub type MigrationError = migration::MigrationError<Error>;
 pub struct MigrationSpec<'a> {
     /// The volume to copy and retire.
     pub source: (&'a Credential, &'a Addresses),
-    /// A volume that was never written, with at least the source's capacity.
+    /// A volume from [`create_migration_target`](crate::create_migration_target), with at least the source's capacity.
     pub target: (&'a Credential, &'a Addresses),
     /// These become tombstones in the target. Any other sector that cannot be read stops the migration.
     pub discarded_sectors: BTreeSet<u64>,
@@ -48,7 +50,8 @@ pub struct MigrationSpec<'a> {
 /// ```
 /// use ramvault::{MigrationSpec, SectorState, Volume, block_on, migrate_volume, testing::TestVolume};
 ///
-/// let (old, new) = (TestVolume::start(100), TestVolume::start(200));
+/// let old = TestVolume::start(100);
+/// let new = old.start_migration_target(200);
 /// old.attach().discard(7).wait()?;
 /// migrate_volume(&MigrationSpec {
 ///     source: (&old.credential, &old.addresses),
@@ -183,18 +186,13 @@ impl Environment for Volumes<'_> {
         (self.report_progress)(step, completed_count, total_count);
     }
 
-    fn is_lost(error: &Error) -> bool {
-        matches!(error, Error::Lost { .. })
-    }
-
-    fn is_corrupt(error: &Error) -> bool {
-        matches!(error, Error::Corrupt { .. })
-    }
-
-    fn is_permanent(error: &Error) -> bool {
+    fn classify_error(error: &Error) -> Failure {
         match error {
-            Error::OutcomeUnknown { cause: UnknownCause::Timeout(cause) } => cause.is_lost(),
-            _ => error.is_fenced() || matches!(error, Error::InvalidArgument(_) | Error::Closed),
+            Error::Overloaded { .. } => Failure::Overloaded,
+            Error::Unavailable { cause, .. } | Error::Lost { cause } => cause.into(),
+            Error::OutcomeUnknown { cause } => cause.into(),
+            Error::Corrupt { cause } => Failure::Corrupt(cause.clone()),
+            _ => Failure::Rejected,
         }
     }
 }

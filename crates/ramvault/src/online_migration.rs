@@ -19,7 +19,7 @@ const OPEN_OPERATIONS_DIVISOR: usize = 4;
 
 /// The arguments of [`Volume::migrate_to`].
 pub struct OnlineMigrationSpec<'a> {
-    /// A volume that was never written, with at least this volume's capacity.
+    /// A volume from [`create_migration_target`](crate::create_migration_target), with at least this volume's capacity.
     pub target: (&'a Credential, &'a Addresses),
     /// Limits the copy, which exceeds it only to catch up with the signer's writes.
     pub max_sectors_per_second: NonZero<u32>,
@@ -49,7 +49,7 @@ pub struct OnlineMigrationReport {
 }
 
 impl Volume {
-    /// Copies this volume to an empty one while it serves, retires it, and continues on the new one. It blocks,
+    /// Copies this volume to an importing one while it serves, retires it, and continues on the new one. It blocks,
     /// so give it a thread of its own. [`close`](Self::close) cancels it.
     ///
     /// Every handle and every [`Version`](crate::Version) stays valid. Calls wait during the cutover, and at no time
@@ -61,7 +61,8 @@ impl Volume {
     /// ```
     /// use ramvault::{OnlineMigrationSpec, testing::TestVolume};
     ///
-    /// let (old, new) = (TestVolume::start(100), TestVolume::start(200));
+    /// let old = TestVolume::start(100);
+    /// let new = old.start_migration_target(200);
     /// let volume = old.attach();
     /// let version = volume.write(7, b"before").wait()?;
     /// volume.migrate_to(&OnlineMigrationSpec::new(&new.credential, &new.addresses))?;

@@ -13,8 +13,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::driver::reserve_descriptors;
 use crate::{
-    Address, Addresses, ArraySpec, Credential, DEFAULT_CACHE_LINE_COUNT, Evidence, Genesis, Geometry, Volume,
-    VolumeSpec, block_on, create_volume,
+    Address, Addresses, ArraySpec, CreateError, Credential, DEFAULT_CACHE_LINE_COUNT, Evidence, Genesis,
+    Geometry, Volume, VolumeSpec, block_on, create_migration_target, create_volume,
 };
 
 const STOP_TOKEN: Token = Token(usize::MAX);
@@ -36,6 +36,18 @@ impl TestVolume {
     /// # Panics
     /// If `capacity` is not valid, or the operating system refuses a socket or a thread.
     pub fn start(capacity: u64) -> Self {
+        Self::start_with(capacity, create_volume)
+    }
+
+    /// Like [`start`](Self::start), for a volume that this one can migrate to.
+    pub fn start_migration_target(&self, capacity: u64) -> Self {
+        Self::start_with(capacity, |spec| create_migration_target(spec, self.credential.compute_volume_id()))
+    }
+
+    fn start_with(
+        capacity: u64,
+        create_credential: impl FnOnce(&VolumeSpec) -> Result<Credential, CreateError>,
+    ) -> Self {
         // Parallel tests start many volumes before any has opened its sockets, so no estimate suffices.
         let maximum = getrlimit(Resource::Nofile).maximum;
         setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
@@ -44,7 +56,7 @@ impl TestVolume {
         let keys = TestKeys::generate();
         let create_founders = || (0..slot_count).map(|_| Founder::new(&keys)).collect::<Vec<_>>();
         let (home, cache) = (create_founders(), create_founders());
-        let credential = create_volume(&VolumeSpec {
+        let credential = create_credential(&VolumeSpec {
             capacity,
             platform_key: keys.platform_key.get_public_key(),
             release_key: keys.release_key.get_public_key(),

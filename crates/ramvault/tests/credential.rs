@@ -168,3 +168,21 @@ fn attach_refuses_invalid_options_and_mismatched_addresses() {
         assert!(message.starts_with(expected), "{message}");
     }
 }
+
+#[test]
+fn the_credential_of_a_migration_target_pins_its_source() {
+    let spec = create_spec(&TestKeys::generate());
+    let source = create_volume(&spec).unwrap().compute_volume_id();
+    let bytes = ramvault::create_migration_target(&spec, source).unwrap().to_bytes();
+    assert_eq!(bytes[20..24], 2u32.to_le_bytes(), "release 0.3.0 would read it");
+    let target = Credential::from_bytes(&bytes).unwrap();
+    for genesis in target.homes().iter().chain([target.cache()]) {
+        assert_eq!(genesis.create_first_record().lifecycle, ramvault::Lifecycle::Importing { source });
+        let active_genesis = ramvault::Genesis { import_source: None, ..genesis.clone() };
+        assert_ne!(
+            active_genesis.compute_id(),
+            genesis.compute_id(),
+            "a host could start the array as active"
+        );
+    }
+}

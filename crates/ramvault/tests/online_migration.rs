@@ -12,6 +12,13 @@ use ramvault::{
 const CAPACITY: u64 = 100;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
+/// Returns a source and its target.
+fn start_volumes() -> (TestVolume, TestVolume) {
+    let source = TestVolume::start(CAPACITY);
+    let target = source.start_migration_target(CAPACITY);
+    (source, target)
+}
+
 fn attach(source: &TestVolume, max_open_operations: usize) -> Volume {
     let options = Options {
         attach_timeout: TIMEOUT,
@@ -44,7 +51,10 @@ fn migrate_with_interruption<T>(
 
 #[test]
 fn handles_and_versions_continue_through_two_migrations() {
-    let volumes = [1, 2, 3].map(|factor| TestVolume::start(factor * CAPACITY));
+    let mut volumes = vec![TestVolume::start(CAPACITY)];
+    for index in 0..2 {
+        volumes.push(volumes[index].start_migration_target((index as u64 + 2) * CAPACITY));
+    }
     let volume = attach(&volumes[0], 1000);
     let (clone, tombstone) = (volume.clone(), volume.discard(2).wait().unwrap());
     let mut version = volume.write(1, b"first").wait().unwrap();
@@ -71,7 +81,7 @@ fn handles_and_versions_continue_through_two_migrations() {
 #[test]
 fn held_calls_keep_their_limit_their_deadline_and_their_order() {
     const LIMIT: usize = 16;
-    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let (source, target) = start_volumes();
     let volume = attach(&source, LIMIT);
     let (result, (writes, close)) =
         migrate_with_interruption(&volume, &target, MigrationStep::Activate, || {
@@ -95,7 +105,7 @@ fn held_calls_keep_their_limit_their_deadline_and_their_order() {
 /// The function's own read is held, and the pause waits for the function.
 #[test]
 fn an_update_that_calls_the_volume_only_postpones_the_cutover() {
-    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let (source, target) = start_volumes();
     let (volume, (locked_sender, locked)) = (attach(&source, 1000), std::sync::mpsc::channel());
     let (result, update) = migrate_with_interruption(&volume, &target, MigrationStep::Cutover, || {
         let volume = volume.clone();
@@ -115,7 +125,7 @@ fn an_update_that_calls_the_volume_only_postpones_the_cutover() {
 
 #[test]
 fn an_update_that_timed_out_before_the_cutover_has_no_effect() {
-    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let (source, target) = start_volumes();
     let volume = attach(&source, 1000);
     volume.read(1).wait().unwrap();
     let migrate = |_: &Sector| {
@@ -130,7 +140,7 @@ fn an_update_that_timed_out_before_the_cutover_has_no_effect() {
 
 #[test]
 fn close_cancels_a_migration_and_the_next_signer_continues_it() {
-    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let (source, target) = start_volumes();
     let (volume, spec) =
         (attach(&source, 1000), OnlineMigrationSpec::new(&target.credential, &target.addresses));
     volume.write(1, b"copied once").wait().unwrap();
@@ -145,7 +155,7 @@ fn close_cancels_a_migration_and_the_next_signer_continues_it() {
 
 #[test]
 fn a_successor_during_the_cutover_fences_the_held_calls() {
-    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let (source, target) = start_volumes();
     let volume = attach(&source, 1000);
     let (result, (write, successor)) =
         migrate_with_interruption(&volume, &target, MigrationStep::Retire, || {
@@ -164,8 +174,9 @@ fn close_ends_a_cutover_whose_target_does_not_answer() {
     let cases =
         [(MigrationStep::Retire, false), (MigrationStep::Activate, false), (MigrationStep::Retire, true)];
     for (stalled_step, is_second_migration) in cases {
-        let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
-        let first_target = is_second_migration.then(|| TestVolume::start(CAPACITY));
+        let source = TestVolume::start(CAPACITY);
+        let first_target = is_second_migration.then(|| source.start_migration_target(CAPACITY));
+        let target = first_target.as_ref().unwrap_or(&source).start_migration_target(CAPACITY);
         let credential = ramvault::Credential::from_bytes(&target.credential.to_bytes()).unwrap();
         let (addresses, target) = (target.addresses.clone(), std::cell::Cell::new(Some(target)));
         let options = Options { operation_timeout: Duration::from_secs(5), ..Options::default() };
@@ -197,7 +208,7 @@ fn close_ends_a_cutover_whose_target_does_not_answer() {
 /// The target has the old value, so the erasure cannot succeed.
 #[test]
 fn close_ends_a_wait_erased_that_waits_for_the_target() {
-    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+    let (source, target) = start_volumes();
     let volume = attach(&source, 1000);
     volume.write(1, b"old key").wait().unwrap();
     let (result, (erasure, close)) =
@@ -211,8 +222,8 @@ fn close_ends_a_wait_erased_that_waits_for_the_target() {
 }
 
 #[test]
-fn a_target_that_falls_silent_before_its_reservation_ends_the_migration() {
-    let (source, target) = (TestVolume::start(CAPACITY), TestVolume::start(CAPACITY));
+fn a_target_that_falls_silent_before_the_copy_ends_the_migration() {
+    let (source, target) = start_volumes();
     let credential = ramvault::Credential::from_bytes(&target.credential.to_bytes()).unwrap();
     let (addresses, target) = (target.addresses.clone(), Cell::new(Some(target)));
     let options = Options { attach_timeout: TIMEOUT, ..Options::default() };
@@ -221,7 +232,7 @@ fn a_target_that_falls_silent_before_its_reservation_ends_the_migration() {
     let (handle, (sender, receiver)) = (volume.clone(), std::sync::mpsc::channel());
     std::thread::spawn(move || {
         let report_progress = |step, _, _| {
-            if step == MigrationStep::BeginImport {
+            if step == MigrationStep::Copy {
                 drop(target.take());
             }
         };
@@ -232,7 +243,7 @@ fn a_target_that_falls_silent_before_its_reservation_ends_the_migration() {
     });
     let result = receiver.recv_timeout(TIMEOUT / 2).expect("migrate_to has not returned");
     assert!(
-        matches!(result, Err(MigrationError::Interrupted { step: MigrationStep::BeginImport, .. })),
+        matches!(result, Err(MigrationError::Interrupted { step: MigrationStep::Verify, .. })),
         "{result:?}"
     );
     volume.write(1, b"served").wait().unwrap();

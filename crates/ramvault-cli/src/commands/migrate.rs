@@ -4,17 +4,16 @@ mod sector_list;
 
 use std::collections::BTreeSet;
 use std::io::{IsTerminal, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use indicatif::HumanCount;
 use ramvault::{
-    Error, MigrationError, MigrationReport, MigrationSpec, MigrationStep, force_replace_migration_target,
+    MigrationError, MigrationReport, MigrationSpec, MigrationStep, force_replace_migration_target,
     migrate_unused_volume, migrate_volume, replace_migration_target,
 };
-use ramvault_host::{ArrayState, Cluster, LifecycleState};
-use ramvault_protocol::migration::Side;
+use ramvault_host::{Cluster, ClusterDirectory, LifecycleState};
 use ramvault_protocol::volume::ArrayName;
 
 use self::sector_list::{load_discard_list, save_sector_list};
@@ -33,7 +32,7 @@ pub struct Arguments {
     #[command(flatten)]
     source: AttachArguments,
 
-    /// The cluster directory of an empty volume with at least as many sectors
+    /// The cluster directory of a volume that was created with --import-from, with at least as many sectors
     #[arg(long = "to", value_name = "NEW")]
     target_directory: PathBuf,
 
@@ -56,7 +55,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     source.record_started_migration()?;
     let target = target_arguments.cluster.open()?;
     let (source_credential, target_credential) = (source.load_credential()?, target.load_credential()?);
-    let load_list = |path| load_discard_list(path, &arguments.target_directory);
+    let load_list = |path| load_discard_list(path, target.directory());
     let discarded_sectors = arguments.discard_list_path.as_deref().map(load_list).transpose()?;
     let (discarded_sectors, report_progress) =
         (discarded_sectors.unwrap_or_default(), create_progress_reporter());
@@ -96,14 +95,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     };
     let report = result.map_err(|error| match &error {
-        MigrationError::Interrupted {
-            step: MigrationStep::Probe(Side::Target) | MigrationStep::Activate,
-            cause: Error::Lost { cause },
-        } => anyhow!(
-            "{error}\n{}",
-            explain_lost_array(cause.get_array(), &failed_targets, &target, &arguments)
-        ),
-        _ => explain_error(&error, discarded_sectors, &arguments.target_directory),
+        &MigrationError::LostArray { volume, array, .. } => {
+            let mut credentials = [&source_credential].into_iter().chain(&failed_credentials);
+            let index = credentials.position(|credential| credential.compute_volume_id() == volume);
+            anyhow!("{error}\n{}", explain_lost_array(index, array, &arguments))
+        }
+        _ => explain_error(&error, discarded_sectors, target.directory()),
     })?;
     (failed_targets.iter().chain([&source]))
         .try_for_each(Cluster::record_finished_migration)
@@ -136,7 +133,7 @@ fn create_progress_reporter() -> impl Fn(MigrationStep, u64, u64) {
 fn explain_error(
     error: &MigrationError,
     mut listed_sectors: BTreeSet<u64>,
-    target_directory: &Path,
+    target_directory: &ClusterDirectory,
 ) -> anyhow::Error {
     match error {
         MigrationError::UnreadableSectors { sectors, .. } | MigrationError::DifferentSectors { sectors } => {
@@ -159,44 +156,26 @@ fn explain_error(
     }
 }
 
-/// Returns the advice for the loss of `array` in `target` or in one of `failed_targets`.
-fn explain_lost_array(
-    array: ArrayName,
-    failed_targets: &[Cluster],
-    target: &Cluster,
-    arguments: &Arguments,
-) -> String {
-    let find_cache_index = |cluster: &Cluster| {
-        Some(cluster.load_credential().ok()?.create_layout().home_count())
-            .filter(|_| array == ArrayName::Cache)
-    };
-    let is_lost =
-        |cluster: &Cluster, index: usize| cluster.get_status().arrays[index].state == ArrayState::Lost;
-    // The error does not name the volume. A failed target stops a migration only by its cache array.
-    let mut is_ambiguous = false;
-    for (failed, path) in failed_targets.iter().zip(&arguments.failed_directories) {
-        let Some(index) = find_cache_index(failed) else { continue };
-        if is_lost(failed, index) {
-            return format!(
-                "Keep all volumes. {} has lost {array}, the only proof that it never served, so it cannot be replaced",
-                path.display()
-            );
-        }
-        is_ambiguous = true;
-    }
-    if is_ambiguous && target.get_status().get_state() != ArrayState::Lost {
-        return "Keep all volumes. `ramvault status` shows no such loss in a target, so run the same command again"
-            .to_owned();
-    }
-    let path = arguments.target_directory.display();
-    let predecessor =
-        arguments.failed_directories.last().unwrap_or(&arguments.source.cluster.directory).display();
-    match find_cache_index(target) {
-        Some(_) => format!(
+/// Returns the advice for the loss of `array`. `predecessor_index` is 0 for the source, counts on through the failed
+/// targets, and is `None` for the target. A predecessor stops a migration only by its cache array.
+fn explain_lost_array(predecessor_index: Option<usize>, array: ArrayName, arguments: &Arguments) -> String {
+    let predecessors = Vec::from_iter(
+        [&arguments.source.cluster.directory].into_iter().chain(&arguments.failed_directories),
+    );
+    let path = predecessor_index.map_or(&arguments.target_directory, |index| predecessors[index]).display();
+    let predecessor = predecessors[predecessors.len() - 1].display();
+    match (predecessor_index, array) {
+        (Some(0), _) => format!(
+            "Keep all volumes. {path} has lost {array}, without which none of its sectors can be read or migrated"
+        ),
+        (Some(_), _) => format!(
+            "Keep all volumes. {path} has lost {array}, the only proof that it never served, so it cannot be replaced"
+        ),
+        (None, ArrayName::Cache) => format!(
             "Keep all volumes. {path} has lost {array}, the only proof that it never served, so another target can \
              replace it only if {predecessor} is not retired"
         ),
-        None => format!(
+        (None, ArrayName::Home(_)) => format!(
             "Keep all volumes, and migrate to another one. If {predecessor} is retired, add --failed-target {path}. \
              A target that is active already cannot be replaced"
         ),

@@ -18,11 +18,9 @@ use ramvault::{
 const CAPACITY: u64 = 600;
 
 /// What `migrate` prints when it begins each step.
-const STEPS: [&str; 9] = [
+const STEPS: [&str; 7] = [
     "probing the source",
     "attaching the target",
-    "checking the target",
-    "reserving the target",
     "attaching the source",
     "copying",
     "verifying",
@@ -119,7 +117,8 @@ fn get_retirement(target: &TestCluster) -> Lifecycle {
 
 #[test]
 fn a_migration_refuses_bad_arguments_and_then_moves_every_sector() {
-    let (source, target) = (TestCluster::start(2, CAPACITY), TestCluster::start(1, 2 * CAPACITY));
+    let source = TestCluster::start(2, CAPACITY);
+    let target = source.start_target(1, 2 * CAPACITY);
     let other = TestCluster::start(1, CAPACITY - 1);
     let signer = source.attach();
     let expected = fill_volume(&signer, 1).unwrap();
@@ -127,10 +126,21 @@ fn a_migration_refuses_bad_arguments_and_then_moves_every_sector() {
     assert_refusal(create_migration(&source, &target).output().unwrap(), "a signer is connected");
     assert_refusal(run_forced(&source, &source), "the same volume");
     assert_refusal(run_forced(&source, &other), "599 sectors, expected at least the source's 600");
-    assert_refusal(run_forced(&other, &source), "the target is not empty");
+    assert_refusal(run_forced(&other, &source), "ramvault up --import-from OLD");
+    let directory = tempfile::tempdir().unwrap();
+    let run_up = |old: &Path| {
+        create_command("up", directory.path())
+            .args(["--sectors=599", "--import-from"])
+            .arg(old)
+            .output()
+            .unwrap()
+    };
+    assert_refusal(run_up(source.directory()), "--sectors is 599, expected at least the 600");
+    assert_refusal(run_up(&directory.path().join("missing")), "--import-from");
+    assert_refusal(target.run(&["read", "0"]), "importing from volume");
     let list_path = target.directory().join("sectors.txt");
     for (list, cause) in
-        [("1\nseven\n", "line 2 is not a sector index"), ("600\n", "sector 600 cannot be discarded")]
+        [("1\nseven\n", "line 2 is not a sector index"), ("600\n", "sector 600 cannot be given up")]
     {
         std::fs::write(&list_path, list).unwrap();
         let output = create_migration(&source, &target)
@@ -160,9 +170,9 @@ fn a_migration_refuses_bad_arguments_and_then_moves_every_sector() {
 
 #[test]
 fn a_migration_that_is_killed_in_each_step_under_a_hostile_host_never_lets_both_volumes_serve() {
-    let start_cluster =
-        || TestCluster::start_with(&["--arrays", "1", "--sectors", "600", "--hostile", HOSTILE_RATES]);
-    let (source, target) = (start_cluster(), start_cluster());
+    let arguments = ["--arrays", "1", "--sectors", "600", "--hostile", HOSTILE_RATES];
+    let source = TestCluster::start_with(&arguments);
+    let target = source.start_target_with(&arguments);
     let mut expected = fill_volume(&source.attach(), 0).unwrap();
     for (generation, step) in (1..).zip(STEPS) {
         let mut child = run_migration_until(&source, &target, step);
@@ -176,14 +186,8 @@ fn a_migration_that_is_killed_in_each_step_under_a_hostile_host_never_lets_both_
         match run_signer(&source, |signer| fill_volume(signer, generation)) {
             Ok(sectors) => {
                 expected = sectors;
-                match run_signer(&target, read_sectors) {
-                    Ok(sectors) => {
-                        assert!(sectors.iter().all(|sector| sector.state() == SectorState::Unwritten))
-                    }
-                    Err(error) => {
-                        assert!(matches!(get_refusing_lifecycle(&error), Lifecycle::Importing { .. }))
-                    }
-                }
+                let error = run_signer(&target, read_sectors).unwrap_err();
+                assert!(matches!(get_refusing_lifecycle(&error), Lifecycle::Importing { .. }));
             }
             Err(error) => assert_eq!(get_refusing_lifecycle(&error), get_retirement(&target)),
         }
@@ -195,8 +199,8 @@ fn a_migration_that_is_killed_in_each_step_under_a_hostile_host_never_lets_both_
 
 #[test]
 fn a_stopped_migration_cannot_activate_its_target_after_another_one_has_finished() {
-    let start_cluster = || TestCluster::start(1, CAPACITY);
-    let (source, target, stale_target) = (start_cluster(), start_cluster(), start_cluster());
+    let source = TestCluster::start(1, CAPACITY);
+    let [target, stale_target] = [(); 2].map(|()| source.start_target(1, CAPACITY));
     fill_volume(&source.attach(), 1).unwrap();
     let members = [0, 1, 2, 3].map(|slot| source.get_pid(1, slot));
     // The command waits for its output to be read, and then for four stopped members, so no signal can be late.
@@ -227,7 +231,8 @@ fn a_stopped_migration_cannot_activate_its_target_after_another_one_has_finished
 
 #[test]
 fn the_sectors_of_a_lost_home_are_listed_and_given_up_only_on_request() {
-    let (source, target) = (TestCluster::start(2, CAPACITY), TestCluster::start(1, CAPACITY));
+    let source = TestCluster::start(2, CAPACITY);
+    let target = source.start_target(1, CAPACITY);
     let attach_with_routing =
         |write_routing| source.attach_with_options(Options { write_routing, ..Options::default() }).unwrap();
     let layout = source.cluster().load_credential().unwrap().create_layout();
@@ -244,7 +249,7 @@ fn the_sectors_of_a_lost_home_are_listed_and_given_up_only_on_request() {
     }
     let expected = read_sectors(&signer).unwrap();
     block_on(signer.close()).unwrap();
-    source.kill_members(&[(1, 0), (1, 1), (1, 2), (1, 3)]);
+    lose_array(&source, 1);
     let run_migration =
         |arguments: &[&Path]| create_migration(&source, &target).arg("--force").args(arguments).output();
     // The lost home's sectors that have a cache line stay readable.
@@ -284,7 +289,9 @@ fn crash_before_activation(signer: Volume, target: &TestCluster) {
 
 #[test]
 fn the_source_of_a_later_migration_does_not_pass_for_a_failed_target() {
-    let [first, second, third] = [(); 3].map(|()| TestCluster::start(1, 64));
+    let first = TestCluster::start(1, 64);
+    let second = first.start_target(1, 64);
+    let third = second.start_target(1, 64);
     assert_success(create_migration(&first, &second).arg("--force").output().unwrap());
     crash_before_activation(second.attach(), &third);
     let mut command = create_migration(&first, &third);
@@ -295,7 +302,8 @@ fn the_source_of_a_later_migration_does_not_pass_for_a_failed_target() {
 
 #[test]
 fn a_replaced_target_does_not_pass_for_the_source_of_its_replacement() {
-    let [source, failed, target] = [(); 3].map(|()| TestCluster::start(1, 64));
+    let source = TestCluster::start(1, 64);
+    let [failed, target] = [(); 2].map(|()| source.start_target(1, 64));
     crash_before_activation(source.attach(), &failed);
     let [old, first, second] = [&source, &failed, &target]
         .map(|volume| (volume.cluster().load_credential().unwrap(), volume.cluster().get_addresses()));
@@ -322,15 +330,12 @@ fn a_replaced_target_does_not_pass_for_the_source_of_its_replacement() {
 
 #[test]
 fn a_target_that_loses_a_home_after_the_retirement_is_replaced() {
-    let [source, failed, target] = [1, 2, 1].map(|array_count| TestCluster::start(array_count, CAPACITY));
+    let source = TestCluster::start(1, CAPACITY);
+    let [failed, target] = [2, 1].map(|array_count| source.start_target(array_count, CAPACITY));
     let signer = source.attach();
     let expected = fill_volume(&signer, 1).unwrap();
-    let pids = [0, 1, 2, 3].map(|slot| failed.get_pid(1, slot));
     crash_before_activation(signer, &failed);
-    for signal in [Signal::STOP, Signal::KILL] {
-        pids.iter().for_each(|&pid| send_signal(pid, signal));
-    }
-    wait_until("the home is lost", || failed.get_status().arrays[1].state == ramvault_host::ArrayState::Lost);
+    lose_array(&failed, 1);
     assert_refusal(create_migration(&source, &failed).arg("--force").output().unwrap(), "--failed-target");
     assert_refusal(
         create_migration(&source, &target).arg("--force").output().unwrap(),
@@ -347,13 +352,14 @@ fn a_target_that_loses_a_home_after_the_retirement_is_replaced() {
 }
 
 fn lose_array(cluster: &TestCluster, array: usize) {
-    cluster.kill_members(&[0, 1, 2, 3].map(|slot| (array, slot)));
+    cluster.kill_members(&[0, 1, 2, 3, 4, 5, 6].map(|slot| (array, slot)));
     cluster.wait_for_status(|status| status.arrays[array].state == ramvault_host::ArrayState::Lost);
 }
 
 #[test]
 fn migrate_advises_no_replacement_of_a_target_that_has_lost_its_cache_array() {
-    let [source, failed, target] = [(); 3].map(|()| TestCluster::start(1, 64));
+    let source = TestCluster::start(1, 64);
+    let [failed, target] = [(); 2].map(|()| source.start_target(1, 64));
     crash_before_activation(source.attach(), &failed);
     lose_array(&failed, 1);
     let mut replacement = create_migration(&source, &target);
@@ -369,7 +375,8 @@ fn migrate_advises_no_replacement_of_a_target_that_has_lost_its_cache_array() {
 
 #[test]
 fn migrate_names_the_replacement_if_that_has_lost_an_array() {
-    let [source, failed, target] = [(); 3].map(|()| TestCluster::start(1, 64));
+    let source = TestCluster::start(1, 64);
+    let [failed, target] = [(); 2].map(|()| source.start_target(1, 64));
     crash_before_activation(source.attach(), &failed);
     let mut command = create_migration(&source, &target);
     command.args(["--force", "--failed-target"]).arg(failed.directory());
@@ -383,7 +390,8 @@ fn migrate_names_the_replacement_if_that_has_lost_an_array() {
 
 #[test]
 fn a_forced_replacement_fences_the_signer_that_hangs_in_its_migration() {
-    let [source, failed, target] = [(); 3].map(|()| TestCluster::start(1, 64));
+    let source = TestCluster::start(1, 64);
+    let [failed, target] = [(); 2].map(|()| source.start_target(1, 64));
     let signer = source.attach();
     crash_before_activation(signer.clone(), &failed);
     let mut command = create_migration(&source, &target);
@@ -426,7 +434,7 @@ fn the_documented_trial_runs_as_pasted() {
     );
     let output = Command::new("sh").args(["-ec", script]).env("PATH", path).current_dir(&directory).output();
     for name in ["old", "new"] {
-        create_command("down", &directory.path().join(name)).arg("--yes").output().unwrap();
+        create_command("down", &directory.path().join(name)).args(["--yes", "--force"]).output().unwrap();
     }
     let output = String::from_utf8(assert_success(output.unwrap())).unwrap();
     assert!(output.contains("1 written, 1 discarded") && output.contains("counter=7"), "{output}");
@@ -434,7 +442,8 @@ fn the_documented_trial_runs_as_pasted() {
 
 #[test]
 fn down_does_not_erase_the_source_of_an_unfinished_migration() {
-    let (source, target) = (TestCluster::start(1, CAPACITY), TestCluster::start(1, CAPACITY));
+    let source = TestCluster::start(1, CAPACITY);
+    let target = source.start_target(1, CAPACITY);
     let expected = fill_volume(&source.attach(), 1).unwrap();
     assert_success(create_migration(&source, &target).arg("--force").output().unwrap());
     // Like a command that is killed right after the retirement.
@@ -465,7 +474,8 @@ fn down_without_the_marker_file_does_not_erase_the_source_of_a_refused_migration
 
 #[test]
 fn down_does_not_erase_the_source_of_an_unfinished_online_migration() {
-    let (source, target) = (TestCluster::start(1, CAPACITY), TestCluster::start(1, CAPACITY));
+    let source = TestCluster::start(1, CAPACITY);
+    let target = source.start_target(1, CAPACITY);
     let volume = source.attach();
     let expected = fill_volume(&volume, 1).unwrap();
     let (credential, addresses) =
@@ -489,7 +499,8 @@ fn down_does_not_erase_the_source_of_an_unfinished_online_migration() {
 
 #[test]
 fn a_failed_migration_keeps_its_discard_list_and_extends_it_in_a_new_file() {
-    let (source, target) = (TestCluster::start(3, CAPACITY), TestCluster::start(1, CAPACITY));
+    let source = TestCluster::start(3, CAPACITY);
+    let target = source.start_target(1, CAPACITY);
     block_on(source.attach().close()).unwrap();
     let run_migration = |list_path: Option<&Path>| {
         let arguments = list_path.into_iter().flat_map(|path| [Path::new("--discard-sectors"), path]);
@@ -497,24 +508,36 @@ fn a_failed_migration_keeps_its_discard_list_and_extends_it_in_a_new_file() {
     };
     let [first_path, second_path] =
         ["uncopied-sectors.txt", "uncopied-sectors.2.txt"].map(|name| target.directory().join(name));
-    source.kill_members(&[0, 1, 2, 3].map(|slot| (0, slot)));
+    lose_array(&source, 0);
     assert_refusal(run_migration(None), "uncopied-sectors.txt lists them");
     let approved_list = std::fs::read_to_string(&first_path).unwrap();
 
-    source.kill_members(&[0, 1, 2, 3].map(|slot| (1, slot)));
+    lose_array(&source, 1);
     let output = run_migration(Some(&first_path));
     assert!(std::fs::read_to_string(&first_path).unwrap() == approved_list, "the input was overwritten");
     assert_refusal(output, "uncopied-sectors.2.txt lists them");
     let summary = String::from_utf8(assert_success(run_migration(Some(&second_path)))).unwrap();
     assert!(summary.contains("400 discarded and 200 never written"), "{summary}");
+
+    // The next volume of either directory inherits no file.
+    for cluster in [source, target] {
+        assert_success(cluster.run(&["down", "--yes"]));
+        for entry in cluster.directory().read_dir().unwrap() {
+            let name = entry.unwrap().file_name();
+            assert!(
+                ["builds", "hosts", "hosts.toml", "keys", "lock"].contains(&name.to_str().unwrap()),
+                "{name:?}"
+            );
+        }
+    }
 }
 
 #[test]
 fn updates_continue_through_an_online_migration_under_a_hostile_host() {
-    let start_cluster = |sector_count| {
-        TestCluster::start_with(&["--arrays", "2", "--sectors", sector_count, "--hostile", HOSTILE_RATES])
-    };
-    let (source, target) = (start_cluster("600"), start_cluster("1200"));
+    let get_arguments =
+        |sector_count| ["--arrays", "2", "--sectors", sector_count, "--hostile", HOSTILE_RATES];
+    let source = TestCluster::start_with(&get_arguments("600"));
+    let target = source.start_target_with(&get_arguments("1200"));
     let signer = try_attach(&source).unwrap();
     let load = UpdateLoad::start(signer.clone());
     load.wait_for_progress();
@@ -531,7 +554,7 @@ fn updates_continue_through_an_online_migration_under_a_hostile_host() {
 #[test]
 fn a_target_with_fewer_cache_lines_than_a_batch_or_a_connected_signer_is_refused() {
     let source = TestCluster::start(1, CAPACITY);
-    let target = TestCluster::start_with(&["--arrays", "1", "--sectors", "600", "--cache-lines", "32"]);
+    let target = source.start_target_with(&["--arrays", "1", "--cache-lines", "32"]);
     let [old, new] = [&source, &target]
         .map(|volume| (volume.cluster().load_credential().unwrap(), volume.cluster().get_addresses()));
     let signer = source.attach();
@@ -555,7 +578,8 @@ fn a_target_with_fewer_cache_lines_than_a_batch_or_a_connected_signer_is_refused
 
 #[test]
 fn an_online_migration_checks_more_homes_than_max_open_operations() {
-    let (source, target) = (TestCluster::start(1, 64), TestCluster::start(3, 64));
+    let source = TestCluster::start(1, 64);
+    let target = source.start_target(3, 64);
     let options = Options {
         attach_timeout: TIMEOUT,
         operation_timeout: TIMEOUT,
@@ -573,7 +597,8 @@ fn an_online_migration_checks_more_homes_than_max_open_operations() {
 
 #[test]
 fn a_cutover_outlasts_an_outage_of_more_than_a_minute() {
-    let (source, target) = (TestCluster::start(1, 64), TestCluster::start(1, 64));
+    let source = TestCluster::start(1, 64);
+    let target = source.start_target(1, 64);
     let options = Options {
         attach_timeout: TIMEOUT,
         operation_timeout: Duration::from_secs(60),
@@ -612,7 +637,8 @@ fn create_bench(source: &TestCluster, target: &TestCluster, arguments: &[&str]) 
 
 #[test]
 fn bench_verifies_every_answer_across_an_online_migration() {
-    let (source, target) = (TestCluster::start(2, CAPACITY), TestCluster::start(1, 2 * CAPACITY));
+    let source = TestCluster::start(2, CAPACITY);
+    let target = source.start_target(1, 2 * CAPACITY);
     assert_eq!(create_bench(&source, &target, &["--history=file"]).output().unwrap().status.code(), Some(2));
     let output = create_bench(&source, &source, &["--seconds=0.5"]).output().unwrap();
     assert!(
@@ -633,11 +659,10 @@ fn bench_verifies_every_answer_across_an_online_migration() {
 
 #[test]
 fn migrate_finishes_the_online_migration_of_a_killed_signer() {
-    let (source, target) = (TestCluster::start(1, CAPACITY), TestCluster::start(1, CAPACITY));
+    let source = TestCluster::start(1, CAPACITY);
+    let target = source.start_target(1, CAPACITY);
     let mut bench = create_bench(&source, &target, &["--seconds=600", "--migrate-rate=20"]).spawn().unwrap();
-    wait_until("the target imports", || {
-        String::from_utf8(target.run(&["status"]).stdout).unwrap().contains("importing")
-    });
+    target.wait_for_status(|status| status.is_signer_connected());
     bench.kill().unwrap();
     bench.wait().unwrap();
     let expected = run_signer(&source, read_sectors).unwrap();

@@ -18,7 +18,9 @@ impl OperationsTestbed {
         let (layout, directory) = (self.cluster().get_layout(), self.directory.join(TARGET_DIRECTORY_NAME));
         let arguments =
             [format!("--arrays={}", layout.arrays.len() + 1), format!("--sectors={}", layout.capacity)];
-        run_program(self.fleet.create_command("up").env("RAMVAULT_DIR", &directory).args(arguments))?;
+        let mut command = self.fleet.create_command("up");
+        command.env("RAMVAULT_DIR", &directory).args(arguments);
+        run_program(command.arg("--import-from").arg(&self.fleet.operator_directory))?;
         Ok(directory)
     }
 

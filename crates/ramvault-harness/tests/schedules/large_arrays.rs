@@ -50,6 +50,7 @@ impl Array {
             credential_key: [0; 32],
             min_release: 1,
             founders: identities.clone(),
+            import_source: None,
         };
         let now = Timestamp::ZERO;
         let members = (0..13).map(|slot| create_member(&genesis, identities[slot], slot, now)).collect();

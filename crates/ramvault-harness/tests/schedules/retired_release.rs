@@ -22,6 +22,7 @@ fn a_new_signer_ignores_a_forged_record_with_the_first_min_release() {
         credential_key: [0; 32],
         min_release: 1,
         founders: (0..13).map(create_identity).collect(),
+        import_source: None,
     };
     // The host hides the real members, so it makes no difference whether they have raised `min_release`.
     let (now, key, segment) = (Timestamp::ZERO, NodeKey([200; 32]), Segment(9));

@@ -104,6 +104,7 @@ fn timers_follow_only_the_key_that_is_labelled_for_jitter() {
         credential_key: [3; 32],
         min_release: 1,
         founders,
+        import_source: None,
     };
     let memory = Box::new(vec![0; Member::get_table_bytes(&genesis)]);
     let setup = MemberSetup { genesis, identity, slot: Slot(0), memory, seed, config };

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use ramvault::{ArraySpec, Geometry, VolumeSpec};
+use ramvault::{ArraySpec, Geometry, VolumeId, VolumeSpec};
 use ramvault_enclave::MAX_TABLE_BYTES;
 use ramvault_protocol::{CellLayout, Genesis, MemberConfig, MemoryPlan};
 
 use super::{Cluster, HostSet, MEMBER_OVERHEAD_BYTES, Progress, create_candidate, save_layout};
 use crate::affinity::CpuPlan;
 use crate::control::{Founder, HostClient, HostReport, Request};
+use crate::files::remove_path;
 use crate::placement::{PlacementError, Planner};
 use crate::{
     ArrayLayout, ArrayRole, Build, ClusterDirectory, KeyKind, Layout, MemberLayout, SlotId, StandbyPolicy,
@@ -46,6 +47,8 @@ pub struct VolumeOptions {
     pub member_config: MemberConfig,
     /// A local cluster has no standbys.
     pub standby_policy: StandbyPolicy,
+    /// Makes the volume the target of a migration from this one.
+    pub import_source: Option<VolumeId>,
 }
 
 impl Default for VolumeOptions {
@@ -60,6 +63,7 @@ impl Default for VolumeOptions {
             cache_cpu_count: 0,
             member_config: MemberConfig::default(),
             standby_policy: StandbyPolicy::default(),
+            import_source: None,
         }
     }
 }
@@ -125,6 +129,8 @@ impl Cluster {
                 path.display()
             );
         }
+        // Release 0.3.0 left some, and so does a volume that was erased from another directory.
+        directory.list_volume_paths()?.iter().try_for_each(|path| remove_path(path))?;
         options.standby_policy.validate()?;
         build.check_signer(&directory.load_public_key(KeyKind::Release)?)?;
         let (options, placement) = hosts.plan_placement(options)?;
@@ -134,6 +140,9 @@ impl Cluster {
             placement.iter().flatten().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
             hosts.check_reachability(&slot_counts, &Default::default())?;
             directory.store_executable(build.executable())?;
+            if options.import_source.is_some() {
+                hosts.check_import_support(build.certificate())?;
+            }
             progress("uploading the build", 0, 1);
             hosts.distribute_build(build.certificate().measurement, |_| true)?;
             hosts.claim_memory(creation_id, &host_bytes)?;
@@ -205,7 +214,7 @@ impl HostSet {
                 .map(|founder| (founder.boot_key, founder.evidence.clone()))
                 .collect(),
         };
-        let credential = ramvault::create_volume(&VolumeSpec {
+        let spec = VolumeSpec {
             capacity: options.sector_count,
             platform_key: self.directory.load_public_key(KeyKind::Platform)?,
             release_key: self.directory.load_public_key(KeyKind::Release)?,
@@ -213,7 +222,11 @@ impl HostSet {
             homes: (0..options.array_count).map(|array| create_spec(array, options.geometry)).collect(),
             cache: create_spec(options.array_count, options.cache_geometry),
             cache_line_count: options.cache_line_count,
-        })?;
+        };
+        let credential = match options.import_source {
+            Some(source) => ramvault::create_migration_target(&spec, source)?,
+            None => ramvault::create_volume(&spec)?,
+        };
 
         let homes = credential.homes().iter().map(|genesis| (ArrayRole::Home, genesis));
         let arrays = homes.chain([(ArrayRole::Cache, credential.cache())]);

@@ -5,29 +5,22 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::{
-    Attachment, Environment, Migration, MigrationError, MigrationReport, Result, Step, record_failure,
-};
+use super::unreadable::UnreadableSectors;
+use super::{Attachment, Environment, Failure, Migration, MigrationError, MigrationReport, Result, Step};
 use crate::Epoch;
 use crate::volume::{SectorContent, SectorValue, VolumeVersion};
 
 /// The comparison fails after this many consecutive passes that finish no sector.
-const MAX_STALLED_PASSES: usize = 5;
+pub(super) const MAX_STALLED_PASSES: usize = 5;
 
 const SECTORS_PER_PROGRESS_REPORT: usize = 1024;
-
-pub(super) struct Source<'a, A> {
-    pub attachment: &'a A,
-    /// Above the epoch of every version in the source, unless `discarded_sectors` is empty.
-    pub epoch: Epoch,
-}
 
 pub(super) struct Comparison<'a, E: Environment> {
     migration: &'a Migration,
     environment: &'a E,
-    /// `None` expects every sector of the target to be unwritten.
-    source: Option<Source<'a, E::Attachment>>,
+    source: &'a E::Attachment,
     target: &'a E::Attachment,
+    source_epoch: Epoch,
     step: Step,
     report: MigrationReport,
     /// For a batch of an online migration, the first value that was read of each unfinished sector. Reading
@@ -38,8 +31,7 @@ pub(super) struct Comparison<'a, E: Environment> {
 /// What one pass leaves to the next.
 struct Remainder<E> {
     sectors: Vec<u64>,
-    unreadable_sectors: Vec<u64>,
-    source_failure: Option<E>,
+    unreadable: UnreadableSectors<E>,
     target_failure: Option<E>,
 }
 
@@ -47,16 +39,17 @@ impl<'a, E: Environment> Comparison<'a, E> {
     pub fn new(
         migration: &'a Migration,
         environment: &'a E,
-        source: Option<Source<'a, E::Attachment>>,
+        source: &'a E::Attachment,
         target: &'a E::Attachment,
+        source_epoch: Epoch,
     ) -> Self {
-        let step = if source.is_some() { Step::Copy } else { Step::CheckTarget };
         Self {
             migration,
             environment,
             source,
             target,
-            step,
+            source_epoch,
+            step: Step::Copy,
             report: MigrationReport::default(),
             snapshot: None,
         }
@@ -66,15 +59,18 @@ impl<'a, E: Environment> Comparison<'a, E> {
     pub fn for_batch(
         migration: &'a Migration,
         environment: &'a E,
-        source: Option<Source<'a, E::Attachment>>,
+        source: &'a E::Attachment,
         target: &'a E::Attachment,
+        source_epoch: Epoch,
     ) -> Self {
-        Self { snapshot: Some(BTreeMap::new()), ..Self::new(migration, environment, source, target) }
+        Self {
+            snapshot: Some(BTreeMap::new()),
+            ..Self::new(migration, environment, source, target, source_epoch)
+        }
     }
 
     pub async fn run(self) -> Result<MigrationReport, E> {
-        let volume = if self.source.is_some() { &self.migration.source } else { &self.migration.target };
-        let sectors = (0..volume.layout.capacity()).collect();
+        let sectors = (0..self.migration.source.layout.capacity()).collect();
         self.compare_sectors(sectors).await
     }
 
@@ -83,12 +79,16 @@ impl<'a, E: Environment> Comparison<'a, E> {
         while !sectors.is_empty() {
             let remainder = self.run_pass(&sectors).await?;
             stalled_count = if remainder.sectors.len() < sectors.len() { 0 } else { stalled_count + 1 };
-            let has_failure = remainder.source_failure.is_some() || remainder.target_failure.is_some();
+            let has_failure = !remainder.unreadable.sectors.is_empty() || remainder.target_failure.is_some();
             // The first pass after an outage writes the sectors, and only the next one can find them equal.
             let needs_verification = had_failure && !has_failure;
             had_failure = has_failure;
             if stalled_count >= MAX_STALLED_PASSES && !needs_verification {
-                return Err(self.explain_stall(remainder));
+                remainder.unreadable.into_result::<E>(self.step)?;
+                return Err(match remainder.target_failure {
+                    Some(cause) => self.migration.create_error::<E>(&self.migration.target, self.step, cause),
+                    None => MigrationError::DifferentSectors { sectors: remainder.sectors },
+                });
             }
             if has_failure {
                 self.environment.sleep(self.migration.retry_delay).await;
@@ -103,7 +103,7 @@ impl<'a, E: Environment> Comparison<'a, E> {
 
     async fn run_pass(&mut self, sectors: &[u64]) -> Result<Remainder<E::Error>, E> {
         let (target, migration) = (self.target, self.migration);
-        let source = self.source.as_ref().map(|source| source.attachment);
+        let source = Some(self.source);
         let mut snapshot = self.snapshot.as_mut().map(std::mem::take).unwrap_or_default();
         let mut new_reads = sectors.iter().map(|&sector| {
             let known = snapshot.remove(&sector);
@@ -112,35 +112,31 @@ impl<'a, E: Environment> Comparison<'a, E> {
         });
         let mut reads: VecDeque<_> = new_reads.by_ref().take(migration.window.max(1)).collect();
         let mut writes = VecDeque::new();
-        let mut remainder = Remainder {
-            sectors: Vec::new(),
-            unreadable_sectors: Vec::new(),
-            source_failure: None,
-            target_failure: None,
-        };
+        let mut remainder =
+            Remainder { sectors: Vec::new(), unreadable: UnreadableSectors::default(), target_failure: None };
         for index in 0.. {
             if index % SECTORS_PER_PROGRESS_REPORT == 0 && self.snapshot.is_none() {
                 self.environment.report_progress(self.step, index as u64, sectors.len() as u64);
             }
             let Some((sector, known, source_read, target_read)) = reads.pop_front() else { break };
             let expected = match source_read {
-                Some(read) => self.check_result(read.await, &mut remainder.source_failure)?,
+                Some(read) => {
+                    remainder.unreadable.check_read::<E>(migration, self.step, sector, read.await)?
+                }
                 None => known.or(Some(self.get_value_without_source())),
             };
-            let actual = self.check_result(target_read.await, &mut remainder.target_failure)?;
+            let actual = self.check_target_result(target_read.await, &mut remainder.target_failure)?;
             reads.extend(new_reads.next());
             match (&expected, actual) {
                 (Some(expected), Some(actual)) if actual == *expected => {
                     self.count_sector(&expected.content);
                     continue;
                 }
-                (Some(_), Some(_)) if source.is_none() => return Err(MigrationError::TargetNotEmpty),
                 (Some(value), Some(_)) if value.content != SectorContent::Unwritten => {
                     writes.push_back(target.import(sector, value.clone()));
                     self.report.copied_count += 1;
                 }
-                (Some(_), _) => {}
-                (None, _) => remainder.unreadable_sectors.push(sector),
+                _ => {}
             }
             remainder.sectors.push(sector);
             if let Some(snapshot) = &mut self.snapshot {
@@ -149,38 +145,34 @@ impl<'a, E: Environment> Comparison<'a, E> {
             if writes.len() >= migration.window
                 && let Some(write) = writes.pop_front()
             {
-                self.check_result(write.await, &mut remainder.target_failure)?;
+                self.check_target_result(write.await, &mut remainder.target_failure)?;
             }
         }
         for write in writes {
-            self.check_result(write.await, &mut remainder.target_failure)?;
+            self.check_target_result(write.await, &mut remainder.target_failure)?;
         }
         Ok(remainder)
     }
 
     fn get_value_without_source(&self) -> SectorValue {
-        self.source.as_ref().map_or(SectorValue::UNWRITTEN, |source| SectorValue {
-            version: VolumeVersion { epoch: source.epoch, counter: 1 },
+        SectorValue {
+            version: VolumeVersion { epoch: self.source_epoch, counter: 1 },
             content: SectorContent::Discarded,
-        })
+        }
     }
 
-    /// Returns `None` after an error that a later pass may not get, and keeps one in `failure`.
-    fn check_result<T>(
+    /// Returns `None` after an error that a later pass may not get, and keeps it in `failure`.
+    fn check_target_result<T>(
         &self,
         result: std::result::Result<T, E::Error>,
         failure: &mut Option<E::Error>,
     ) -> Result<Option<T>, E> {
-        match result {
-            Ok(value) => Ok(Some(value)),
-            Err(cause) if E::is_permanent(&cause) => {
-                Err(MigrationError::Interrupted { step: self.step, cause })
-            }
-            Err(cause) => {
-                record_failure::<E>(failure, cause);
-                Ok(None)
-            }
+        let Err(cause) = result else { return Ok(result.ok()) };
+        if matches!(E::classify_error(&cause), Failure::Rejected | Failure::LostArray(_)) {
+            return Err(self.migration.create_error::<E>(&self.migration.target, self.step, cause));
         }
+        *failure = Some(cause);
+        Ok(None)
     }
 
     fn count_sector(&mut self, content: &SectorContent) {
@@ -188,16 +180,6 @@ impl<'a, E: Environment> Comparison<'a, E> {
             SectorContent::Written(_) => self.report.written_count += 1,
             SectorContent::Discarded => self.report.discarded_count += 1,
             SectorContent::Unwritten => self.report.unwritten_count += 1,
-        }
-    }
-
-    fn explain_stall(&self, remainder: Remainder<E::Error>) -> MigrationError<E::Error> {
-        match (remainder.source_failure, remainder.target_failure) {
-            (Some(cause), _) => {
-                MigrationError::UnreadableSectors { sectors: remainder.unreadable_sectors, cause }
-            }
-            (None, Some(cause)) => MigrationError::Interrupted { step: self.step, cause },
-            (None, None) => MigrationError::DifferentSectors { sectors: remainder.sectors },
         }
     }
 }

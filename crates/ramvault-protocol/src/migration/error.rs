@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use super::Step;
+use crate::volume::ArrayName;
 use crate::{Epoch, Lifecycle, VolumeId};
 
 /// A message names at most this many sectors. The error's field has all of them.
@@ -31,9 +32,12 @@ pub enum MigrationError<E> {
     SameVolume,
     #[error("the target has {actual} sectors, expected at least the source's {expected}")]
     TargetTooSmall { expected: u64, actual: u64 },
-    #[error("the target is not empty: it has been written to; create a new volume")]
-    TargetNotEmpty,
-    #[error("sector {sector} cannot be discarded: the source has {capacity} sectors")]
+    #[error(
+        "the target is active, so it cannot receive a migration; create one with `ramvault up --import-from OLD`, \
+         `ramvault create --import-from OLD` or `create_migration_target`"
+    )]
+    TargetNotImporting,
+    #[error("sector {sector} cannot be given up: the source has {capacity} sectors")]
     SectorOutOfRange { sector: u64, capacity: u64 },
     #[error("the {side} is {lifecycle}")]
     WrongLifecycle { side: Side, lifecycle: Lifecycle },
@@ -41,7 +45,7 @@ pub enum MigrationError<E> {
     EpochExhausted { epoch: Epoch },
     #[error("the source cannot read {}: {cause}", format_sectors(sectors))]
     UnreadableSectors { sectors: Vec<u64>, cause: E },
-    /// An interrupted migration discarded them, or the target has lost a write.
+    /// The target has lost their writes.
     #[error("the target still differs from the source in {}", format_sectors(sectors))]
     DifferentSectors { sectors: Vec<u64> },
     /// The volume changed between the probe and the attach, as when the members were still deciding the last
@@ -68,6 +72,9 @@ pub enum MigrationError<E> {
         "volume {volume} is {lifecycle}; only a target that still imports from the source can be replaced"
     )]
     IrreplaceableTarget { volume: VolumeId, lifecycle: Lifecycle },
+    /// Permanent: every call with the same volumes fails.
+    #[error("{step} failed, because volume {volume} has lost {array}: {cause}")]
+    LostArray { step: Step, volume: VolumeId, array: ArrayName, cause: Box<E> },
     /// Another call continues.
     #[error("{step} failed: {cause}")]
     Interrupted { step: Step, cause: E },

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use super::Side;
+use super::{Failure, Side};
 use crate::Lifecycle;
 use crate::volume::{
     ArraySurvey, AttachCondition, ExportCommand, ExportStatus, Operation, Outcome, SectorValue, VolumeVersion,
@@ -30,13 +30,7 @@ pub trait Environment {
 
     fn report_progress(&self, step: Step, completed_count: u64, total_count: u64);
 
-    /// Returns whether a read failed because its array is lost.
-    fn is_lost(error: &Self::Error) -> bool;
-
-    fn is_corrupt(error: &Self::Error) -> bool;
-
-    /// Returns whether the attachment was fenced or refused, or sent to a lost array, so that a repetition fails too.
-    fn is_permanent(error: &Self::Error) -> bool;
+    fn classify_error(error: &Self::Error) -> Failure;
 }
 
 /// Each call submits its operation, without waiting for the first poll.
@@ -84,10 +78,6 @@ pub enum Step {
     Probe(Side),
     /// Fences a volume's signer.
     Attach(Side),
-    /// Reads every sector of the target.
-    CheckTarget,
-    /// Makes the target refuse signers.
-    BeginImport,
     /// Writes each sector that differs.
     Copy,
     /// Reads the written sectors back, and retries those that failed.
@@ -107,8 +97,6 @@ impl fmt::Display for Step {
         match self {
             Self::Probe(side) => write!(formatter, "probing the {side}"),
             Self::Attach(side) => write!(formatter, "attaching the {side}"),
-            Self::CheckTarget => formatter.write_str("checking the target"),
-            Self::BeginImport => formatter.write_str("reserving the target"),
             Self::Copy => formatter.write_str("copying"),
             Self::Verify => formatter.write_str("verifying"),
             Self::CatchUp => formatter.write_str("catching up"),

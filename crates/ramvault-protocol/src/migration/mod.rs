@@ -1,32 +1,35 @@
-//! Copies a volume into an empty one and retires it, so that both never serve (`docs/volume.md`).
+//! Copies a volume into an importing one and retires it, so that both never serve (`docs/volume.md`).
 //!
 //! A migration keeps no state outside the two volumes, so a new one continues after a crash. Its
 //! safety rests on three rules, and on no probe or timeout:
 //!
-//! 1. The target is `Importing` before the first sector is written to it.
+//! 1. The target is `Importing` from its genesis on, and a copy attaches it only in that lifecycle.
 //! 2. The attachment that read the copy retires the source. Any later attach makes that fail.
 //! 3. The attachment that verified the copy activates the target, after rule 2 has succeeded.
 
 mod copy;
 mod error;
+mod failure;
 mod interface;
 mod online;
 mod plan;
 mod replacement;
+mod unreadable;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::task::Poll;
 use std::time::Duration;
 
-use self::copy::{Comparison, Source};
+use self::copy::Comparison;
 pub use self::error::{MigrationError, Side};
+pub use self::failure::Failure;
 pub use self::interface::{Attachment, Environment, Step};
 pub use self::online::OnlineMigration;
 use self::plan::Plan;
 pub use self::replacement::FailedTarget;
-use crate::volume::{AttachCondition, ExportCommand, HomeLocation, VolumeLayout};
-use crate::{Epoch, Lifecycle, SectorIndex, VolumeId};
+use crate::volume::{ArrayName, AttachCondition, ExportCommand, HomeLocation, VolumeLayout};
+use crate::{Lifecycle, SectorIndex, VolumeId};
 
 /// Between two checks of the target during the retirement. It starts low, because a sleep prolongs a cutover.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
@@ -34,9 +37,6 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How often the target's homes may be silent after the retirement, unless `lifecycle_attempt_count` is higher.
 const MIN_ACTIVATION_CHECK_COUNT: usize = 4;
-
-/// Limits `lifecycle_attempt_count` for the target's reservation, whose failure leaves the source serving.
-const MAX_RESERVATION_ATTEMPT_COUNT: usize = 3;
 
 /// The public description of the source or the target.
 #[derive(Clone, Debug)]
@@ -92,60 +92,26 @@ impl Migration {
         failed_targets: &[FailedTarget<E>],
     ) -> Result<MigrationReport, E> {
         match self.create_plan(environment, failed_targets).await? {
-            Plan::Copy { source, target, reservation_epoch } => {
-                return self
-                    .copy_and_switch(environment, source, target, reservation_epoch, failed_targets)
-                    .await;
+            Plan::Copy { source, target } => {
+                // The target comes first, so that its refusal fences no signer of the source.
+                let target = self.attach(environment, Side::Target, &self.target, target).await?;
+                let epoch = source.epoch;
+                let source = self.attach(environment, Side::Source, &self.source, source).await?;
+                // It tells the members, which guard the source against `down` in any directory.
+                drop(source.export(ExportCommand::Start));
+                let report = Comparison::new(self, environment, &source, &target, epoch).run().await?;
+                environment.report_progress(Step::Verify, 1, 1);
+                self.check_target_homes::<E>(&target, Step::Verify).await?;
+                self.switch_volumes(environment, &source, &target, failed_targets).await?;
+                return Ok(report);
             }
             Plan::ActivateHomes { target } => {
-                let target = attach(environment, Side::Target, target).await?;
+                let target = self.attach(environment, Side::Target, &self.target, target).await?;
                 self.change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active).await?;
             }
             Plan::Complete => {}
         }
         Ok(MigrationReport { was_complete: true, ..MigrationReport::default() })
-    }
-
-    async fn copy_and_switch<E: Environment>(
-        &self,
-        environment: &E,
-        source_condition: AttachCondition,
-        mut target_condition: AttachCondition,
-        reservation_epoch: Option<Epoch>,
-        failed_targets: &[FailedTarget<E>],
-    ) -> Result<MigrationReport, E> {
-        // The target comes first, so that its refusal fences no signer of the source.
-        let may_have_served = target_condition.lifecycles.contains(&Some(Lifecycle::Active));
-        let epoch = reservation_epoch.unwrap_or(target_condition.epoch);
-        let mut target =
-            attach(environment, Side::Target, AttachCondition { epoch, ..target_condition.clone() }).await?;
-        if may_have_served {
-            Comparison::new(self, environment, None, &target).run().await?;
-        }
-        self.begin_import(environment, &target).await?;
-        if reservation_epoch.is_some() {
-            // No signer can attach now, so the importer's higher epoch fences none.
-            target_condition.lifecycles.fill(Some(Lifecycle::Importing { source: self.source.id }));
-            drop(target);
-            target = attach(environment, Side::Target, target_condition).await?;
-        }
-
-        let epoch = source_condition.epoch;
-        let source = attach(environment, Side::Source, source_condition).await?;
-        // It tells the members, which guard the source against `down` in any directory.
-        drop(source.export(ExportCommand::Start));
-        let reader = Source { attachment: &source, epoch };
-        let report = Comparison::new(self, environment, Some(reader), &target).run().await?;
-
-        environment.report_progress(Step::Verify, 1, 1);
-        self.check_target_homes::<E>(&target, Step::Verify).await?;
-        self.switch_volumes(environment, &source, &target, failed_targets).await?;
-        Ok(report)
-    }
-
-    async fn begin_import<E: Environment>(&self, environment: &E, target: &E::Attachment) -> Result<(), E> {
-        let importing = Lifecycle::Importing { source: self.source.id };
-        self.change_lifecycle(environment, target, Step::BeginImport, importing).await
     }
 
     /// A retired source cannot go back, so a home that the target has lost since its copy must stop the retirement.
@@ -155,7 +121,7 @@ impl Migration {
             .filter_map(|home| layout.find_sector(HomeLocation { home, index: SectorIndex(0) }));
         for sectors in Vec::from_iter(sectors).chunks(self.window.max(1)) {
             for read in Vec::from_iter(sectors.iter().map(|&sector| target.read(sector.into()))) {
-                read.await.map_err(|cause| MigrationError::Interrupted { step, cause })?;
+                read.await.map_err(|cause| self.create_error::<E>(&self.target, step, cause))?;
             }
         }
         Ok(())
@@ -181,7 +147,7 @@ impl Migration {
                 let is_silent = match self.check_target_homes::<E>(target, Step::Retire).await {
                     Ok(()) => false,
                     Err(MigrationError::Interrupted { cause, .. })
-                        if !E::is_permanent(&cause) && !E::is_lost(&cause) =>
+                        if E::classify_error(&cause).is_transient() =>
                     {
                         true
                     }
@@ -224,7 +190,7 @@ impl Migration {
         for _ in 1..self.lifecycle_attempt_count.max(MIN_ACTIVATION_CHECK_COUNT) {
             match self.check_target_homes::<E>(target, Step::Activate).await {
                 Err(MigrationError::Interrupted { cause, .. })
-                    if !E::is_permanent(&cause) && !E::is_lost(&cause) =>
+                    if E::classify_error(&cause).is_transient() =>
                 {
                     environment.report_progress(Step::Activate, 0, 1);
                     environment.sleep(self.retry_delay).await;
@@ -244,24 +210,52 @@ impl Migration {
     ) -> Result<(), E> {
         environment.report_progress(step, 0, 1);
         let mut result = attachment.change_lifecycle(lifecycle).await;
-        let max_attempt_count =
-            if step == Step::BeginImport { MAX_RESERVATION_ATTEMPT_COUNT } else { usize::MAX };
-        for _ in 1..self.lifecycle_attempt_count.min(max_attempt_count) {
-            if result.as_ref().err().is_none_or(E::is_permanent) {
+        for _ in 1..self.lifecycle_attempt_count {
+            if result.as_ref().err().is_none_or(|cause| !E::classify_error(cause).is_transient()) {
                 break;
             }
             result = attachment.change_lifecycle(lifecycle).await;
         }
-        result.map_err(|cause| MigrationError::Interrupted { step, cause })
+        let volume = if lifecycle.is_retired() { &self.source } else { &self.target };
+        let Err(cause) = result else { return Ok(()) };
+        // The change only times out on a lost cache array, unless a read has found that loss.
+        let loss = attachment
+            .read(0)
+            .await
+            .err()
+            .filter(|cause| E::classify_error(cause) == Failure::LostArray(ArrayName::Cache));
+        Err(self.create_error::<E>(volume, step, loss.unwrap_or(cause)))
     }
-}
 
-/// Keeps the least final cause. An operator gives sectors up because of corruption or a loss, so neither may stand
-/// for another array's silence.
-fn record_failure<E: Environment>(failure: &mut Option<E::Error>, cause: E::Error) {
-    let get_finality = |cause: &E::Error| (E::is_corrupt(cause), E::is_lost(cause));
-    if failure.as_ref().is_none_or(|first| get_finality(&cause) < get_finality(first)) {
-        *failure = Some(cause);
+    /// Every failed call that ends a migration passes here, so that no loss looks like an interruption.
+    fn create_error<E: Environment>(
+        &self,
+        volume: &VolumeDescription,
+        step: Step,
+        cause: E::Error,
+    ) -> MigrationError<E::Error> {
+        let needs_homes = volume.id == self.target.id;
+        let array = match (step, E::classify_error(&cause)) {
+            // A volume that retires needs no home, and the next probe omits it.
+            (_, Failure::LostArray(array)) if array == ArrayName::Cache || needs_homes => array,
+            // No attach succeeds without every label.
+            (Step::Attach(_), Failure::Corrupt(_)) => ArrayName::Cache,
+            (Step::Attach(side), Failure::Rejected) => return MigrationError::OutdatedProbe { side, cause },
+            _ => return MigrationError::Interrupted { step, cause },
+        };
+        MigrationError::LostArray { step, volume: volume.id, array, cause: cause.into() }
+    }
+
+    async fn attach<E: Environment>(
+        &self,
+        environment: &E,
+        side: Side,
+        volume: &VolumeDescription,
+        condition: AttachCondition,
+    ) -> Result<E::Attachment, E> {
+        let step = Step::Attach(side);
+        environment.report_progress(step, 0, 1);
+        environment.attach(side, condition).await.map_err(|cause| self.create_error::<E>(volume, step, cause))
     }
 }
 
@@ -272,17 +266,4 @@ async fn yield_once() {
         if std::mem::replace(&mut has_yielded, true) { Poll::Ready(()) } else { Poll::Pending }
     })
     .await;
-}
-
-async fn attach<E: Environment>(
-    environment: &E,
-    side: Side,
-    condition: AttachCondition,
-) -> Result<E::Attachment, E> {
-    let step = Step::Attach(side);
-    environment.report_progress(step, 0, 1);
-    environment.attach(side, condition).await.map_err(|cause| match E::is_permanent(&cause) {
-        true => MigrationError::OutdatedProbe { side, cause },
-        false => MigrationError::Interrupted { step, cause },
-    })
 }

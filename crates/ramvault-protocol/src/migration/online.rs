@@ -7,10 +7,11 @@ use std::pin::Pin;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use super::copy::{Comparison, Source};
-use super::{Attachment, Environment, Migration, MigrationError, Result, Side, Step, attach};
+use super::copy::{Comparison, MAX_STALLED_PASSES};
+use super::unreadable::UnreadableSectors;
+use super::{Attachment, Environment, Migration, MigrationError, Result, Side, Step};
 use crate::volume::{ExportCommand, ExportPhase, ExportStatus, HomeLocation, OperationId, VolumeLayout};
-use crate::{Epoch, Lifecycle, SectorIndex};
+use crate::{Epoch, SectorIndex};
 
 /// Calls wait at most this long for the last sectors. Then the source serves them, and a later cutover is tried.
 const PAUSE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -71,19 +72,22 @@ impl OnlineMigration {
         let migration = &self.migration;
         migration.check_arguments()?;
         migration.check_batch_limits()?;
-        let create_error = |cause| MigrationError::Interrupted { step: Step::Probe(Side::Source), cause };
+        let create_error =
+            |cause| migration.create_error::<E>(&migration.source, Step::Probe(Side::Source), cause);
         source.export(ExportCommand::Start).await.map_err(create_error)?;
         let guard = ExportGuard(source);
 
-        let condition = migration.plan_online_import(environment, self.source_epoch).await?;
-        // A signer that is still the owner proves that the probe saw no target that another migration activated.
-        source.read(0).await.map_err(create_error)?;
-        let may_have_served = condition.lifecycles.contains(&Some(Lifecycle::Active));
-        if may_have_served {
-            // A copy begins only once every array is importing.
+        let (condition, was_attached) = migration.plan_online_import(environment, self.source_epoch).await?;
+        // A fenced signer must not fence its successor's importer. A sector that is lost says nothing about that.
+        if let Err(cause) = source.read(0).await
+            && !E::classify_error(&cause).is_sector_loss()
+        {
+            return Err(create_error(cause));
+        }
+        if !was_attached {
             source.export(ExportCommand::ExcludeEarlierCopy).await.map_err(create_error)?;
         }
-        let target = attach(environment, Side::Target, condition).await?;
+        let target = migration.attach(environment, Side::Target, &migration.target, condition).await?;
         let mut copy = OnlineCopy {
             settings: self,
             environment,
@@ -94,16 +98,50 @@ impl OnlineMigration {
             erasures: Vec::new(),
             copied_count: 0,
         };
-        if may_have_served {
-            copy.check_target().await?;
-        }
-        migration.begin_import(environment, &target).await?;
-        copy.copy_until_frozen().await?;
+        let result = copy.copy_until_frozen().await;
         let copied_count = copy.copied_count;
         drop(copy);
+        if let Err(MigrationError::UnreadableSectors { cause, .. }) = result {
+            // That error has only the sectors of one batch. No `WaitErased` may wait for the search.
+            drop(guard);
+            self.check_source_sectors(environment, source).await?;
+            return Err(MigrationError::Interrupted { step: Step::Verify, cause });
+        }
+        result?;
         migration.switch_volumes(environment, source, &target, &[]).await?;
         std::mem::forget(guard);
         Ok((target, copied_count))
+    }
+
+    /// Reads the whole source at the rate of the copy, and fails with every sector that stays unreadable.
+    async fn check_source_sectors<E: Environment>(
+        &self,
+        environment: &E,
+        source: &E::Attachment,
+    ) -> Result<(), E> {
+        let (migration, step) = (&self.migration, Step::Verify);
+        let layout = &migration.source.layout;
+        let mut sectors =
+            Vec::from_iter(iter_home_groups(layout, layout.capacity(), MAX_GROUP_SIZE).flatten());
+        let mut unreadable = UnreadableSectors::default();
+        for _ in 0..MAX_STALLED_PASSES {
+            unreadable = UnreadableSectors::default();
+            for (index, batch) in sectors.chunks(self.batch_size).enumerate() {
+                environment.report_progress(step, (index * self.batch_size) as u64, sectors.len() as u64);
+                for (sector, read) in
+                    Vec::from_iter(batch.iter().map(|&sector| (sector, source.read(sector))))
+                {
+                    unreadable.check_read::<E>(migration, step, sector, read.await)?;
+                }
+                environment.sleep(self.batch_delay).await;
+            }
+            if unreadable.sectors.is_empty() {
+                break;
+            }
+            sectors.clone_from(&unreadable.sectors);
+            environment.sleep(migration.retry_delay).await;
+        }
+        unreadable.into_result::<E>(step)
     }
 }
 
@@ -126,21 +164,6 @@ fn iter_home_groups(
 }
 
 impl<'a, E: Environment> OnlineCopy<'a, E> {
-    /// Reads whole windows, because an unwritten sector costs only a fraction of a copy.
-    async fn check_target(&self) -> Result<(), E> {
-        let migration = &self.settings.migration;
-        let (capacity, mut completed_count) = (migration.target.layout.capacity(), 0);
-        for sectors in iter_home_groups(&migration.target.layout, capacity, migration.window) {
-            self.environment.report_progress(Step::CheckTarget, completed_count, capacity);
-            completed_count += sectors.len() as u64;
-            Comparison::for_batch(migration, self.environment, None, self.target)
-                .compare_sectors(sectors)
-                .await?;
-            self.environment.sleep(self.batch_delay).await;
-        }
-        Ok(())
-    }
-
     async fn copy_until_frozen(&mut self) -> Result<(), E> {
         self.copy_all_sectors().await?;
         for _ in 0..MAX_CUTOVER_ATTEMPTS {
@@ -250,8 +273,13 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         let (migration, target) = (&self.settings.migration, self.target);
         let command = ExportCommand::TakeSectors { sectors, max_erasure_count: migration.window };
         let batch = self.run_command(step, command).await?;
-        let source = Source { attachment: self.source, epoch: self.settings.source_epoch };
-        let comparison = Comparison::for_batch(migration, self.environment, Some(source), target);
+        let comparison = Comparison::for_batch(
+            migration,
+            self.environment,
+            self.source,
+            target,
+            self.settings.source_epoch,
+        );
         self.copied_count += comparison.compare_sectors(batch.sectors).await?.copied_count;
         for &(id, sector) in &batch.erasures {
             let erasure = target.wait_erased(sector);
@@ -274,6 +302,8 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
     }
 
     async fn run_command(&self, step: Step, command: ExportCommand) -> Result<ExportStatus, E> {
-        self.source.export(command).await.map_err(|cause| MigrationError::Interrupted { step, cause })
+        self.source.export(command).await.map_err(|cause| {
+            self.settings.migration.create_error::<E>(&self.settings.migration.source, step, cause)
+        })
     }
 }

@@ -3,10 +3,7 @@
 //! Each attach is conditional on the epoch and the lifecycles that were probed here, so a stale plan
 //! fails instead of fencing a later migration or the target's signer.
 
-use super::{
-    Environment, FailedTarget, Migration, MigrationError, Result, Side, Step, VolumeDescription,
-    record_failure,
-};
+use super::{Environment, FailedTarget, Migration, MigrationError, Result, Side, Step, VolumeDescription};
 use crate::volume::{ArrayName, ArraySurvey, AttachCondition, MAX_BATCH_SECTORS, VolumeLayout};
 use crate::{Epoch, Lifecycle};
 
@@ -14,8 +11,6 @@ pub(super) enum Plan {
     Copy {
         source: AttachCondition,
         target: AttachCondition,
-        /// The target's own next epoch, for a reservation that must not outbid a signer.
-        reservation_epoch: Option<Epoch>,
     },
     /// The target's cache array is active, so a signer may have written, and nothing may be copied.
     ActivateHomes {
@@ -28,7 +23,7 @@ pub(super) enum Plan {
 pub(super) struct Survey<E> {
     arrays: Vec<Option<ArraySurvey>>,
     pub cache_lifecycle: Lifecycle,
-    /// Why one of the other arrays did not. It is a loss only if all of them are lost.
+    /// Why one of the other arrays did not. It is a loss if any of them is lost.
     failure: Option<E>,
 }
 
@@ -46,22 +41,8 @@ impl<E> Survey<E> {
         AttachCondition { epoch, lifecycles: self.arrays.iter().map(get_lifecycle).collect() }
     }
 
-    fn check_complete(&mut self, side: Side) -> std::result::Result<(), MigrationError<E>> {
-        self.failure
-            .take()
-            .map_or(Ok(()), |cause| Err(MigrationError::Interrupted { step: Step::Probe(side), cause }))
-    }
-
-    fn check_lifecycles(
-        &self,
-        side: Side,
-        expected: Lifecycle,
-    ) -> std::result::Result<(), MigrationError<E>> {
-        let mut lifecycles = self.iter_arrays().map(|array| array.lifecycle);
-        match lifecycles.find(|lifecycle| ![Lifecycle::Active, expected].contains(lifecycle)) {
-            Some(lifecycle) => Err(MigrationError::WrongLifecycle { side, lifecycle }),
-            None => Ok(()),
-        }
+    fn find_other_lifecycle(&self, expected: &[Lifecycle]) -> Option<Lifecycle> {
+        self.iter_arrays().map(|array| array.lifecycle).find(|lifecycle| !expected.contains(lifecycle))
     }
 }
 
@@ -73,9 +54,13 @@ impl Migration {
     ) -> Result<Plan, E> {
         self.check_arguments()?;
         // In this order, a retired source proves that the target's probe sees the import or its end.
-        let source = probe_volume(environment, Side::Source, &self.source).await?;
+        let source = self.probe_volume(environment, Side::Source, &self.source).await?;
         let successor = Some(self.get_source_successor(failed_targets));
-        source.check_lifecycles(Side::Source, Lifecycle::Retired { successor })?;
+        if let Some(lifecycle) =
+            source.find_other_lifecycle(&[Lifecycle::Active, Lifecycle::Retired { successor }])
+        {
+            return Err(MigrationError::WrongLifecycle { side: Side::Source, lifecycle });
+        }
         if !failed_targets.is_empty() && !source.cache_lifecycle.is_retired() {
             return Err(MigrationError::WrongLifecycle {
                 side: Side::Source,
@@ -95,7 +80,7 @@ impl Migration {
             && target.iter_arrays().any(|array| array.lifecycle == importing);
         // Such a target cannot be replaced, so a missing home must not keep the others from serving.
         if !is_partly_active {
-            target.check_complete(Side::Target)?;
+            self.check_complete::<E>(&mut target)?;
         }
         // A name in a retired volume does not show that its import has ended. That volume may be a replaced target,
         // whose successor imports from another source, or the target may have been replaced itself.
@@ -116,31 +101,49 @@ impl Migration {
         self.check_target(&target)?;
         self.check_signer(Side::Source, &source)?;
         self.check_signer(Side::Target, &target)?;
-        // An earlier release may have retired the source for such a target, which is then the only way on.
-        if !is_target_named {
-            self.check_batch_limits()?;
-        }
+        self.check_batch_limits()?;
         Ok(Plan::Copy {
             source: source.create_condition(source_epoch),
             target: target.create_condition(target_epoch),
-            reservation_epoch: target
-                .iter_arrays()
-                .map(|array| array.epoch + 1)
-                .max()
-                .filter(|_| !self.may_fence_signer),
         })
     }
 
-    /// Returns the condition for the target's attach. The source's signer has `source_epoch`.
+    /// Returns the condition for the target's attach, and whether an earlier attempt has attached it. The source's signer has `source_epoch`.
     pub(super) async fn plan_online_import<E: Environment>(
         &self,
         environment: &E,
         source_epoch: Epoch,
-    ) -> Result<AttachCondition, E> {
+    ) -> Result<(AttachCondition, bool), E> {
         let (mut target, epoch) = self.probe_target(environment, source_epoch).await?;
-        target.check_complete(Side::Target)?;
+        self.check_complete::<E>(&mut target)?;
         self.check_target(&target)?;
-        Ok(target.create_condition(epoch + 1))
+        Ok((target.create_condition(epoch + 1), target.get_max_epoch() > 0))
+    }
+
+    /// Fails unless the cache array answers.
+    pub(super) async fn probe_volume<E: Environment>(
+        &self,
+        environment: &E,
+        side: Side,
+        volume: &VolumeDescription,
+    ) -> Result<Survey<E::Error>, E> {
+        let step = Step::Probe(side);
+        environment.report_progress(step, 0, 1);
+        let create_error = |cause| self.create_error::<E>(volume, step, cause);
+        let mut survey = Survey { arrays: Vec::new(), cache_lifecycle: Lifecycle::Active, failure: None };
+        let results = environment.probe(side).await.map_err(create_error)?;
+        for (index, result) in results.into_iter().enumerate() {
+            survey.arrays.push(result.as_ref().ok().copied());
+            let is_cache = volume.layout.get_array_name(index) == ArrayName::Cache;
+            match result {
+                Ok(array) if is_cache => survey.cache_lifecycle = array.lifecycle,
+                Ok(_) => {}
+                Err(cause) if is_cache => return Err(create_error(cause)),
+                Err(cause) if survey.failure.is_some() && E::classify_error(&cause).is_transient() => {}
+                Err(cause) => survey.failure = Some(cause),
+            }
+        }
+        Ok(survey)
     }
 
     /// Also returns the highest epoch of both volumes.
@@ -149,13 +152,18 @@ impl Migration {
         environment: &E,
         source_epoch: Epoch,
     ) -> Result<(Survey<E::Error>, Epoch), E> {
-        let target = probe_volume(environment, Side::Target, &self.target).await?;
+        let target = self.probe_volume(environment, Side::Target, &self.target).await?;
         let epoch = target.iter_arrays().map(|array| array.epoch).fold(source_epoch, Epoch::max);
         // The source's reader, the importer and the target's first signer each need one.
         if epoch.checked_add(3).is_none() {
             return Err(MigrationError::EpochExhausted { epoch });
         }
         Ok((target, epoch))
+    }
+
+    fn check_complete<E: Environment>(&self, target: &mut Survey<E::Error>) -> Result<(), E> {
+        let step = Step::Probe(Side::Target);
+        target.failure.take().map_or(Ok(()), |cause| Err(self.create_error::<E>(&self.target, step, cause)))
     }
 
     fn check_signer<E>(&self, side: Side, survey: &Survey<E>) -> std::result::Result<(), MigrationError<E>> {
@@ -166,12 +174,11 @@ impl Migration {
     }
 
     fn check_target<E>(&self, target: &Survey<E>) -> std::result::Result<(), MigrationError<E>> {
-        target.check_lifecycles(Side::Target, Lifecycle::Importing { source: self.source.id })?;
-        if target.iter_arrays().any(|array| array.lifecycle == Lifecycle::Active && array.has_committed_entry)
-        {
-            return Err(MigrationError::TargetNotEmpty);
+        match target.find_other_lifecycle(&[Lifecycle::Importing { source: self.source.id }]) {
+            Some(Lifecycle::Active) => Err(MigrationError::TargetNotImporting),
+            Some(lifecycle) => Err(MigrationError::WrongLifecycle { side: Side::Target, lifecycle }),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     pub(super) fn check_arguments<E>(&self) -> std::result::Result<(), MigrationError<E>> {
@@ -197,28 +204,4 @@ impl Migration {
 
 fn get_batch_limit(layout: &VolumeLayout) -> usize {
     MAX_BATCH_SECTORS.min(layout.line_count() as usize)
-}
-
-/// Fails unless the cache array answers.
-pub(super) async fn probe_volume<E: Environment>(
-    environment: &E,
-    side: Side,
-    volume: &VolumeDescription,
-) -> Result<Survey<E::Error>, E> {
-    let step = Step::Probe(side);
-    environment.report_progress(step, 0, 1);
-    let create_error = |cause| MigrationError::Interrupted { step, cause };
-    let mut survey = Survey { arrays: Vec::new(), cache_lifecycle: Lifecycle::Active, failure: None };
-    let results = environment.probe(side).await.map_err(create_error)?;
-    for (index, result) in results.into_iter().enumerate() {
-        survey.arrays.push(result.as_ref().ok().copied());
-        let is_cache = volume.layout.get_array_name(index) == ArrayName::Cache;
-        match result {
-            Ok(array) if is_cache => survey.cache_lifecycle = array.lifecycle,
-            Ok(_) => {}
-            Err(cause) if is_cache => return Err(create_error(cause)),
-            Err(cause) => record_failure::<E>(&mut survey.failure, cause),
-        }
-    }
-    Ok(survey)
 }

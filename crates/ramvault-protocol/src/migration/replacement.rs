@@ -3,10 +3,7 @@
 //! A volume that is still importing has never served. Retiring it in favor of the new target makes that permanent,
 //! and only then may the new target activate. So the retired volumes form one chain, whose end alone can serve.
 
-use super::plan::probe_volume;
-use super::{
-    Attachment, Environment, Migration, MigrationError, Result, Side, Step, VolumeDescription, attach,
-};
+use super::{Attachment, Environment, Migration, MigrationError, Result, Side, Step, VolumeDescription};
 use crate::{Lifecycle, VolumeId};
 
 /// A target of an earlier migration from the same source.
@@ -33,7 +30,7 @@ impl Migration {
                 return Err(MigrationError::SameVolume);
             }
             let next = failed_targets.get(index + 1).map(|next| next.volume.id);
-            let survey = probe_volume(&failed.environment, Side::Target, &failed.volume).await?;
+            let survey = self.probe_volume(&failed.environment, Side::Target, &failed.volume).await?;
             let lifecycle = survey.cache_lifecycle;
             if next.is_none() && lifecycle == (Lifecycle::Importing { source: self.source.id }) {
                 return Ok(false);
@@ -46,7 +43,7 @@ impl Migration {
     }
 
     /// Call only while the target is importing. That tells this retirement from one of a volume that has served,
-    /// whose successor imports from that volume and is never empty again.
+    /// whose successor imports from that volume.
     pub(super) async fn retire_failed_target<E: Environment>(
         &self,
         failed: &FailedTarget<E>,
@@ -54,7 +51,7 @@ impl Migration {
         let (environment, volume) = (&failed.environment, &failed.volume);
         let retired = Lifecycle::Retired { successor: Some(self.target.id) };
         let create_refusal = |lifecycle| MigrationError::IrreplaceableTarget { volume: volume.id, lifecycle };
-        let survey = probe_volume(environment, Side::Target, volume).await?;
+        let survey = self.probe_volume(environment, Side::Target, volume).await?;
         if survey.cache_lifecycle == retired {
             return Ok(());
         }
@@ -62,13 +59,13 @@ impl Migration {
             return Err(create_refusal(survey.cache_lifecycle));
         }
         let condition = survey.create_condition(survey.get_max_epoch().saturating_add(1));
-        let attachment = attach(environment, Side::Target, condition).await?;
+        let attachment = self.attach(environment, Side::Target, volume, condition).await?;
         environment.report_progress(Step::Retire, 0, 1);
         let Err(cause) = attachment.change_lifecycle(retired).await else { return Ok(()) };
         // A lost home cannot retire, and need not: no home activates before the cache array.
-        match probe_volume(environment, Side::Target, volume).await?.cache_lifecycle == retired {
+        match self.probe_volume(environment, Side::Target, volume).await?.cache_lifecycle == retired {
             true => Ok(()),
-            false => Err(MigrationError::Interrupted { step: Step::Retire, cause }),
+            false => Err(self.create_error::<E>(volume, Step::Retire, cause)),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::attach::Purpose;
 use super::{UnavailableCause, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus};
-use crate::{Epoch, Lifecycle, LifecycleHistory, Timestamp};
+use crate::{Epoch, Lifecycle, Timestamp};
 
 /// How long an array that seems out of service gets to prove otherwise.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -14,10 +14,6 @@ const GRACE_PERIOD: Duration = Duration::from_secs(2);
 pub struct ArraySurvey {
     pub epoch: Epoch,
     pub lifecycle: Lifecycle,
-    pub history: LifecycleHistory,
-    /// That of the cache array, which has no survey of its own once it is lost.
-    pub leading_history: LifecycleHistory,
-    pub has_committed_entry: bool,
     pub is_owner_connected: bool,
 }
 
@@ -38,9 +34,6 @@ impl<C> VolumeState<C> {
         Ok(ArraySurvey {
             epoch: probe.epoch,
             lifecycle: probe.lifecycle,
-            history: probe.history,
-            leading_history: self.arrays[self.layout.cache_array()].probe.unwrap_or_default().history,
-            has_committed_entry: probe.has_committed_entry,
             is_owner_connected: probe.is_owner_connected,
         })
     }

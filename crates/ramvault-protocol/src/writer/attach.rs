@@ -202,6 +202,7 @@ mod tests {
             credential_key: [0; 32],
             min_release: 1,
             founders: (0..5).map(|index| Identity { key: NodeKey([index; 32]), release: 1 }).collect(),
+            import_source: None,
         };
         let (now, key, sender) = (Timestamp::ZERO, NodeKey([9; 32]), Peer::Member(genesis.founders[0]));
         let (segment, owner) = (Segment(1), Some(Owner { key, epoch: 1, is_version_2: true }));

@@ -15,7 +15,7 @@ use crate::arguments::{AttachArguments, ClusterArguments};
 
 #[derive(clap::Args)]
 pub struct MigrationArguments {
-    /// Migrate to the empty volume of this cluster directory during the run, which retires this volume
+    /// Migrate during the run to the volume in NEW, which was created with --import-from. That retires this volume
     #[arg(long, value_name = "NEW", conflicts_with_all = ["history", "fault"])]
     migrate_to: Option<PathBuf>,
 

@@ -5,30 +5,15 @@ use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-
-fn get_list_path(target_directory: &Path, number: u64) -> PathBuf {
-    target_directory.join(match number {
-        1 => "uncopied-sectors.txt".to_owned(),
-        _ => format!("uncopied-sectors.{number}.txt"),
-    })
-}
-
-fn list_file_numbers(target_directory: &Path) -> Result<BTreeSet<u64>> {
-    let parse_number = |name: &str| match name.strip_prefix("uncopied-sectors.")? {
-        "txt" => Some(1),
-        rest => rest.strip_suffix(".txt")?.parse::<u32>().ok().map(u64::from),
-    };
-    let entries = target_directory.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let entries = entries.with_context(|| format!("cannot list {}", target_directory.display()))?;
-    Ok(entries.iter().filter_map(|entry| parse_number(entry.file_name().to_str()?)).collect())
-}
+use ramvault_host::ClusterDirectory;
 
 /// Refuses the list of an earlier attempt if a later one did not need all of its sectors.
-pub fn load_discard_list(path: &Path, target_directory: &Path) -> Result<BTreeSet<u64>> {
-    let (sectors, mut numbers) = (load_sector_list(path)?, list_file_numbers(target_directory)?);
-    let is_input =
-        |number| get_list_path(target_directory, number).canonicalize().ok() == path.canonicalize().ok();
-    if let Some(newest_path) = numbers.pop_last().map(|number| get_list_path(target_directory, number))
+pub fn load_discard_list(path: &Path, target_directory: &ClusterDirectory) -> Result<BTreeSet<u64>> {
+    let (sectors, mut numbers) = (load_sector_list(path)?, target_directory.list_sector_list_numbers()?);
+    let is_input = |number| {
+        target_directory.get_sector_list_path(number).canonicalize().ok() == path.canonicalize().ok()
+    };
+    if let Some(newest_path) = numbers.pop_last().map(|number| target_directory.get_sector_list_path(number))
         && numbers.into_iter().any(is_input)
     {
         ensure!(
@@ -60,14 +45,15 @@ fn load_sector_list(path: &Path) -> Result<BTreeSet<u64>> {
 }
 
 /// Returns the path of a new file, or of the newest one if it has these `sectors`.
-pub fn save_sector_list(target_directory: &Path, sectors: &BTreeSet<u64>) -> Result<PathBuf> {
-    let newest_number = list_file_numbers(target_directory)?.pop_last().unwrap_or(0);
-    let [newest_path, path] = [0, 1].map(|offset| get_list_path(target_directory, newest_number + offset));
+pub fn save_sector_list(target_directory: &ClusterDirectory, sectors: &BTreeSet<u64>) -> Result<PathBuf> {
+    let newest_number = target_directory.list_sector_list_numbers()?.pop_last().unwrap_or(0);
+    let [newest_path, path] =
+        [0, 1].map(|offset| target_directory.get_sector_list_path(newest_number + offset));
     if load_sector_list(&newest_path).is_ok_and(|newest| newest == *sectors) {
         return Ok(newest_path);
     }
     let write_file = || -> std::io::Result<()> {
-        let mut file = BufWriter::new(tempfile::NamedTempFile::new_in(target_directory)?);
+        let mut file = BufWriter::new(tempfile::NamedTempFile::new_in(target_directory.path())?);
         sectors.iter().try_for_each(|sector| writeln!(file, "{sector}"))?;
         // A truncated last line would name another sector.
         let file = file.into_inner()?;
@@ -84,10 +70,11 @@ mod tests {
 
     #[test]
     fn a_list_is_refused_once_a_later_attempt_needs_fewer_sectors() {
-        let directory = tempfile::tempdir().unwrap();
+        let root = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(root.path());
         let save_list =
-            |sectors: &[u64]| save_sector_list(directory.path(), &sectors.iter().copied().collect()).unwrap();
-        let load_list = |path| load_discard_list(path, directory.path());
+            |sectors: &[u64]| save_sector_list(&directory, &sectors.iter().copied().collect()).unwrap();
+        let load_list = |path| load_discard_list(path, &directory);
         let (first_path, second_path) = (save_list(&[1, 2]), save_list(&[1, 2, 3]));
         assert_eq!(save_list(&[1, 2, 3]), second_path);
         assert_eq!(load_list(&first_path).unwrap(), [1, 2].into());

@@ -45,7 +45,7 @@ fn a_committed_payment_is_not_refused_after_a_migration_a_deletion_or_a_loss() {
     let payment = create_payment(1, 1, 100, 2);
     let signature = signer.call(&source, &payment);
     signer.send_signal(Signal::KILL);
-    let target = TestCluster::start(1, 64);
+    let target = source.start_target(1, 64);
     let mut migration = source.command("migrate");
     assert_success(migration.args(["--force", "--to"]).arg(target.directory()).output().unwrap());
 

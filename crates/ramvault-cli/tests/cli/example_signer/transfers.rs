@@ -323,7 +323,7 @@ fn a_pending_transfer_applies_once_across_a_migration() {
     let (_, request) = list_messages(&partitions[0].call(&payment)).remove(0);
     partitions[1].call(&request);
 
-    let cluster = TestCluster::start(1, 512);
+    let cluster = partitions[1].cluster.start_target(1, 512);
     let mut migration = partitions[1].cluster.command("migrate");
     assert_success(migration.args(["--force", "--to"]).arg(cluster.directory()).output().unwrap());
     partitions[1] = Partition { signer: SignerProcess::start(&cluster).into(), cluster };

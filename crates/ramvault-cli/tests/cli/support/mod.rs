@@ -87,6 +87,20 @@ impl TestCluster {
         Self::start_with(&["--arrays", &array_count.to_string(), "--sectors", &sector_count.to_string()])
     }
 
+    /// Starts a volume that imports from this one.
+    pub fn start_target(&self, array_count: usize, sector_count: u64) -> Self {
+        self.start_target_with(&[
+            "--arrays",
+            &array_count.to_string(),
+            "--sectors",
+            &sector_count.to_string(),
+        ])
+    }
+
+    pub fn start_target_with(&self, arguments: &[&str]) -> Self {
+        Self::start_with(&[arguments, &["--import-from", self.directory().to_str().unwrap()]].concat())
+    }
+
     /// Passes `arguments` to `ramvault up`.
     pub fn start_with(arguments: &[&str]) -> Self {
         let directory = tempfile::tempdir().unwrap();

@@ -16,7 +16,7 @@ use super::testbed::{DISCARDED_SECTOR, RunningMigration, SOURCE, Testbed};
 use super::{OTHER_TARGET, TARGET, online, start_testbed};
 use crate::script::SETTLING_TIME;
 
-const STEP_COUNT: usize = 10;
+const STEP_COUNT: usize = 8;
 
 /// Calls `interrupt` once for each message that a migration sends or gets, each time on a new cluster.
 /// The interrupted migration runs with and without `may_fence_signer`. Later ones may fence it.
@@ -65,17 +65,10 @@ pub fn interrupt_at_messages<T>(
     })
 }
 
-/// Lets signers try the source, and each target that has begun to import. Until then it is a volume of its own.
+/// Returns which volumes serve a signer.
 pub fn spend_everywhere(testbed: &mut Testbed) -> Vec<bool> {
     let volume_count = testbed.world.borrow().volumes.len();
-    (0..volume_count).map(|volume| is_in_use(testbed, volume) && testbed.spend_all(volume).is_ok()).collect()
-}
-
-fn is_in_use(testbed: &Testbed, volume: usize) -> bool {
-    let retired = Lifecycle::Retired { successor: Some(testbed.world.borrow().volumes[volume].id) };
-    volume == SOURCE
-        || testbed.get_lifecycles(SOURCE).contains(&retired)
-        || !testbed.get_lifecycles(volume).contains(&Lifecycle::Active)
+    (0..volume_count).map(|volume| testbed.spend_all(volume).is_ok()).collect()
 }
 
 #[test]
@@ -102,30 +95,20 @@ fn a_migration_that_may_not_fence_continues_after_a_crash_at_any_message() {
 }
 
 #[test]
-#[should_panic(expected = "the target served a written sector as unwritten")]
-fn a_target_refuses_signers_before_its_reservation() {
+fn a_target_refuses_signers_before_any_migration() {
     let mut testbed = start_testbed(1, 1, 0);
-    let migration = testbed.run_migration_until(TARGET, Step::BeginImport);
-    testbed.kill(migration.process);
-    let value = testbed.run_signer(TARGET, async |signer| signer.connection.read(0).await);
-    let is_empty = value.is_ok_and(|value| value.content == SectorContent::Unwritten);
-    assert!(!is_empty, "the target served a written sector as unwritten");
+    let lifecycle = Lifecycle::Importing { source: testbed.world.borrow().volumes[SOURCE].id };
+    assert_eq!(testbed.spend_all(TARGET), Err(InvalidArgument::InactiveVolume { lifecycle }.into()));
 }
 
-/// Until it is reserved, the target is an empty volume of its own. The documented signer never gets there.
 #[test]
-fn a_signer_that_follows_the_named_successor_never_reads_an_empty_target() {
-    let mut has_read_empty_target = false;
+fn a_signer_that_tries_the_target_first_never_reads_an_empty_one() {
     interrupt_at_each_message(1, |testbed, migration| {
         testbed.kill(migration.process);
-        let lifecycle = Lifecycle::Retired { successor: Some(testbed.world.borrow().volumes[TARGET].id) };
-        let is_named = testbed.spend_all(SOURCE) == Err(InvalidArgument::InactiveVolume { lifecycle }.into());
         let value = testbed.run_signer(TARGET, async |signer| signer.connection.read(0).await);
         let is_empty = value.is_ok_and(|value| value.content == SectorContent::Unwritten);
-        assert!(!(is_named && is_empty), "the successor of a retired volume is empty");
-        has_read_empty_target |= is_empty;
+        assert!(!is_empty, "the target served a written sector as unwritten");
     });
-    assert!(has_read_empty_target);
 }
 
 /// The members may still be deciding the last request of the migration that crashed.
@@ -308,7 +291,7 @@ fn run_random_action(
         .then(|| processes[processes.len() - 1 - random.random_range(0..processes.len().min(3))]);
     match (random.random_range(0..8), process) {
         (0 | 1, _) => processes.push(start_migration(testbed, volume.max(TARGET), random)),
-        (2 | 3, _) if is_in_use(testbed, volume) => processes.push(testbed.start_signer(volume, spend_all).0),
+        (2 | 3, _) => processes.push(testbed.start_signer(volume, spend_all).0),
         (4, Some(process)) => testbed.kill(process),
         (5, Some(process)) => {
             testbed.pause_during(process, |testbed| {

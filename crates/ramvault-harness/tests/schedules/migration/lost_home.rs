@@ -7,7 +7,7 @@ use std::time::Duration;
 use ramvault_harness::simulator::ClusterConfig;
 use ramvault_protocol::Lifecycle;
 use ramvault_protocol::message::Body;
-use ramvault_protocol::migration::{Attachment, MigrationError, Step};
+use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
 use ramvault_protocol::volume::{InvalidArgument, SectorContent, VolumeError, WriteRouting};
 
 use super::refusals::list_members;
@@ -17,11 +17,11 @@ use super::world::VolumeShape;
 use super::{TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
 
-/// Kills the fewest members that lose `home`, and lets blank ones take their addresses.
-pub fn lose_home(testbed: &mut Testbed, volume: usize, home: usize) {
+/// Kills the fewest members that lose `array`, and lets blank ones take their addresses.
+pub fn lose_array(testbed: &mut Testbed, volume: usize, array: usize) {
     let world = &mut *testbed.world.borrow_mut();
     for slot in 0..world.cluster.get_config().geometry.blocking_quorum() {
-        world.cluster.restart_member(world.arrays[volume][home], slot);
+        world.cluster.restart_member(world.arrays[volume][array], slot);
     }
 }
 
@@ -82,7 +82,7 @@ fn a_source_that_loses_a_home_in_its_retirement_migrates_the_others() {
         let mut testbed = start_testbed(1, 1, 0);
         super::refusals::write_back(&mut testbed);
         super::replacement::crash_before_activation(&mut testbed);
-        lose_home(&mut testbed, SOURCE, home);
+        lose_array(&mut testbed, SOURCE, home);
         testbed.run_for(4 * SETTLING_TIME);
         let expected = list_home_sectors(&testbed, SOURCE, home);
         for discarded_sectors in [&[], &expected[1..]] {
@@ -113,7 +113,7 @@ fn a_target_that_loses_a_home_in_its_activation_serves_the_others() {
         testbed.kill(migration.process);
         testbed.world.borrow_mut().cluster.remove_rule(rule);
         match has_blank_members {
-            true => lose_home(&mut testbed, TARGET, 1),
+            true => lose_array(&mut testbed, TARGET, 1),
             false => list_members(&testbed, TARGET, 1)[..2]
                 .iter()
                 .for_each(|&member| testbed.world.borrow_mut().cluster.kill(member)),
@@ -163,7 +163,7 @@ fn a_silent_home_is_not_reported_as_lost_beside_a_lost_one() {
         super::refusals::write_back(&mut testbed);
         let migration = testbed.run_migration_until(TARGET, Step::Activate);
         testbed.kill(migration.process);
-        lose_home(&mut testbed, SOURCE, lost_home);
+        lose_array(&mut testbed, SOURCE, lost_home);
         let members = list_members(&testbed, SOURCE, silent_home);
         testbed.world.borrow_mut().cluster.isolate(&members);
         testbed.run_for(SETTLING_TIME);
@@ -201,4 +201,35 @@ fn a_signer_serves_a_home_that_the_fenced_migration_activates_later() {
     let result = testbed.wait_for_result(&result);
     assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 3]);
     assert_eq!(result, Ok(()));
+}
+
+#[test]
+fn the_loss_of_an_array_in_any_step_is_reported_as_permanent() {
+    let steps =
+        [Side::Source, Side::Target].into_iter().flat_map(|side| [Step::Probe(side), Step::Attach(side)]);
+    for step in steps.chain([Step::Copy, Step::Verify, Step::Retire]) {
+        for (volume, array) in [(SOURCE, 2), (TARGET, 0), (TARGET, 1)] {
+            let mut testbed = start_testbed(1, 1, 0);
+            let migration = testbed.run_migration_until(TARGET, step);
+            lose_array(&mut testbed, volume, array);
+            let description = testbed.world.borrow().volumes[volume].clone();
+            let expected = (description.id, description.layout.get_array_name(array));
+            for result in [testbed.wait_for_result(&migration.result), testbed.migrate(TARGET)] {
+                assert!(
+                    matches!(result, Err(MigrationError::LostArray { volume, array, .. }) if (volume, array) == expected),
+                    "{step}, {expected:?}: {result:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_silent_cache_array_offers_no_sector_to_be_given_up() {
+    let mut testbed = start_testbed(1, 1, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Copy);
+    let members = list_members(&testbed, SOURCE, 2);
+    testbed.world.borrow_mut().cluster.isolate(&members);
+    let result = testbed.wait_for_result(&migration.result);
+    assert!(matches!(result, Err(MigrationError::Interrupted { .. })), "{result:?}");
 }

@@ -15,7 +15,8 @@ use ramvault_protocol::volume::{
     WriteRouting,
 };
 
-use super::refusals::list_epochs;
+use super::lost_home::{list_home_sectors, lose_array};
+use super::refusals::{list_epochs, list_members, write_back};
 use super::signer::{OnlineSettings, Signer, spend_all};
 use super::testbed::{CAPACITY, DISCARDED_SECTOR, RunningMigration, SOURCE, Testbed};
 use super::world::VolumeShape;
@@ -141,15 +142,7 @@ fn interrupt_throughout(mut interrupt: impl FnMut(&mut Testbed, RunningMigration
         |testbed| start_migration(testbed, TARGET),
         &mut interrupt,
     );
-    for step in [
-        Step::CheckTarget,
-        Step::BeginImport,
-        Step::Copy,
-        Step::CatchUp,
-        Step::Cutover,
-        Step::Retire,
-        Step::Activate,
-    ] {
+    for step in [Step::Copy, Step::CatchUp, Step::Cutover, Step::Retire, Step::Activate] {
         assert!(steps.iter().all(|steps| steps.contains(&format!("{:?}", Some(step)))), "{step}: {steps:?}");
     }
 }
@@ -452,21 +445,44 @@ fn an_online_migration_refuses_an_unsuitable_target_and_a_second_call() {
         Ok((Err(MigrationError::TargetTooSmall { expected: CAPACITY, actual: CAPACITY - 1 }), Vec::new()))
     );
 
+    let active_volume = testbed.world.borrow_mut().create_volume(shapes[0], None);
+    let migration = start_migration(&mut testbed, active_volume);
+    assert_eq!(
+        testbed.wait_for_result(&migration.result),
+        Ok((Err(MigrationError::TargetNotImporting), Vec::new()))
+    );
+
     let migration = start_with_caller(&mut testbed, SETTINGS, async |signer, _| {
         Vec::from_iter(signer.connection.export(ExportCommand::Start).await.err())
     });
-    wait_for_step(&mut testbed, &migration, Step::Attach(Side::Target));
-    testbed.pause_during(migration.process, |testbed| {
-        testbed.run_signer(TARGET, async |signer| signer.connection.discard(CAPACITY - 1).await).unwrap();
-    });
-    let refusal = VolumeError::Overloaded(Overload::LifecycleChange);
-    assert_eq!(
-        testbed.wait_for_result(&migration.result),
-        Ok((Err(MigrationError::TargetNotEmpty), vec![refusal]))
-    );
+    let (result, errors) = testbed.wait_for_result(&migration.result).unwrap();
+    assert_eq!((result.err(), errors), (None, vec![VolumeError::Overloaded(Overload::LifecycleChange)]));
 }
 
-/// The target of a volume without data looks unused also after another migration has activated it.
+#[test]
+fn an_online_migration_lists_the_unreadable_sectors_of_every_batch() {
+    for (home, is_silent) in [(0, false), (1, false), (1, true)] {
+        let mut testbed = start_testbed(3, 1, 0);
+        write_back(&mut testbed);
+        // Counted from the home of sector 0, which the migration reads first.
+        let home = (home + testbed.world.borrow().volumes[SOURCE].layout.locate_sector(0).unwrap().home) % 2;
+        if is_silent {
+            let members = list_members(&testbed, SOURCE, home);
+            testbed.world.borrow_mut().cluster.isolate(&members);
+        } else {
+            lose_array(&mut testbed, SOURCE, home);
+        }
+        testbed.run_for(SETTLING_TIME);
+        let migration =
+            start_with_caller(&mut testbed, OnlineSettings { batch_size: 1, ..SETTINGS }, async |_, _| {
+                Vec::new()
+            });
+        let result = testbed.wait_for_result(&migration.result).unwrap().0;
+        let Err(MigrationError::UnreadableSectors { sectors, .. }) = result else { panic!("{result:?}") };
+        assert_eq!(sectors, list_home_sectors(&testbed, SOURCE, home));
+    }
+}
+
 #[test]
 fn a_fenced_signer_does_not_attach_the_target() {
     let mut testbed = start_testbed(1, 1, 0);
@@ -474,7 +490,6 @@ fn a_fenced_signer_does_not_attach_the_target() {
     wait_for_step(&mut testbed, &migration, Step::Probe(Side::Target));
     testbed.pause_during(migration.process, |testbed| testbed.spend_all(SOURCE)).unwrap();
     assert!(testbed.wait_for_result(&migration.result).unwrap().0.is_err());
-    assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 2]);
     assert_eq!(list_epochs(&testbed, TARGET), [0; 2], "the target was attached");
 }
 

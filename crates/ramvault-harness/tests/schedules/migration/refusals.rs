@@ -46,45 +46,23 @@ fn an_unsuitable_target_is_refused_before_any_signer_is_fenced() {
         2,
         MigrationError::TargetTooSmall { expected: CAPACITY, actual: CAPACITY - 1 },
     );
-    testbed.run_signer(TARGET, async |signer| signer.connection.discard(0).await).unwrap();
-    testbed.run_for(SETTLING_TIME);
-    assert_refusal(&mut testbed, TARGET, MigrationError::TargetNotEmpty);
-}
-
-#[test]
-fn a_write_to_the_target_after_the_probe_is_not_overwritten() {
-    let mut testbed = start_testbed(1, 1, 0);
-    let migration = testbed.run_migration_until(TARGET, Step::Attach(Side::Target));
-    testbed.pause_during(migration.process, |testbed| {
-        testbed.run_signer(TARGET, async |signer| signer.connection.discard(CAPACITY).await).unwrap();
-    });
-    assert_eq!(testbed.wait_for_result(&migration.result), Err(MigrationError::TargetNotEmpty));
-    assert_eq!(testbed.get_lifecycles(TARGET), [Lifecycle::Active; 2]);
+    let active_volume = testbed.world.borrow_mut().create_volume(shapes[0], None);
+    assert_refusal(&mut testbed, active_volume, MigrationError::TargetNotImporting);
 }
 
 #[test]
 fn a_signer_that_attaches_after_the_probe_stops_a_migration_to_a_target_with_a_higher_epoch() {
     let mut testbed = start_testbed(1, 1, 0);
-    (0..5).for_each(|_| testbed.run_signer(TARGET, async |_| Ok(())).unwrap());
-    let migration = testbed.run_migration_until(TARGET, Step::CheckTarget);
+    for _ in 0..3 {
+        let migration = testbed.run_migration_until(TARGET, Step::Attach(Side::Source));
+        testbed.kill(migration.process);
+    }
+    let migration = testbed.run_migration_until(TARGET, Step::Attach(Side::Target));
     testbed.pause_during(migration.process, |testbed| testbed.spend_all(SOURCE)).unwrap();
     let epochs = list_epochs(&testbed, SOURCE);
     let result = testbed.wait_for_result(&migration.result);
     assert!(matches!(result, Err(MigrationError::OutdatedProbe { side: Side::Source, .. })), "{result:?}");
     assert_eq!(list_epochs(&testbed, SOURCE), epochs);
-}
-
-#[test]
-fn a_migration_that_may_not_fence_spares_a_signer_that_attaches_to_the_target_after_the_probe() {
-    let mut testbed = start_testbed(1, 1, 0);
-    testbed.may_fence_signer = false;
-    let migration = testbed.run_migration_until(TARGET, Step::Attach(Side::Target));
-    testbed.pause_during(migration.process, |testbed| testbed.run_signer(TARGET, async |_| Ok(()))).unwrap();
-    let result = testbed.wait_for_result(&migration.result);
-    assert!(matches!(result, Err(MigrationError::OutdatedProbe { side: Side::Target, .. })), "{result:?}");
-    assert_eq!(list_epochs(&testbed, TARGET).into_iter().max(), Some(1));
-    testbed.migrate(TARGET).unwrap();
-    testbed.assert_migrated(TARGET);
 }
 
 #[test]

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use ramvault_harness::simulator::ClusterConfig;
 use ramvault_protocol::migration::{
-    Attachment, Environment, FailedTarget, Migration, MigrationError, MigrationReport, Side, Step,
+    Attachment, Environment, FailedTarget, Failure, Migration, MigrationError, MigrationReport, Side, Step,
 };
 use ramvault_protocol::volume::{
-    ArraySurvey, AttachCondition, InvalidArgument, Operation, Outcome, UnknownCause, VolumeConfig,
-    VolumeError, VolumeState, VolumeStatus, WriteRouting,
+    ArraySurvey, AttachCondition, InvalidArgument, Operation, Outcome, VolumeConfig, VolumeError,
+    VolumeState, VolumeStatus, WriteRouting,
 };
 use ramvault_protocol::{Lifecycle, Timestamp, VolumeId};
 
@@ -102,21 +102,8 @@ impl Environment for SimulatedEnvironment {
         self.step.replace(Some(step));
     }
 
-    fn is_lost(error: &VolumeError) -> bool {
-        matches!(error, VolumeError::Unavailable(cause) if cause.is_lost())
-    }
-
-    fn is_corrupt(error: &VolumeError) -> bool {
-        matches!(error, VolumeError::Corrupt(_))
-    }
-
-    fn is_permanent(error: &VolumeError) -> bool {
-        matches!(
-            error,
-            VolumeError::Fenced { .. }
-                | VolumeError::OutcomeUnknown(UnknownCause::Fenced { .. })
-                | VolumeError::InvalidArgument(_)
-        )
+    fn classify_error(error: &VolumeError) -> Failure {
+        error.into()
     }
 }
 
@@ -142,7 +129,7 @@ pub fn create_migration(world: &World, target: usize) -> Migration {
 }
 
 impl Testbed {
-    /// Volume 0 is the source, with data. The others are empty.
+    /// Volume 0 is the source, with data. The others import from it.
     pub fn start(config: ClusterConfig, shapes: &[VolumeShape]) -> Self {
         let executor = Executor::new(config, shapes);
         let mut testbed = Self {

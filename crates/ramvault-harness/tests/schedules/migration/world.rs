@@ -69,6 +69,31 @@ pub struct Executor {
 }
 
 impl World {
+    /// Returns its index.
+    pub fn create_volume(
+        &mut self,
+        VolumeShape { capacity, home_count }: VolumeShape,
+        import_source: Option<VolumeId>,
+    ) -> usize {
+        let (index, cluster) = (self.volumes.len() as u8, &mut self.cluster);
+        let body_bytes = cluster.get_config().geometry.body_bytes();
+        let layout = VolumeLayout::new(capacity, home_count, LINE_COUNT, body_bytes, [index; 16]).unwrap();
+        self.volumes.push(VolumeDescription { id: VolumeId(ArrayId([index; 32])), layout });
+        let home_sector_count = compute_home_sector_count(capacity, home_count).unwrap();
+        let sector_counts = std::iter::repeat_n(home_sector_count, home_count).chain([LINE_COUNT]);
+        cluster.set_import_source(import_source);
+        let arrays = Vec::from_iter(sector_counts.map(|sector_count| cluster.create_array(sector_count)));
+        // A signer then attaches whichever arrays the host lets it reach.
+        for &array in &arrays {
+            cluster
+                .get_members(array)
+                .into_iter()
+                .for_each(|member| cluster.set_owner_connected(member, false));
+        }
+        self.arrays.push(arrays);
+        index.into()
+    }
+
     pub fn get_lifecycles(&self, volume: usize) -> Vec<Lifecycle> {
         self.arrays[volume].iter().map(|&array| self.cluster.get_record(array).lifecycle).collect()
     }
@@ -170,27 +195,17 @@ impl Drop for Connection {
 
 impl Executor {
     pub fn new(config: ClusterConfig, shapes: &[VolumeShape]) -> Self {
-        let body_bytes = config.geometry.body_bytes();
-        let mut cluster = Cluster::new(ClusterConfig { sector_counts: Vec::new(), ..config });
-        let (mut volumes, mut arrays) = (Vec::new(), Vec::new());
-        for (index, &VolumeShape { capacity, home_count }) in (0..).zip(shapes) {
-            let layout =
-                VolumeLayout::new(capacity, home_count, LINE_COUNT, body_bytes, [index; 16]).unwrap();
-            volumes.push(VolumeDescription { id: VolumeId(ArrayId([index; 32])), layout });
-            let home_sector_count = compute_home_sector_count(capacity, home_count).unwrap();
-            let sector_counts = std::iter::repeat_n(home_sector_count, home_count).chain([LINE_COUNT]);
-            arrays.push(sector_counts.map(|sector_count| cluster.create_array(sector_count)).collect());
-        }
-        // A signer then attaches whichever arrays the host lets it reach.
-        cluster.iter_nodes().for_each(|member| cluster.set_owner_connected(member, false));
-        let world = World {
-            cluster,
-            volumes,
-            arrays,
+        let mut world = World {
+            cluster: Cluster::new(ClusterConfig { sector_counts: Vec::new(), ..config }),
+            volumes: Vec::new(),
+            arrays: Vec::new(),
             writer_processes: Rc::default(),
             clients: Vec::new(),
             routes: BTreeMap::new(),
         };
+        for &shape in shapes {
+            world.create_volume(shape, world.volumes.first().map(|source| source.id));
+        }
         Self {
             world: Rc::new(RefCell::new(world)),
             futures: Vec::new(),

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use ramvault_harness::simulator::{Cluster, MessageKind};
+use ramvault_harness::simulator::{Cluster, ClusterConfig, MessageKind};
 use ramvault_protocol::message::Body;
-use ramvault_protocol::volume::{Operation, VolumeConfig, VolumeStatus, WriteRouting};
+use ramvault_protocol::volume::{
+    AttachCondition, Operation, VolumeConfig, VolumeState, VolumeStatus, WriteRouting,
+};
 use ramvault_protocol::{ArrayId, Lifecycle, Role, VolumeId};
 
 use crate::old_sessions::deliver_held_in_version;
 use crate::script::{SETTLING_TIME, SLOT_COUNT, match_kind};
-use crate::scripted_signer::{CACHE_ARRAY, Signer, start_volume_cluster};
+use crate::scripted_signer::{CACHE_ARRAY, Signer, create_volume_config, start_volume_cluster};
 
 const STEP: Duration = Duration::from_millis(1);
 
@@ -191,11 +193,18 @@ fn a_standby_replaces_a_signer_on_members_of_every_protocol_version() {
 
 #[test]
 fn a_standby_that_found_the_volume_importing_does_not_fence_a_signer_that_activates_it() {
-    let mut cluster = start_volume_cluster();
-    let mut owner = Signer::attach(&mut cluster);
-    let importing = Lifecycle::Importing { source: VolumeId(ArrayId([1; 32])) };
-    let import = owner.submit(Operation::ChangeLifecycle(importing));
-    assert!(matches!(owner.wait_for_result(&mut cluster, import, SETTLING_TIME), Some(Ok(_))));
+    let source = VolumeId(ArrayId([1; 32]));
+    let mut cluster = Cluster::new(ClusterConfig { import_source: Some(source), ..create_volume_config() });
+    let mut owner = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    let condition = AttachCondition { epoch: 1, lifecycles: vec![Some(Lifecycle::Importing { source }); 2] };
+    owner.volume = VolumeState::with_condition(
+        owner.volume.get_layout().clone(),
+        VolumeConfig::default(),
+        condition,
+        Duration::ZERO,
+    );
+    assert!(owner.run_until(&mut cluster, SETTLING_TIME, |owner| owner.volume.get_status()
+        == &VolumeStatus::Serving { epoch: 1 }));
     let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
     let requests = cluster.hold_messages(match_kind(MessageKind::Attach));
     run_signers(&mut cluster, [&mut owner, &mut standby], Duration::from_millis(500));

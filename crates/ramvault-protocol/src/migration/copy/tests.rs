@@ -52,16 +52,8 @@ impl Environment for MockEnvironment {
 
     fn report_progress(&self, _: Step, _: u64, _: u64) {}
 
-    fn is_lost(_: &()) -> bool {
-        false
-    }
-
-    fn is_corrupt(_: &()) -> bool {
-        false
-    }
-
-    fn is_permanent(_: &()) -> bool {
-        false
+    fn classify_error(_: &()) -> Failure {
+        Failure::Overloaded
     }
 }
 
@@ -85,8 +77,7 @@ fn copy_sector(failure_counts: [usize; 2], drops_writes: bool) -> Result<u64, Mi
         retry_delay: Duration::ZERO,
         lifecycle_attempt_count: 1,
     };
-    let source = Source { attachment: &source, epoch: 2 };
-    let future = pin!(Comparison::new(&migration, &MockEnvironment, Some(source), &target).run());
+    let future = pin!(Comparison::new(&migration, &MockEnvironment, &source, &target, 2).run());
     let Poll::Ready(result) = future.poll(&mut Context::from_waker(Waker::noop())) else {
         unreachable!("the mocks never wait")
     };
