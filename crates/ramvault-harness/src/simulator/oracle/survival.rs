@@ -97,6 +97,10 @@ impl ArrayOracle {
         let keeps_spares = self.missing_slots.len() <= self.geometry.loss_tolerance()
             || views.any(|view| !view.is_alive && view.get_applied() < version);
         let count_shards = |view: &MemberView| {
+            // A member that has missed two records cannot tell which of its provisional entries committed.
+            if view.status.record.segment.next() < self.get_record().segment && view.status.commit < version {
+                return 0;
+            }
             self.count_retained_shards(view, sector, version).min(1 + usize::from(keeps_spares))
         };
         self.iter_voters().filter(|view| !self.missing_slots.contains(view.slot)).map(count_shards).sum()
