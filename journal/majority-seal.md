@@ -36,12 +36,13 @@ Each was found by reading the code. A mutation restores each of the first three,
 
 1. It forced the level through the end of the longest catch-up reply. A reply with spares reaches the size limit first, so decodable writes were stored without shards. The proof now ends with the shortest reply.
 2. Joiners report as if they held everything, so `stable` passed the log at once, and the survivors erased their spares before the refill had used them. If three members have been dead for an hour, those spares decode every write of that hour. `applied` now waits for 10 voters.
-3. With vacant slots, "every member holds it" committed a write on 7 members. Nothing commits until 10 vote.
+3. With vacant slots, "every member holds it" committed a write on 7 members. Nothing commits until 10 vote. That check was first in the writer, and the simulator showed that a signer of version 5 lacks it, so members now withhold the acknowledgment.
 4. The level ends with 7 of up to 9 voters. A voter that missed it needed 10 catch-up answers to pass an undecodable write, and the joiners' refill needed that voter's answer. Joiners now decline catch-up, and the answers of all members suffice.
 5. A pending leave made the probe wait for its margin, and that wait ended only with a read quorum. Four crashes during an upgrade would have blocked the seal.
 
 ## Wrong guesses
 
+- That the promises of the probe's voters suffice. The simulator [lost a sector](bugs/majority-seal-forced-an-orphan.md) with one slot down.
 - That a member must discard catch-up replies from before the promises. Storing a write without shards takes no shard from any holder, so repair restores it if it decodes later (`members_that_return_before_the_accept_restore_a_forced_write`). Only the removal of members is irreversible.
 - That an order's dead member, if it answers only the `Prepare`, must end the ballot. It is simply kept.
 

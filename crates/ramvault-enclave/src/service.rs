@@ -8,7 +8,7 @@ use ramvault_channel::{BootKey, EvidenceVerifier, LocalNode, MinReleaseOrder, ge
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
     ArrayId, Destination, Identity, Member, MemberSetup, MemoryPlan, Message, NodeKey, Peer, PrefillKind,
-    PrefillStage, RecoverOrder, Role, Segment, Slot, SlotSet, Timestamp, Transmit,
+    PrefillStage, RecordFormat, RecoverOrder, Role, Segment, Slot, SlotSet, Timestamp, Transmit,
 };
 use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
@@ -303,6 +303,9 @@ impl Service {
             self.logged_state = (role, record.segment);
             // Before the output, so that a retired release receives none of it.
             self.endpoint.raise_min_release(now, record.min_release);
+            if record.format >= RecordFormat::V6 {
+                self.endpoint.raise_min_member_version(now, 6);
+            }
             let (segment, epoch) = (record.segment.0, record.get_epoch());
             tracing::info!(array_id = %self.array_id, slot = %self.slot, ?role, segment, epoch, "role or segment changed");
         }

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use crate::Version;
 
 /// How far a member holds the log.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct LogPosition {
     /// The member has its primary shards through this version.
     pub last: Version,

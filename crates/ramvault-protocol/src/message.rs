@@ -278,6 +278,10 @@ pub enum Body {
     },
     /// The owner's `Fetch` of only the versions and headers. A session of version 5 gets a `Fetch`.
     FetchHeaders(Fetch),
+    /// The `Prepare` of a majority seal, which a refilling member promises too. Since version 6.
+    MajorityPrepare {
+        ballot: Ballot,
+    },
 }
 
 /// The sender's sectors of unknown version in `first_sector..next_sector`.
@@ -302,7 +306,7 @@ impl Body {
     /// Returns the first protocol version that has this message. An earlier session drops it.
     fn get_min_version(&self) -> u16 {
         match self {
-            Self::MajorityLevel { .. } | Self::FetchHeaders(_) => 6,
+            Self::MajorityPrepare { .. } | Self::MajorityLevel { .. } | Self::FetchHeaders(_) => 6,
             _ => MIN_PROTOCOL_VERSION,
         }
     }

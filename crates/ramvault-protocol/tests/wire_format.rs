@@ -252,6 +252,7 @@ fn create_version_6_messages() -> Vec<Message> {
     let bodies = [
         Body::Record(Arc::new(record)),
         Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2, has_seen_exit: true },
+        Body::MajorityPrepare { ballot },
         Body::MajorityLevel { ballot, start: Version(31), promisers: (6..13).map(Slot).collect() },
         Body::FetchHeaders(create_fetch()),
         Body::Write(Write {

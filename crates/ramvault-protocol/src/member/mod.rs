@@ -463,6 +463,7 @@ impl Member {
                 self.record_peer_repair(from, &fetch.sectors);
                 self.handle_peer_fetch(from, &fetch)
             }
+            Body::MajorityPrepare { ballot } => self.handle_prepare(from, ballot),
             // This joiner's repair may wait for a dead slot, whose replacement may wait for a forced level.
             Body::Prepare { ballot } if self.has_copied_all_ranges() => self.handle_prepare(from, ballot),
             Body::CatchUp { request_id, .. } if !self.is_voter() => {

@@ -72,12 +72,8 @@ impl ArrayWriter {
             link.record_request(self.now);
         }
 
-        // After a majority seal, all members together may be too few to decode a write.
-        let count_voters = || self.select_slots(|link| link.is_voter).len();
-        if !self.record.is_from_majority_seal() || count_voters() >= self.geometry.read_quorum() {
-            // A slot that is vacant or refilling is down already, so one shard in every member is enough too.
-            self.raise_commit(self.find_durable_version().max(self.find_version_held_by_all()));
-        }
+        // A slot that is vacant or refilling is down already, so one shard in every member is enough too.
+        self.raise_commit(self.find_durable_version().max(self.find_version_held_by_all()));
         self.complete_confirmations();
         self.raise_stable(ack.progress.stable);
     }

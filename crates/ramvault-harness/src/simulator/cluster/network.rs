@@ -30,6 +30,7 @@ macro_rules! define_message_kinds {
                     Body::IncumbentIsMissing { .. } => Self::Blank,
                     Body::GetUnknownSectors { .. } | Body::PartialCatchUp { .. } => Self::CatchUp,
                     Body::UnknownSectors(_) | Body::PartialCatchUpReply { .. } => Self::CatchUpReply,
+                    Body::MajorityPrepare { .. } => Self::Prepare,
                     Body::MajorityLevel { .. } => Self::Level,
                     Body::FetchSuspect(_) | Body::FetchHeaders(_) => Self::Fetch,
                     Body::FetchPeerLabels { .. } | Body::PeerLabels { .. } => Self::FetchLabels,

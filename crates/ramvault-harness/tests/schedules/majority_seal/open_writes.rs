@@ -80,29 +80,31 @@ fn the_level_waits_for_the_slowest_holder() {
 /// A reply with spares reaches the size limit after half as many entries.
 #[test]
 fn a_reply_that_ends_at_the_size_limit_proves_no_loss() {
-    let mut script = Script::start_with(|config| {
-        (config.writer.late_member_margin, config.member.limits.message_bytes) = (2, 200)
-    });
-    let (writer, founders) = (script.writer, script.founders.clone());
-    let outage = script.isolate(&founders[12..]);
-    (0..SECTOR_COUNT).for_each(|sector| script.write(writer, sector, V2));
-    script.kill(writer);
-    script.run_for(Duration::from_millis(5));
-    restart_members(&mut script, 5..11);
-    script.remove_rule(outage);
-    script.order_recovery(0, &founders[5..11]);
-    // Slot 11 has no spares, and its longer reply must precede the last one.
-    script.hold_messages(move |envelope| {
-        envelope.from == founders[0] && envelope.get_kind() == MessageKind::CatchUpReply
-    });
-    for _ in 0..500 {
-        script.run_for(Duration::from_millis(2));
-        script.deliver_held(|_| true);
+    for message_bytes in [200, 300, 400, 500] {
+        let mut script = Script::start_with(|config| {
+            (config.writer.late_member_margin, config.member.limits.message_bytes) = (2, message_bytes)
+        });
+        let (writer, founders) = (script.writer, script.founders.clone());
+        let outage = script.isolate(&founders[12..]);
+        (0..SECTOR_COUNT).for_each(|sector| script.write(writer, sector, V2));
+        script.kill(writer);
+        script.run_for(Duration::from_millis(5));
+        restart_members(&mut script, 5..11);
+        script.remove_rule(outage);
+        script.order_recovery(0, &founders[5..11]);
+        // Slot 11 has no spares, and its longer reply must precede the last one.
+        script.hold_messages(move |envelope| {
+            envelope.from == founders[0] && envelope.get_kind() == MessageKind::CatchUpReply
+        });
+        for _ in 0..500 {
+            script.run_for(Duration::from_millis(2));
+            script.deliver_held(|_| true);
+        }
+        script.heal();
+        wait_until_recovered(&mut script);
+        assert_eq!(script.sum_counter(|counters| counters.undecodable_writes), 0);
+        check_recovery_with(script, |_| Written(V2));
     }
-    script.heal();
-    wait_until_recovered(&mut script);
-    assert_eq!(script.sum_counter(|counters| counters.undecodable_writes), 0);
-    check_recovery_with(script, |_| Written(V2));
 }
 
 #[test]
@@ -173,4 +175,80 @@ fn a_slow_promise_still_rolls_an_undecodable_orphan_back() {
     script.run_for(SETTLING_TIME);
     script.set_clock_frozen(slow_member, false);
     check_recovery(script, Written(V1));
+}
+
+/// The probe counts 7 voters, and the joiners vote before the promises, so the writer sends another entry.
+#[test]
+fn a_seal_that_only_fills_a_vacancy_rolls_an_undecodable_orphan_back() {
+    for (joiner_count, holder_count) in [(3, 4), (3, 6), (5, 5)] {
+        let mut script = start_cache_array();
+        let (writer, founders) = (script.writer, script.founders.clone());
+        let refills = script.hold_messages(match_kind(MessageKind::RefillReply));
+        founders[..6].iter().for_each(|&member| script.kill(member));
+        let joiners = restart_members(&mut script, 0..joiner_count);
+        script.order_recovery(0, &founders[..6]);
+        script.wait_until_held("the refill begins", |_| true);
+        let probes = script.hold_messages(match_kind(MessageKind::ProbeReply));
+        let proposer = founders[12];
+        script.drop_messages(move |envelope| {
+            envelope.from != proposer && envelope.get_kind() == MessageKind::Probe
+        });
+        script.restart_member(0, 5);
+        script.wait_until_held("the probe is answered", |held| held.to == proposer);
+        script.set_clock_frozen(proposer, true);
+        script.run_for(Duration::from_millis(5));
+        script.release(refills);
+        joiners.iter().for_each(|&joiner| script.wait_until_role(joiner, Role::Voter));
+        script.run_for(Duration::from_millis(5));
+        script.orphan_write(writer, V2, &founders[6..][..holder_count]);
+        script.run_for(Duration::from_millis(5));
+        let segment = script.get_record(0).segment;
+        let promises = script.hold_messages(move |envelope| {
+            joiners.contains(&envelope.from) && envelope.get_kind() == MessageKind::Promise
+        });
+        script.release(probes);
+        script.set_clock_frozen(proposer, false);
+        script.wait_until_held("a joiner promises", |_| true);
+        script.run_for(Duration::from_millis(5));
+        script.release(promises);
+        script.wait_until("a second majority seal ends", |cluster| {
+            cluster.get_record(0).majority_segment > segment
+        });
+        restart_members(&mut script, joiner_count..5);
+        check_recovery(script, Written(V1));
+    }
+}
+
+/// Six holders, one dead member and three vacant slots are no write quorum.
+#[test]
+fn a_vacant_slot_counts_as_no_holder_of_an_orphan() {
+    let mut script = start_cache_array();
+    let (writer, founders) = (script.writer, script.founders.clone());
+    founders[..4].iter().for_each(|&member| script.kill(member));
+    let joiner = script.restart_member(0, 3);
+    script.order_recovery(0, &founders[..4]);
+    script.wait_until_role(joiner, Role::Voter);
+    script.run_for(Duration::from_millis(5));
+    script.orphan_write(writer, V2, &founders[7..]);
+    script.run_for(Duration::from_millis(5));
+    restart_members(&mut script, 0..4);
+    check_recovery(script, Written(V1));
+}
+
+/// Twelve primaries are not durable by the shard count, and commit because every member has one.
+#[test]
+fn a_write_that_all_members_hold_beside_a_vacant_slot_is_not_rolled_back() {
+    let mut script = Script::start_with(|config| config.writer.late_member_margin = 0);
+    let (writer, founders) = (script.writer, script.founders.clone());
+    script.request_leave(founders[0], 0, Default::default());
+    script.wait_until_role(founders[0], Role::Retired);
+    script.run_for(SETTLING_TIME);
+    script.write(writer, SECTOR, V2);
+    script.isolate(&[writer]);
+    script.kill(writer);
+    let commit = script.get_commit(0);
+    assert!(founders[1..].iter().all(|&member| script.get_member(member).progress().protected < commit));
+    restart_members(&mut script, 0..4);
+    script.order_recovery(0, &founders[1..4]);
+    check_recovery_with(script, |_| Corrupt);
 }

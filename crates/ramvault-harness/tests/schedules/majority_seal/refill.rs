@@ -37,10 +37,10 @@ fn an_array_survives_the_exit_of_every_founder_in_turn() {
 fn refilling_members_pass_an_undecodable_write() {
     let mut script = start_cache_array();
     let (writer, founders) = (script.writer, script.founders.clone());
-    (0..3).for_each(|slot| _ = script.pause_refill(slot, 0));
+    (0..2).for_each(|slot| _ = script.pause_refill(slot, 0));
     script.write(writer, 1, V1);
-    script.orphan_write(writer, V2, &founders[3..12]);
-    restart_members(&mut script, 3..6);
+    script.orphan_write(writer, V2, &founders[2..12]);
+    restart_members(&mut script, 2..6);
     script.wait_until("the seal ends", has_majority_sealed);
     check_recovery(script, Corrupt);
 }
