@@ -36,6 +36,7 @@ mod creation;
 mod credential;
 mod driver;
 mod error;
+mod lost_sectors;
 mod memory;
 mod metrics;
 mod migration;
@@ -54,8 +55,8 @@ pub use ramvault_channel::{Evidence, Refusal};
 pub use ramvault_codec::Geometry;
 pub use ramvault_protocol::migration::{MigrationReport, Side as MigrationSide, Step as MigrationStep};
 pub use ramvault_protocol::volume::{
-    ArrayName, Corruption, InvalidArgument, MAX_BATCH_SECTORS, Overload, ProbeReport, UnavailableCause,
-    UnknownCause, VolumeVersion as Version, WriteRouting,
+    ArrayName, Corruption, InvalidArgument, LostSector, MAX_BATCH_SECTORS, Overload, ProbeReport,
+    UnavailableCause, UnknownCause, VolumeVersion as Version, WriteRouting,
 };
 pub use ramvault_protocol::{
     Genesis, Lifecycle, MemberStates, NodeKey, Release, SlotSet, Unavailability, VolumeId,

@@ -46,6 +46,8 @@ pub struct MetricsSnapshot {
     pub direct_write_count: u64,
     /// Sectors copied from the cache array to a home array.
     pub write_back_count: u64,
+    /// Sectors stored again under their version, to protect or restore them or to add their header.
+    pub rewrite_count: u64,
     /// Reads answered by a home array.
     pub home_read_count: u64,
     /// Reads answered from the signer's memory.
@@ -56,6 +58,10 @@ pub struct MetricsSnapshot {
     pub dirty_line_count: u64,
     /// Sectors that the background load has yet to read.
     pub unloaded_sector_count: u64,
+    /// Sectors that have yet to be checked, and restored if possible, after an array has lost its quorum.
+    pub unrestored_sector_count: u64,
+    /// Sectors that have yet to be checked for a missing header.
+    pub backfill_sector_count: u64,
     /// Members that have a session with this signer.
     pub connected_member_count: u64,
     /// Whether a successor has attached.
@@ -67,6 +73,7 @@ impl MetricsSnapshot {
         self.cache_write_count = counters.cache_write_count;
         self.direct_write_count = counters.direct_write_count;
         self.write_back_count = counters.write_back_count;
+        self.rewrite_count = counters.rewrite_count;
         self.home_read_count = counters.home_read_count;
         self.memory_read_count = counters.memory_read_count;
     }
@@ -104,6 +111,7 @@ impl Metrics {
             Outcome::Written(_) => (&mut counters.commit_count, &mut latencies.commit),
             Outcome::Read(_) | Outcome::Unchanged => (&mut counters.read_count, &mut latencies.read),
             Outcome::Erased
+            | Outcome::DamagedSectors(_)
             | Outcome::UpdateReady(_)
             | Outcome::UpdateManyReady(_)
             | Outcome::Export(_)

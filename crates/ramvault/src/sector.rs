@@ -34,6 +34,7 @@ impl Sector {
             SectorContent::Unwritten => SectorState::Unwritten,
             SectorContent::Discarded => SectorState::Discarded,
             SectorContent::Written(_) => SectorState::Written,
+            SectorContent::Lost => unreachable!("the read of a lost sector fails"),
         }
     }
 
@@ -41,7 +42,7 @@ impl Sector {
     pub fn data(&self) -> Option<&[u8]> {
         match &self.0.content {
             SectorContent::Written(body) => Some(body),
-            SectorContent::Unwritten | SectorContent::Discarded => None,
+            SectorContent::Unwritten | SectorContent::Discarded | SectorContent::Lost => None,
         }
     }
 }

@@ -168,7 +168,7 @@ impl Volume {
         self.attachment.successor.get().map_or(self, Self::get_current)
     }
 
-    fn submit(&self, operation: Result<VolumeOperation, Error>) -> OutcomeReceiver {
+    pub(crate) fn submit(&self, operation: Result<VolumeOperation, Error>) -> OutcomeReceiver {
         self.get_driver().submit(operation, self.deadline)
     }
 
@@ -370,7 +370,8 @@ impl Volume {
         Operation::new(receiver, |outcome| (outcome == Outcome::LifecycleChanged).then_some(()))
     }
 
-    /// Refuses new operations with [`Error::Closed`], waits for the open ones, and disconnects.
+    /// Refuses new operations with [`Error::Closed`], waits for the open ones and for a restore of lost
+    /// sectors that is making progress, and disconnects.
     ///
     /// Closing is optional: an acknowledged write is durable without it, but `ramvault down` then
     /// needs `--force`. It fails only if an I/O thread has failed.

@@ -12,6 +12,7 @@ mod demo;
 mod down;
 mod host;
 mod keygen;
+mod list_lost;
 mod migrate;
 mod move_slots;
 mod nbd;
@@ -41,6 +42,8 @@ pub enum Command {
     Write(sector::Arguments),
     /// Delete a sector's data
     Discard(sector::Arguments),
+    /// Print the sectors whose last write is lost, one per line
+    ListLost(list_lost::Arguments),
     /// Measure a verified load; fills the volume, and refuses one with other data
     Bench(bench::Arguments),
     /// Serve the volume as a Network Block Device on a Unix socket
@@ -93,6 +96,7 @@ impl Command {
             Self::Read(arguments) => sector::run_read(arguments),
             Self::Write(arguments) => sector::run_write(arguments),
             Self::Discard(arguments) => sector::run_discard(arguments),
+            Self::ListLost(arguments) => list_lost::run(arguments),
             Self::Bench(arguments) => bench::run(arguments),
             Self::Nbd(arguments) => nbd::run(arguments),
             Self::Keygen(arguments) => keygen::run(arguments),

@@ -178,7 +178,7 @@ impl<'a, E: Environment> Comparison<'a, E> {
     fn count_sector(&mut self, content: &SectorContent) {
         match content {
             SectorContent::Written(_) => self.report.written_count += 1,
-            SectorContent::Discarded => self.report.discarded_count += 1,
+            SectorContent::Discarded | SectorContent::Lost => self.report.discarded_count += 1,
             SectorContent::Unwritten => self.report.unwritten_count += 1,
         }
     }

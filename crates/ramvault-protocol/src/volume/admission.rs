@@ -35,12 +35,14 @@ impl<C> VolumeState<C> {
             Operation::Write(mut write) => self.open_writes(slice::from_mut(&mut write), Step::Write),
             Operation::WriteBatch(mut writes) => self.open_writes(&mut writes, Step::Write),
             Operation::Import { sector, value: SectorValue { version, content } } => {
+                let is_lost = content == SectorContent::Lost;
                 let body = if let SectorContent::Written(body) = content { Some(body) } else { None };
                 self.open_writes(
                     &mut [SectorWrite { sector, body, expected_version: None }],
-                    Step::Import(version),
+                    Step::Import { version, is_lost },
                 )
             }
+            Operation::FindDamagedSectors { first_sector } => self.open_listing(first_sector),
             Operation::Export(command) => {
                 let result = self.run_export_command(command);
                 return self.push_completion(context, result);
@@ -220,7 +222,7 @@ impl<C> VolumeState<C> {
         id
     }
 
-    fn check_sector(&self, sector: u64) -> Result<HomeLocation, InvalidArgument> {
+    pub(super) fn check_sector(&self, sector: u64) -> Result<HomeLocation, InvalidArgument> {
         let capacity = self.layout.capacity();
         self.layout.locate_sector(sector).ok_or(InvalidArgument::SectorOutOfRange { sector, capacity })
     }
@@ -266,7 +268,7 @@ impl<C> VolumeState<C> {
     }
 
     /// Checks the volume, its limit and the cache array.
-    fn check_volume_admission(&self, locations: &[HomeLocation]) -> Result<(), VolumeError> {
+    pub(super) fn check_volume_admission(&self, locations: &[HomeLocation]) -> Result<(), VolumeError> {
         if let VolumeStatus::Failed(error) = &self.status {
             return Err(error.clone());
         }

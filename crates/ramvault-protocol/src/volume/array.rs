@@ -16,6 +16,8 @@ pub(super) enum WriteKind {
     /// A caller's write to a home.
     Direct,
     WriteBack(VolumeVersion),
+    /// A value that is sent again under its version.
+    Rewrite,
     /// The discard of a line.
     Release,
 }
@@ -64,12 +66,30 @@ pub(super) struct ArrayState {
     pub write_back_queue: BTreeSet<(WriteBackOrder, EntryKey)>,
     /// For a home: its uncommitted write-backs, and those that wait for their line's body.
     pub open_write_back_count: usize,
+    /// For a home: its sectors whose line has lost its body, and whose copy it could not be asked for.
+    pub unproven_lines: BTreeSet<u32>,
+    /// For a home that may have lost bodies: the entries that are pinned until it is restored.
+    pub retained_entries: Vec<EntryKey>,
+    pub last_rewrite_token: u64,
     open_writes: VecDeque<OpenWrite>,
 }
 
 impl ArrayState {
     pub fn get_open_write_count(&self) -> usize {
         self.open_writes.len()
+    }
+
+    pub fn iter_open_entries(&self) -> impl Iterator<Item = EntryKey> {
+        self.open_writes.iter().map(|write| write.entry)
+    }
+
+    /// Keeps the commits of the open write-backs from releasing their lines, and returns their entries and versions.
+    pub fn cancel_open_write_backs(&mut self) -> Vec<(EntryKey, VolumeVersion)> {
+        Vec::from_iter(self.open_writes.iter_mut().filter_map(|write| {
+            let WriteKind::WriteBack(version) = write.kind else { return None };
+            write.kind = WriteKind::Rewrite;
+            Some((write.entry, version))
+        }))
     }
 
     /// Call after an answer has been handled.
@@ -142,7 +162,7 @@ impl<C> VolumeState<C> {
         while let Some(write) = self.arrays[array].open_writes.pop_front_if(|write| write.token <= token) {
             match write.kind {
                 WriteKind::Line(value) => self.handle_line_commit(write.entry, value),
-                WriteKind::Direct => {}
+                WriteKind::Direct | WriteKind::Rewrite => {}
                 WriteKind::WriteBack(version) => {
                     self.close_write_back(array);
                     self.release_line(write.entry, version, &mut releases);

@@ -172,7 +172,7 @@ impl<C> VolumeState<C> {
         };
         let invalid_header =
             Corruption::InvalidHeader { array: self.layout.get_array_name(cache), index: line.0 };
-        let (Header { sector, version, is_tombstone }, location) = decode_header(header, self.next_version)
+        let (Header { sector, version, content }, location) = decode_header(header, self.next_version)
             .and_then(|header| {
                 self.layout.locate_sector(header.sector.into()).map(|location| (header, location))
             })
@@ -183,9 +183,9 @@ impl<C> VolumeState<C> {
         }
         self.assign_line(key, line);
         // The predecessor may have crashed before the home had the tombstone.
-        self.sectors[key].is_write_through = is_tombstone;
+        self.sectors[key].is_write_through = content.is_some();
         self.queue_write_back(key, version);
-        match if is_tombstone { Some(SectorContent::Discarded) } else { body.map(SectorContent::Written) } {
+        match content.or(body.map(SectorContent::Written)).filter(|content| *content != SectorContent::Lost) {
             Some(content) => self.set_loaded_value(key, SectorValue { version, content }),
             None => self.preload.add_line(version, sector),
         }
@@ -227,6 +227,7 @@ impl<C> VolumeState<C> {
             for id in mem::take(&mut self.arrays[home].attach_waiters) {
                 self.scheduler.wake(id);
             }
+            self.retry_unproven_lines(home);
             self.resume_write_back(home);
         }
     }
@@ -299,6 +300,8 @@ impl<C> VolumeState<C> {
         self.lines = LinePool::new(&self.layout);
         self.eviction = Eviction::default();
         self.preload = Preload::default();
+        self.scans = Default::default();
+        self.line_copies = Default::default();
         // A writer would otherwise keep its plaintext, and repeat its request to attach until it fences the owner.
         self.commands = (0..self.arrays.len()).map(|array| (array, ArrayCommand::Stop)).collect();
         self.is_confirmation_requested = false;

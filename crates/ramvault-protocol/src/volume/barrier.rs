@@ -58,6 +58,11 @@ impl Barrier {
         }
     }
 
+    /// It may include closed operations, and one operation several times.
+    pub fn list_waiters(&self) -> Vec<OperationId> {
+        self.waiters.iter().map(|&(_, id)| id).collect()
+    }
+
     pub fn remove_closed_waiters<C>(&mut self, scheduler: &Scheduler<C>) {
         self.waiters.retain(|&(_, id)| scheduler.is_open(id));
     }

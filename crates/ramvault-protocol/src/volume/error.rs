@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use thiserror::Error;
 
-use super::{ArrayName, VolumeVersion};
+use super::{ArrayName, SectorContent, SectorValue, VolumeVersion};
 use crate::{Epoch, Lifecycle, MemberStates, Unavailability};
 
 /// After every variant but `OutcomeUnknown`, the operation had no effect and never will.
@@ -42,14 +42,18 @@ pub enum UnavailableCause {
         "line {index} of the cache array is unreadable, and the connected signer may have its only copy; keep that signer running"
     )]
     UnreadableLine { index: u32 },
+    /// Only as the cause of an unknown outcome.
+    #[error("{array} lost its quorum and replaced those members while the write was open")]
+    MajoritySeal { array: ArrayName },
 }
 
 impl UnavailableCause {
     pub fn get_array(&self) -> ArrayName {
         match *self {
-            Self::Array { array, .. } | Self::AttachTimeout { array, .. } | Self::Timeout { array, .. } => {
-                array
-            }
+            Self::Array { array, .. }
+            | Self::AttachTimeout { array, .. }
+            | Self::Timeout { array, .. }
+            | Self::MajoritySeal { array } => array,
             Self::UnreadableLine { .. } => ArrayName::Cache,
         }
     }
@@ -86,16 +90,43 @@ pub enum Overload {
     CacheLines { timeout: Duration },
     #[error("a retirement or a migration is already in progress")]
     LifecycleChange,
+    #[error("listings of lost sectors have {limit} header reads open")]
+    HeaderReads { limit: usize },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
 pub enum Corruption {
+    #[error(transparent)]
+    LostSector(LostSector),
+    /// Only from an attach, for the label of a line.
     #[error("index {index} of {array} cannot be decoded")]
     Undecodable { array: ArrayName, index: u32 },
     #[error("index {index} of {array} holds a value that the volume cannot have stored there")]
     InvalidHeader { array: ArrayName, index: u32 },
     #[error("sector {sector} has more than one cache line")]
     DuplicateLine { sector: u64 },
+}
+
+/// A sector whose last write cannot be decoded, and has no provable copy. It refuses until it is overwritten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+#[error(
+    "sector {sector} is lost: its last write{} cannot be decoded",
+    version.map(|version| format!(", of version {version},")).unwrap_or_default()
+)]
+pub struct LostSector {
+    pub sector: u64,
+    /// The version of that write, if its header has survived.
+    pub version: Option<VolumeVersion>,
+}
+
+impl LostSector {
+    /// Returns the value whose `Operation::Import` makes the sector fail with an equal error.
+    pub fn to_value(self) -> SectorValue {
+        SectorValue {
+            version: self.version.unwrap_or(VolumeVersion::UNWRITTEN),
+            content: SectorContent::Lost,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]

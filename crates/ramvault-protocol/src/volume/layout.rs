@@ -125,6 +125,10 @@ impl VolumeLayout {
         self.capacity.div_ceil(self.home_count)
     }
 
+    pub(super) fn get_sector_count(&self, array: usize) -> u32 {
+        if array == self.cache_array() { self.line_count } else { self.get_home_sector_count() }
+    }
+
     /// A home with this many lines gets no more: twice its share, but never over half the cache
     /// if there are other homes.
     pub(super) fn compute_line_quota(&self) -> usize {

@@ -8,6 +8,8 @@ use crate::SectorIndex;
 pub(super) struct LinePool {
     /// Includes lines whose release is uncommitted: the cache array commits it before any reuse.
     pub free_lines: Vec<SectorIndex>,
+    /// For each line, the sector that had it last.
+    last_sectors: Vec<u32>,
     /// The lines in use.
     pub dirty_count: usize,
     /// Writes that can go nowhere but to the cache array, and found no line.
@@ -25,6 +27,7 @@ impl LinePool {
         let reserved_count = layout.compute_reserved_line_count();
         Self {
             free_lines: Vec::new(),
+            last_sectors: vec![0; layout.line_count() as usize],
             dirty_count: 0,
             waiters: Vec::new(),
             should_wake_waiters: false,
@@ -109,10 +112,16 @@ impl<C> VolumeState<C> {
     pub(super) fn assign_line(&mut self, key: EntryKey, line: SectorIndex) {
         self.sectors.pin(key);
         self.sectors[key].line = Some(line);
+        self.lines.last_sectors[line.0 as usize] = self.sectors[key].sector;
         let dirty_count = &mut self.arrays[self.sectors[key].location.home].dirty_count;
         self.lines.free_reserved_count -= usize::from(*dirty_count < self.lines.reserved_count);
         *dirty_count += 1;
         self.lines.dirty_count += 1;
+    }
+
+    pub(super) fn find_line_sector(&self, line: SectorIndex) -> Option<u32> {
+        let sector = self.lines.last_sectors[line.0 as usize];
+        (self.sectors[self.sectors.find_key(sector)?].line == Some(line)).then_some(sector)
     }
 
     /// The home has committed `version`. If the sector was not written again, its line is redundant. It is

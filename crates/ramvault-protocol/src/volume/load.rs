@@ -2,10 +2,14 @@
 
 use std::mem;
 
-use super::header::decode_value;
+use super::header::{Header, decode_header, decode_value};
+use super::read_token::{LoadStage, ReadResult, ReadToken};
 use super::sectors::EntryKey;
-use super::{Corruption, HomeLocation, OperationId, SectorValue, UnavailableCause, VolumeError, VolumeState};
-use crate::{ArrayCommand, ReadError, SectorIndex, StoredValue};
+use super::{
+    Corruption, HomeLocation, LostSector, OperationId, SectorContent, SectorValue, UnavailableCause,
+    VolumeError, VolumeState, VolumeVersion,
+};
+use crate::{HeaderReport, ReadError, SectorIndex, StoredValue};
 
 impl<C> VolumeState<C> {
     /// If the sector is not in memory, blocks operation `id` until it is. Operations share one load.
@@ -18,26 +22,42 @@ impl<C> VolumeState<C> {
         self.sectors[key].value.as_ref()
     }
 
-    /// The home's copy of a sector that has a line may be older, so only the line is ever read.
+    /// Starts a load that counts toward `max_open_operations`.
     pub(super) fn start_load(&mut self, key: EntryKey) {
-        let entry = &mut self.sectors[key];
-        if mem::replace(&mut entry.is_loading, true) {
-            return;
+        if !self.sectors[key].is_loading {
+            self.sectors[key].is_loading_for_operation = true;
+            self.open_load_count += 1;
+            self.start_background_load(key);
         }
-        entry.is_loading_for_operation = !entry.is_preloading && !entry.is_loading_for_write_back;
-        self.open_load_count += usize::from(entry.is_loading_for_operation);
-        let (array, sector) = self.find_value_location(key);
-        // The load pins its entry, so `key` identifies it until the answer arrives.
-        self.commands.push_back((array, ArrayCommand::Read { token: key.into(), sector }));
-        self.sectors.pin(key);
+    }
+
+    pub(super) fn start_background_load(&mut self, key: EntryKey) {
+        if !mem::replace(&mut self.sectors[key].is_loading, true) {
+            // The load pins its entry, so `key` identifies it until the last answer arrives.
+            self.sectors.pin(key);
+            self.send_load(LoadStage::Body, key);
+            self.counters.home_read_count += u64::from(self.sectors[key].line.is_none());
+        }
+    }
+
+    pub(super) fn send_load(&mut self, stage: LoadStage, key: EntryKey) {
+        let array = self.send_load_command(stage, key);
         self.arrays[array].record_read_start(self.now);
         self.arrays[array].open_load_count += 1;
         self.arrays[array].silent_since.get_or_insert(self.now);
-        self.counters.home_read_count += u64::from(self.sectors[key].line.is_none());
+    }
+
+    /// Returns the array that it reads.
+    fn send_load_command(&mut self, stage: LoadStage, key: EntryKey) -> usize {
+        let HomeLocation { home, index } = self.sectors[key].location;
+        let (array, index) =
+            if stage == LoadStage::HomeCopy { (home, index) } else { self.find_value_location(key) };
+        self.commands.push_back((array, ReadToken::Load(stage, key).create_command(index)));
+        array
     }
 
     /// Returns the array and the index. They cannot change while the sector's value is not in memory.
-    fn find_value_location(&self, key: EntryKey) -> (usize, SectorIndex) {
+    pub(super) fn find_value_location(&self, key: EntryKey) -> (usize, SectorIndex) {
         let HomeLocation { home, index } = self.sectors[key].location;
         self.sectors[key].line.map_or((home, index), |line| (self.layout.cache_array(), line))
     }
@@ -63,64 +83,123 @@ impl<C> VolumeState<C> {
     pub(super) fn handle_load_result(
         &mut self,
         array: usize,
-        token: u64,
-        result: Result<StoredValue, ReadError>,
+        stage: LoadStage,
+        key: EntryKey,
+        result: ReadResult,
     ) {
-        let key = token as EntryKey;
+        let is_unavailable = matches!(result, Err(ReadError::Unavailable(_)));
         // The array's read timeout is fixed, and an operation has its own.
-        if matches!(result, Err(ReadError::Unavailable(_))) && self.check_availability(array).is_ok() {
+        if is_unavailable && self.check_availability(array).is_ok() {
             self.sectors[key].load_waiters.retain(|id| self.scheduler.is_open(*id));
             if !self.sectors[key].load_waiters.is_empty() {
-                let (_, sector) = self.find_value_location(key);
-                return self.commands.push_back((array, ArrayCommand::Read { token, sector }));
+                self.send_load_command(stage, key);
+                return;
             }
         }
-        assert!(mem::take(&mut self.sectors[key].is_loading), "read token {token} is not open");
-        self.open_load_count -= usize::from(mem::take(&mut self.sectors[key].is_loading_for_operation));
+        assert!(self.sectors[key].is_loading, "entry {key} has no open load");
         self.arrays[array].open_load_count -= 1;
-        self.handle_preload_result(array, key, matches!(result, Err(ReadError::Unavailable(_))));
         // A write that was assigned during the load is newer than the answer.
         if self.sectors[key].value.is_none() {
-            match self.verify_loaded_value(key, result) {
-                Ok(value) => self.set_loaded_value(key, value),
-                Err(error) => {
-                    if matches!(error, VolumeError::Corrupt(_)) {
-                        self.corrupt_sectors.insert(SectorIndex(self.sectors[key].sector));
-                    }
-                    for id in mem::take(&mut self.sectors[key].load_waiters) {
-                        if self.scheduler.is_open(id) {
-                            self.fail_operation(id, error.clone());
-                        }
-                    }
-                }
+            match self.advance_load(stage, key, result) {
+                Ok(()) if self.sectors[key].value.is_none() => return,
+                Ok(()) => {}
+                Err(error) => self.fail_load_waiters(key, &error),
             }
         }
+        self.sectors[key].is_loading = false;
+        self.open_load_count -= usize::from(mem::take(&mut self.sectors[key].is_loading_for_operation));
+        if self.lost_versions.remove(&key).is_some() && is_unavailable {
+            self.arrays[array].unproven_lines.insert(self.sectors[key].sector);
+        }
+        let should_retry = is_unavailable && stage != LoadStage::HomeCopy;
+        self.handle_preload_result(array, key, should_retry);
+        self.handle_scan_load(key, should_retry);
         self.handle_line_load(key);
         self.sectors.unpin(key);
     }
 
-    fn verify_loaded_value(
-        &self,
+    /// `Ok` means that it has set the sector's value, or has sent the read of the next stage.
+    fn advance_load(
+        &mut self,
+        stage: LoadStage,
         key: EntryKey,
-        result: Result<StoredValue, ReadError>,
-    ) -> Result<SectorValue, VolumeError> {
-        let (entry, (array, index)) = (&self.sectors[key], self.find_value_location(key));
-        let decoded = match result.map_err(|error| self.convert_read_error(array, index, error))? {
-            StoredValue::Unwritten if entry.line.is_none() => return Ok(SectorValue::UNWRITTEN),
-            StoredValue::Written(plaintext) => decode_value(plaintext, self.next_version),
-            // The volume stores a tombstone, never an array discard, as the value of a sector.
-            StoredValue::Unwritten
-            | StoredValue::Discarded
-            | StoredValue::Label(_)
-            | StoredValue::Header(_) => None,
+        result: ReadResult,
+    ) -> Result<(), VolumeError> {
+        let (home, (array, index)) = (self.sectors[key].location.home, self.find_value_location(key));
+        let sector = self.sectors[key].sector;
+        let decode = |plaintext| {
+            decode_value(plaintext, self.next_version)
+                .filter(|(actual, _)| *actual == sector)
+                .map(|(_, value)| value)
         };
-        match decoded {
-            Some((sector, value)) if sector == entry.sector => Ok(value),
-            _ => Err(VolumeError::Corrupt(Corruption::InvalidHeader {
-                array: self.layout.get_array_name(array),
-                index: index.0,
-            })),
+        let value = match (stage, result) {
+            (_, Err(error @ ReadError::Unavailable(_))) => {
+                return Err(self.convert_read_error(
+                    if stage == LoadStage::HomeCopy { home } else { array },
+                    index,
+                    error,
+                ));
+            }
+            (LoadStage::HomeCopy, result) => {
+                let copy =
+                    if let Ok(StoredValue::Written(plaintext)) = result { decode(plaintext) } else { None };
+                self.set_loaded_value(key, self.prove_copy(key, self.lost_versions[&key], copy)?);
+                self.rewrite_sector(array, key);
+                return Ok(());
+            }
+            (LoadStage::Body, Err(ReadError::Corrupt)) => {
+                self.send_load(LoadStage::Header, key);
+                return Ok(());
+            }
+            (_, Err(ReadError::Corrupt) | Ok(StoredValue::Header(HeaderReport { header: None, .. }))) => {
+                return Err(self.describe_lost_sector(key, VolumeVersion::UNWRITTEN));
+            }
+            (_, Ok(StoredValue::Header(report))) => {
+                match self.decode_report(report).filter(|header| header.sector == sector) {
+                    Some(Header { version, content: None, .. }) => return self.request_copy(key, version),
+                    Some(Header { version, content: Some(content), .. }) => {
+                        Some(SectorValue { version, content })
+                    }
+                    None => None,
+                }
+            }
+            (_, Ok(StoredValue::Unwritten)) if array == home => Some(SectorValue::UNWRITTEN),
+            (_, Ok(StoredValue::Written(plaintext))) => decode(plaintext),
+            // The volume stores a tombstone, never an array discard, as the value of a sector.
+            (_, Ok(StoredValue::Unwritten | StoredValue::Discarded | StoredValue::Label(_))) => None,
+        };
+        let invalid_header =
+            Corruption::InvalidHeader { array: self.layout.get_array_name(array), index: index.0 };
+        let value = value.ok_or(VolumeError::Corrupt(invalid_header))?;
+        if value.content == SectorContent::Lost {
+            return Err(self.describe_lost_sector(key, value.version));
         }
+        self.set_loaded_value(key, value);
+        Ok(())
+    }
+
+    fn fail_load_waiters(&mut self, key: EntryKey, error: &VolumeError) {
+        if matches!(error, VolumeError::Corrupt(_)) {
+            self.corrupt_sectors.insert(SectorIndex(self.sectors[key].sector));
+        }
+        for id in mem::take(&mut self.sectors[key].load_waiters) {
+            if self.scheduler.is_open(id) {
+                self.fail_operation(id, error.clone());
+            }
+        }
+    }
+
+    pub(super) fn decode_report(&self, report: HeaderReport) -> Option<Header> {
+        decode_header(report.header?, self.next_version)
+    }
+
+    /// `version` is `UNWRITTEN` if it is unknown.
+    pub(super) fn describe_lost_sector(&self, key: EntryKey, version: VolumeVersion) -> VolumeError {
+        let version = Some(version).filter(|&version| version != VolumeVersion::UNWRITTEN);
+        VolumeError::Corrupt(Corruption::LostSector(LostSector {
+            sector: self.sectors[key].sector.into(),
+            version,
+        }))
     }
 
     pub(super) fn convert_read_error(

@@ -20,12 +20,15 @@ mod erase;
 mod error;
 mod export;
 mod header;
+mod header_scan;
 mod layout;
 mod lifecycle;
 mod lines;
+mod listing;
 mod load;
 mod lock;
 mod lock_scan;
+mod majority_seal;
 mod operation;
 mod pool;
 mod prefetch;
@@ -33,6 +36,7 @@ mod preload;
 mod probe;
 mod read;
 mod read_cache;
+mod read_token;
 mod recovery;
 mod retirement;
 mod routing;
@@ -43,17 +47,21 @@ mod state;
 mod survey;
 mod timeout;
 mod update_many;
+mod version_proof;
 mod write;
 mod write_back;
 
 pub use config::{VolumeConfig, WriteRouting};
-pub use error::{Corruption, InvalidArgument, Overload, UnavailableCause, UnknownCause, VolumeError};
+pub use error::{
+    Corruption, InvalidArgument, LostSector, Overload, UnavailableCause, UnknownCause, VolumeError,
+};
 pub use export::{ExportCommand, ExportPhase, ExportStatus};
 pub use layout::{
     ArrayName, HomeLocation, LayoutError, MAX_HOME_COUNT, VolumeLayout, compute_default_line_count,
     compute_home_sector_count,
 };
 pub use lifecycle::AttachCondition;
+pub use listing::LISTING_PAGE_SECTORS;
 pub use operation::{
     Body, Completion, MAX_BATCH_SECTORS, Operation, OperationId, Outcome, SectorContent, SectorValue,
     SectorWrite, UpdateDecision, UpdateStart, VolumeVersion,

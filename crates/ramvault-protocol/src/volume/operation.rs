@@ -44,6 +44,8 @@ pub enum SectorContent {
     Discarded,
     /// The bytes of the last write.
     Written(Body),
+    /// Only for `Operation::Import`. Reading it fails with `Corruption::LostSector`.
+    Lost,
 }
 
 /// A sector's content and the version that `write_if` must expect to replace it.
@@ -78,6 +80,8 @@ pub enum Operation {
     WriteBatch(Vec<SectorWrite>),
     /// Completes with `Outcome::Erased` once no member holds a value of `sector` older than `version`.
     WaitErased { sector: u64, version: VolumeVersion },
+    /// Completes with `Outcome::DamagedSectors`, for `LISTING_PAGE_SECTORS` sectors.
+    FindDamagedSectors { first_sector: u64 },
     /// Completes with `Outcome::LifecycleChanged`. After `Retired`, every operation fails.
     ChangeLifecycle(Lifecycle),
     /// Writes a migration's copy under its version in the source, which must be of an earlier epoch. Only for a
@@ -122,6 +126,8 @@ pub enum Outcome {
     /// The new version of every sector that the operation wrote.
     Written(VolumeVersion),
     Erased,
+    /// The sectors that are not known to be intact, in any order. Only a read tells whether one is lost.
+    DamagedSectors(Vec<u64>),
     LifecycleChanged,
     Export(Box<ExportStatus>),
     /// See `UpdateStart::value`. The sector stays locked until `finish_update`, `cancel_update` or the timeout.

@@ -114,7 +114,7 @@ impl<C> VolumeState<C> {
         if entry.value.is_none() && !entry.is_loading {
             entry.is_preloading = true;
             self.preload.open_count += 1;
-            self.start_load(key);
+            self.start_background_load(key);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::scheduler::Step;
 use super::sectors::EntryKey;
-use super::{OperationId, Outcome, VolumeError, VolumeState};
+use super::{OperationId, Outcome, SectorContent, VolumeError, VolumeState};
 use crate::{ArrayCommand, Cap};
 
 impl<C> VolumeState<C> {
@@ -11,7 +11,12 @@ impl<C> VolumeState<C> {
         self.request_confirmation(id);
         let key = self.scheduler[id].targets[0].entry;
         if let Some(value) = self.get_or_load_value(key, id).cloned() {
-            self.complete_after_proof(id, key, Ok(Outcome::Read(value)));
+            let result = match value.content {
+                // It is in memory only while its import is open.
+                SectorContent::Lost => Err(self.describe_lost_sector(key, value.version)),
+                _ => Ok(Outcome::Read(value)),
+            };
+            self.complete_after_proof(id, key, result);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use super::header_scan::ScanPurpose;
 use super::sectors::{EntryKey, WritePosition};
 use super::{OperationId, VolumeError, VolumeState, WriteRouting};
 use crate::{ArrayCommand, Cap, MemberStates, SectorIndex};
@@ -20,8 +21,11 @@ impl<C> VolumeState<C> {
         Ok(array)
     }
 
-    /// Starts or ends a pause at the spare limit.
+    /// Starts a backfill of headers, and starts or ends a pause at the spare limit.
     pub(super) fn handle_members(&mut self, array: usize, members: MemberStates) {
+        if members.has_headerless_sectors && !self.arrays[array].members.has_headerless_sectors {
+            self.start_scan(array, ScanPurpose::Backfill);
+        }
         let state = &mut self.arrays[array];
         let was_paused = mem::replace(&mut state.members, members).is_spare_memory_full;
         if !members.is_spare_memory_full {

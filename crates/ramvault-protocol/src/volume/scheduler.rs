@@ -15,7 +15,11 @@ pub(super) enum Step {
     Read,
     Write,
     /// Takes no lock, because an importer has one open operation per sector.
-    Import(VolumeVersion),
+    Import {
+        version: VolumeVersion,
+        is_lost: bool,
+    },
+    FindDamagedSectors(u64),
     ReadForUpdate,
     LoadForUpdateMany,
     /// The caller's function has the value. Only its decision leaves this step.

@@ -37,8 +37,10 @@ pub(super) struct SectorEntry {
     pub line: Option<SectorIndex>,
     /// The cache array's token for the last release of a line of this sector.
     pub release_token: u64,
-    /// The line's newest committed value, if it has not been sent to the home.
+    /// The line's newest committed value, until its write-back is sent.
     pub write_back_value: Option<SectorValue>,
+    /// Whether a rewrite has sent `write_back_value` to the home, which frees no line.
+    pub has_home_copy: bool,
     /// Set while the sector is in its home's `write_back_queue`.
     pub write_back_order: Option<WriteBackOrder>,
     /// Whether the line is written back at once, instead of staying until its eviction.
@@ -51,7 +53,7 @@ pub(super) struct SectorEntry {
     pub lock_owner: Option<OperationId>,
     pub lock_waiters: VecDeque<OperationId>,
     pub residency: Residency,
-    /// One each for: an open operation, an uncommitted array write, a line, a load, and the read cache.
+    /// One each for: an open operation, an uncommitted array write, a line, a load, the read cache, and `retained_entries`.
     pin_count: u32,
 }
 
@@ -94,6 +96,10 @@ impl SectorTable {
         self.entries.get(key)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (EntryKey, &SectorEntry)> {
+        self.entries.iter()
+    }
+
     pub fn prefetch_entry(&self, key: EntryKey) {
         self.entries.prefetch(key);
     }
@@ -113,6 +119,7 @@ impl SectorTable {
                 line: None,
                 release_token: 0,
                 write_back_value: None,
+                has_home_copy: false,
                 write_back_order: None,
                 is_write_through: false,
                 is_loading: false,

@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 use super::array::ArrayState;
 use super::attach::{AttachProgress, Purpose};
 use super::export::Export;
+use super::header_scan::HeaderScans;
 use super::lifecycle::LifecycleChange;
 use super::lines::LinePool;
+use super::majority_seal::LineCopies;
+use super::pool::Pool;
 use super::prefetch::PREFETCH_DISTANCE;
 use super::preload::Preload;
 use super::scheduler::{OpenOperation, Scheduler, Step};
-use super::sectors::SectorTable;
+use super::sectors::{EntryKey, SectorTable};
 use super::write_back::Eviction;
 use super::{
     ArraySurvey, Body, Completion, OperationId, Outcome, ProbeReport, UnavailableCause, VolumeConfig,
@@ -44,6 +47,8 @@ pub struct VolumeCounters {
     pub direct_write_count: u64,
     pub write_back_count: u64,
     pub release_count: u64,
+    /// Values that were sent again under their version, to protect or restore them or to add their header.
+    pub rewrite_count: u64,
     /// Reads sent to a home.
     pub home_read_count: u64,
     /// Reads and updates whose sector was in memory when they were submitted.
@@ -79,6 +84,12 @@ pub struct VolumeState<C> {
     pub(super) lines: LinePool,
     pub(super) eviction: Eviction,
     pub(super) preload: Preload,
+    pub(super) scans: HeaderScans,
+    pub(super) line_copies: LineCopies,
+    /// For each load that waits for a copy of a lost body, the version in that body's header.
+    pub(super) lost_versions: BTreeMap<EntryKey, VolumeVersion>,
+    /// The operation and the sector of each open header read of a listing.
+    pub(super) listing_reads: Pool<(OperationId, u64)>,
     pub(super) scheduler: Scheduler<C>,
     /// The errors of the updates that failed while their functions ran, at most `max_open_operations`.
     pub(super) update_errors: BTreeMap<OperationId, VolumeError>,
@@ -128,6 +139,10 @@ impl<C> VolumeState<C> {
             lines: LinePool::new(&layout),
             eviction: Eviction::default(),
             preload: Preload::new(&layout, &config),
+            scans: HeaderScans::default(),
+            line_copies: LineCopies::default(),
+            lost_versions: BTreeMap::new(),
+            listing_reads: Pool::with_capacity(0),
             scheduler: Scheduler::new(),
             update_errors: BTreeMap::new(),
             is_confirmation_requested: false,
@@ -186,9 +201,10 @@ impl<C> VolumeState<C> {
         self.sectors.get_entry_count()
     }
 
-    /// Whether there is no open operation and no uncommitted write.
+    /// Whether there is no open operation, no uncommitted write and nothing to restore.
     pub fn is_idle(&self) -> bool {
         self.scheduler.get_open_count() == 0
+            && self.get_unrestored_count() == 0
             && self.arrays.iter().all(|array| array.get_open_write_count() == 0)
     }
 
@@ -214,7 +230,8 @@ impl<C> VolumeState<C> {
             ArrayEvent::LifecycleChanged => self.handle_lifecycle_changed(array),
             ArrayEvent::WrongLifecycle(lifecycle) => self.handle_inactive_array(array, lifecycle),
             ArrayEvent::Attached { epoch } => self.handle_attached(array, epoch),
-            ArrayEvent::Committed { .. } | ArrayEvent::MajoritySealed => {}
+            ArrayEvent::MajoritySealed => self.handle_majority_seal(array),
+            ArrayEvent::Committed { .. } => {}
             ArrayEvent::Fenced { epoch } => self.fail_volume(VolumeError::Fenced { epoch }),
             ArrayEvent::Acknowledged { token } => self.handle_commit(array, token),
             ArrayEvent::Confirmed { token } => {
@@ -228,13 +245,18 @@ impl<C> VolumeState<C> {
             ArrayEvent::Read { token, result } if !self.is_ready() => {
                 self.handle_label_read(array, token, result);
             }
-            ArrayEvent::Read { token, result } => self.handle_load_result(array, token, result),
+            ArrayEvent::Read { token, result } => self.handle_read_result(array, token, result),
             ArrayEvent::Members(members) => self.handle_members(array, members),
             ArrayEvent::Availability(availability) => {
                 let state = &mut self.arrays[array];
+                let was_refusing = state.is_refusing;
                 state.is_refusing = state.is_attached && availability.is_err();
                 state.unavailability = availability.err();
                 state.restart_silence(self.now);
+                if state.is_refusing != was_refusing {
+                    self.handle_quorum_change(array);
+                }
+                self.retry_unproven_lines(array);
                 self.wake_recovery_waiters(array);
                 self.resume_write_back(array);
                 self.fail_waiters_if_lost(array);
@@ -280,6 +302,8 @@ impl<C> VolumeState<C> {
             }
             self.run_operation(id);
         }
+        self.continue_line_copies();
+        self.continue_scans();
         self.continue_preload();
     }
 
@@ -297,7 +321,8 @@ impl<C> VolumeState<C> {
         match self.scheduler[id].step {
             Step::Read => self.run_read(id),
             Step::Write => self.run_write(id)?,
-            Step::Import(version) => self.run_import(id, version)?,
+            Step::FindDamagedSectors(first_sector) => self.run_listing(id, first_sector)?,
+            Step::Import { version, .. } => self.run_import(id, version)?,
             Step::ReadForUpdate => self.run_read_for_update(id),
             Step::LoadForUpdateMany => self.run_update_many(id),
             Step::AwaitDecision => self.scheduler.block(id),

@@ -1,7 +1,7 @@
 //! Writes, batches and discards: check the expected versions, assign a version and send.
 
 use super::array::{ArrayWrites, WriteKind};
-use super::header::encode_value;
+use super::header::{encode_value, get_tombstone_content};
 use super::scheduler::Step;
 use super::sectors::EntryKey;
 use super::{OperationId, Outcome, SectorContent, SectorValue, VolumeError, VolumeState, VolumeVersion};
@@ -67,13 +67,17 @@ impl<C> VolumeState<C> {
 
         let sector_count = self.scheduler[id].targets.len();
         let mut writes = ArrayWrites::with_capacity(sector_count);
+        let is_lost = matches!(self.scheduler[id].step, Step::Import { is_lost: true, .. });
         let mut has_discard = false;
         for index in 0..sector_count {
             let target = &mut self.scheduler[id].targets[index];
             let key = target.entry;
             let is_discard = target.is_discard;
             has_discard |= is_discard;
-            let content = target.body.take().map_or(SectorContent::Discarded, SectorContent::Written);
+            let content = target
+                .body
+                .take()
+                .map_or_else(|| get_tombstone_content(version, is_lost), SectorContent::Written);
             let value = SectorValue { version, content };
             let plaintext = encode_value(self.sectors[key].sector, &value, &self.zero_body);
             if is_cached {

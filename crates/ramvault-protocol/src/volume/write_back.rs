@@ -38,6 +38,7 @@ impl<C> VolumeState<C> {
     pub(super) fn handle_line_commit(&mut self, key: EntryKey, value: SectorValue) {
         let version = value.version;
         let superseded = self.sectors[key].write_back_value.replace(value);
+        self.sectors[key].has_home_copy = false;
         self.sectors.release_value(superseded);
         self.queue_write_back(key, version);
         if self.sectors[key].is_write_through {
@@ -188,11 +189,21 @@ impl<C> VolumeState<C> {
         self.eviction.open_count += 1;
         let Some(value) = entry.write_back_value.take() else {
             entry.is_loading_for_write_back = true;
-            return self.start_load(key);
+            return self.start_background_load(key);
         };
         writes.push((location.index, Some(encode_value(entry.sector, &value, &self.zero_body))));
         self.add_open_write(location.home, key, WriteKind::WriteBack(value.version));
         self.counters.write_back_count += 1;
+    }
+
+    /// Closes the write-back of `version`, and queues another, unless the commit of a newer write does that.
+    pub(super) fn repeat_write_back(&mut self, key: EntryKey, version: VolumeVersion) {
+        self.close_write_back(self.sectors[key].location.home);
+        let entry = &mut self.sectors[key];
+        if entry.value.as_ref().is_some_and(|newest| newest.version == version) {
+            (entry.write_back_value, entry.is_write_through) = (entry.value.clone(), true);
+            self.queue_write_back(key, version);
+        }
     }
 
     pub(super) fn close_write_back(&mut self, home: usize) {

@@ -4,8 +4,8 @@
 //! value, and a read anywhere in its interval where its version was that value.
 
 use ramvault_protocol::volume::{
-    InvalidArgument, Outcome, SectorContent, SectorValue, SectorWrite, VolumeError, VolumeLayout,
-    VolumeVersion,
+    Corruption, InvalidArgument, LostSector, Outcome, SectorContent, SectorValue, SectorWrite, VolumeError,
+    VolumeLayout, VolumeVersion,
 };
 use ramvault_protocol::{Epoch, Plaintext, StoredValue};
 
@@ -17,6 +17,7 @@ pub enum Request {
     Read(u64),
     Write(Vec<SectorWrite>),
     WaitErased(u64, VolumeVersion),
+    Listing,
 }
 
 pub struct OperationRecord {
@@ -33,6 +34,8 @@ pub struct OperationRecord {
 pub struct Checker {
     layout: VolumeLayout,
     pub step: u64,
+    /// The steps of the writes that were open at a majority seal.
+    pub rolled_forward_steps: Vec<u64>,
     /// Per sector: each value, and the step at which it became current.
     timelines: Vec<Vec<(u64, SectorValue)>>,
 }
@@ -54,7 +57,7 @@ pub fn parse_plaintext(plaintext: &Plaintext) -> (u64, SectorValue) {
 impl Checker {
     pub fn new(layout: VolumeLayout) -> Self {
         let timelines = vec![vec![(0, SectorValue::UNWRITTEN)]; layout.capacity() as usize];
-        Self { layout, step: 0, timelines }
+        Self { layout, step: 0, rolled_forward_steps: Vec::new(), timelines }
     }
 
     pub fn get_current_value(&self, sector: u64) -> &SectorValue {
@@ -78,6 +81,10 @@ impl Checker {
         }
         for (sector, line) in (0..).zip(lines) {
             let value = line.unwrap_or_else(|| self.read_home_copy(arrays, sector));
+            assert!(
+                self.read_home_copy(arrays, sector).version <= value.version,
+                "the home of sector {sector} is ahead of its line"
+            );
             let previous = self.get_current_value(sector);
             if value != *previous {
                 assert!(value.version > previous.version, "sector {sector} went back to {}", value.version);
@@ -94,6 +101,12 @@ impl Checker {
             }
             (Request::Write(writes), &Ok(Outcome::Written(version))) => {
                 self.check_applied_write(record, writes, version);
+                let (step, _) =
+                    &self.timelines[writes[0].sector as usize][self.find_index(writes[0].sector, version)];
+                assert!(
+                    !self.rolled_forward_steps.contains(step),
+                    "{version} was acknowledged across a majority seal"
+                );
                 for write in writes.iter().filter(|write| write.body.is_none()) {
                     assert!(
                         self.read_home_copy(arrays, write.sector).version >= version,
@@ -128,6 +141,26 @@ impl Checker {
             }
             (Request::Write(writes), Ok(Outcome::Unchanged)) if writes.is_empty() => {
                 self.check_kept_values(record, None, self.step);
+            }
+            // Before the attach, it says of no sector that it is intact.
+            (Request::Listing, Ok(Outcome::DamagedSectors(sectors)))
+                if sectors.len() == self.timelines.len() =>
+            {
+                return;
+            }
+            (Request::Listing, Ok(Outcome::DamagedSectors(_))) => {}
+            (
+                _,
+                &Err(VolumeError::Corrupt(Corruption::LostSector(LostSector {
+                    sector,
+                    version: Some(version),
+                }))),
+            ) => {
+                let (_, value) = &self.timelines[sector as usize][self.find_index(sector, version)];
+                return assert!(
+                    matches!(value.content, SectorContent::Written(_)),
+                    "{value:?} cannot be lost"
+                );
             }
             (_, Ok(outcome)) => panic!("the operation cannot have the outcome {outcome:?}"),
             (_, Err(_)) => return,

@@ -4,6 +4,8 @@ mod attach;
 mod checker;
 mod eviction;
 mod limits;
+mod losses;
+mod majority_seal;
 mod model;
 mod ordering;
 mod placement;

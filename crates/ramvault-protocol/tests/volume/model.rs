@@ -1,6 +1,6 @@
 //! The model of an array and of one signer's connection to it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 use std::sync::LazyLock;
 
@@ -28,11 +28,15 @@ pub struct ModelArray {
     pub read_fault: Option<(u32, ReadError)>,
     /// The same, but the label stays readable.
     pub body_fault: Option<(u32, ReadError)>,
+    /// Until its next write, each of these indexes has only its header.
+    pub lost_bodies: BTreeSet<u32>,
+    /// Until its next write, each of these indexes has no header, as after a write in protocol version 5.
+    pub headerless_cells: BTreeSet<u32>,
 }
 
 #[derive(Default)]
 pub struct Connection {
-    epoch: Option<Epoch>,
+    pub epoch: Option<Epoch>,
     is_fenced: bool,
     /// `Attach`, `Write` and `WaitStable`, which execute in order.
     pub ordered_commands: VecDeque<ArrayCommand>,
@@ -64,6 +68,8 @@ impl ModelArray {
             superseded: Vec::new(),
             read_fault: None,
             body_fault: None,
+            lost_bodies: BTreeSet::new(),
+            headerless_cells: BTreeSet::new(),
         }
     }
 
@@ -115,6 +121,8 @@ impl ModelArray {
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= ramvault_protocol::MAX_ENTRY_WRITES);
                 for (index, plaintext) in writes {
+                    self.lost_bodies.remove(&index.0);
+                    self.headerless_cells.remove(&index.0);
                     let value = plaintext.map_or(StoredValue::Discarded, StoredValue::Written);
                     if let StoredValue::Written(old) = mem::replace(&mut self.cells[index.0 as usize], value)
                     {
@@ -130,11 +138,13 @@ impl ModelArray {
                 ArrayEvent::Read { token, result: self.read_cell(sector.0, true) }
             }
             ArrayCommand::ReadHeader { token, sector } => {
-                let has_enough_shards = self.read_cell(sector.0, false).is_ok();
+                let has_enough_shards =
+                    self.read_cell(sector.0, false).is_ok() && !self.lost_bodies.contains(&sector.0);
+                let has_header = !self.headerless_cells.contains(&sector.0);
                 let result = self.read_cell(sector.0, true).map(|value| match value {
                     StoredValue::Label(header) => StoredValue::Header(ramvault_protocol::HeaderReport {
-                        header: Some(header),
-                        is_replicated: true,
+                        header: has_header.then_some(header),
+                        is_replicated: has_header,
                         has_enough_shards,
                     }),
                     value => value,
@@ -154,6 +164,13 @@ impl ModelArray {
         (self.read_fault, self.body_fault) = (None, None);
     }
 
+    /// A tombstone's header implies its body.
+    pub fn has_body(&self, index: u32) -> bool {
+        let StoredValue::Written(plaintext) = &self.cells[index as usize] else { return true };
+        !self.lost_bodies.contains(&index)
+            || (plaintext.header[15] & 0x80 != 0 && !self.headerless_cells.contains(&index))
+    }
+
     fn read_cell(&self, index: u32, is_label: bool) -> Result<StoredValue, ReadError> {
         let mut faults = self.read_fault.into_iter().chain(self.body_fault.filter(|_| !is_label));
         if let Some((_, error)) = faults.find(|&(faulty_index, _)| faulty_index == index) {
@@ -161,6 +178,7 @@ impl ModelArray {
         }
         Ok(match &self.cells[index as usize] {
             StoredValue::Written(plaintext) if is_label => StoredValue::Label(plaintext.header),
+            StoredValue::Written(_) if !self.has_body(index) => return Err(ReadError::Corrupt),
             value => value.clone(),
         })
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ramvault_protocol::volume::{
-    ArrayName, Corruption, Operation, Outcome, SectorWrite, VolumeConfig, VolumeError, VolumeStatus,
+    Corruption, LostSector, Operation, Outcome, SectorWrite, VolumeConfig, VolumeError, VolumeStatus,
 };
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ReadError, StoredValue};
 
@@ -104,7 +104,8 @@ fn an_unreadable_body_fails_only_its_sector_until_that_is_written() {
     world.commit_writes(successor, 2..256);
     let reads = [world.read(successor, sector), world.read(successor, 1 - sector)];
     world.run_all_arrays(successor);
-    let expected = VolumeError::Corrupt(Corruption::Undecodable { array: ArrayName::Cache, index: line });
+    let version = Some(world.checker.get_current_value(sector).version);
+    let expected = VolumeError::Corrupt(Corruption::LostSector(LostSector { sector, version }));
     assert_eq!(world.get_result(reads[0]), Some(&Err(expected)));
     assert!(matches!(world.get_result(reads[1]), Some(Ok(_))));
 

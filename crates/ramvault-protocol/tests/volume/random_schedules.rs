@@ -25,6 +25,8 @@ struct Schedule {
     world: World,
     random: ChaCha8Rng,
     has_faults: bool,
+    /// Whether arrays also lose bodies in majority seals, and have cells without a header.
+    has_losses: bool,
     /// A crashed signer gets no input, but its commands can still execute.
     live_signers: Vec<usize>,
     /// An array that currently executes and delivers nothing.
@@ -59,7 +61,7 @@ impl Schedule {
         let line_count = random.random_range(1..8);
         let mut world = World::new(random.random_range(2..8), random.random_range(1..4), line_count, config);
         let live_signers = vec![world.start_signer()];
-        Self { world, random, has_faults, live_signers, stalled_array: None }
+        Self { world, random, has_faults, has_losses: false, live_signers, stalled_array: None }
     }
 
     fn run_step(&mut self) {
@@ -75,6 +77,7 @@ impl Schedule {
                 self.stalled_array = self.random.random_bool(0.4).then_some(array);
             }
             165..180 if self.has_faults => self.inject_fault(signer),
+            180..186 if self.has_losses => self.inject_loss(signer),
             _ => self.step_connection(signer),
         }
     }
@@ -109,6 +112,7 @@ impl Schedule {
         match self.random.random_range(0..20) {
             0..4 => {
                 let is_crash = self.random.random_bool(0.5);
+                self.world.signers[signer].has_crashed = is_crash;
                 let signers = &self.world.signers;
                 self.live_signers.retain(|&other| {
                     let has_failed = matches!(signers[other].state.get_status(), VolumeStatus::Failed(_));
@@ -128,6 +132,24 @@ impl Schedule {
             _ => {
                 self.world.arrays[array].clear_faults();
                 self.world.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
+            }
+        }
+    }
+
+    fn inject_loss(&mut self, signer: usize) {
+        let array = self.random.random_range(0..self.world.arrays.len());
+        let cell_count = self.world.arrays[array].cells.len() as u32;
+        let indexes = Vec::from_iter((0..cell_count).filter(|_| self.random.random_bool(0.6)));
+        match self.random.random_range(0..5) {
+            0 => {
+                self.world.arrays[array].headerless_cells.extend(indexes);
+                self.world.report_headerless_sectors(signer, array);
+            }
+            1 => self.world.deliver_event(signer, array, ArrayEvent::Availability(Err(*UNAVAILABILITY))),
+            _ => {
+                self.world.seal_array(signer, array, self.random.random_range(0..4), indexes);
+                self.world.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
+                self.world.submit(signer, Operation::FindDamagedSectors { first_sector: 0 });
             }
         }
     }
@@ -196,6 +218,14 @@ impl Schedule {
         self.world.finish_update(record, decision);
     }
 
+    fn finish_operations(&mut self, signer: usize) {
+        self.world.run_all_arrays(signer);
+        while self.world.updates.iter().any(|update| update.signer == signer && update.input.is_some()) {
+            self.decide_update();
+            self.world.run_all_arrays(signer);
+        }
+    }
+
     /// Stops the faults. Without a timeout, every operation must finish. Then every sector must
     /// be loaded, and unpinned unless it has a line.
     fn drain_signer(&mut self, signer: usize) {
@@ -203,15 +233,20 @@ impl Schedule {
             self.world.arrays[array].clear_faults();
             self.world.deliver_event(signer, array, ArrayEvent::Availability(Ok(())));
         }
-        self.world.run_all_arrays(signer);
-        while self.world.updates.iter().any(|update| update.signer == signer && update.input.is_some()) {
-            self.decide_update();
-            self.world.run_all_arrays(signer);
+        self.finish_operations(signer);
+        // A lost line is never evicted, so a write that needs it can only time out.
+        let cache = &self.world.arrays[self.world.layout.cache_array()];
+        if cache.lost_bodies.iter().any(|&line| !cache.has_body(line))
+            && self.world.signers[signer].state.get_line_waiter_count() > 0
+        {
+            self.world.advance_time(signer, Duration::from_secs(10));
+            self.finish_operations(signer);
         }
         assert_eq!(self.world.signers[signer].state.get_open_operation_count(), 0);
         self.world.advance_time(signer, Duration::from_secs(10));
         let state = &self.world.signers[signer].state;
         assert!(state.is_idle());
+        assert_eq!(state.poll_timeout(), None);
         if let &VolumeStatus::Serving { epoch } = state.get_status()
             && self.world.arrays.iter().all(|array| array.owner_epoch == epoch)
         {
@@ -224,8 +259,10 @@ impl Schedule {
                     assert!(state.get_resident_count() <= self.world.config.read_cache_sectors + line_count)
                 }
             }
+            if self.has_losses {
+                self.world.assert_memory_is_restored(signer, epoch);
+            }
         }
-        assert_eq!(state.poll_timeout(), None);
     }
 
     /// Also asserts that no tombstone is left in a line: a discard reaches its home without an eviction.
@@ -243,6 +280,7 @@ impl Schedule {
         for _ in 0..STEP_COUNT {
             self.run_step();
         }
+        self.world.next_deadline = None;
         if self.random.random_bool(0.5) || !self.has_faults {
             for signer in self.live_signers.clone() {
                 self.drain_signer(signer);
@@ -251,13 +289,7 @@ impl Schedule {
         for array in &mut self.world.arrays {
             array.clear_faults();
         }
-        self.world.next_deadline = None;
-        let successor = self.world.attach_signer();
-        for sector in 0..self.world.layout.capacity() {
-            let read = self.world.read(successor, sector);
-            self.world.run_all_arrays(successor);
-            assert!(matches!(self.world.get_result(read), Some(Ok(_))));
-        }
+        let (successor, _) = self.world.verify_successor();
         self.drain_signer(successor);
         for record in &self.world.records {
             self.world.checker.check_failed_write(record);
@@ -277,6 +309,7 @@ fn classify_result(result: Option<&OperationResult>) -> &'static str {
             Outcome::Read(_) | Outcome::Unchanged | Outcome::UpdateReady(_) | Outcome::UpdateManyReady(_),
         )) => "read",
         Some(Ok(Outcome::Written(_))) => "written",
+        Some(Ok(Outcome::DamagedSectors(_))) => "listed",
         Some(Ok(Outcome::Erased)) => "erased",
         Some(Err(VolumeError::Conflict { .. })) => "conflict",
         Some(Err(VolumeError::Corrupt(_))) => "corrupt",
@@ -288,7 +321,9 @@ fn classify_result(result: Option<&OperationResult>) -> &'static str {
             "unknown: timeout"
         }
         Some(Err(VolumeError::Overloaded(Overload::CacheLines { .. }))) => "overloaded: lines",
-        Some(Err(VolumeError::Overloaded(Overload::OpenOperations { .. }))) => "overloaded: operations",
+        Some(Err(VolumeError::Overloaded(
+            Overload::OpenOperations { .. } | Overload::HeaderReads { .. },
+        ))) => "overloaded: operations",
         Some(Err(VolumeError::Overloaded(Overload::OpenWrites { .. }))) => "overloaded: writes",
         Some(Err(
             VolumeError::Unavailable(_) | VolumeError::OutcomeUnknown(UnknownCause::FailedAttach(_)),
@@ -302,12 +337,14 @@ fn classify_result(result: Option<&OperationResult>) -> &'static str {
 }
 
 /// Returns the kinds of result that occurred, in alphabetical order.
-fn run_sweep(has_faults: bool) -> Vec<&'static str> {
+fn run_sweep(has_faults: bool, has_losses: bool) -> Vec<&'static str> {
     let seed_count = std::env::var("RAMVAULT_VOLUME_SEEDS").map_or(10_000, |text| text.parse().unwrap());
     let mut result_counts = BTreeMap::new();
     for seed in 0..seed_count {
-        let world = catch_unwind(AssertUnwindSafe(|| Schedule::new(seed, has_faults).run()))
-            .unwrap_or_else(|_| panic!("seed {seed} failed"));
+        let world = catch_unwind(AssertUnwindSafe(|| {
+            Schedule { has_losses, ..Schedule::new(seed, has_faults) }.run()
+        }))
+        .unwrap_or_else(|_| panic!("seed {seed} failed"));
         for record in &world.records {
             *result_counts.entry(classify_result(record.result.as_ref())).or_insert(0_u64) += 1;
         }
@@ -318,11 +355,20 @@ fn run_sweep(has_faults: bool) -> Vec<&'static str> {
 
 #[test]
 fn delays_alone_fail_no_valid_operation() {
-    assert_eq!(run_sweep(false), ["conflict", "erased", "invalid", "not written", "read", "written"]);
+    assert_eq!(
+        run_sweep(false, false),
+        ["conflict", "erased", "invalid", "listed", "not written", "read", "written"]
+    );
 }
 
 #[test]
 fn faults_never_cause_a_wrong_result_and_reach_every_error() {
-    let kinds = run_sweep(true);
-    assert_eq!(kinds.len(), 15, "some kind of result never occurred: {kinds:?}");
+    let kinds = run_sweep(true, false);
+    assert_eq!(kinds.len(), 16, "some kind of result never occurred: {kinds:?}");
+}
+
+#[test]
+fn majority_seals_lose_only_the_sectors_that_have_no_provable_copy() {
+    let kinds = run_sweep(true, true);
+    assert_eq!(kinds.len(), 16, "some kind of result never occurred: {kinds:?}");
 }

@@ -23,6 +23,8 @@ pub struct Signer {
     /// An operation's context is its index in `World::records`.
     pub state: VolumeState<usize>,
     pub connections: Vec<Connection>,
+    /// It gets no more input, but its commands can still execute.
+    pub has_crashed: bool,
     epoch: Epoch,
 }
 
@@ -77,7 +79,7 @@ impl World {
     pub fn start_signer(&mut self) -> usize {
         let state = VolumeState::new(self.layout.clone(), self.config.clone(), self.now);
         let connections = self.arrays.iter().map(|_| Connection::default()).collect();
-        self.signers.push(Signer { state, connections, epoch: 0 });
+        self.signers.push(Signer { state, connections, has_crashed: false, epoch: 0 });
         self.drain_outputs(self.signers.len() - 1);
         self.signers.len() - 1
     }
@@ -103,6 +105,7 @@ impl World {
             Operation::ChangeLifecycle(_) | Operation::Import { .. } | Operation::Export(_) => {
                 panic!("the model does not migrate")
             }
+            Operation::FindDamagedSectors { .. } => Request::Listing,
             Operation::Read { sector } => Request::Read(sector),
             Operation::Write(write) => Request::Write(vec![write]),
             Operation::WriteBatch(writes) => Request::Write(writes),

@@ -111,6 +111,8 @@ impl Owner {
         snapshot.open_operation_count = open_count as u64;
         snapshot.dirty_line_count = self.volume.get_dirty_count() as u64;
         snapshot.unloaded_sector_count = self.volume.get_unloaded_count();
+        snapshot.unrestored_sector_count = self.volume.get_unrestored_count();
+        snapshot.backfill_sector_count = self.volume.get_backfill_count();
         snapshot.is_fenced =
             matches!(self.volume.get_status(), VolumeStatus::Failed(_)) && !self.volume.is_holding_calls();
         self.driver.metrics.lock().unwrap_or_else(PoisonError::into_inner).clone_from(&self.metrics);

@@ -55,6 +55,8 @@ pub(super) struct Owner {
     close_senders: Vec<oneshot::Sender<()>>,
     /// Set once a closing volume has no open operation.
     close_deadline: Option<Timestamp>,
+    /// The volume's `get_unrestored_count` when `close_deadline` was set.
+    close_unrestored_count: u64,
     /// How long to poll instead of sleep after an input.
     polling_duration: Duration,
 }
@@ -77,6 +79,7 @@ impl Owner {
             admitted_count: 0,
             close_senders: Vec::new(),
             close_deadline: None,
+            close_unrestored_count: 0,
             polling_duration,
         };
         (owner, attach_receiver)
@@ -256,6 +259,11 @@ impl Owner {
         let open_count = self.volume.get_open_operation_count() + self.deliveries.open_job_count;
         if !self.is_closing() || open_count > 0 {
             return false;
+        }
+        // This process may have the only copy of the sectors that it is restoring.
+        let unrestored_count = self.volume.get_unrestored_count();
+        if mem::replace(&mut self.close_unrestored_count, unrestored_count) != unrestored_count {
+            self.close_deadline = Some(now + self.volume.get_config().attach_timeout);
         }
         let deadline = *self.close_deadline.get_or_insert(now + CLOSE_IDLE_TIMEOUT);
         !matches!(self.volume.get_status(), VolumeStatus::Serving { .. })

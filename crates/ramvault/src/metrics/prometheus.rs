@@ -43,6 +43,7 @@ impl Metrics {
             ("cache", counters.cache_write_count),
             ("direct", counters.direct_write_count),
             ("write_back", counters.write_back_count),
+            ("rewrite", counters.rewrite_count),
         ];
         format.encode_counters(
             encoder,
@@ -67,6 +68,16 @@ impl Metrics {
                 "ramvault_client_unloaded_sectors",
                 "Sectors that the background load has yet to read.",
                 counters.unloaded_sector_count,
+            ),
+            (
+                "ramvault_client_unrestored_sectors",
+                "Sectors left to check and restore after a lost quorum.",
+                counters.unrestored_sector_count,
+            ),
+            (
+                "ramvault_client_backfill_sectors",
+                "Sectors left to check for a missing header.",
+                counters.backfill_sector_count,
             ),
             ("ramvault_client_connected_members", "Members with a session.", counters.connected_member_count),
             ("ramvault_client_fenced", "1 once a successor has attached.", counters.is_fenced.into()),
