@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use prometheus_client::registry::Registry;
 use ramvault_protocol::migration::VolumeDescription;
@@ -368,6 +368,29 @@ impl Volume {
         let receiver =
             self.submit(Ok(VolumeOperation::ChangeLifecycle(Lifecycle::Retired { successor: None })));
         Operation::new(receiver, |outcome| (outcome == Outcome::LifecycleChanged).then_some(()))
+    }
+
+    /// Waits until this signer is fenced or cannot rule that out, and returns the cause.
+    ///
+    /// From its first poll, it asks the cache array every 200 ms. The host can withhold the answer, so a check that
+    /// has none after `timeout` gives [`Error::Unavailable`] or [`Error::Lost`]. The volume then stays attached.
+    /// It also ends when the volume is retired or closed, and follows an online migration. At most 64 may wait.
+    ///
+    /// ```
+    /// use std::time::Duration;
+    ///
+    /// # let cluster = ramvault::testing::TestVolume::start(100);
+    /// let volume = cluster.attach();
+    /// let successor = cluster.attach();
+    /// assert!(ramvault::block_on(volume.wait_fenced(Duration::from_secs(60))).is_fenced());
+    ///
+    /// // The future does not keep the volume open.
+    /// let end = successor.wait_fenced(Duration::MAX);
+    /// drop(successor);
+    /// assert_eq!(ramvault::block_on(end), ramvault::Error::Closed);
+    /// ```
+    pub fn wait_fenced(&self, timeout: Duration) -> impl Future<Output = Error> + Send + use<> {
+        Arc::clone(self.get_driver()).wait_fenced(timeout)
     }
 
     /// Refuses new operations with [`Error::Closed`], waits for the open ones and for a restore of lost

@@ -30,6 +30,10 @@ pub struct Arguments {
     /// How long to hold a request while the volume is unavailable, before answering EIO
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     timeout_seconds: u32,
+
+    /// While no request is held, exit within this time unless the cache array confirms that no other signer has attached
+    #[arg(long, value_name = "SECONDS", default_value_t = 2, value_parser = clap::value_parser!(u32).range(1..))]
+    fence_seconds: u32,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -81,8 +85,10 @@ async fn export_volume(arguments: &Arguments, cluster: &Cluster) -> anyhow::Resu
     let size = indicatif::HumanBytes(volume.capacity() * ramvault::SECTOR_BYTES as u64);
     eprintln!("Serving {size} at nbd+unix:///?socket={}", arguments.socket.display());
     let outage_timeout = Duration::from_secs(arguments.timeout_seconds.into());
+    let fence_timeout = Duration::from_secs(arguments.fence_seconds.into());
     let listener = UnixListener::from_std(listener)?;
-    let exit_deadline = nbd::serve(listener, socket_file, volume.clone(), outage_timeout, stop).await?;
+    let exit_deadline =
+        nbd::serve(listener, socket_file, volume.clone(), outage_timeout, fence_timeout, stop).await?;
     // Durability does not need the close to finish.
     Ok(tokio::time::timeout_at(exit_deadline, volume.close()).await.unwrap_or(Ok(()))?)
 }

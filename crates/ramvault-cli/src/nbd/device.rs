@@ -49,6 +49,9 @@ pub trait SectorStore: Send + Sync + 'static {
     ) -> impl Future<Output = Result<(), Error>> + Send;
 
     fn discard_sector(&self, sector: u64) -> impl Future<Output = Result<(), Error>> + Send;
+
+    /// See [`Volume::wait_fenced`].
+    fn wait_fenced(&self, timeout: Duration) -> impl Future<Output = Error> + Send;
 }
 
 /// Shares the bytes of a written sector without a copy.
@@ -84,6 +87,10 @@ impl SectorStore for Volume {
 
     async fn discard_sector(&self, sector: u64) -> Result<(), Error> {
         self.discard(sector).await.map(drop)
+    }
+
+    async fn wait_fenced(&self, timeout: Duration) -> Error {
+        Volume::wait_fenced(self, timeout).await
     }
 }
 
@@ -144,9 +151,18 @@ impl<S: SectorStore> Device<S> {
         self.store.get_sector_count() * SECTOR_BYTES as u64
     }
 
-    /// Waits until an operation finds that another signer has attached.
-    pub async fn wait_fenced(&self) -> Error {
-        self.fenced.wait().await.clone()
+    /// Waits until another signer has attached, or the volume has not ruled that out for `check_timeout` and no
+    /// request is held. A held request has `outage_timeout`.
+    pub async fn wait_fenced(&self, check_timeout: Duration) -> Error {
+        loop {
+            let error = tokio::select! {
+                error = self.fenced.wait() => return error.clone(),
+                error = self.store.wait_fenced(check_timeout) => error,
+            };
+            if !error.is_retryable() || self.open_sectors.available_permits() == MAX_OPEN_SECTORS {
+                return error;
+            }
+        }
     }
 
     pub async fn read_range(

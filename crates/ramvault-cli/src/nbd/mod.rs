@@ -34,24 +34,30 @@ const CLOSED_HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a stopping server waits for its clients to take the replies to open requests. It leaves a second
 /// of the documented 10 s for the exit.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(9);
+/// The same for a fenced server, whose open requests fail at once.
+const FENCED_DRAIN_TIMEOUT: Duration = Duration::from_millis(100);
+/// The part of `fence_timeout` that covers the interval between checks, `FENCED_DRAIN_TIMEOUT` and the exit.
+const FENCE_EXIT_TIME: Duration = Duration::from_millis(500);
 
-/// Serves `store` until `stop` completes, or fails once another signer has fenced it. Returns the time by which
-/// the process must exit.
+/// Serves `store` until `stop` completes, or fails within `fence_timeout` once another signer may have fenced it.
+/// Returns the time by which the process must exit.
 pub async fn serve<S: SectorStore>(
     listener: UnixListener,
     socket_file: SocketFile,
     store: S,
     outage_timeout: Duration,
+    fence_timeout: Duration,
     stop: impl Future<Output = ()>,
 ) -> anyhow::Result<Instant> {
     let device = Arc::new(Device::new(store, outage_timeout));
     let (peers, mut connections) = (PeerList::default(), JoinSet::new());
     let mut stop = std::pin::pin!(stop);
+    let mut fenced = std::pin::pin!(device.wait_fenced(fence_timeout.saturating_sub(FENCE_EXIT_TIME)));
     let result = loop {
         let accepted = tokio::select! {
             accepted = listener.accept() => accepted,
             () = &mut stop => break Ok(()),
-            error = device.wait_fenced() => break Err(error).context("the NBD server cannot continue"),
+            error = &mut fenced => break Err(error).context("the NBD server may no longer own the volume"),
         };
         while connections.try_join_next().is_some() {}
         match accepted {
@@ -74,12 +80,15 @@ pub async fn serve<S: SectorStore>(
         }
     };
     device.start_shutdown();
-    let exit_deadline = Instant::now() + DRAIN_TIMEOUT;
+    let drain_timeout = if result.is_ok() { DRAIN_TIMEOUT } else { FENCED_DRAIN_TIMEOUT };
+    let exit_deadline = Instant::now() + drain_timeout;
     // No other server replaces the file while this one listens.
     drop(socket_file);
     drop(listener);
     if timeout_at(exit_deadline, connections.join_all()).await.is_err() {
-        tracing::warn!("dropped NBD replies that were still unsent after {DRAIN_TIMEOUT:?}");
+        tracing::warn!(
+            "closed the remaining NBD connections after {drain_timeout:?}, with any unsent replies"
+        );
     }
     result.map(|()| exit_deadline)
 }

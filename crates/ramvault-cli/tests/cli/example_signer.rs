@@ -214,3 +214,12 @@ fn invalid_payments_change_nothing_and_a_deleted_wallet_stays_deleted() {
         assert_eq!(gateway.call(&request), json!({ "refused": "wallet 0 does not exist or was deleted" }));
     }
 }
+
+#[test]
+fn an_idle_signer_exits_once_it_is_fenced() {
+    let cluster = TestCluster::start(1, 64);
+    let mut signer = SignerProcess::start(&cluster);
+    assert!(signer.call(&cluster, &json!({ "create": { "wallet": 5, "balance": 1 } })).get("ok").is_some());
+    let _successor = cluster.attach();
+    assert_eq!(signer.wait_for_exit().code(), Some(1));
+}

@@ -42,6 +42,12 @@ impl Export {
         Self { server, directory, is_holding }
     }
 
+    fn wait_for_failure(&mut self) {
+        crate::support::wait_until("the server exits", || self.server.try_wait().unwrap().is_some());
+        assert_eq!(self.server.wait().unwrap().code(), Some(1));
+        assert!(!self.get_path("socket").exists());
+    }
+
     fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
     }
@@ -163,7 +169,7 @@ fn a_lost_array_gives_io_errors_and_no_data() {
     Export::start(&cluster).check_client("fio --name=fill --ioengine=nbd --uri=URI --rw=write --bs=1m");
     // A new server has nothing in its read cache.
     let export = Export::start(&cluster);
-    cluster.kill_slots(&[0, 1, 2, 3]);
+    cluster.kill_members(&Vec::from_iter((0..7).map(|slot| (0, slot))));
     for command in ["read 0 4k", "write 0 4k", "write 1 1"] {
         let (succeeded, output) = export.run_qemu_io(&[command]);
         assert!(!succeeded && output.contains("failed: Input/output error"), "{command}: {output}");
@@ -212,14 +218,23 @@ fn a_server_stops_during_an_outage() {
 }
 
 #[test]
-fn a_fenced_server_gives_an_io_error_and_exits() {
+fn an_idle_server_exits_once_it_is_fenced() {
     let cluster = TestCluster::start(1, SECTOR_COUNT);
     let mut fenced = Export::start(&cluster);
     assert!(fenced.run_qemu_io(&["write -P 1 0 4k"]).0);
     assert!(Export::start(&cluster).run_qemu_io(&["read -P 1 0 4k", "write -P 2 0 4k"]).0);
-    let (succeeded, output) = fenced.run_qemu_io(&["read 0 4k"]);
-    assert!(!succeeded && output.contains("failed: Input/output error"), "{output}");
-    assert_eq!(fenced.server.wait().unwrap().code(), Some(1));
+    fenced.wait_for_failure();
+}
+
+/// The server cannot tell paused members from a host that hides its successor.
+#[test]
+fn an_idle_server_exits_if_the_cache_array_does_not_confirm_it() {
+    let cluster = TestCluster::start(1, SECTOR_COUNT);
+    let mut export = Export::start(&cluster);
+    let pids: Vec<_> = (0..6).map(|slot| cluster.get_pid(1, slot)).collect();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::STOP));
+    export.wait_for_failure();
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Reads, and the proof that a value in memory is current.
 
+use std::time::Duration;
+
 use super::scheduler::Step;
 use super::sectors::EntryKey;
-use super::{OperationId, Outcome, SectorContent, VolumeError, VolumeState};
-use crate::{ArrayCommand, Cap};
+use super::{OperationId, Outcome, SectorContent, VolumeError, VolumeState, VolumeStatus};
+use crate::{ArrayCommand, Cap, Timestamp};
 
 impl<C> VolumeState<C> {
     pub(super) fn run_read(&mut self, id: OperationId) {
@@ -54,6 +56,26 @@ impl<C> VolumeState<C> {
             self.scheduler[id].confirmation_token = self.get_next_confirmation_token();
             self.is_confirmation_requested = true;
         }
+    }
+
+    /// Requests a confirmation that belongs to no operation, and returns its token.
+    pub fn request_ownership_check(&mut self, now: Timestamp) -> u64 {
+        self.advance_clock(now);
+        self.is_confirmation_requested |= matches!(self.status, VolumeStatus::Serving { .. });
+        self.get_next_confirmation_token()
+    }
+
+    /// Returns whether the cache array has shown that no successor had attached when `token` was requested.
+    pub fn is_ownership_confirmed(&self, token: u64) -> bool {
+        self.arrays[self.layout.cache_array()].confirmations.has_reached(token)
+    }
+
+    /// Returns why an ownership check has had no answer for `timeout`.
+    pub fn explain_ownership_timeout(&self, timeout: Duration) -> VolumeError {
+        let cache = self.layout.cache_array();
+        let cause =
+            self.get_reported_cause(cache).unwrap_or_else(|| self.describe_timeout_after(cache, timeout));
+        VolumeError::Unavailable(cause)
     }
 
     pub(super) fn get_next_confirmation_token(&self) -> u64 {

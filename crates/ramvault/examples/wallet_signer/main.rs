@@ -10,6 +10,7 @@ mod signer;
 mod wallet;
 
 use std::io::{BufRead, Read, Write};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use ramvault::{Addresses, Credential, Error, InvalidArgument, Lifecycle, Volume};
@@ -69,6 +70,8 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
     // previous signer, so a wrong failover decision costs time, never a counter.
     let mut signer = None;
     while let Some(line) = read_line(&mut std::io::stdin().lock())? {
+        // `exit_when_fenced` waits for this lock, so a request that has started gets its answer.
+        let mut output = std::io::stdout().lock();
         let result = run_request(&line, &mut signer, credential, addresses);
         // Deriving a key pair and signing leave copies of the key on the stack.
         zeroize::zeroize_stack::<WIPED_STACK_BYTES>();
@@ -76,7 +79,7 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
             Ok(answer) => answer.clone(),
             Err(error) => json!({ classify_error(error): error.to_string() }),
         };
-        writeln!(std::io::stdout(), "{answer}")?;
+        writeln!(output, "{answer}")?;
         match result.as_ref().err().and_then(|error| error.downcast_ref::<Error>()) {
             // Attaching again would fence the successor in turn.
             Some(error) if error.is_fenced() => bail!("another signer took over"),
@@ -91,6 +94,19 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
         ramvault::block_on(signer.volume.close())?;
     }
     Ok(())
+}
+
+/// Ends an idle process too. The volume proves each answer current, so an outage needs no timeout here.
+fn exit_when_fenced(volume: &Volume) {
+    let fenced = volume.wait_fenced(Duration::MAX);
+    std::thread::spawn(|| {
+        let error = ramvault::block_on(fenced);
+        if error != Error::Closed {
+            let _output = std::io::stdout().lock();
+            writeln!(std::io::stderr(), "Error: {error}").ok();
+            std::process::exit(1);
+        }
+    });
 }
 
 /// Not inlined, so that its stack frame is among those that the caller wipes.
@@ -140,7 +156,11 @@ async fn handle_request(
     let request = parse_json(line)?;
     let signer = match signer {
         Some(signer) => signer,
-        None => signer.insert(Signer { volume: Volume::attach(credential, addresses).await? }),
+        None => {
+            let volume = Volume::attach(credential, addresses).await?;
+            exit_when_fenced(&volume);
+            signer.insert(Signer { volume })
+        }
     };
     Ok(match request {
         Request::Create { wallet, balance } => json!({ "ok": signer.create_wallet(wallet, balance).await? }),

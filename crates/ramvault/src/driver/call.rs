@@ -1,5 +1,7 @@
 //! What callers send to the volume thread, and where its answers go.
 
+use std::time::Duration;
+
 use futures_channel::oneshot;
 use ramvault_protocol::Timestamp;
 use ramvault_protocol::volume::{Operation, OperationId, Outcome, SectorValue, UpdateDecision, VolumeState};
@@ -20,6 +22,7 @@ pub(super) enum Input {
     Call { call: Call, submit_time: Timestamp, deadline: Option<Timestamp> },
     FinishUpdate { id: OperationId, decision: UpdateDecision, sender: OutcomeSender, submit_time: Timestamp },
     CancelUpdate(OperationId),
+    WaitFenced { timeout: Duration, sender: oneshot::Sender<Error> },
     Close(oneshot::Sender<()>),
     Migration(MigrationInput),
 }

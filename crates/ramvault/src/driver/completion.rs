@@ -73,7 +73,7 @@ impl Owner {
     }
 
     /// Adds what the transport knows about the cause of `error`.
-    fn explain_error(&self, mut error: Error) -> Error {
+    pub fn explain_error(&self, mut error: Error) -> Error {
         if let Error::Unavailable { cause, connection_failures } = &mut error {
             let index = match cause.get_array() {
                 ArrayName::Home(index) => index,

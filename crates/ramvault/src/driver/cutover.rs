@@ -74,7 +74,7 @@ impl Driver {
             }
             Input::Close(_) => successor.send_input(input),
             Input::Migration(input) => input.refuse(Error::Closed),
-            Input::CancelUpdate(_) => {}
+            Input::CancelUpdate(_) | Input::WaitFenced { .. } => {}
         }
     }
 }

@@ -21,6 +21,7 @@ mod home;
 mod mailbox;
 mod network;
 mod owner;
+mod ownership;
 mod senders;
 mod start;
 #[cfg(test)]
@@ -159,7 +160,7 @@ impl Driver {
             Input::FinishUpdate { sender, .. } => drop(sender.send(Err(self.create_closed_error()))),
             Input::Close(sender) if self.create_closed_error() == Error::Closed => _ = sender.send(()),
             Input::Migration(input) => input.refuse(self.create_closed_error()),
-            Input::Close(_) | Input::CancelUpdate(_) => {}
+            Input::Close(_) | Input::CancelUpdate(_) | Input::WaitFenced { .. } => {}
         }
     }
 

@@ -14,6 +14,7 @@ use super::array::{ArrayLinks, Reports};
 use super::call::{Call, Input, Request};
 use super::cutover::Cutover;
 use super::delivery::{Delivery, DeliveryQueue};
+use super::ownership::OwnershipWatch;
 use super::{Driver, mailbox};
 use crate::Error;
 use crate::metrics::Metrics;
@@ -49,6 +50,7 @@ pub(super) struct Owner {
     pub attach_sender: Option<oneshot::Sender<AttachResult>>,
     pub deliveries: DeliveryQueue,
     pub cutover: Cutover,
+    pub ownership: OwnershipWatch,
     /// This thread's share of `Driver::admitted_count`.
     pub admitted_count: usize,
     /// Not empty once the volume is closing.
@@ -76,6 +78,7 @@ impl Owner {
             attach_sender: Some(attach_sender),
             deliveries: DeliveryQueue::default(),
             cutover: Cutover::default(),
+            ownership: OwnershipWatch::default(),
             admitted_count: 0,
             close_senders: Vec::new(),
             close_deadline: None,
@@ -128,6 +131,7 @@ impl Owner {
                 self.release_held_inputs(now);
                 self.apply_inputs(now, &mut inputs);
                 self.collect_completions(now);
+                self.check_ownership(now);
                 while let Some((array, command)) = self.volume.poll_command() {
                     arrays.queue_command(now, array, command);
                 }
@@ -135,8 +139,12 @@ impl Owner {
                 if self.advance_close(now) || self.finish_hand_over(mailbox) {
                     return;
                 }
-                let deadlines =
-                    [self.volume.poll_timeout(), self.close_deadline, self.cutover.get_deadline()];
+                let deadlines = [
+                    self.volume.poll_timeout(),
+                    self.close_deadline,
+                    self.cutover.get_deadline(),
+                    self.ownership.get_deadline(),
+                ];
                 deadline = deadlines.into_iter().flatten().min().unwrap_or(Timestamp::MAX);
             }
             arrays.send(now, self.volume.get_backlog_count(), &mut reports);
@@ -191,6 +199,7 @@ impl Owner {
             }
             Input::CancelUpdate(id) => self.volume.cancel_update(now, id),
             Input::Migration(input) => self.apply_migration_input(now, input),
+            Input::WaitFenced { timeout, sender } => self.add_fence_waiter(now, timeout, sender),
             Input::Close(sender) => {
                 self.close_senders.retain(|sender| !sender.is_canceled());
                 self.close_senders.push(sender);

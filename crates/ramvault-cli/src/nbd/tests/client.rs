@@ -36,6 +36,7 @@ impl TestServer {
             socket_file,
             store.clone(),
             outage_timeout,
+            Duration::MAX,
             async {
                 let _ = stopped.await;
             },

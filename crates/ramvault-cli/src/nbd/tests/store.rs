@@ -86,4 +86,8 @@ impl SectorStore for Arc<MemoryStore> {
         self.sectors.lock().unwrap().remove(&sector);
         Ok(())
     }
+
+    async fn wait_fenced(&self, _timeout: std::time::Duration) -> Error {
+        std::future::pending().await
+    }
 }

@@ -115,6 +115,11 @@ impl SignerProcess {
         }
     }
 
+    pub fn wait_for_exit(&mut self) -> std::process::ExitStatus {
+        crate::support::wait_until("the signer exits", || self.child.try_wait().unwrap().is_some());
+        self.child.wait().unwrap()
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         send_signal(self.child.id(), signal);
     }
