@@ -34,3 +34,7 @@ A further attempt must commit the abort in the source before any home retires, i
 
 So is `a_target_that_loses_home_0_before_its_activation_is_replaced_with_every_sector`, which no safe rule passes. Take a second history in which home 0 activated, the host hid the other homes, a signer spent from home 0, and the host now shows blank enclaves.
 The source and the other homes get the same messages in both, so a copy of that home's sectors would be a rollback.
+
+## After the majority seal
+
+Every volume now has a cache array, which removes the case of home 0 and its tests. With 4 to 6 losses that array recovers, and the migration finishes: `a_target_that_loses_4_to_6_cache_members_around_the_retirement_serves_every_sector`. The bug stays open [from 7 losses on](../migration-of-lost-sectors.md#not-solved).

@@ -34,7 +34,8 @@ pub struct MigrationSpec<'a> {
     pub source: (&'a Credential, &'a Addresses),
     /// A volume from [`create_migration_target`](crate::create_migration_target), with at least the source's capacity.
     pub target: (&'a Credential, &'a Addresses),
-    /// These become tombstones in the target. Any other sector that cannot be read stops the migration.
+    /// Gives these up: each is lost in the target unless the source can read it. Any other sector whose home fails
+    /// stops the migration. A sector that the source reports as lost stays lost, and need not be listed.
     pub discarded_sectors: BTreeSet<u64>,
     /// How long each probe and each attach may take.
     pub attach_timeout: Duration,

@@ -1,6 +1,7 @@
 //! Runs the protocol's online migration on a signer's volume.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -21,6 +22,9 @@ const OPEN_OPERATIONS_DIVISOR: usize = 4;
 pub struct OnlineMigrationSpec<'a> {
     /// A volume from [`create_migration_target`](crate::create_migration_target), with at least this volume's capacity.
     pub target: (&'a Credential, &'a Addresses),
+    /// Gives these up: each is lost in the target if its home is lost and it has no line. Any other such sector
+    /// stops the migration.
+    pub discarded_sectors: BTreeSet<u64>,
     /// Limits the copy, which exceeds it only to catch up with the signer's writes.
     pub max_sectors_per_second: NonZero<u32>,
     /// Receives the current step, and its completed and total counts. Calls wait from `Cutover` on, so it must not block.
@@ -32,6 +36,7 @@ impl<'a> OnlineMigrationSpec<'a> {
     pub fn new(credential: &'a Credential, addresses: &'a Addresses) -> Self {
         Self {
             target: (credential, addresses),
+            discarded_sectors: BTreeSet::new(),
             max_sectors_per_second: const { NonZero::new(100_000).unwrap() },
             report_progress: &|_, _, _| (),
         }
@@ -84,7 +89,7 @@ impl Volume {
             migration: Migration {
                 source: attachment.description.clone(),
                 target: spec.target.0.describe_volume(),
-                discarded_sectors: Default::default(),
+                discarded_sectors: spec.discarded_sectors.clone(),
                 may_fence_signer: true,
                 window,
                 retry_delay: RETRY_DELAY,

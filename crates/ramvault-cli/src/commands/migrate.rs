@@ -36,7 +36,7 @@ pub struct Arguments {
     #[arg(long = "to", value_name = "NEW")]
     target_directory: PathBuf,
 
-    /// Give up the sectors in FILE, one index per line: they become discarded sectors
+    /// Give up the sectors in FILE, one index per line: each that cannot be read is lost in NEW
     #[arg(long = "discard-sectors", value_name = "FILE")]
     discard_list_path: Option<PathBuf>,
 
@@ -136,7 +136,7 @@ fn explain_error(
     target_directory: &ClusterDirectory,
 ) -> anyhow::Error {
     match error {
-        MigrationError::UnreadableSectors { sectors, .. } | MigrationError::DifferentSectors { sectors } => {
+        MigrationError::UnreadableSectors { sectors, .. } => {
             let others =
                 if listed_sectors.is_empty() { "" } else { ", and those that were given up already" };
             listed_sectors.extend(sectors);
@@ -193,8 +193,12 @@ fn format_report(report: &MigrationReport, arguments: &Arguments) -> String {
             HumanCount(report.copied_count),
         ),
     };
+    let losses = match report.lost_count {
+        0 => String::new(),
+        count => format!(" Lost sectors: {}; `ramvault list-lost` names them.", HumanCount(count)),
+    };
     format!(
-        "{summary}\nThe volume of {} is retired. Give the signer the credential and addresses.json of {}.\n",
+        "{summary}{losses}\nThe volume of {} is retired. Give the signer the credential and addresses.json of {}.\n",
         arguments.source.cluster.directory.display(),
         arguments.target_directory.display(),
     )

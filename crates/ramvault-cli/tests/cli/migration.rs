@@ -265,12 +265,15 @@ fn the_sectors_of_a_lost_home_are_listed_and_given_up_only_on_request() {
     let list = std::fs::read_to_string(list_path).unwrap();
     let lost_sectors: Vec<usize> = list.lines().map(|line| line.parse().unwrap()).collect();
     assert_eq!(lost_sectors, unreadable_sectors);
-    for (index, actual) in read_sectors(&target.attach()).unwrap().iter().enumerate() {
+    let signer = target.attach();
+    for (index, expected) in expected.iter().enumerate() {
+        let result = signer.read(index as u64).wait();
         match lost_sectors.contains(&index) {
-            true => assert_eq!(actual.state(), SectorState::Discarded),
-            false => {
-                assert_eq!((actual.state(), actual.data()), (expected[index].state(), expected[index].data()))
-            }
+            true => assert!(
+                matches!(result, Err(Error::Corrupt { cause: ramvault::Corruption::LostSector(_) })),
+                "{result:?}"
+            ),
+            false => assert_eq!(result.as_ref(), Ok(expected)),
         }
     }
 }
@@ -517,7 +520,10 @@ fn a_failed_migration_keeps_its_discard_list_and_extends_it_in_a_new_file() {
     assert!(std::fs::read_to_string(&first_path).unwrap() == approved_list, "the input was overwritten");
     assert_refusal(output, "uncopied-sectors.2.txt lists them");
     let summary = String::from_utf8(assert_success(run_migration(Some(&second_path)))).unwrap();
-    assert!(summary.contains("400 discarded and 200 never written"), "{summary}");
+    assert!(
+        summary.contains(" 0 discarded and 200 never written") && summary.contains("Lost sectors: 400"),
+        "{summary}"
+    );
 
     // The next volume of either directory inherits no file.
     for cluster in [source, target] {

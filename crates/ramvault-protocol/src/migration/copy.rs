@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::unreadable::UnreadableSectors;
 use super::{Attachment, Environment, Failure, Migration, MigrationError, MigrationReport, Result, Step};
-use crate::Epoch;
 use crate::volume::{SectorContent, SectorValue, VolumeVersion};
 
 /// The comparison fails after this many consecutive passes that finish no sector.
@@ -20,7 +19,8 @@ pub(super) struct Comparison<'a, E: Environment> {
     environment: &'a E,
     source: &'a E::Attachment,
     target: &'a E::Attachment,
-    source_epoch: Epoch,
+    /// Whether the target has a verified copy of the retired source, which stands in for a sector that fails there.
+    pub was_verified: bool,
     step: Step,
     report: MigrationReport,
     /// For a batch of an online migration, the first value that was read of each unfinished sector. Reading
@@ -41,14 +41,13 @@ impl<'a, E: Environment> Comparison<'a, E> {
         environment: &'a E,
         source: &'a E::Attachment,
         target: &'a E::Attachment,
-        source_epoch: Epoch,
     ) -> Self {
         Self {
             migration,
             environment,
             source,
             target,
-            source_epoch,
+            was_verified: false,
             step: Step::Copy,
             report: MigrationReport::default(),
             snapshot: None,
@@ -61,17 +60,8 @@ impl<'a, E: Environment> Comparison<'a, E> {
         environment: &'a E,
         source: &'a E::Attachment,
         target: &'a E::Attachment,
-        source_epoch: Epoch,
     ) -> Self {
-        Self {
-            snapshot: Some(BTreeMap::new()),
-            ..Self::new(migration, environment, source, target, source_epoch)
-        }
-    }
-
-    pub async fn run(self) -> Result<MigrationReport, E> {
-        let sectors = (0..self.migration.source.layout.capacity()).collect();
-        self.compare_sectors(sectors).await
+        Self { snapshot: Some(BTreeMap::new()), ..Self::new(migration, environment, source, target) }
     }
 
     pub async fn compare_sectors(mut self, mut sectors: Vec<u64>) -> Result<MigrationReport, E> {
@@ -102,37 +92,48 @@ impl<'a, E: Environment> Comparison<'a, E> {
     }
 
     async fn run_pass(&mut self, sectors: &[u64]) -> Result<Remainder<E::Error>, E> {
-        let (target, migration) = (self.target, self.migration);
-        let source = Some(self.source);
+        let (source, target, migration) = (self.source, self.target, self.migration);
         let mut snapshot = self.snapshot.as_mut().map(std::mem::take).unwrap_or_default();
         let mut new_reads = sectors.iter().map(|&sector| {
             let known = snapshot.remove(&sector);
-            let source = source.filter(|_| known.is_none() && !migration.discarded_sectors.contains(&sector));
-            (sector, known, source.map(|source| source.read(sector)), target.read(sector))
+            let source_read = known.is_none().then(|| source.read(sector));
+            (sector, known, source_read, target.read(sector))
         });
         let mut reads: VecDeque<_> = new_reads.by_ref().take(migration.window.max(1)).collect();
         let mut writes = VecDeque::new();
-        let mut remainder =
-            Remainder { sectors: Vec::new(), unreadable: UnreadableSectors::default(), target_failure: None };
+        let mut remainder = Remainder {
+            sectors: Vec::new(),
+            unreadable: UnreadableSectors::new(self.snapshot.is_some()),
+            target_failure: None,
+        };
         for index in 0.. {
             if index % SECTORS_PER_PROGRESS_REPORT == 0 && self.snapshot.is_none() {
                 self.environment.report_progress(self.step, index as u64, sectors.len() as u64);
             }
             let Some((sector, known, source_read, target_read)) = reads.pop_front() else { break };
-            let expected = match source_read {
-                Some(read) => {
-                    remainder.unreadable.check_read::<E>(migration, self.step, sector, read.await)?
-                }
-                None => known.or(Some(self.get_value_without_source())),
+            let source_result = match source_read {
+                Some(read) => read.await,
+                None => Ok(known.expect("a sector without a read is in the snapshot")),
             };
-            let actual = self.check_target_result(target_read.await, &mut remainder.target_failure)?;
+            let target_result =
+                target_read.await.or_else(|cause| E::classify_error(&cause).get_lost_value().ok_or(cause));
+            let is_corrupt = target_result
+                .as_ref()
+                .is_err_and(|cause| matches!(E::classify_error(cause), Failure::Corrupt(_)));
+            let actual = self.check_target_result(target_result, &mut remainder.target_failure)?;
+            let expected = match (source_result, &actual) {
+                (Err(cause), Some(copy)) if self.is_current_copy(copy, &E::classify_error(&cause)) => {
+                    Some(copy.clone())
+                }
+                (result, _) => remainder.unreadable.check_read::<E>(migration, self.step, sector, result)?,
+            };
             reads.extend(new_reads.next());
-            match (&expected, actual) {
-                (Some(expected), Some(actual)) if actual == *expected => {
-                    self.count_sector(&expected.content);
+            match &expected {
+                Some(value) if actual.as_ref() == Some(value) => {
+                    self.count_sector(&value.content);
                     continue;
                 }
-                (Some(value), Some(_)) if value.content != SectorContent::Unwritten => {
+                Some(value) if actual.is_some() || is_corrupt => {
                     writes.push_back(target.import(sector, value.clone()));
                     self.report.copied_count += 1;
                 }
@@ -154,13 +155,6 @@ impl<'a, E: Environment> Comparison<'a, E> {
         Ok(remainder)
     }
 
-    fn get_value_without_source(&self) -> SectorValue {
-        SectorValue {
-            version: VolumeVersion { epoch: self.source_epoch, counter: 1 },
-            content: SectorContent::Discarded,
-        }
-    }
-
     /// Returns `None` after an error that a later pass may not get, and keeps it in `failure`.
     fn check_target_result<T>(
         &self,
@@ -175,11 +169,21 @@ impl<'a, E: Environment> Comparison<'a, E> {
         Ok(None)
     }
 
+    /// Returns whether the target's `copy` is provably the value that the source fails to read. It may be the only one.
+    fn is_current_copy(&self, copy: &SectorValue, failure: &Failure) -> bool {
+        let has_lost_version = copy.version != VolumeVersion::UNWRITTEN
+            && failure.get_lost_value().is_some_and(|lost| lost.version == copy.version);
+        copy.content != SectorContent::Lost
+            && failure.get_finality() > 0
+            && (self.was_verified || has_lost_version)
+    }
+
     fn count_sector(&mut self, content: &SectorContent) {
         match content {
             SectorContent::Written(_) => self.report.written_count += 1,
-            SectorContent::Discarded | SectorContent::Lost => self.report.discarded_count += 1,
+            SectorContent::Discarded => self.report.discarded_count += 1,
             SectorContent::Unwritten => self.report.unwritten_count += 1,
+            SectorContent::Lost => self.report.lost_count += 1,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Classifies the error of a call on a volume by what a migration can do about it.
 
-use crate::volume::{ArrayName, Corruption, UnavailableCause, UnknownCause, VolumeError};
+use crate::volume::{ArrayName, Corruption, SectorValue, UnavailableCause, UnknownCause, VolumeError};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Failure {
@@ -24,6 +24,12 @@ impl Failure {
     /// Returns whether the sector is unreadable for good, while the volume serves.
     pub(super) fn is_sector_loss(&self) -> bool {
         matches!(self, Self::LostArray(ArrayName::Home(_)) | Self::Corrupt(_))
+    }
+
+    /// Returns the value that stands for a lost sector, whose copy fails reads in the same way.
+    pub(super) fn get_lost_value(&self) -> Option<SectorValue> {
+        let Self::Corrupt(Corruption::LostSector(lost_sector)) = self else { return None };
+        Some(lost_sector.to_value())
     }
 
     /// Orders failures by how much they say about a single sector. 0 says nothing.

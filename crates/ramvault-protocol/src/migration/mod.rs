@@ -26,7 +26,6 @@ pub use self::error::{MigrationError, Side};
 pub use self::failure::Failure;
 pub use self::interface::{Attachment, Environment, Step};
 pub use self::online::OnlineMigration;
-use self::plan::Plan;
 pub use self::replacement::FailedTarget;
 use crate::volume::{ArrayName, AttachCondition, ExportCommand, HomeLocation, VolumeLayout};
 use crate::{Lifecycle, SectorIndex, VolumeId};
@@ -49,7 +48,7 @@ pub struct VolumeDescription {
 pub struct Migration {
     pub source: VolumeDescription,
     pub target: VolumeDescription,
-    /// These become tombstones, and are not read from the source.
+    /// Each of these is lost in the target if the source cannot read it.
     pub discarded_sectors: BTreeSet<u64>,
     /// If false, a signer that the probe finds connected stops the migration.
     pub may_fence_signer: bool,
@@ -61,7 +60,7 @@ pub struct Migration {
     pub lifecycle_attempt_count: usize,
 }
 
-/// What one call did. The counts are 0 if an earlier call had activated the target.
+/// What one call did. The counts omit the homes that an earlier call had activated.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MigrationReport {
     /// Verified sectors with data.
@@ -70,6 +69,8 @@ pub struct MigrationReport {
     pub discarded_count: u64,
     /// Sectors that neither volume has ever written.
     pub unwritten_count: u64,
+    /// Sectors that the source had lost or that were given up. The target refuses their reads.
+    pub lost_count: u64,
     /// The writes of this call, which skips what an interrupted one has copied.
     pub copied_count: u64,
     /// Whether an earlier call had activated the target.
@@ -91,27 +92,32 @@ impl Migration {
         environment: &E,
         failed_targets: &[FailedTarget<E>],
     ) -> Result<MigrationReport, E> {
-        match self.create_plan(environment, failed_targets).await? {
-            Plan::Copy { source, target } => {
-                // The target comes first, so that its refusal fences no signer of the source.
-                let target = self.attach(environment, Side::Target, &self.target, target).await?;
-                let epoch = source.epoch;
-                let source = self.attach(environment, Side::Source, &self.source, source).await?;
-                // It tells the members, which guard the source against `down` in any directory.
-                drop(source.export(ExportCommand::Start));
-                let report = Comparison::new(self, environment, &source, &target, epoch).run().await?;
-                environment.report_progress(Step::Verify, 1, 1);
-                self.check_target_homes::<E>(&target, Step::Verify).await?;
-                self.switch_volumes(environment, &source, &target, failed_targets).await?;
-                return Ok(report);
-            }
-            Plan::ActivateHomes { target } => {
-                let target = self.attach(environment, Side::Target, &self.target, target).await?;
-                self.change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active).await?;
-            }
-            Plan::Complete => {}
+        let Some(plan) = self.create_plan(environment, failed_targets).await? else {
+            return Ok(MigrationReport { was_complete: true, ..MigrationReport::default() });
+        };
+        // No signer has written a sector of a home that is still importing, not even to a line.
+        let is_importing = |location: HomeLocation| {
+            matches!(plan.target.lifecycles[location.home], Some(Lifecycle::Importing { .. }))
+        };
+        let sectors = (0..self.source.layout.capacity())
+            .filter(|&sector| self.target.layout.locate_sector(sector).is_some_and(is_importing))
+            .collect();
+        // The target comes first, so that its refusal fences no signer of the source.
+        let target = self.attach(environment, Side::Target, &self.target, plan.target).await?;
+        let source = self.attach(environment, Side::Source, &self.source, plan.source).await?;
+        // It tells the members, which guard the source against `down` in any directory.
+        drop(source.export(ExportCommand::Start));
+        let mut comparison = Comparison::new(self, environment, &source, &target);
+        comparison.was_verified = plan.was_verified;
+        let report = comparison.compare_sectors(sectors).await?;
+        if plan.is_partly_active {
+            self.change_lifecycle(environment, &target, Step::Activate, Lifecycle::Active).await?;
+        } else {
+            environment.report_progress(Step::Verify, 1, 1);
+            self.check_target_homes::<E>(&target, Step::Verify).await?;
+            self.switch_volumes(environment, &source, &target, failed_targets).await?;
         }
-        Ok(MigrationReport { was_complete: true, ..MigrationReport::default() })
+        Ok(MigrationReport { was_complete: plan.is_partly_active, ..report })
     }
 
     /// A retired source cannot go back, so a home that the target has lost since its copy must stop the retirement.
@@ -121,7 +127,11 @@ impl Migration {
             .filter_map(|home| layout.find_sector(HomeLocation { home, index: SectorIndex(0) }));
         for sectors in Vec::from_iter(sectors).chunks(self.window.max(1)) {
             for read in Vec::from_iter(sectors.iter().map(|&sector| target.read(sector.into()))) {
-                read.await.map_err(|cause| self.create_error::<E>(&self.target, step, cause))?;
+                if let Err(cause) = read.await
+                    && E::classify_error(&cause).get_lost_value().is_none()
+                {
+                    return Err(self.create_error::<E>(&self.target, step, cause));
+                }
             }
         }
         Ok(())

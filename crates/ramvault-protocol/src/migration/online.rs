@@ -28,7 +28,6 @@ const ERASURE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A migration from an attachment that keeps serving.
 pub struct OnlineMigration {
     /// Its `window` is the largest batch, and the most pending sectors with which a cutover starts.
-    /// `discarded_sectors` must be empty.
     pub migration: Migration,
     /// The signer's epoch.
     pub source_epoch: Epoch,
@@ -123,9 +122,9 @@ impl OnlineMigration {
         let layout = &migration.source.layout;
         let mut sectors =
             Vec::from_iter(iter_home_groups(layout, layout.capacity(), MAX_GROUP_SIZE).flatten());
-        let mut unreadable = UnreadableSectors::default();
+        let mut unreadable = UnreadableSectors::new(true);
         for _ in 0..MAX_STALLED_PASSES {
-            unreadable = UnreadableSectors::default();
+            unreadable = UnreadableSectors::new(true);
             for (index, batch) in sectors.chunks(self.batch_size).enumerate() {
                 environment.report_progress(step, (index * self.batch_size) as u64, sectors.len() as u64);
                 for (sector, read) in
@@ -273,13 +272,7 @@ impl<'a, E: Environment> OnlineCopy<'a, E> {
         let (migration, target) = (&self.settings.migration, self.target);
         let command = ExportCommand::TakeSectors { sectors, max_erasure_count: migration.window };
         let batch = self.run_command(step, command).await?;
-        let comparison = Comparison::for_batch(
-            migration,
-            self.environment,
-            self.source,
-            target,
-            self.settings.source_epoch,
-        );
+        let comparison = Comparison::for_batch(migration, self.environment, self.source, target);
         self.copied_count += comparison.compare_sectors(batch.sectors).await?.copied_count;
         for &(id, sector) in &batch.erasures {
             let erasure = target.wait_erased(sector);

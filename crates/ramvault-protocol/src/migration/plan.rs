@@ -7,16 +7,13 @@ use super::{Environment, FailedTarget, Migration, MigrationError, Result, Side, 
 use crate::volume::{ArrayName, ArraySurvey, AttachCondition, MAX_BATCH_SECTORS, VolumeLayout};
 use crate::{Epoch, Lifecycle};
 
-pub(super) enum Plan {
-    Copy {
-        source: AttachCondition,
-        target: AttachCondition,
-    },
-    /// The target's cache array is active, so a signer may have written, and nothing may be copied.
-    ActivateHomes {
-        target: AttachCondition,
-    },
-    Complete,
+pub(super) struct Plan {
+    pub source: AttachCondition,
+    pub target: AttachCondition,
+    /// A retirement names the target, so an earlier call has verified the copy.
+    pub was_verified: bool,
+    /// The target's cache array is active, so a signer may have written the sectors of its active homes.
+    pub is_partly_active: bool,
 }
 
 /// The arrays that answered, by index.
@@ -47,11 +44,12 @@ impl<E> Survey<E> {
 }
 
 impl Migration {
+    /// Returns `None` if the migration is complete.
     pub(super) async fn create_plan<E: Environment>(
         &self,
         environment: &E,
         failed_targets: &[FailedTarget<E>],
-    ) -> Result<Plan, E> {
+    ) -> Result<Option<Plan>, E> {
         self.check_arguments()?;
         // In this order, a retired source proves that the target's probe sees the import or its end.
         let source = self.probe_volume(environment, Side::Source, &self.source).await?;
@@ -91,21 +89,21 @@ impl Migration {
         if let Some(lifecycle) = target.iter_arrays().map(|array| array.lifecycle).find(is_foreign) {
             return Err(MigrationError::WrongLifecycle { side: Side::Target, lifecycle });
         }
-        if is_target_named && target.cache_lifecycle != importing {
-            if !is_partly_active {
-                return Ok(Plan::Complete);
+        if !is_partly_active {
+            if is_target_named && target.cache_lifecycle != importing {
+                return Ok(None);
             }
-            self.check_signer(Side::Target, &target)?;
-            return Ok(Plan::ActivateHomes { target: target.create_condition(epoch + 1) });
+            self.check_target(&target)?;
+            self.check_signer(Side::Source, &source)?;
         }
-        self.check_target(&target)?;
-        self.check_signer(Side::Source, &source)?;
         self.check_signer(Side::Target, &target)?;
         self.check_batch_limits()?;
-        Ok(Plan::Copy {
+        Ok(Some(Plan {
             source: source.create_condition(source_epoch),
             target: target.create_condition(target_epoch),
-        })
+            was_verified: is_target_named,
+            is_partly_active,
+        }))
     }
 
     /// Returns the condition for the target's attach, and whether an earlier attempt has attached it. The source's signer has `source_epoch`.

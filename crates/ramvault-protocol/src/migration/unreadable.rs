@@ -1,22 +1,22 @@
 //! Collects the sectors that one pass cannot read from the source.
 
 use super::{Environment, Failure, Migration, MigrationError, Result, Step};
-use crate::volume::{ArrayName, SectorValue};
+use crate::volume::{ArrayName, LostSector, SectorValue};
 
 pub(super) struct UnreadableSectors<C> {
     pub sectors: Vec<u64>,
     /// The least final one. An operator gives sectors up because of corruption or a loss, so neither may stand for
     /// another array's silence.
     cause: Option<C>,
-}
-
-impl<C> Default for UnreadableSectors<C> {
-    fn default() -> Self {
-        Self { sectors: Vec::new(), cause: None }
-    }
+    /// The signer may have written a sector since it was given up, so the silence of its home must not lose it.
+    is_online: bool,
 }
 
 impl<C> UnreadableSectors<C> {
+    pub fn new(is_online: bool) -> Self {
+        Self { sectors: Vec::new(), cause: None, is_online }
+    }
+
     /// Returns the value that the target must have, or adds `sector` and returns `None`.
     pub fn check_read<E: Environment<Error = C>>(
         &mut self,
@@ -29,6 +29,13 @@ impl<C> UnreadableSectors<C> {
         let failure = E::classify_error(&cause);
         if matches!(failure, Failure::Rejected | Failure::LostArray(ArrayName::Cache)) {
             return Err(migration.create_error::<E>(&migration.source, step, cause));
+        }
+        if let Some(value) = failure.get_lost_value() {
+            return Ok(Some(value));
+        }
+        let may_give_up = if self.is_online { failure.is_sector_loss() } else { failure.get_finality() > 0 };
+        if may_give_up && migration.discarded_sectors.contains(&sector) {
+            return Ok(Some(LostSector { sector, version: None }.to_value()));
         }
         self.sectors.push(sector);
         if self

@@ -146,6 +146,9 @@ pub enum InvalidArgument {
     InactiveVolume { lifecycle: Lifecycle },
     #[error("a migration failed during its cutover, and may have retired the volume; run `ramvault migrate`")]
     UnfinishedCutover,
+    /// Only as the cause of a migration's error.
+    #[error("{array} was recovered during the migration, and may have lost verified sectors")]
+    RecoveredDuringMigration { array: ArrayName },
 }
 
 fn get_advice(lifecycle: Lifecycle) -> &'static str {

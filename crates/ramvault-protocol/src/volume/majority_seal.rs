@@ -24,6 +24,11 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn handle_majority_seal(&mut self, array: usize) {
+        // A migration must not activate a home that has lost verified bodies. The next one copies them again.
+        if self.serving_config.is_some() && array != self.layout.cache_array() {
+            let array = self.layout.get_array_name(array);
+            return self.fail_volume(super::InvalidArgument::RecoveredDuringMigration { array }.into());
+        }
         self.protect_values(array);
         self.start_scan(array, ScanPurpose::Restore);
         // The commit of a write that is open now proves only its header. So it frees no line and answers no caller.

@@ -8,7 +8,7 @@ use ramvault_harness::simulator::ClusterConfig;
 use ramvault_protocol::Lifecycle;
 use ramvault_protocol::message::Body;
 use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
-use ramvault_protocol::volume::{InvalidArgument, SectorContent, VolumeError, WriteRouting};
+use ramvault_protocol::volume::{InvalidArgument, VolumeError, WriteRouting};
 
 use super::refusals::list_members;
 use super::signer::spend_all;
@@ -35,8 +35,7 @@ pub fn list_home_sectors(testbed: &Testbed, volume: usize, home: usize) -> Vec<u
 pub fn assert_other_sectors_serve(testbed: &mut Testbed, volume: usize, lost_sectors: Vec<u64>) {
     let result = testbed.run_signer(volume, async move |signer| {
         for &sector in &lost_sectors {
-            let value = signer.connection.read(sector).await.ok();
-            assert!(value.is_none_or(|value| value.content == SectorContent::Discarded), "sector {sector}");
+            assert!(signer.connection.read(sector).await.is_err(), "sector {sector}");
         }
         for sector in (0..CAPACITY).filter(|sector| !lost_sectors.contains(sector)) {
             signer.spend(sector).await?;
@@ -74,28 +73,6 @@ fn only_the_unreadable_sectors_of_a_lost_home_are_given_up() {
     let migration = testbed.start_migration(TARGET, &sectors);
     testbed.wait_for_result(&migration.result).unwrap();
     assert_eq!(testbed.run_signer(TARGET, async |signer| signer.spend(0).await), Ok(()));
-}
-
-#[test]
-fn a_source_that_loses_a_home_in_its_retirement_migrates_the_others() {
-    for home in [0, 1] {
-        let mut testbed = start_testbed(1, 1, 0);
-        super::refusals::write_back(&mut testbed);
-        super::replacement::crash_before_activation(&mut testbed);
-        lose_array(&mut testbed, SOURCE, home);
-        testbed.run_for(4 * SETTLING_TIME);
-        let expected = list_home_sectors(&testbed, SOURCE, home);
-        for discarded_sectors in [&[], &expected[1..]] {
-            let migration = testbed.start_migration(TARGET, discarded_sectors);
-            let result = testbed.wait_for_result(&migration.result);
-            let Err(MigrationError::UnreadableSectors { sectors, .. }) = result else { panic!("{result:?}") };
-            assert_eq!(sectors, expected[..expected.len() - discarded_sectors.len()]);
-        }
-        let migration = testbed.start_migration(TARGET, &expected);
-        testbed.wait_for_result(&migration.result).unwrap();
-        assert_other_sectors_serve(&mut testbed, TARGET, expected);
-        assert!(testbed.migrate(TARGET).unwrap().was_complete);
-    }
 }
 
 #[test]
@@ -161,8 +138,6 @@ fn a_silent_home_is_not_reported_as_lost_beside_a_lost_one() {
         let shapes = [VolumeShape { capacity: CAPACITY, home_count: 3 }; 2];
         let mut testbed = Testbed::start(ClusterConfig::new(4, 1), &shapes);
         super::refusals::write_back(&mut testbed);
-        let migration = testbed.run_migration_until(TARGET, Step::Activate);
-        testbed.kill(migration.process);
         lose_array(&mut testbed, SOURCE, lost_home);
         let members = list_members(&testbed, SOURCE, silent_home);
         testbed.world.borrow_mut().cluster.isolate(&members);

@@ -2,7 +2,9 @@
 
 mod interruptions;
 mod lost_home;
+mod lost_sectors;
 mod online;
+mod recovery;
 mod refusals;
 mod replacement;
 mod retirement;

@@ -92,7 +92,7 @@ pub fn start_migration(testbed: &mut Testbed, target: usize) -> RunningMigration
     start_under_load(testbed, OnlineSettings { target, ..SETTINGS }, Duration::from_millis(15))
 }
 
-fn wait_for_step(testbed: &mut Testbed, migration: &RunningMigration<OnlineResult>, step: Step) {
+pub fn wait_for_step(testbed: &mut Testbed, migration: &RunningMigration<OnlineResult>, step: Step) {
     testbed.wait_until("the migration reaches the step", |_| *migration.step.borrow() == Some(step));
 }
 

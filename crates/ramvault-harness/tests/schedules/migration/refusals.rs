@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use ramvault_harness::simulator::{ClusterConfig, Corruption, Envelope, MessageKind, NodeId};
+use ramvault_harness::simulator::{ClusterConfig, Envelope, MessageKind, NodeId};
 use ramvault_protocol::message::{Body, ChangeLifecycle};
 use ramvault_protocol::migration::{Attachment, MigrationError, Side, Step};
-use ramvault_protocol::volume::{InvalidArgument, SectorContent, VolumeError, WriteRouting};
+use ramvault_protocol::volume::{InvalidArgument, VolumeError, WriteRouting};
 use ramvault_protocol::{Lifecycle, Message};
 
+use super::lost_sectors::{assert_lost_in_target, corrupt_sector};
 use super::signer::spend_all;
 use super::testbed::{CAPACITY, SOURCE, Testbed};
 use super::world::VolumeShape;
@@ -160,17 +161,7 @@ fn assert_discard_is_explicit(testbed: &mut Testbed, expected_sectors: &[u64]) {
 
     let migration = testbed.start_migration(TARGET, expected_sectors);
     testbed.wait_for_result(&migration.result).unwrap();
-    let discarded_sectors = expected_sectors.to_vec();
-    let result = testbed.run_signer(TARGET, async move |signer| {
-        for sector in 0..CAPACITY {
-            match discarded_sectors.contains(&sector) {
-                true => assert_eq!(signer.connection.read(sector).await?.content, SectorContent::Discarded),
-                false => signer.spend(sector).await?,
-            }
-        }
-        Ok(())
-    });
-    assert_eq!(result, Ok(()));
+    assert_lost_in_target(testbed, expected_sectors);
     assert!(matches!(testbed.spend_all(SOURCE), Err(VolumeError::InvalidArgument(_))));
 }
 
@@ -188,27 +179,11 @@ pub fn write_back(testbed: &mut Testbed) {
 }
 
 #[test]
-fn a_corrupt_sector_is_named_and_stops_the_migration_until_it_is_given_up() {
-    let mut testbed = start_testbed(1, 1, 0);
-    write_back(&mut testbed);
-    let location = testbed.world.borrow().volumes[SOURCE].layout.locate_sector(2).unwrap();
-    let members = list_members(&testbed, SOURCE, location.home);
-    testbed.world.borrow_mut().cluster.declare_sector_lost(location.home, location.index.0);
-    for &member in &members[..2] {
-        testbed.world.borrow_mut().cluster.corrupt(member, location.index.0, Corruption::FlipBit(300));
-    }
-    assert_discard_is_explicit(&mut testbed, &[2]);
-}
-
-#[test]
 fn a_silent_home_is_not_reported_as_corrupt_beside_a_corrupt_sector() {
     let mut testbed = start_testbed(1, 1, 0);
     write_back(&mut testbed);
     let location = testbed.world.borrow().volumes[SOURCE].layout.locate_sector(0).unwrap();
-    testbed.world.borrow_mut().cluster.declare_sector_lost(location.home, location.index.0);
-    for &member in &list_members(&testbed, SOURCE, location.home)[..2] {
-        testbed.world.borrow_mut().cluster.corrupt(member, location.index.0, Corruption::FlipBit(300));
-    }
+    corrupt_sector(&mut testbed, SOURCE, 0);
     let members = list_members(&testbed, SOURCE, 1 - location.home);
     testbed.world.borrow_mut().cluster.isolate(&members);
     let result = testbed.migrate(TARGET);

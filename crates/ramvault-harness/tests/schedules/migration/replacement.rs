@@ -183,7 +183,7 @@ fn a_target_that_loses_its_cache_array_just_before_the_retirement_is_replaced() 
     assert!(is_replaced || testbed.spend_all(SOURCE).is_ok(), "no volume serves every sector");
 }
 
-fn hide_target_array(testbed: &Testbed, array: usize) -> RuleId {
+pub fn hide_target_array(testbed: &Testbed, array: usize) -> RuleId {
     let members = list_members(testbed, TARGET, array);
     testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to))
 }

@@ -1,6 +1,7 @@
 //! A simulated signer, which checks every answer against what all signers were told.
 
 use std::cell::{OnceCell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,11 +38,17 @@ pub struct Signer {
     /// The target of an online migration, and its index.
     successor: OnceCell<(Connection, usize)>,
     ledger: Rc<RefCell<Ledger>>,
+    discarded_sectors: BTreeSet<u64>,
 }
 
 impl Signer {
-    pub fn new(connection: Connection, volume: usize, ledger: Rc<RefCell<Ledger>>) -> Self {
-        Self { connection, volume, successor: OnceCell::new(), ledger }
+    pub fn new(
+        connection: Connection,
+        volume: usize,
+        ledger: Rc<RefCell<Ledger>>,
+        discarded_sectors: BTreeSet<u64>,
+    ) -> Self {
+        Self { connection, volume, successor: OnceCell::new(), ledger, discarded_sectors }
     }
 
     /// Returns the number of sector writes.
@@ -52,6 +59,7 @@ impl Signer {
     ) -> Result<u64, MigrationError<VolumeError>> {
         let process = self.connection.process.clone();
         let migration = Migration {
+            discarded_sectors: self.discarded_sectors.clone(),
             window: 2 * batch_size,
             lifecycle_attempt_count: 3,
             ..create_migration(&process.world.borrow(), target)

@@ -40,6 +40,8 @@ pub struct Testbed {
     pub may_fence_signer: bool,
     /// For the offline migrations that start from now on.
     pub failed_targets: Vec<usize>,
+    /// For the online migrations of the signers that start from now on.
+    pub discarded_sectors: BTreeSet<u64>,
     executor: Executor,
     ledger: Rc<RefCell<Ledger>>,
     /// The volumes that have retired while they were importing, with their successors.
@@ -137,6 +139,7 @@ impl Testbed {
             write_routing: WriteRouting::Automatic,
             may_fence_signer: true,
             failed_targets: Vec::new(),
+            discarded_sectors: BTreeSet::new(),
             ledger: Rc::default(),
             replaced_volumes: BTreeMap::new(),
             imported_arrays: BTreeSet::new(),
@@ -219,12 +222,12 @@ impl Testbed {
         volume: usize,
         run_signer: impl AsyncFnOnce(&Signer) -> Result<T, VolumeError> + 'static,
     ) -> (ProcessId, ResultCell<Result<T, VolumeError>>) {
-        let ledger = self.ledger.clone();
+        let (ledger, discarded_sectors) = (self.ledger.clone(), self.discarded_sectors.clone());
         let config = VolumeConfig { write_routing: self.write_routing, ..VolumeConfig::default() };
         self.spawn(async move |process| {
             let create_state = |layout, now| VolumeState::new(layout, config, now);
             let connection = process.connect(volume, create_state).wait_until_serving().await?;
-            run_signer(&Signer::new(connection, volume, ledger)).await
+            run_signer(&Signer::new(connection, volume, ledger, discarded_sectors)).await
         })
     }
 

@@ -77,7 +77,8 @@ fn copy_sector(failure_counts: [usize; 2], drops_writes: bool) -> Result<u64, Mi
         retry_delay: Duration::ZERO,
         lifecycle_attempt_count: 1,
     };
-    let future = pin!(Comparison::new(&migration, &MockEnvironment, &source, &target, 2).run());
+    let future =
+        pin!(Comparison::new(&migration, &MockEnvironment, &source, &target).compare_sectors(vec![0]));
     let Poll::Ready(result) = future.poll(&mut Context::from_waker(Waker::noop())) else {
         unreachable!("the mocks never wait")
     };
