@@ -48,6 +48,8 @@ pub fn parse_plaintext(plaintext: &Plaintext) -> (u64, SectorValue) {
     let counter = u64::from_le_bytes(header[8..].try_into().unwrap()) & (u64::MAX >> 1);
     let content = if header[15] & 0x80 == 0 {
         SectorContent::Written(plaintext.body.clone())
+    } else if counter == 0 {
+        SectorContent::Unwritten
     } else {
         SectorContent::Discarded
     };

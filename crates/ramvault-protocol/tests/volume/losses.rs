@@ -59,9 +59,10 @@ impl World {
         let has_header = !self.arrays[array].headerless_cells.contains(&index);
         let has_home_copy = self.arrays[location.home].has_body(location.index.0)
             && self.checker.read_home_copy(&self.arrays, sector) == *value;
-        let is_readable = value.content == SectorContent::Unwritten
-            || self.arrays[array].has_body(index)
-            || (has_header && has_home_copy);
+        // The model never loses a label, which also shows a tombstone.
+        let is_tombstone_line = array != location.home && value.content == SectorContent::Discarded;
+        let is_readable =
+            is_tombstone_line || self.arrays[array].has_body(index) || (has_header && has_home_copy);
         (!is_readable).then_some(LostSector { sector, version: has_header.then_some(value.version) })
     }
 
