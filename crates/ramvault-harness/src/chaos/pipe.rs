@@ -17,6 +17,7 @@ pub(super) enum Request {
         run_id: u64,
         read_cache_sectors: usize,
         write_routing: WriteRouting,
+        keep_volume_in_memory: bool,
     },
     Execute {
         id: u64,

@@ -116,6 +116,10 @@ impl Recorder {
 
     /// Starts a signer, which gets a share of the load from its attach until it is dropped.
     pub fn start_signer(&self) -> Result<SignerProcess> {
+        self.start_signer_with_memory(false)
+    }
+
+    pub(super) fn start_signer_with_memory(&self, keep_volume_in_memory: bool) -> Result<SignerProcess> {
         let mut command = Command::new(&self.executable);
         command.arg(SIGNER_SUBCOMMAND).arg("--dir").arg(&*self.directory.lock());
         // A process group of its own keeps a terminal's SIGINT from looking like a crash.
@@ -132,6 +136,7 @@ impl Recorder {
             run_id: self.run_id,
             read_cache_sectors,
             write_routing: self.write_routing,
+            keep_volume_in_memory,
         })?;
         thread::spawn(move || write_messages(receiver, input));
 
@@ -220,6 +225,12 @@ impl Recorder {
         let operations = std::mem::take(&mut self.ledger.lock().refused_operations).into_values();
         self.repeat_operations(signer, operations, Ledger::count_open_sweep_calls, |_| true)
             .context("the signer still refuses after the faults")
+    }
+
+    /// Returns once `signer` has read every sector. The load may continue.
+    pub(super) fn read_all_sectors(&self, signer: &SignerProcess) -> Result<()> {
+        let reads = (0..self.sector_count).map(|sector| Operation::Read { sector });
+        self.repeat_operations(signer, reads, Ledger::count_open_sweep_calls, |_| true)
     }
 
     fn repeat_operations(

@@ -34,6 +34,12 @@ pub enum FaultKind {
     SignerCrash,
     /// Run two signers at once, with the old one running or paused during the attach
     SignerFork,
+    /// SIGKILL 4 to 6 members of the cache array, while up to 3 others lag
+    CacheLoss,
+    /// SIGKILL 4 to 6 members of a home and recover it, under a signer that has the volume in memory
+    HomeLoss,
+    /// Recover the cache array without 4 to 6 live members, and lead the previous signer back to them
+    HiddenMembers,
 }
 
 impl FaultKind {
@@ -47,6 +53,8 @@ impl FaultKind {
         Self::Replace,
         Self::CorruptShards,
     ];
+
+    const MAJORITY_KINDS: [Self; 3] = [Self::CacheLoss, Self::HiddenMembers, Self::HomeLoss];
 
     pub fn get_name(self) -> String {
         clap::ValueEnum::to_possible_value(&self).expect("no variant is skipped").get_name().to_owned()
@@ -79,11 +87,28 @@ impl Schedule {
         Self { random, kinds: kinds.to_vec(), array_count, unused_kinds: Vec::new(), round_index: 0 }
     }
 
-    /// A round has at most one fault per array, and ends when its arrays are healthy. Each fault takes
-    /// at most `loss_tolerance` slots down, so the run as a whole stays within that budget.
+    /// A round has at most one fault per array, and ends when its arrays are healthy. A fault that takes
+    /// more than `loss_tolerance` slots down has a round of its own, because its signer must stay alive.
     pub fn draw_round(&mut self) -> Vec<Fault> {
         self.round_index += 1;
         let mut targets = Vec::new();
+        let majority_kinds = FaultKind::MAJORITY_KINDS.into_iter().filter(|kind| self.kinds.contains(kind));
+        if self.round_index.is_multiple_of(6)
+            && let Some(kind) = majority_kinds.cycle().nth(self.round_index / 6 - 1)
+        {
+            let cache_array = self.array_count - 1;
+            let array = if kind == FaultKind::HomeLoss {
+                self.random.random_range(0..cache_array)
+            } else {
+                cache_array
+            };
+            return vec![Fault {
+                kind,
+                array: Some(array),
+                delay: Duration::ZERO,
+                seed: self.random.random(),
+            }];
+        }
         if self.round_index % 6 == 4 && self.kinds.contains(&FaultKind::HostFailure) {
             targets.push((FaultKind::HostFailure, None));
         } else {
@@ -146,10 +171,13 @@ mod tests {
     }
 
     #[test]
-    fn five_rounds_have_exactly_the_enabled_kinds() {
-        for kinds in [FaultKind::value_variants(), &[FaultKind::Pause, FaultKind::SignerFork], &[]] {
+    fn the_first_rounds_have_exactly_the_enabled_kinds() {
+        let all_kinds = FaultKind::value_variants();
+        let parity_kinds = &all_kinds[..all_kinds.len() - FaultKind::MAJORITY_KINDS.len()];
+        let two_kinds = [FaultKind::Pause, FaultKind::SignerFork];
+        for (kinds, round_count) in [(all_kinds, 18), (parity_kinds, 5), (&two_kinds, 5), (&[], 18)] {
             let drawn: BTreeSet<_> =
-                draw_rounds(7, kinds, 5).concat().iter().map(|fault| fault.kind).collect();
+                draw_rounds(7, kinds, round_count).concat().iter().map(|fault| fault.kind).collect();
             assert!(drawn.iter().eq(kinds), "{drawn:?}");
         }
     }

@@ -22,7 +22,9 @@ pub fn run_signer(credential: Credential, addresses: Addresses) -> Result<()> {
     let (responses, receiver) = mpsc::channel();
     thread::spawn(move || write_messages(receiver, io::stdout()));
     let mut input = BufReader::with_capacity(1 << 16, io::stdin());
-    let Some(Request::Attach { run_id, read_cache_sectors, write_routing }) = read_message(&mut input) else {
+    let Some(Request::Attach { run_id, read_cache_sectors, write_routing, keep_volume_in_memory }) =
+        read_message(&mut input)
+    else {
         anyhow::bail!("standard input does not start with an attach request from `ramvault chaos`");
     };
 
@@ -30,7 +32,8 @@ pub fn run_signer(credential: Credential, addresses: Addresses) -> Result<()> {
     let volume = Arc::new(OnceLock::new());
     let (attached_volume, attach_responses) = (volume.clone(), responses.clone());
     runtime.spawn(async move {
-        let options = Options { read_cache_sectors, write_routing, ..Options::default() };
+        let options =
+            Options { read_cache_sectors, write_routing, keep_volume_in_memory, ..Options::default() };
         loop {
             match Volume::attach_with_options(&credential, &addresses, options.clone()).await {
                 Ok(volume) => {

@@ -37,6 +37,16 @@ fn seeded_faults_cause_no_violation() {
 }
 
 #[test]
+fn losses_that_leave_a_majority_cause_no_violation() {
+    let (_guard, directory) = (lock_cluster(), tempfile::tempdir().unwrap());
+    for kind in ["cache-loss", "home-loss", "hidden-members"] {
+        let arguments = format!("--faults {kind} --seconds 6 --rate 300 --arrays 1 --sectors 1024 --json");
+        let summary = parse_summary(&run_command(directory.path(), &arguments));
+        assert_eq!(summary["faults"][0]["kind"], kind);
+    }
+}
+
+#[test]
 fn a_second_exit_in_a_killed_slot_is_a_violation() {
     let fixture = Fixture::start(&create_options(64));
     let report = fixture.record_under_load(50, || {

@@ -1,5 +1,6 @@
 //! The script of each fault. A script lifts its fault and returns when its arrays are healthy again.
 
+mod majority;
 mod memory;
 mod signer;
 
@@ -67,6 +68,9 @@ impl<'a> FaultScript<'a> {
             FaultKind::Clone => self.clone_member(array)?,
             FaultKind::Replace => self.replace_member(array)?,
             FaultKind::CorruptShards => self.corrupt_shards(array)?,
+            FaultKind::CacheLoss => self.lose_cache_members(array)?,
+            FaultKind::HomeLoss => self.lose_home_members(array)?,
+            FaultKind::HiddenMembers => self.hide_members(array)?,
             _ => self.fail_hosts(arrays.clone())?,
         }
         for array in arrays {

@@ -8,7 +8,6 @@ use rand::RngExt;
 
 use super::FaultScript;
 use crate::chaos::PausedProcess;
-use crate::history::Operation;
 use crate::proxy::{Action, Parties, Rule};
 
 impl FaultScript<'_> {
@@ -53,8 +52,7 @@ impl FaultScript<'_> {
         let old_signer = signer.take();
         // Reading these before and after the attach tests answers from the old signer's memory. Its hot
         // sectors soon wait for writes that cannot commit.
-        let sector_count = self.recorder.sector_count();
-        let probes = [(); 16].map(|()| Operation::Read { sector: self.random.random_range(0..sector_count) });
+        let probes = self.draw_probes();
         let send_probes =
             || old_signer.iter().for_each(|old| self.recorder.send_operations(old, probes.into_iter()));
         send_probes();
