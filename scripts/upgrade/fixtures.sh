@@ -140,6 +140,16 @@ query_status() {
   jq --exit-status "$1" < <("$new" status --json)
 }
 
+# Usage: kill_members RAMVAULT JQ_FILTER
+kill_members() {
+  local pids
+  wait_until "$1" status --json
+  mapfile -t pids < <(jq "$2" wait.log)
+  # Stopping all first keeps one from being replaced before the next is killed.
+  kill -STOP "${pids[@]}"
+  kill -KILL "${pids[@]}"
+}
+
 # Usage: kill_host NAME
 kill_host() {
   local enclave_pids

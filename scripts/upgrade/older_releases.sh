@@ -102,13 +102,11 @@ check_release_2_without_cache() {
 
 # The recipe of docs/upgrade.md for a volume that `migrate` refuses.
 check_lost_home_without_cache() {
-  local pids sector lost_count
+  local sector lost_count
   create_directory "$old" source
   "$old" up "${VOLUME_OPTIONS[@]}" --no-cache
   fill_volume "$old"
-  mapfile -t pids < <("$old" status --json | jq '.arrays[1].members[:4][].pid')
-  kill -STOP "${pids[@]}"
-  kill -KILL "${pids[@]}"
+  kill_members "$old" '.arrays[1].members[:4][].pid'
   wait_until is_home_lost
   create_target
   "${old%/*}/copy_readable_sectors" source target >lost-sectors.txt

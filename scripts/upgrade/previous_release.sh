@@ -24,6 +24,15 @@ heal_dead_host() {
   wait_until "$new" status
 }
 
+# Only the record format that the upgrade sets permits a majority seal.
+recover_cache_array() {
+  copy_volume "$new" before-loss.img
+  kill_members "$new" '.arrays[-1].members[:6][].pid'
+  wait_until "$new" status
+  copy_volume "$new" after-loss.img
+  cmp before-loss.img after-loss.img
+}
+
 # Usage: upgrade_deployment UPGRADE_FUNCTION
 upgrade_deployment() {
   start_hosts "$old"
@@ -41,6 +50,7 @@ upgrade_deployment() {
   "$new" status --json | jq --exit-status 'all(.arrays[].members[]; .release == 2 and .min_release == 2)' >/dev/null
   run_under_load "$new" rotate_control_key "$new"
   run_under_load "$new" heal_dead_host
+  recover_cache_array
   if has_no_enclave; then fail_check "the running enclaves are not found, so their erasure cannot be checked"; fi
   erase_volume "$new"
 }
