@@ -53,3 +53,5 @@ Tests: `an_attach_finds_damage_that_only_members_of_version_2_have`, `one_member
 
 That of the damaged line passes: the copies of the label name the line's sector, so the homes serve all others.
 That of the cache array's fourth loss still gets `Lost`. Its sectors never had a line, but only the dead signer knew that, so the argument above applies.
+
+The cases that need a node of protocol version 1 to 4 ended with [the deletion of those versions](../protocol-versions.md#versions-1-to-4-are-deleted), as did their tests.

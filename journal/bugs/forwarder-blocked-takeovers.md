@@ -14,3 +14,5 @@
 
 **What stays open.** Such a member still blocks the takeover from a connected signer. Skipping the check would let a missing answer fence the signer that has the [only copy of a line](damaged-line-blocked-every-home.md), which is worse.
 `a_standby_replaces_a_connected_signer_although_the_only_forwarder_is_cut_off` is expected to fail. The slow link has no test of its own.
+
+The cases that need a node of protocol version 1 to 4 ended with [the deletion of those versions](../protocol-versions.md#versions-1-to-4-are-deleted), as did their tests.

@@ -22,3 +22,5 @@ The second row also applied to the swaps that 10 newer voters permit, and has si
 **What the operator does.** `declare-dead` supplies the missing fact. With that command added, the tester's case refills within a second.
 
 **Tests.** `three_rebooted_slots_refill_beside_a_member_of_version_1` is expected to fail. `three_slots_that_are_declared_dead_refill_beside_a_member_of_version_1` passes.
+
+The cases that need a node of protocol version 1 to 4 ended with [the deletion of those versions](../protocol-versions.md#versions-1-to-4-are-deleted), as did their tests.

@@ -23,3 +23,5 @@ Forcing the swap would be worse: they send the unverified bytes only to signers,
 **Tests.** `unverified_labels_of_version_3_complete_at_least_3_verified_shards` and `a_voter_without_the_label_of_a_lost_line_adds_no_margin`. The tester's script passes. A copy that then writes the sector and requires the upgrade to finish passes too.
 
 **Cost.** Up to 252 decodes of one such label.
+
+The cases that need a node of protocol version 1 to 4 ended with [the deletion of those versions](../protocol-versions.md#versions-1-to-4-are-deleted), as did their tests.

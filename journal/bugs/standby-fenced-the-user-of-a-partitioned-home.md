@@ -55,3 +55,5 @@ Tests: `a_standby_does_not_fence_a_signer_of_version_2_that_uses_a_partitioned_h
 
 Four members of `be016f3`, `8da3561` or `3f0c260` still report the partition. The standby overrules only members of version 2. No fix has been tried.
 `four_older_members_do_not_let_a_standby_fence_a_signer_of_version_2` is expected to fail.
+
+The cases that need a node of protocol version 1 to 4 ended with [the deletion of those versions](../protocol-versions.md#versions-1-to-4-are-deleted), as did their tests.

@@ -21,3 +21,5 @@ Commands make no handover beside a member of 0.1.0, which leaves the swap of a s
 - A `Join` instead makes the incumbent exit at once, and has that risk for a whole refill.
 
 `a_swap_of_a_voter_of_version_4_survives_three_crashes_beside_a_member_of_version_1` is expected to fail. The simulator has no older member, so the schedule ends the incumbent when it gets the record.
+
+The cases that need a node of protocol version 1 to 4 ended with [the deletion of those versions](../protocol-versions.md#versions-1-to-4-are-deleted), as did their tests.

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use ramvault_codec::{DataKey, ErasureCode, Geometry, SectorCipher, ShardTagger, StripeId};
+use ramvault_codec::{DataKey, ErasureCode, Geometry, HeaderCipher, SectorCipher, ShardTagger, StripeId};
 
 fn print_median_time<T>(name: &str, mut operation: impl FnMut() -> T) {
     const CALLS_PER_ROUND: u32 = 2000;
@@ -26,6 +26,8 @@ fn main() {
     let mut slots = [[0; 832]; 13];
 
     print_median_time("encrypt", encrypt);
+    let header_cipher = HeaderCipher::new(&DataKey::from_bytes([1; 32]), [2; 32]);
+    print_median_time("encrypt a header", || header_cipher.encrypt(id, black_box(&[5; 16])));
     print_median_time("encode 26 shards", || {
         code.encode(&stripe, &mut slots.each_mut().map(|slot| &mut slot[..]))
     });

@@ -120,7 +120,7 @@ pub struct Assignment {
     #[serde(default)]
     pub incumbent_address: Option<Address>,
     /// The members that the host saw exit, or that an operator has declared dead. The enclave replaces these as an
-    /// ordinary joiner, and any other only after its `prefill`, unless the array has a member of protocol version 1.
+    /// ordinary joiner, and any other only after its `prefill`.
     #[serde(default)]
     pub dead_members: Option<Vec<NodeKey>>,
     /// Those of `dead_members` that the host saw exit. Only for these does a cache array seal without an operator.

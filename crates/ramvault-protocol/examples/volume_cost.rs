@@ -73,8 +73,7 @@ impl Driver {
     fn run_round_trip(&mut self) {
         while let Some((array, command)) = self.state.poll_command() {
             let event = match command {
-                ArrayCommand::SpareVersion1Owner
-                | ArrayCommand::RetryNow
+                ArrayCommand::RetryNow
                 | ArrayCommand::FinishQueuedWrites
                 | ArrayCommand::AnnounceExport
                 | ArrayCommand::CheckLabels

@@ -44,8 +44,6 @@ pub enum ArrayCommand {
     Attach { epoch: Option<Epoch> },
     /// Asks for `min_epoch`. If another writer takes that or a higher one, this one probes again, and so reports it.
     AttachFirst { min_epoch: Epoch },
-    /// Makes the attach wait while the owner may be a signer of protocol version 1.
-    SpareVersion1Owner,
     /// Tells the present and all later members that the volume is the source of a migration.
     AnnounceExport,
     /// Like `Attach` with an epoch, but the array must have `lifecycle` instead of `Active`.
@@ -136,8 +134,6 @@ pub struct ArrayProbe {
     pub is_partitioned: bool,
     /// False if there is no owner, or it has no session with a read quorum.
     pub is_owner_connected: bool,
-    /// Whether `is_owner_connected` is only assumed, because members of protocol version 1 do not report it.
-    pub is_owner_unreported: bool,
     /// `None` before `CheckPeers`.
     pub has_peer_quorum: Option<bool>,
     pub lifecycle: Lifecycle,
@@ -195,10 +191,6 @@ pub struct MemberStates {
     pub vacant: SlotSet,
     /// Voters that have left a message unanswered, or a committed write unapplied, for `stall_timeout`.
     pub late: SlotSet,
-    /// Members that have answered in protocol version 1.
-    pub version_1: SlotSet,
-    /// Members that have answered in protocol version 2.
-    pub version_2: SlotSet,
     /// Whether a member is at its `spare_limit`, which pauses the writes.
     pub is_spare_memory_full: bool,
     /// A hint that every member stores headers, and that one of them has a shard without its header.

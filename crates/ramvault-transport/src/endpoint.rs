@@ -286,11 +286,6 @@ impl Endpoint {
         self.timed_out_clients.contains(&key)
     }
 
-    /// Returns the protocol version of the session with `key`.
-    pub fn get_session_version(&self, key: NodeKey) -> Option<u16> {
-        Some(self.routes.iter().find(|route| route.key == key)?.remote.version)
-    }
-
     /// Returns the slot that `key` was assigned, if it is an enclave with an established session.
     pub fn find_assigned_slot(&self, key: NodeKey) -> Option<Slot> {
         self.routes.iter().find(|route| route.key == key)?.remote.slot

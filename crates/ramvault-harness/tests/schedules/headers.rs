@@ -189,6 +189,12 @@ fn a_write_of_version_5_clears_the_header() {
         script.submit(writer, ArrayCommand::ReadLabel { token: u64::MAX, sector: SectorIndex(SECTOR) });
         script.run_for(SETTLING_TIME);
         assert_eq!(script.get_read_value(writer, u64::MAX), Some(Written(V2)));
+
+        assert!(has_headerless_sectors(&script));
+        script.write(writer, SECTOR, V2);
+        script.wait_until_stable(writer);
+        assert_report(&mut script, create_report(V2));
+        assert!(!has_headerless_sectors(&script));
     }
 }
 
@@ -200,6 +206,14 @@ fn members_of_version_5_count_toward_the_quorum_of_a_header() {
         });
         assert_report(&mut script, HeaderReport { is_replicated: false, ..create_report(V1) });
     }
+}
+
+fn has_headerless_sectors(script: &Script) -> bool {
+    let mut reports = script.iter_events(script.writer).filter_map(|event| match event {
+        ArrayEvent::Members(members) => Some(members.has_headerless_sectors),
+        _ => None,
+    });
+    reports.next_back().unwrap()
 }
 
 #[test]

@@ -104,8 +104,6 @@ impl ArrayWriter {
             blank,
             vacant: slots.difference(self.record.get_occupied_slots()).difference(blank),
             late: late.intersection(voters),
-            version_1: SlotSet::default(),
-            version_2: SlotSet::default(),
             has_headerless_sectors: self.iter_links().map(|(_, link)| link.header_coverage).min()
                 == Some(HeaderCoverage::Partial),
             is_spare_memory_full: self.is_spare_memory_full(),

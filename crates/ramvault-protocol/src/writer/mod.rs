@@ -183,7 +183,6 @@ impl ArrayWriter {
                 self.has_started_export = true;
                 self.record.get_occupied_slots().iter().for_each(|slot| self.announce_export(slot));
             }
-            ArrayCommand::SpareVersion1Owner => {}
             ArrayCommand::Write { token, writes } => {
                 assert!(writes.len() <= MAX_ENTRY_WRITES, "an entry cannot hold {} writes", writes.len());
                 for (sector, value) in &writes {

@@ -88,10 +88,7 @@ impl ModelArray {
         connection.is_fenced = !is_owner;
         let event = match command {
             _ if !is_owner => ArrayEvent::Fenced { epoch: self.owner_epoch },
-            ArrayCommand::AnnounceExport
-            | ArrayCommand::RetryNow
-            | ArrayCommand::FinishQueuedWrites
-            | ArrayCommand::SpareVersion1Owner => {
+            ArrayCommand::AnnounceExport | ArrayCommand::RetryNow | ArrayCommand::FinishQueuedWrites => {
                 return;
             }
             ArrayCommand::CheckPeers
