@@ -60,6 +60,7 @@ pub struct ArrayPolicy {
     slot_count: usize,
     credential_key: [u8; 32],
     verifier: EvidenceVerifier,
+    /// It applies in addition to the node's own `versions`.
     pub(crate) min_member_version: u16,
 }
 
@@ -70,7 +71,7 @@ impl ArrayPolicy {
             array_id: genesis.compute_id(),
             slot_count: genesis.geometry.slot_count(),
             credential_key: genesis.credential_key,
-            min_member_version: VersionRange::SUPPORTED.min,
+            min_member_version: 0,
             verifier: EvidenceVerifier::simulated(
                 genesis.platform_key,
                 genesis.release_key,

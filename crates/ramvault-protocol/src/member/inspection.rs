@@ -126,9 +126,9 @@ impl Member {
         self.storage.headers.set(sector, Some(&header), true);
     }
 
-    /// Forgets the header of `sector`, as if a signer of protocol version 5 had written it.
+    /// Forgets the header of `sector`, without a report that would make the signer write it again.
     pub fn drop_header(&mut self, sector: SectorIndex) {
-        self.storage.set_header(sector, None, true);
+        self.storage.set_header(sector, None, false);
     }
 
     /// Flips a bit of the shard of `sector` and gives the cell a valid tag, like a fault just before tagging.
