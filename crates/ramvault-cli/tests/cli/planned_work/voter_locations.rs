@@ -22,7 +22,7 @@ pub const SLOW_REFILL_RATE: Option<NonZeroU32> = NonZeroU32::new(64);
 /// Only domain a has 3 members. h3 has one, and h13 none.
 pub const RACKS: [&str; 14] = ["a", "a", "a", "b", "b", "c", "c", "d", "d", "e", "e", "f", "f", "g"];
 
-/// Creates one array with no standby, and with no slot on the last host.
+/// Creates one home and a cache array with no standby, and with no slot on the last host.
 pub fn start_with_spare_host(
     domains: &[&str],
     max_refill_rate: Option<NonZeroU32>,
@@ -142,14 +142,14 @@ fn a_move_stops_when_healed_slots_have_filled_its_target() {
     assert_eq!(cluster.get_status().arrays[0].count_occupied_standbys(), 2);
 }
 
-/// Returns once h4 is dead, and its 2 slots vote on standbys of h6, which has no slot of its own.
+/// Returns once h4 is dead, and its 2 slots of each array vote on standbys of h6, which has no slot of its own.
 pub fn start_with_healed_host() -> (TestCluster, Vec<TestHost>) {
     let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g"], None);
     assert_success(cluster.run(&["assign-standbys", "--standbys", "2", "--grace-seconds", "1"]));
     hosts[4].kill();
     wait_until("the slots of h4 vote on h6", || {
         let status = cluster.get_status();
-        status.is_healthy() && status.iter_members().filter(|member| member.host == "h6").count() == 2
+        status.is_healthy() && status.iter_members().filter(|member| member.host == "h6").count() == 4
     });
     (cluster, hosts)
 }
@@ -261,14 +261,13 @@ fn a_move_keeps_its_margin_if_a_later_slot_fails_first() {
 
 fn bind_slot_ports(cluster: &TestCluster, host_name: &str) -> Vec<TcpListener> {
     let layout = cluster.cluster().get_layout();
-    let bind_port =
-        |id: SlotId| TcpListener::bind(layout.arrays[0].members[usize::from(id.slot)].address).unwrap();
+    let bind_port = |id: SlotId| TcpListener::bind(layout.get_member(id).address).unwrap();
     layout.get_host_slots(host_name).into_iter().map(bind_port).collect()
 }
 
 #[test]
 fn a_move_includes_a_healed_slot_whose_own_host_cannot_start_it() {
-    check_move_of_blocked_slots(&["--to", "h1,h2"]);
+    check_move_of_blocked_slots(&["--to", "h2,h3"]);
 }
 
 #[test]
@@ -291,17 +290,19 @@ fn check_move_of_blocked_slots(target_arguments: &[&str]) {
 
 #[test]
 fn a_drain_does_not_count_its_stopped_members_on_a_silent_host() {
-    let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g", "a"], None);
-    assert_success(cluster.run(&["assign-standbys", "--standbys", "6"]));
+    let (cluster, mut hosts) =
+        start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g", "h", "i", "a"], None);
+    assert_success(cluster.run(&["assign-standbys", "--standbys", "7"]));
     let status = cluster.wait_until_healthy();
-    let count_members = |name: &str| status.iter_members().filter(|member| member.host == name).count();
+    let count_members =
+        |name: &str| status.arrays[0].members.iter().filter(|member| member.host == name).count();
     let standby = status.arrays[0].standbys.iter().find(|standby| count_members(&standby.host) == 2).unwrap();
     hosts.iter_mut().find(|host| host.name == standby.host).unwrap().kill_daemon();
-    assert_eq!(count_members("h6"), 1);
+    assert_eq!(count_members("h8"), 1);
     // The second run has never seen the member.
     for _ in 0..2 {
-        assert_success(cluster.run(&["restart-host", "h6", "--drain"]));
-        let slot = status.iter_members().find(|member| member.host == "h6").unwrap().slot;
+        assert_success(cluster.run(&["restart-host", "h8", "--drain"]));
+        let slot = status.iter_members().find(|member| member.host == "h8").unwrap().slot;
         wait_until("the slot is vacant", || cluster.get_status().arrays[0].find_join_segment(slot).is_none());
     }
 }
@@ -351,7 +352,7 @@ fn a_move_includes_a_healed_slot_whose_own_host_is_behind_a_firewall() {
                 .iter_members()
                 .filter(|member| member.host == "h6" && member.is_voter())
                 .count()
-                == 2
+                == 4
         });
         for (_, member) in cluster.get_layout().iter_members().filter(|(_, member)| member.host == "h4") {
             let rule = format!("tcp dport {} tcp flags & (syn | ack) == syn drop", member.address.port());

@@ -106,23 +106,23 @@ fn a_replaced_member_of_a_retired_release_is_killed() {
 fn the_successor_of_a_replaced_member_copies_from_the_standby() {
     run_in_namespaces(|| {
         let (fleet, cluster) = create_volume();
-        let pid = wait_for_healthy_array(&cluster, true)
-            .iter_members()
-            .find(|member| member.host == "h6")
-            .unwrap()
-            .pid
-            .unwrap();
+        let status = wait_for_healthy_array(&cluster, true);
+        let members = Vec::from_iter(status.iter_members().filter(|member| member.host == "h6"));
+        let signal_members =
+            |signal| members.iter().for_each(|member| send_signal(member.pid.unwrap(), signal));
         replace_member_behind_partition(&fleet, &cluster);
         run_upgrade(&fleet, &["--keep-min-release"]);
         // The host gets the layout before the member learns the record. A member that stayed paused would be killed.
-        send_signal(pid, Signal::STOP);
+        signal_members(Signal::STOP);
         fleet.machines[6].remove_input_rules().unwrap();
         for field in ["sport", "dport"] {
             let rule = format!("tcp {field} 27401-27500 reject with tcp reset");
             fleet.machines[6].add_input_rule(&rule).unwrap();
         }
-        send_signal(pid, Signal::CONT);
-        wait_until("its successor starts", || fleet.machines[6].count_enclaves().unwrap() == 2);
+        signal_members(Signal::CONT);
+        wait_until("their successors start", || {
+            fleet.machines[6].count_enclaves().unwrap() == 2 * members.len()
+        });
         fleet.machines[6].remove_input_rules().unwrap();
         wait_for_healthy_array(&cluster, true);
     });
@@ -248,7 +248,7 @@ fn status_names_the_hosts_that_the_connected_signer_does_not_reach() {
         let _volume = attach_signer(&cluster);
         wait_until("status names only h1", || {
             let output = fleet.create_command("status").output().unwrap();
-            String::from_utf8_lossy(&output.stdout).contains("the signer has no session with 2 voters on h1;")
+            String::from_utf8_lossy(&output.stdout).contains("the signer has no session with 4 voters on h1;")
         });
     });
 }

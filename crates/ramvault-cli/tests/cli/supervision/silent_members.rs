@@ -33,8 +33,10 @@ pub fn list_slots(cluster: &TestCluster, host: &str) -> Vec<usize> {
     slots.iter().filter(|id| id.array == 0).map(|id| id.slot.into()).collect()
 }
 
+/// Returns the members of every array, those of the home first.
 pub fn list_pids(cluster: &TestCluster, host: &str) -> Vec<u32> {
-    list_slots(cluster, host).into_iter().map(|slot| cluster.get_pid(0, slot)).collect()
+    let slots = cluster.cluster().get_layout().get_host_slots(host);
+    slots.iter().map(|id| cluster.get_pid(id.array, id.slot.into())).collect()
 }
 
 /// From its next start, `host` has no memory for a successor.
