@@ -31,6 +31,10 @@ pub fn format_summary(status: &ClusterStatus) -> String {
     )
 }
 
+pub fn format_domain_warnings(status: &ClusterStatus) -> impl Iterator<Item = String> {
+    status.list_domain_warnings().into_iter().map(|warning| format!("warning: {warning}"))
+}
+
 pub fn format_memory_warning(status: &ClusterStatus) -> Option<String> {
     let answered = status.iter_members().filter(|member| member.has_answered());
     let count = answered.filter(|member| !member.report.is_memory_locked).count();
@@ -110,6 +114,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
             host.name
         ))
     }));
+    lines.extend(format_domain_warnings(status));
     lines.extend(format_standby_warning(status));
     lines.extend(format_memory_warning(status));
     lines.join("\n") + "\n"

@@ -15,6 +15,7 @@ use ramvault_protocol::volume::MAX_HOME_COUNT;
 use ramvault_protocol::{MemberConfig, RefillMode};
 
 use crate::progress::create_step_reporter;
+use crate::status_view::{format_domain_warnings, format_memory_warning};
 
 /// In sectors per second, so that `--refill-seconds` does not delay a small array.
 const MIN_REFILL_RATE: u32 = 16_000;
@@ -158,7 +159,7 @@ impl VolumeArguments {
                 "note: the spare limit is {limit}, because the hosts lack the memory for a spare per sector"
             );
         }
-        if let Some(warning) = crate::status_view::format_memory_warning(&status) {
+        for warning in format_domain_warnings(&status).chain(format_memory_warning(&status)) {
             eprintln!("{warning}");
         }
         Ok(())

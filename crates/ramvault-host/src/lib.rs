@@ -20,6 +20,7 @@ mod keys;
 mod layout;
 mod local;
 mod logging;
+mod machines;
 mod placement;
 mod probe;
 mod reservations;

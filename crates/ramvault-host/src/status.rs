@@ -2,6 +2,7 @@
 
 mod array;
 mod collection;
+mod domains;
 mod handover;
 mod lifecycle;
 mod slot_hosts;
@@ -41,6 +42,8 @@ pub struct ClusterStatus {
 pub struct HostStatus {
     pub name: String,
     pub domain: String,
+    /// Identifies its machine until that reboots.
+    pub boot_id: Option<String>,
     /// Why the host did not answer.
     pub error: Option<String>,
     pub pid: Option<u32>,
@@ -310,11 +313,12 @@ impl SlotStatus {
 }
 
 impl HostStatus {
-    fn new(host: &HostConfig, report: &Result<HostReport>) -> Self {
+    pub(crate) fn new(host: &HostConfig, report: &Result<HostReport>) -> Self {
         let status = Self { name: host.name.clone(), domain: host.domain.clone(), ..Self::default() };
         match report {
             Ok(report) => Self {
                 pid: Some(report.pid),
+                boot_id: report.boot_id.clone(),
                 version: report.version.clone(),
                 layout_generation: report.layout_generation,
                 is_drained: report.is_drained,

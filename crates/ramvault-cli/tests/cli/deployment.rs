@@ -1,5 +1,6 @@
 //! Deployments of several hosts: placement, host failures and moves.
 
+mod machines;
 mod shared_machine;
 mod stored_files;
 

@@ -32,7 +32,7 @@ pub struct Machine {
     pub directory: PathBuf,
     /// The daemon's standard error, which is not on that file system.
     pub log_path: PathBuf,
-    boot_id_path: PathBuf,
+    pub boot_id_path: PathBuf,
     executable: PathBuf,
     daemon: Mutex<Option<Child>>,
     /// Held while `nft` runs in the network namespace, so that `power_off` does not kill it.

@@ -14,9 +14,11 @@ use super::{Cluster, HostSet, MEMBER_OVERHEAD_BYTES, Progress, create_candidate,
 use crate::affinity::CpuPlan;
 use crate::control::{Founder, HostClient, HostReport, Request};
 use crate::files::remove_path;
+use crate::machines::check_machines;
 use crate::placement::{PlacementError, Planner};
 use crate::{
-    ArrayLayout, ArrayRole, Build, ClusterDirectory, KeyKind, Layout, MemberLayout, SlotId, StandbyPolicy,
+    ArrayLayout, ArrayRole, Build, ClusterDirectory, HostStatus, KeyKind, Layout, MemberLayout, SlotId,
+    StandbyPolicy,
 };
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
@@ -196,7 +198,10 @@ impl HostSet {
         let get_report =
             |client: &HostClient| client.send_request(Request::GetStatus { known_generation: 0 });
         let reports: Vec<HostReport> = self.run_on_hosts(|_| true, get_report)?;
-        fit_volume(&Vec::from_iter(reports.iter().map(|report| report.available_memory_bytes)))
+        let hosts = self.deployment.hosts.iter().zip(reports);
+        let hosts = Vec::from_iter(hosts.map(|(host, report)| HostStatus::new(host, &Ok(report))));
+        check_machines(&hosts)?;
+        fit_volume(&Vec::from_iter(hosts.iter().map(|host| host.available_memory_bytes)))
     }
 
     /// Saves the credential and the first layout.

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 
 use super::standbys::has_missing_member;
 use super::{Cluster, is_reachable};
+use crate::machines::check_machines;
 use crate::status::Presence;
 use crate::{ClusterStatus, Layout, SlotId};
 
@@ -20,6 +21,7 @@ impl Cluster {
     }
 
     /// Like [`Self::check_member_hosts`], for the arrays of which `layout` places a member or standby anew.
+    /// Such a layout is also refused while two failure domains share a machine.
     pub(super) fn check_placement_hosts(
         &self,
         base: &Layout,
@@ -32,6 +34,7 @@ impl Cluster {
                 || new.standbys.iter().any(|standby| !old.standbys.contains(standby))
             {
                 self.check_array_hosts(base, layout, status, index)?;
+                check_machines(&status.hosts)?;
             }
         }
         Ok(())

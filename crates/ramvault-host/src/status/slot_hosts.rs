@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{ArrayStatus, ClusterStatus, HostStatus, SlotStatus};
+use crate::machines::check_machines;
 use crate::placement::Location;
 use crate::{ArrayLayout, MemberLayout};
 
@@ -147,6 +148,9 @@ impl ClusterStatus {
                 "host {} has no layout, so it restarts no enclave; `ramvault assign-standbys` sends it one",
                 host.name
             ));
+        }
+        if let Err(error) = check_machines(&self.hosts) {
+            return Some(error.to_string());
         }
         let is_unlisted = |name: &&String| self.hosts.iter().all(|host| host.name != **name);
         let standbys = self.arrays.iter().flat_map(|array| &array.standbys);
