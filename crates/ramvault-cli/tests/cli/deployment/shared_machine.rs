@@ -166,7 +166,8 @@ fn a_second_volume_leaves_a_drained_host_the_ports_of_its_members() {
         deployment.create_volume(&["--arrays=1", "--sectors=64", "--standbys=0"])
     });
     assert_success(first.run(&["restart-host", "h0", "--drain", "--margin=1"]));
-    assert_success(second.run(&["move", "--from=h6", "--to=h0", "--margin=2"]));
+    assert_success(second.run(&["move", "--from=h6", "--to=h0,h5", "--margin=2"]));
+    assert!(second.wait_until_healthy().iter_members().filter(|member| member.host == "h0").count() > 4);
     assert_success(first.run(&["restart-host", "h0", "--undrain"]));
     first.wait_for_status(|status| status.is_healthy());
 }

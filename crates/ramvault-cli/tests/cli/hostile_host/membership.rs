@@ -42,34 +42,35 @@ fn acknowledged_write_survives_three_delayed_and_three_killed_members() {
 
 #[test]
 fn thirteen_replaced_members_serve_nothing() {
-    check_replaced_members(HOME);
-    check_replaced_members(CACHE);
-}
-
-fn check_replaced_members(array: usize) {
-    let fixture = Fixture::start(&create_options(256)).route_writes_to(array);
+    let fixture = Fixture::start(&create_options(256));
     let addresses = fixture.cluster().get_addresses();
     let old_signer = fixture.try_attach(&addresses, REFUSAL_TIMEOUT).unwrap();
     write_sectors(&old_signer, 0..8, 1);
-    fixture.wait_until_stable(array);
+    fixture.wait_until_stable(CACHE);
 
     // The old signer sees no replacement. The new one bypasses the proxy.
-    let client_rules = fixture.proxy().isolate(array, Parties::CLIENTS, Action::Drop);
-    let replace_member = |slot| {
+    let client_rules =
+        [HOME, CACHE].map(|array| fixture.proxy().isolate(array, Parties::CLIENTS, Action::Drop));
+    let slots =
+        Vec::from_iter([HOME, CACHE].into_iter().flat_map(|array| (0..13).map(move |slot| (array, slot))));
+    let replace_member = |&(array, slot): &(usize, u8)| {
         let old_member = fixture.replace_member(array, slot).unwrap();
         fixture.wait_until_healthy(array).unwrap();
         old_member
     };
-    let (old_members, paused_processes): (Vec<_>, Vec<_>) = (0..13).map(replace_member).unzip();
-    let get_listen_address = |slot| fixture.get_enclave(array, slot).unwrap().listen_address().into();
+    let (old_members, paused_processes): (Vec<_>, Vec<_>) = slots.iter().map(replace_member).unzip();
     let mut direct_addresses = addresses.clone();
-    *direct_addresses.homes.iter_mut().chain([&mut direct_addresses.cache]).nth(array).unwrap() =
-        (0..13).map(get_listen_address).collect();
+    for &(array, slot) in &slots {
+        let mut arrays = direct_addresses.homes.iter_mut().chain([&mut direct_addresses.cache]);
+        arrays.nth(array).unwrap()[usize::from(slot)] =
+            fixture.get_enclave(array, slot).unwrap().listen_address().into();
+    }
     write_sectors(&fixture.try_attach(&direct_addresses, TIMEOUT).unwrap(), 0..8, 2);
 
     // Without peer links the old members cannot retire each other.
-    let peer_rule = fixture.drop_frames(array, Parties::MEMBERS, Parties::MEMBERS);
-    for (slot, old_member) in (0..).zip(&old_members) {
+    let peer_rules =
+        [HOME, CACHE].map(|array| fixture.drop_frames(array, Parties::MEMBERS, Parties::MEMBERS));
+    for (&(array, slot), old_member) in slots.iter().zip(&old_members) {
         fixture.redirect_slot(array, slot, Parties::ALL, old_member);
     }
     drop(paused_processes);
@@ -77,10 +78,9 @@ fn check_replaced_members(array: usize) {
         assert_eq!(old_member.get_status(TIMEOUT).unwrap().member.role, ramvault_protocol::Role::Voter);
     }
     let connection_count = fixture.proxy().get_counters().connection_count;
-    fixture.proxy().remove_rules(&client_rules);
+    fixture.proxy().remove_rules(&client_rules.concat());
     let (read, write) = (old_signer.read(0), old_signer.write(1, &create_value(1, 3)));
-    let attach_result =
-        fixture.try_attach(&addresses, REFUSAL_TIMEOUT).and_then(|volume| volume.read(0).wait());
+    let attach_result = fixture.try_attach(&addresses, REFUSAL_TIMEOUT).map(drop);
     assert!(matches!(attach_result, Err(Error::Unavailable { .. })), "{attach_result:?}");
     let (read_result, write_result) = (read.wait(), write.wait());
     assert!(matches!(read_result, Err(Error::Unavailable { .. })), "{read_result:?}");
@@ -90,11 +90,10 @@ fn check_replaced_members(array: usize) {
     );
     assert!(fixture.proxy().get_counters().connection_count > connection_count, "no old member was reached");
 
-    fixture.proxy().remove_rules(&[peer_rule]);
-    let attach_result =
-        fixture.try_attach(&addresses, REFUSAL_TIMEOUT).and_then(|volume| volume.read(0).wait());
+    fixture.proxy().remove_rules(&peer_rules);
+    let attach_result = fixture.try_attach(&addresses, REFUSAL_TIMEOUT).map(drop);
     assert!(matches!(attach_result, Err(Error::Unavailable { .. })), "{attach_result:?}");
-    for (slot, old_member) in (0..).zip(&old_members) {
+    for (&(array, slot), old_member) in slots.iter().zip(&old_members) {
         old_member.kill();
         fixture.redirect_slot(array, slot, Parties::ALL, &fixture.get_enclave(array, slot).unwrap());
     }

@@ -35,7 +35,7 @@ fn restart_with_state(hosts: &mut [TestHost], state: &[u8]) {
 fn a_state_file_from_before_a_move_ends_no_voter() {
     let (cluster, mut hosts) = TestDeployment::start(&DOMAINS, "").create_volume(&VOLUME);
     let state = fs::read(get_state_path(&hosts[6])).unwrap();
-    assert_success(cluster.run(&["move", "--from", "h0", "--to", "h6", "--margin", "2"]));
+    assert_success(cluster.run(&["move", "--from", "h0", "--to", "h5,h6", "--margin", "2"]));
     let pids = cluster.list_member_pids();
     restart_with_state(&mut hosts, &state);
     assert_no_exit(&pids);
@@ -81,7 +81,7 @@ fn a_state_file_of_a_reverted_move_ends_no_voter() {
 }
 
 fn count_records(cluster: &TestCluster) -> u64 {
-    cluster.wait_until_healthy().iter_members().map(|member| member.report.segment).max().unwrap()
+    cluster.wait_until_healthy().arrays[0].members.iter().map(|member| member.report.segment).max().unwrap()
 }
 
 #[test]
