@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use ramvault_channel::{Evidence, MinReleaseOrder, Refusal};
 use ramvault_protocol::{
-    ArrayId, Genesis, MemberConfig, MemberStatus, NodeKey, PrefillKind, RecoverError, RecoverOrder, Release,
-    Slot, SlotSet, Timestamp,
+    ArrayId, DomainId, Genesis, MemberConfig, MemberStatus, NodeKey, PrefillKind, RecoverError, RecoverOrder,
+    Release, Slot, SlotSet, Timestamp,
 };
 use ramvault_transport::{Address, TransportStatus};
 use serde::{Deserialize, Serialize};
@@ -38,9 +38,9 @@ pub enum Request {
     /// user at that abstract Unix socket. A descriptor sent with the request replaces standard error.
     Supervise {
         socket_name: Option<String>,
-        /// Whether this host sends [`Request::RenewJoinLease`]. Under one that does not, no candidate needs a lease.
+        /// The host's failure domain. A local cluster has none.
         #[serde(default)]
-        supports_join_leases: bool,
+        domain: Option<DomainId>,
     },
     /// Answered with [`Response::BootKey`].
     GetBootKey,
@@ -76,9 +76,6 @@ pub enum Request {
     /// Makes the enclave exit in any role, but only if it finds this queued behind a `GetStatus`. An enclave that
     /// has answered that and continued may have joined since the host decided, and ignores it.
     Abort,
-    /// Lets a standby, or a successor that has heard its incumbent, join until 8 s after the status that had
-    /// `challenge` as its [`EnclaveStatus::lease_challenge`].
-    RenewJoinLease { challenge: Timestamp },
 }
 
 /// Everything that an enclave needs to serve one slot.
@@ -201,9 +198,6 @@ pub struct EnclaveStatus {
     /// A successor is ready, and the connected owner has not shown that it can reach that one.
     #[serde(default)]
     pub has_unreachable_successor: bool,
-    /// The enclave's clock, while it needs [`Request::RenewJoinLease`] to join.
-    #[serde(default)]
-    pub lease_challenge: Option<Timestamp>,
 }
 
 /// What is protected from being swapped to disk.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Poll, Registry};
 use ramvault_channel::BootKey;
-use ramvault_protocol::{NodeKey, Timestamp};
+use ramvault_protocol::{DomainId, NodeKey, Timestamp};
 use ramvault_transport::{Address, Listener};
 
 use crate::control::server::{CONTROL_TOKEN, ControlServer, ControlState};
@@ -27,7 +27,7 @@ struct Enclave {
     registry: Arc<Registry>,
     wakeup_count: u64,
     /// That of the last `Supervise`.
-    supports_join_leases: bool,
+    domain: Option<DomainId>,
 }
 
 /// Runs an enclave until its member leaves or is replaced, or no host can control it any longer.
@@ -45,7 +45,7 @@ pub fn run_enclave(control_socket: UnixStream) -> io::Result<()> {
         service: None,
         registry,
         wakeup_count: 0,
-        supports_join_leases: false,
+        domain: None,
     };
     let mut control_state = ControlState::Ready;
     let origin = Instant::now();
@@ -131,10 +131,10 @@ impl Enclave {
 
     fn handle_request(&mut self, now: Timestamp, request: Request) -> Result<Response, RequestError> {
         match (request, &mut self.service) {
-            (Request::Supervise { supports_join_leases, .. }, service) => {
-                self.supports_join_leases = supports_join_leases;
+            (Request::Supervise { domain, .. }, service) => {
+                self.domain = domain;
                 if let Some(service) = service {
-                    service.join_lease.is_supported_by_host = supports_join_leases;
+                    service.set_domain(now, domain);
                 }
                 Ok(Response::Done)
             }
@@ -169,10 +169,6 @@ impl Enclave {
             }
             (Request::Recover(order), Some(service)) => {
                 service.request_recovery(now, &order).map(|()| Response::Done)
-            }
-            (Request::RenewJoinLease { challenge }, Some(service)) => {
-                service.join_lease.extend_expiry(now, challenge);
-                Ok(Response::Done)
             }
             (Request::HandOver { margin }, Some(service)) => {
                 service.request_handover(now, margin);
@@ -210,7 +206,7 @@ impl Enclave {
             operation: "start the endpoint".to_owned(),
             cause: error.to_string(),
         })?);
-        service.join_lease.is_supported_by_host = self.supports_join_leases;
+        service.set_domain(now, self.domain);
         Ok(Response::Done)
     }
 }

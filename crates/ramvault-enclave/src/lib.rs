@@ -4,7 +4,6 @@
 mod available_memory;
 pub mod control;
 mod event_loop;
-mod join_lease;
 mod listener;
 mod listener_takeover;
 mod log;

@@ -7,13 +7,12 @@ use mio::Registry;
 use ramvault_channel::{BootKey, EvidenceVerifier, LocalNode, MinReleaseOrder, generate_random_bytes};
 use ramvault_protocol::message::Body;
 use ramvault_protocol::{
-    ArrayId, Destination, Identity, Member, MemberSetup, MemoryPlan, Message, NodeKey, Peer, PrefillKind,
-    PrefillStage, RecordFormat, RecoverOrder, Role, Segment, Slot, SlotSet, Timestamp, Transmit,
+    ArrayId, Destination, DomainId, Identity, Member, MemberSetup, MemoryPlan, Message, NodeKey, Peer,
+    PrefillKind, PrefillStage, RecordFormat, RecoverOrder, Role, Segment, Slot, SlotSet, Timestamp, Transmit,
 };
 use ramvault_transport::{Address, Endpoint, EndpointEvent, EndpointSetup, Listener};
 
 use crate::control::{Assignment, EnclaveStatus, MAX_POLLING_TIME, MemoryLock, RequestError};
-use crate::join_lease::JoinLease;
 use crate::listener_takeover::ListenerTakeover;
 use crate::memory::{TableRange, lock_memory, map_table, trim_heap};
 use crate::scheduling::Scheduling;
@@ -107,7 +106,6 @@ pub(crate) struct Service {
     dead_members: Vec<NodeKey>,
     exited_members: Vec<NodeKey>,
     listener_takeover: Option<ListenerTakeover>,
-    pub(crate) join_lease: JoinLease,
 }
 
 impl Service {
@@ -121,7 +119,6 @@ impl Service {
             polling_time,
             incumbent_join_segment,
             incumbent_address,
-            prefill,
             dead_members,
             exited_members,
             ..
@@ -170,7 +167,6 @@ impl Service {
             survey: Survey::default(),
             dead_members: dead_members.unwrap_or_default(),
             exited_members,
-            join_lease: JoinLease::new(now, prefill),
             incumbent_join_segment,
         })
     }
@@ -268,8 +264,6 @@ impl Service {
                     let slots = disconnected.map(|(slot, _)| slot).collect();
                     self.member.set_disconnected_slots(slots);
                 }
-                self.join_lease.is_required |= self.member.role() == Role::Prefilling
-                    && self.member.record().find_slot(from.key()) == Some(self.slot);
                 self.survey.observe_message(now, from, &message, self.member.record());
                 let is_ready_successor = matches!(&message.body, Body::Prefill(request)
                     if request.slot == self.slot && request.stage >= PrefillStage::Ready);
@@ -309,10 +303,7 @@ impl Service {
             let (segment, epoch) = (record.segment.0, record.get_epoch());
             tracing::info!(array_id = %self.array_id, slot = %self.slot, ?role, segment, epoch, "role or segment changed");
         }
-        while let Some(mut transmit) = self.member.poll_transmit() {
-            if !self.join_lease.restrict_message(now, &mut transmit.message.body) {
-                continue;
-            }
+        while let Some(transmit) = self.member.poll_transmit() {
             if !(matches!(transmit.message.body, Body::Blank) && self.may_have_incumbent()) {
                 self.endpoint.send(now, &transmit);
             }
@@ -338,6 +329,12 @@ impl Service {
         }
         self.member.request_min_release(now, order.min_release);
         Ok(())
+    }
+
+    pub(crate) fn set_domain(&mut self, now: Timestamp, domain: Option<DomainId>) {
+        if let Some(domain) = domain {
+            self.member.set_domain(now, domain);
+        }
     }
 
     pub(crate) fn request_leave(&mut self, now: Timestamp, margin: u8, companions: SlotSet) {
@@ -420,7 +417,6 @@ impl Service {
             can_test_successor: (self.member.record().owner)
                 .is_some_and(|owner| self.endpoint.has_session(owner.key)),
             has_unreachable_successor: self.member.has_unreachable_successor(),
-            lease_challenge: (self.join_lease.is_required && self.may_join()).then_some(now),
         }
     }
 }

@@ -17,7 +17,7 @@ use array::Observations;
 pub(crate) use collection::{OwnHost, STATUS_TIMEOUT, StatusSources};
 pub use lifecycle::{LifecycleState, LifecycleStatus};
 use ramvault_enclave::control::{EnclaveStatus, MemoryLock, PeerAnswer};
-use ramvault_protocol::{Epoch, MemberStatus, Release, Role, VolumeId};
+use ramvault_protocol::{DomainId, Epoch, MemberStatus, Release, Role, VolumeId};
 use serde::{Deserialize, Serialize};
 pub(crate) use slot_hosts::Presence;
 pub use slot_hosts::SlotHosts;
@@ -44,6 +44,12 @@ pub struct HostStatus {
     pub domain: String,
     /// Identifies its machine until that reboots.
     pub boot_id: Option<String>,
+    /// The domain that the arrays count for it. Its daemon may have another `hosts.toml`.
+    #[serde(skip)]
+    pub enclave_domain_id: Option<DomainId>,
+    /// The slots whose enclaves on this host cannot join, because its domain is full.
+    #[serde(default)]
+    pub domain_refusals: Vec<SlotId>,
     /// Why the host did not answer.
     pub error: Option<String>,
     pub pid: Option<u32>,
@@ -145,6 +151,12 @@ pub struct MemberReport {
     pub has_only_lost_sectors: bool,
     /// No record lists this enclave yet.
     pub is_blank: bool,
+    /// The voters refuse it, because its failure domain has as many slots as the array can lose.
+    pub is_domain_full: bool,
+    /// The domain that its daemon gave it.
+    pub domain_id: Option<DomainId>,
+    /// It waits for a record that lists that domain.
+    pub has_domain_update: bool,
     /// From 0 to 1.
     pub refill_progress: f64,
     /// It has proven that its refill cannot finish.
@@ -220,6 +232,9 @@ impl From<EnclaveStatus> for MemberReport {
             damaged_count: member.damaged_count,
             has_only_lost_sectors: member.has_only_lost_sectors,
             is_blank: matches!(member.role, Role::Blank | Role::Prefilling),
+            is_domain_full: member.is_domain_full,
+            domain_id: member.domain,
+            has_domain_update: member.has_domain_update,
             refill_progress: compute_refill_progress(member),
             is_refill_blocked: member.is_refill_blocked,
             is_signer_connected: status.is_owner_connected,
@@ -318,6 +333,10 @@ impl HostStatus {
         match report {
             Ok(report) => Self {
                 pid: Some(report.pid),
+                enclave_domain_id: report.slots.iter().find_map(|slot| slot.report.domain_id),
+                domain_refusals: (report.slots.iter().filter(|slot| slot.report.is_domain_full))
+                    .map(SlotStatus::get_id)
+                    .collect(),
                 boot_id: report.boot_id.clone(),
                 version: report.version.clone(),
                 layout_generation: report.layout_generation,

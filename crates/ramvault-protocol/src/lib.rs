@@ -5,6 +5,7 @@
 
 mod array_interface;
 mod backoff;
+mod domain;
 mod gather;
 mod identifiers;
 mod lifecycle;
@@ -25,6 +26,7 @@ pub use array_interface::{
     ArrayCommand, ArrayEvent, ArrayProbe, HeaderReport, LabelCheckReport, MemberStates, Plaintext, ReadError,
     StoredValue, Unavailability,
 };
+pub use domain::{DomainId, SlotDomains};
 pub use identifiers::{
     ArrayId, Destination, Epoch, Identity, NodeKey, Peer, Release, SectorIndex, Segment, Slot, SlotSet,
     Timestamp, Version,

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 pub use self::encoding::{MIN_PROTOCOL_VERSION, MessageError, PROTOCOL_VERSION};
 use crate::shard_batch::without_shards;
 use crate::{
-    Destination, Epoch, Lifecycle, PrefillStage, Record, SectorIndex, Segment, ShardBatch, Slot, SlotSet,
-    Timestamp, Version,
+    Destination, DomainId, Epoch, Lifecycle, PrefillStage, Record, SectorIndex, Segment, ShardBatch, Slot,
+    SlotSet, Timestamp, Version,
 };
 
 /// The largest encoded message.
@@ -78,6 +78,8 @@ pub enum Body {
         /// Whether the joiner's host saw that member exit. A declared death does not count.
         #[serde(default, with = "crate::message::since_version_6")]
         has_seen_exit: bool,
+        #[serde(default, with = "crate::message::since_version_6")]
+        domain: Option<DomainId>,
     },
 
     Write(Write),
@@ -122,6 +124,8 @@ pub enum Body {
         protected: Version,
         accepted: Option<(Ballot, Arc<Record>)>,
         is_damaged: bool,
+        #[serde(default, with = "crate::message::since_version_6")]
+        domain: Option<DomainId>,
     },
     /// Asks a voter to catch up through `start`. With `is_forced` it may store an undecodable write without shards.
     Level {
@@ -352,6 +356,8 @@ pub struct PrefillRequest {
     pub stage: PrefillStage,
     /// `None` while the candidate is waiting.
     pub position: Option<PrefillPosition>,
+    #[serde(default, with = "crate::message::since_version_6")]
+    pub domain: Option<DomainId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

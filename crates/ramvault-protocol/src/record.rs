@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::{MAX_MESSAGE_BYTES, estimate_largest_message_bytes};
 use crate::{
     ArrayId, Destination, Epoch, Identity, Lifecycle, LifecycleHistory, NodeKey, Release, Segment, Slot,
-    SlotSet, Version, VolumeId,
+    SlotDomains, SlotSet, Version, VolumeId,
 };
 
 /// No array reaches this. It leaves a writer 2^63 sequence numbers, so that a peer's record cannot overflow them.
@@ -109,6 +109,7 @@ impl Genesis {
             history: LifecycleHistory::Unknown,
             format: RecordFormat::V5,
             majority_segment: Segment(0),
+            domains: SlotDomains::default(),
         }
     }
 }
@@ -165,6 +166,9 @@ pub struct Record {
     /// The newest segment whose record a majority seal proposed, or 0.
     #[serde(default, with = "crate::message::since_version_6")]
     pub majority_segment: Segment,
+    /// Empty unless `format` is at least 6.
+    #[serde(default, with = "crate::message::since_version_6")]
+    pub domains: SlotDomains,
 }
 
 impl Record {

@@ -11,9 +11,9 @@ use ramvault_protocol::message::{
     PrefillRequest, Presence, Progress, Write,
 };
 use ramvault_protocol::{
-    ArrayId, Content, Identity, Lifecycle, LifecycleHistory, Message, MessageError, NodeKey, Occupancy,
-    Owner, PrefillStage, Record, RecordFormat, SectorIndex, SectorShards, Segment, ShardBatch, Slot, SlotSet,
-    Version, VolumeId,
+    ArrayId, Content, DomainId, Identity, Lifecycle, LifecycleHistory, Message, MessageError, NodeKey,
+    Occupancy, Owner, PrefillStage, Record, RecordFormat, SectorIndex, SectorShards, Segment, ShardBatch,
+    Slot, SlotDomains, SlotSet, Version, VolumeId,
 };
 
 /// One line per message: the variant's name and the hexadecimal encoding.
@@ -56,6 +56,7 @@ fn create_record() -> Arc<Record> {
         history: LifecycleHistory::Unknown,
         format: RecordFormat::V5,
         majority_segment: Segment(0),
+        domains: SlotDomains::default(),
     })
 }
 
@@ -85,7 +86,7 @@ fn create_core_messages() -> Vec<Message> {
             spares_version_1_owner: false,
             lifecycle: Lifecycle::Active,
         }),
-        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 0, has_seen_exit: false },
+        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 0, has_seen_exit: false, domain: None },
         Body::Write(Write { stamp: 51, commit: second, stable: first, sent_through: Version(43), entries }),
         Body::Ack(Ack {
             stamp: 51,
@@ -109,6 +110,7 @@ fn create_core_messages() -> Vec<Message> {
         },
         Body::Prepare { ballot },
         Body::Promise {
+            domain: None,
             ballot,
             last: second,
             protected: first,
@@ -166,7 +168,7 @@ fn create_version_5_messages() -> Vec<Message> {
             lifecycle: Lifecycle::Retired { successor: None },
             challenge: Some(challenge),
         }),
-        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2, has_seen_exit: false },
+        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2, has_seen_exit: false, domain: None },
         Body::Ack(Ack {
             stamp: 51,
             progress,
@@ -183,9 +185,17 @@ fn create_version_5_messages() -> Vec<Message> {
             silent_slots: SlotSet::default(),
             is_damaged: true,
         },
-        Body::Promise { ballot, last: Version(42), protected: Version(41), accepted: None, is_damaged: true },
+        Body::Promise {
+            domain: None,
+            ballot,
+            last: Version(42),
+            protected: Version(41),
+            accepted: None,
+            is_damaged: true,
+        },
         Body::FetchLabels(create_fetch()),
         Body::Prefill(PrefillRequest {
+            domain: None,
             slot: Slot(12),
             stage: PrefillStage::Promised,
             position: Some(PrefillPosition {
@@ -229,7 +239,7 @@ fn create_version_5_messages() -> Vec<Message> {
     for message in &mut messages {
         if let Body::Record(record)
         | Body::Accept { record, .. }
-        | Body::Promise { accepted: Some((_, record)), .. } = &mut message.body
+        | Body::Promise { domain: None, accepted: Some((_, record)), .. } = &mut message.body
         {
             Arc::make_mut(record).history = LifecycleHistory::ImportFinished { source: volume_id };
         }
@@ -238,8 +248,10 @@ fn create_version_5_messages() -> Vec<Message> {
 }
 
 fn create_version_6_messages() -> Vec<Message> {
-    let record =
+    let domain = Some(DomainId::from_name("rack-a"));
+    let mut record =
         Record { format: RecordFormat::V6, majority_segment: Segment(2), ..Record::clone(&create_record()) };
+    record.domains.set_domain(Slot(1), domain);
     let ballot = Ballot { round: 30, proposer: Slot(1) };
     let (mut shards, version, progress) = (create_shard_batch(), Version(400), Progress::default());
     shards.push(SectorShards {
@@ -251,7 +263,21 @@ fn create_version_6_messages() -> Vec<Message> {
     let entries = vec![Arc::new(Entry { version, shards: shards.clone() })];
     let bodies = [
         Body::Record(Arc::new(record)),
-        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2, has_seen_exit: true },
+        Body::Join { slot: Slot(12), replaces: Segment(3), margin: 2, has_seen_exit: true, domain },
+        Body::Promise {
+            ballot: Ballot { round: 1, proposer: Slot(2) },
+            last: Version(42),
+            protected: Version(41),
+            accepted: None,
+            is_damaged: false,
+            domain,
+        },
+        Body::Prefill(PrefillRequest {
+            slot: Slot(12),
+            stage: PrefillStage::Waiting,
+            position: None,
+            domain,
+        }),
         Body::MajorityPrepare { ballot },
         Body::MajorityLevel { ballot, start: Version(31), promisers: (6..13).map(Slot).collect() },
         Body::FetchHeaders(create_fetch()),

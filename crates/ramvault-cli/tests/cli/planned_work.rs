@@ -1,8 +1,8 @@
 //! `upgrade`, `move` and `restart-host` end a member only with its array's permission.
 
 mod deployment_edits;
+mod domain_limit;
 mod dropped_standbys;
-mod join_leases;
 mod local_faults;
 mod other_volumes;
 mod restored_files;

@@ -7,6 +7,7 @@
 mod attach;
 mod backoffs;
 mod copied_damage;
+mod domains;
 mod durability;
 mod erasure;
 mod fencing;

@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ramvault::{ArraySpec, Geometry, VolumeId, VolumeSpec};
 use ramvault_enclave::MAX_TABLE_BYTES;
 use ramvault_protocol::{CellLayout, Genesis, MemberConfig, MemoryPlan};
 
-use super::{Cluster, HostSet, MEMBER_OVERHEAD_BYTES, Progress, create_candidate, save_layout};
+use super::{
+    Cluster, HostSet, MEMBER_OVERHEAD_BYTES, POLL_INTERVAL, Progress, create_candidate, save_layout,
+};
 use crate::affinity::CpuPlan;
 use crate::control::{Founder, HostClient, HostReport, Request};
 use crate::files::remove_path;
@@ -18,7 +20,7 @@ use crate::machines::check_machines;
 use crate::placement::{PlacementError, Planner};
 use crate::{
     ArrayLayout, ArrayRole, Build, ClusterDirectory, HostStatus, KeyKind, Layout, MemberLayout, SlotId,
-    StandbyPolicy,
+    SlotStatus, StandbyPolicy,
 };
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(120);
@@ -155,8 +157,25 @@ impl Cluster {
         hosts.publish_first_layout(layout.clone(), creation_id)?;
         let cluster = Self::new(hosts, layout);
         cluster.wait_for_voters(HEALTH_TIMEOUT, progress, |_| true)?;
+        cluster.wait_for_domains()?;
         cluster.refresh_standbys(Some(options.standby_policy), None)?;
         Ok(cluster)
+    }
+
+    /// The genesis has no domains, so the members add them by a seal. Until then the arrays enforce no limit.
+    fn wait_for_domains(&self) -> Result<()> {
+        let start = Instant::now();
+        let is_pending = |member: &&SlotStatus| member.report.has_domain_update || !member.has_answered();
+        while !self.deployment().local
+            && let Some(id) = self.get_status().iter_members().find(is_pending).map(SlotStatus::get_id)
+        {
+            ensure!(
+                start.elapsed() < HEALTH_TIMEOUT,
+                "no record has the failure domain of {id} after {HEALTH_TIMEOUT:?}"
+            );
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        Ok(())
     }
 }
 

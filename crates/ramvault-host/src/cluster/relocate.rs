@@ -10,7 +10,7 @@ use ramvault_transport::MAX_SESSION_SILENCE;
 use super::capacity::{compute_member_bytes, describe_target};
 use super::margin::get_attainable_margin;
 use super::replace::{Replacement, has_no_member, has_session, is_down};
-use super::standbys::may_have_unseen_enclave;
+use super::standbys::may_have_unseen_occupant;
 use super::{Cluster, POLL_INTERVAL, Progress, STATUS_TIMEOUT, is_drained, is_reachable};
 use crate::control::{HostReport, Request};
 use crate::placement::{Location, Planner};
@@ -427,7 +427,7 @@ fn list_siblings(status: &ClusterStatus, array: usize, slot_hosts: SlotHosts) ->
     };
     let array = &status.arrays[array];
     let unseen =
-        array.standbys.iter().filter(|standby| may_have_unseen_enclave(status, array, &standby.host));
+        array.standbys.iter().filter(|standby| may_have_unseen_occupant(status, array, &standby.host));
     let unseen = unseen.map(|standby| status.locate_host(&standby.host)).collect();
     [charge_entries(false), charge_entries(true), unseen].concat()
 }

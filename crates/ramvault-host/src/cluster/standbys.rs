@@ -103,7 +103,6 @@ impl Cluster {
                 // A slot that is down may occupy it unseen, or before this layout takes effect.
                 let may_be_needed = has_missing_member || is_drained(status, &standby.host);
                 let is_used = array_status.find_occupant(standby).is_some()
-                    || may_have_unseen_enclave(status, array_status, &standby.host)
                     || (may_be_needed && standby_policy.count > 0);
                 may_have_unseen_occupant(status, array_status, &standby.host)
                     || (is_used && Some(standby.host.as_str()) != retired_host)
@@ -292,7 +291,7 @@ impl Cluster {
                 charged.list_slots(|host| get_domain(host) == get_domain(&standby.host))
             };
             let must_stay = |standby: &StandbyLayout| {
-                !is_new(standby) && may_have_unseen_enclave(status, array_status, &standby.host)
+                !is_new(standby) && may_have_unseen_occupant(status, array_status, &standby.host)
             };
             let has_charged_occupant = |standby: &StandbyLayout| {
                 array_status
@@ -349,15 +348,8 @@ pub(super) fn has_missing_member(array: &ArrayStatus) -> bool {
 }
 
 /// Such a standby stays in the layout, because it is the only record that a voter may run on `host_name`.
-fn may_have_unseen_occupant(status: &ClusterStatus, array: &ArrayStatus, host_name: &str) -> bool {
+pub(super) fn may_have_unseen_occupant(status: &ClusterStatus, array: &ArrayStatus, host_name: &str) -> bool {
     !is_reachable(status, host_name) && has_missing_member(array)
-}
-
-/// A candidate can wait on a silent host while no member is missing, and becomes a voter without its daemon. So such
-/// a standby counts in its domain until `move --dead` retires `host_name`, or `hosts.toml` no longer lists it.
-pub(super) fn may_have_unseen_enclave(status: &ClusterStatus, array: &ArrayStatus, host_name: &str) -> bool {
-    status.hosts.iter().any(|host| host.name == host_name && host.error.is_some())
-        || may_have_unseen_occupant(status, array, host_name)
 }
 
 fn describe_standby_host(

@@ -31,7 +31,6 @@ use crate::{AddressTranslator, ClusterDirectory, Deployment, Supervisor, raise_d
 const MAX_CONTROL_CONNECTIONS: usize = 64;
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-const LEASE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const SYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(5);
 const BUILD_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// After a failed download, which may have transferred the whole build to a full disk.
@@ -111,7 +110,6 @@ impl Host {
         host.spawn_periodic_task("health", LOSS_CHECK_INTERVAL, Service::check_for_lost_arrays)?;
         host.spawn_periodic_task("synchronization", SYNCHRONIZATION_INTERVAL, Service::synchronize_layout)?;
         host.spawn_periodic_task("local-state", SYNCHRONIZATION_INTERVAL, Service::refresh_local_state)?;
-        host.spawn_periodic_task("join-leases", LEASE_CHECK_INTERVAL, Service::renew_join_leases)?;
         host.spawn_periodic_task("drains", DRAIN_CHECK_INTERVAL, |service| {
             service.confirm_resumed_layout();
             service.retry_drain_check();

@@ -5,7 +5,6 @@ mod drain;
 mod drained_peers;
 mod erased_volumes;
 mod health;
-mod join_leases;
 mod maintenance;
 mod relay;
 mod reservation;
@@ -56,7 +55,6 @@ pub(super) struct Service {
     relay: RelayListener,
     reservation: reservation::MemoryReservation,
     standbys: standby::Standbys,
-    refused_leases: join_leases::RefusedLeases,
     layout: Mutex<Option<Arc<Layout>>>,
     /// Saving `layout` has failed, and is retried.
     is_layout_unsaved: AtomicBool,
@@ -97,7 +95,6 @@ impl Service {
             health: Default::default(),
             reservation: Default::default(),
             standbys: Default::default(),
-            refused_leases: Default::default(),
             layout: Mutex::default(),
             is_layout_unsaved: AtomicBool::new(false),
             is_layout_unconfirmed: AtomicBool::new(false),
@@ -225,7 +222,7 @@ impl Service {
             Request::ListOtherOccupants => to_value(self.list_other_occupants()?),
             Request::GetRecentStatus => to_value(self.get_recent_report()),
             Request::GetSlotStatuses { silent_slots } => to_value(self.get_slot_statuses(&silent_slots)),
-            Request::GetHeartbeat => to_value(self.refused_leases.mark_activities(self.create_heartbeat())),
+            Request::GetHeartbeat => to_value(self.create_heartbeat()),
             Request::SurveyMembers { slots } => to_value(self.survey_members(&slots)),
             Request::ProbePeer { peer_name, ports } => to_value(self.probe_peer(&peer_name, &ports)?),
             Request::OpenProbePorts { check_id, count } => to_value(self.open_probe_ports(check_id, count)?),

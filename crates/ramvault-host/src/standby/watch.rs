@@ -86,16 +86,6 @@ impl Round<'_> {
         Some(self.heartbeats.get(host_name)?.find_slot(id)?.stage)
     }
 
-    /// Returns whether most slots of `array` belong to, or run on, this host and `peer_names`.
-    pub fn has_slot_majority(&self, array: usize, peer_names: &BTreeSet<String>) -> bool {
-        let is_included = |host: &str| host == self.host_name || peer_names.contains(host);
-        let slots = self.iter_slots(array).filter(|&id| {
-            is_included(&self.layout.get_member(id).host)
-                || self.iter_holders(id).any(|(host, ..)| is_included(host))
-        });
-        2 * slots.count() > self.layout.arrays[array].members.len()
-    }
-
     /// Returns whether another host reports a voter that joined after `join_segment`. The report may be of any age,
     /// because an enclave has one occupancy in its life.
     pub fn has_remote_voter(&self, id: SlotId, join_segment: u64) -> bool {

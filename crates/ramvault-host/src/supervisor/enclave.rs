@@ -4,7 +4,6 @@
 //! delays nobody and finds its requests waiting when it resumes.
 
 mod abort;
-pub(super) mod join_lease;
 mod output;
 #[cfg(test)]
 mod tests;
@@ -22,7 +21,7 @@ use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
 use ramvault_channel::{Evidence, MinReleaseOrder, ReleaseCertificate};
 use ramvault_enclave::control::{Assignment, EnclaveStatus, Request};
-use ramvault_protocol::{ArrayId, NodeKey, PrefillKind, RecoverOrder, Role, Slot, SlotSet, Timestamp};
+use ramvault_protocol::{ArrayId, DomainId, NodeKey, PrefillKind, RecoverOrder, Role, Slot, SlotSet};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
 use super::dead_members::DeadMembers;
@@ -73,8 +72,6 @@ struct State {
     is_assignment_sent: bool,
     /// See [`Assignment::dead_members`].
     dead_members: Option<DeadMembers>,
-    /// The lowest challenge that gets the next `RenewJoinLease`.
-    lease_renewal_time: Timestamp,
     is_adopted: bool,
     /// The last `LimitRefill`.
     refill_limit: Option<u32>,
@@ -125,13 +122,18 @@ impl Enclave {
     }
 
     /// Sends the first requests to a new process.
-    pub(super) fn boot(&self, certificate: &ReleaseCertificate, is_successor: bool) {
+    pub(super) fn boot(
+        &self,
+        certificate: &ReleaseCertificate,
+        is_successor: bool,
+        domain: Option<DomainId>,
+    ) {
         let mut state = self.state.lock();
         (state.certificate, state.is_successor) = (Some(certificate.clone()), is_successor);
         // A successor dials all its peers, so nobody needs its first port.
         let port = if is_successor { 0 } else { self.listen_address.port() };
         let requests = [
-            Request::Supervise { socket_name: self.socket_name.clone(), supports_join_leases: true },
+            Request::Supervise { socket_name: self.socket_name.clone(), domain },
             Request::Listen(SocketAddr::new(self.listen_address.ip(), port).into()),
             Request::GetBootKey,
         ];
@@ -145,6 +147,7 @@ impl Enclave {
         found: FoundEnclave,
         published_array_id: Option<ArrayId>,
         ip: IpAddr,
+        domain: Option<DomainId>,
     ) -> io::Result<Self> {
         let FoundEnclave { socket_name, label, process, socket, .. } = found;
         let (log, enclave_log) = io::pipe()?;
@@ -153,7 +156,7 @@ impl Enclave {
         let mut state = enclave.state.lock();
         (state.is_assignment_sent, state.is_adopted) = (true, true);
         state.published_array_id = published_array_id;
-        let request = Request::Supervise { socket_name: None, supports_join_leases: true };
+        let request = Request::Supervise { socket_name: None, domain };
         enclave.send_request(&mut state, RequestKind::Other, &request, &[enclave_log.as_fd()]);
         enclave.send_status_request(&mut state);
         drop(state);

@@ -11,6 +11,7 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use ramvault_channel::{Measurement, PlatformKey, ReleaseCertificate};
+use ramvault_protocol::DomainId;
 use rustix::process::{Pid, WaitOptions, waitpid};
 
 use super::EnclaveLifetime;
@@ -21,10 +22,12 @@ use super::process::Process;
 use super::protection::{check_memory_lock, lower_oom_score, write_oom_score};
 use crate::reservations::{ReservationLocks, create_reservation_locks};
 use crate::system::get_cpu_seconds;
-use crate::{ClusterDirectory, KeyKind, SlotId};
+use crate::{ClusterDirectory, HostConfig, KeyKind, SlotId};
 
 pub(super) struct Launcher {
     pub platform_key: PlatformKey,
+    /// Absent in a local cluster, whose only domain has every slot.
+    pub domain: Option<DomainId>,
     pub build_store: Mutex<BuildStore>,
     /// Absent if enclaves exit with this process.
     pub socket_names: Option<SocketNames>,
@@ -47,16 +50,18 @@ struct CpuTimes {
 impl Launcher {
     pub fn new(
         directory: &ClusterDirectory,
-        host_name: &str,
+        config: &HostConfig,
         lifetime: EnclaveLifetime,
-        requires_memory_lock: bool,
+        is_deployed: bool,
     ) -> Result<Self> {
+        let (host_name, requires_memory_lock) = (&config.name, is_deployed);
         if requires_memory_lock {
             check_memory_lock()?;
         }
         let is_independent = lifetime == EnclaveLifetime::Independent;
         Ok(Self {
             platform_key: PlatformKey::from_bytes(*directory.load_secret_key(KeyKind::Platform)?),
+            domain: is_deployed.then(|| DomainId::from_name(&config.domain)),
             build_store: Mutex::new(BuildStore::new(directory.clone())),
             socket_names: is_independent
                 .then(|| SocketNames::new_for_adoption(directory, host_name))
@@ -114,7 +119,7 @@ impl Launcher {
         let label = EnclaveLabel::new(id, certificate, listen_address);
         let socket_name = self.socket_names.as_ref().map(|names| names.create_enclave_name(&label));
         let enclave = Enclave::new(label, listen_address, socket_name, process, (socket, log));
-        enclave.boot(certificate, is_successor);
+        enclave.boot(certificate, is_successor, self.domain);
         Ok(enclave)
     }
 

@@ -95,11 +95,11 @@ impl Supervisor {
         ip: IpAddr,
         translator: Option<Arc<dyn AddressTranslator>>,
         lifetime: EnclaveLifetime,
-        requires_memory_lock: bool,
+        is_deployed: bool,
     ) -> Result<Self> {
         let shared = Arc::new(Shared {
             ip,
-            launcher: Launcher::new(directory, &config.name, lifetime, requires_memory_lock)?,
+            launcher: Launcher::new(directory, config, lifetime, is_deployed)?,
             monitor: Monitor::new()?,
             table: Mutex::new(SlotTable {
                 memory_limit_bytes: config.get_memory_limit_bytes(),

@@ -57,7 +57,7 @@ fn get_stage(status: &EnclaveStatus, read_quorum: usize) -> Stage {
     match (status.member.role, status.member.prefill) {
         (Role::Voter, _) => Stage::Voter,
         (Role::Refilling, _) => Stage::Refilling,
-        _ if connected_count < read_quorum => Stage::Stalled,
+        _ if connected_count < read_quorum || status.member.is_domain_full => Stage::Stalled,
         (_, Some(prefill)) if prefill.stage >= PrefillStage::Ready => Stage::Ready,
         _ => Stage::Filling,
     }

@@ -208,7 +208,8 @@ impl Shared {
         let (id, release) = (found.label.id, found.label.release);
         let context = || format!("cannot adopt the enclave of {id}");
         let array_id = found.find_array_id();
-        let enclave = Arc::new(Enclave::adopt(found, array_id, self.ip).with_context(context)?);
+        let enclave =
+            Arc::new(Enclave::adopt(found, array_id, self.ip, self.launcher.domain).with_context(context)?);
         let mut table = self.table.lock();
         self.monitor.add_enclave(&enclave, &self.launcher).with_context(context)?;
         tracing::info!(array = id.array, slot = id.slot, pid = enclave.pid(), release, "enclave adopted");

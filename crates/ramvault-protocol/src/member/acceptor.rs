@@ -60,7 +60,8 @@ impl Member {
         if self.promise(from, ballot) {
             let (accepted, is_damaged) = (self.acceptor.accepted.clone(), self.reduces_margin());
             let LogPosition { last, protected } = self.get_unforced_position();
-            self.send_to_slot(from, Body::Promise { ballot, last, protected, accepted, is_damaged });
+            let domain = self.domain;
+            self.send_to_slot(from, Body::Promise { ballot, last, protected, accepted, is_damaged, domain });
         }
     }
 

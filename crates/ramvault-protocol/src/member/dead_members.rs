@@ -37,7 +37,13 @@ impl Member {
     pub(super) fn create_join(&self, margin: u8) -> Body {
         let occupancy = self.record.slots[self.slot.index()];
         let has_seen_exit = occupancy.member.is_some_and(|member| self.exited_keys.contains(&member.key));
-        Body::Join { slot: self.slot, replaces: occupancy.join_segment, margin, has_seen_exit }
+        Body::Join {
+            slot: self.slot,
+            replaces: occupancy.join_segment,
+            margin,
+            has_seen_exit,
+            domain: self.domain,
+        }
     }
 
     /// Returns whether the record lists a member in this enclave's slot that is not known to be dead.

@@ -89,8 +89,11 @@ impl Member {
             ..Record::clone(&self.record)
         };
         proof.vacate_slots(&mut record);
-        for (slot, joiner) in self.reasons.iter_joiners(self.now) {
-            if record.slots[slot.index()].member.is_none() && record.find_slot(joiner.key).is_none() {
+        for (slot, joiner, domain) in self.reasons.iter_joiners(self.now) {
+            if record.slots[slot.index()].member.is_none()
+                && record.find_slot(joiner.key).is_none()
+                && self.claim_domain(&mut record, slot, domain)
+            {
                 record.replace_member(slot, Some(joiner));
             }
         }

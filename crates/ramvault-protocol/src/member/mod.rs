@@ -7,6 +7,7 @@ mod cell;
 mod cell_block;
 mod config;
 mod dead_members;
+mod domains;
 mod evidence;
 mod fetch;
 mod forced_level;
@@ -103,6 +104,7 @@ pub struct Member {
     geometry: Geometry,
     identity: Identity,
     slot: Slot,
+    domain: Option<crate::DomainId>,
     config: MemberConfig,
     spare_limit: u64,
     /// For bounds checks and the scrub.
@@ -199,6 +201,7 @@ impl Member {
             geometry,
             identity,
             slot,
+            domain: None,
             spare_limit: MemoryPlan::new(geometry, genesis.sector_count, &config).spare_limit,
             config,
             ranges: ranges::Ranges::new(genesis.sector_count, &limits),
@@ -394,8 +397,11 @@ impl Member {
                 Peer::Client(key) => self.handle_client_message(key, body),
                 Peer::Member(identity) => match (self.record.find_slot(identity.key), body) {
                     (Some(slot), body) => self.handle_peer_message(slot, body),
-                    (None, Body::Join { slot, replaces, margin, has_seen_exit }) => {
-                        self.handle_join(identity, slot, replaces, margin, has_seen_exit);
+                    (None, Body::Join { slot, domain, .. }) if !self.has_domain_capacity(slot, domain) => {
+                        self.counters.domain_refusals += 1
+                    }
+                    (None, Body::Join { slot, replaces, margin, has_seen_exit, domain }) => {
+                        self.handle_join(identity, slot, replaces, margin, has_seen_exit, domain);
                         self.send_refill_check()
                     }
                     (None, body) => {

@@ -286,7 +286,7 @@ impl Member {
             PrefillKind::Successor => self.record.get_occupied_slots(),
             PrefillKind::Standby => self.get_other_slots(),
         };
-        let request = PrefillRequest { slot: self.slot, stage, position };
+        let request = PrefillRequest { slot: self.slot, stage, position, domain: self.domain };
         self.send_request(voters, &Body::Prefill(request));
     }
 }

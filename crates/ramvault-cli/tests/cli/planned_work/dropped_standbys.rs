@@ -2,8 +2,7 @@
 
 use std::cell::Cell;
 use std::fs::{self, File};
-use std::io::{self, Read};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::process::Command;
 use std::thread;
@@ -14,7 +13,7 @@ use ramvault_host::{Cluster, ClusterStatus, MoveOptions, PortReservation};
 use ramvault_protocol::MemoryPlan;
 
 use super::voter_locations::{SLOW_REFILL_RATE, start_with_spare_host};
-use crate::support::deployment::{TestHost, allocate_loopback_ip};
+use crate::support::deployment::TestHost;
 use crate::support::{
     Signal, TIMEOUT, TestCluster, assert_refusal, assert_success, send_signal, wait_until, wait_with_timeout,
 };
@@ -28,8 +27,9 @@ pub fn assign_standbys(cluster: &TestCluster, expected_hosts: &[&str]) {
     assert_eq!(list_standby_hosts(cluster), expected_hosts);
 }
 
+/// Returns those of the cache array, whose standbys are placed first.
 fn list_standby_hosts(cluster: &TestCluster) -> Vec<String> {
-    cluster.get_status().arrays[0].standbys.iter().map(|standby| standby.host.clone()).collect()
+    cluster.get_status().arrays[1].standbys.iter().map(|standby| standby.host.clone()).collect()
 }
 
 fn kill_host_and_wait_for_healing(cluster: &TestCluster, host: &mut TestHost) {
@@ -274,93 +274,6 @@ fn a_host_that_has_missed_a_layout_starts_no_enclave_on_its_dropped_standby() {
     assert!(!has_enclave(), "h13 runs an enclave beside the 3 members of h12");
 }
 
-/// Returns an address that forwards to `target`, and closes each connection after `max_reply_bytes`.
-fn start_truncating_proxy(target: SocketAddr, max_reply_bytes: u64) -> SocketAddr {
-    let listener = TcpListener::bind((allocate_loopback_ip(), 0)).unwrap();
-    let address = listener.local_addr().unwrap();
-    let forward_connection = move |mut client: TcpStream| {
-        let server = TcpStream::connect(target)?;
-        let (mut client_copy, mut server_copy) = (client.try_clone()?, server.try_clone()?);
-        thread::spawn(move || io::copy(&mut client_copy, &mut server_copy));
-        io::copy(&mut server.take(max_reply_bytes), &mut client).and(client.shutdown(Shutdown::Both))
-    };
-    thread::spawn(move || {
-        for client in listener.incoming().flatten() {
-            thread::spawn(move || forward_connection(client));
-        }
-    });
-    address
-}
-
-#[test]
-fn a_minority_that_has_missed_a_layout_starts_no_enclave_on_a_dropped_standby() {
-    const MINORITY: [usize; 5] = [7, 8, 9, 10, 13];
-    let (cluster, mut hosts) = start_with_full_domain();
-    let old_states = MINORITY.map(|index| {
-        let path = hosts[index].directory().get_host_path(&hosts[index].name).join("state.json");
-        (fs::read(&path).unwrap(), path)
-    });
-    assign_standbys(&cluster, &[]);
-    let mut text = fs::read_to_string(cluster.directory().join("hosts.toml")).unwrap();
-    for index in (0..hosts.len()).filter(|index| !MINORITY.contains(index)) {
-        // The minority gets the heartbeats of 4 other hosts, but no layout, which is larger.
-        let address = hosts[index].address.address();
-        let proxy = start_truncating_proxy(address, if [1, 2, 4, 5].contains(&index) { 2048 } else { 0 });
-        text = text.replace(&format!("\"{address}\""), &format!("\"{proxy}\""));
-    }
-    for (index, (state, path)) in MINORITY.into_iter().zip(old_states) {
-        hosts[index].kill_daemon();
-        fs::write(path, state).unwrap();
-        fs::write(hosts[index].directory().get_deployment_path(), &text).unwrap();
-    }
-    MINORITY.into_iter().for_each(|index| hosts[index].start());
-
-    hosts[3].kill();
-    let has_enclave = || !hosts[13].directory().find_enclaves("h13").unwrap().is_empty();
-    let log_path = hosts[13].directory().get_log_path("h13");
-    wait_until("the slot of h3 is due on h13", || {
-        has_enclave() || fs::read_to_string(&log_path).unwrap().contains("layout not confirmed")
-    });
-    assert!(!has_enclave(), "h13 has started an enclave on its dropped standby");
-}
-
-#[test]
-fn a_rebooted_host_resumes_no_slot_on_its_dropped_standby() {
-    let (cluster, mut hosts) = start_with_full_domain();
-    kill_host_and_wait_for_healing(&cluster, &mut hosts[3]);
-    hosts[13].kill();
-    hosts[3].start();
-    cluster.wait_for_status(|status| status.is_healthy());
-    assert_success(cluster.run(&["move", "--from=h13", "--dead"]));
-    assign_standbys(&cluster, &[]);
-
-    let log_path = hosts[13].directory().get_log_path("h13");
-    let count_starts = || fs::read_to_string(&log_path).unwrap().matches("enclave started").count();
-    let start_count = count_starts();
-    hosts[3].kill();
-    // No peer answers h13 while it boots.
-    hosts.iter_mut().for_each(TestHost::kill_daemon);
-    hosts[13].start();
-    cluster.wait_for_status(|status| status.hosts[13].layout_generation.is_some());
-    hosts[..13].iter_mut().filter(|host| host.name != "h3").for_each(TestHost::start);
-    let generation = Some(cluster.cluster().get_layout().generation);
-    cluster.wait_for_status(|status| status.hosts[13].layout_generation == generation);
-    assert_eq!(count_starts(), start_count, "h13 has started an enclave on its dropped standby");
-}
-
-#[test]
-fn the_standby_of_a_silent_host_counts_in_its_domain_until_that_host_is_moved_as_dead() {
-    let (cluster, mut hosts) = start_with_full_domain();
-    hosts[13].kill_daemon();
-    let arguments = ["move", "--from=h6", "--to=h12", "--margin=0"];
-    assert_refusal(cluster.run(&arguments), "already holds 3 members");
-    assert_success(cluster.run(&["assign-standbys", "--standbys=0"]));
-    assert_refusal(cluster.run(&["move", "--from=h13"]), "host h13 is unreachable");
-    assert_eq!(list_standby_hosts(&cluster), ["h13"]);
-    assert_success(cluster.run(&["move", "--from=h13", "--dead"]));
-    assert_success(cluster.run(&arguments));
-}
-
 /// Returns while the member of h3 votes without its daemon, and h13 has a candidate for its slot. The pid is that of
 /// the paused member of slot 0.
 pub fn start_with_refused_standby(max_refill_rate: Option<NonZeroU32>) -> (TestCluster, Vec<TestHost>, u32) {
@@ -371,7 +284,7 @@ pub fn start_with_refused_standby(max_refill_rate: Option<NonZeroU32>) -> (TestC
     send_signal(pid, Signal::STOP);
     hosts[3].kill_daemon();
     cluster.wait_for_status(|status| {
-        status.iter_members().any(|member| member.host == "h13" && member.has_answered())
+        status.arrays[0].members.iter().any(|member| member.host == "h13" && member.has_answered())
     });
     (cluster, hosts, pid)
 }

@@ -261,7 +261,9 @@ fn a_move_keeps_its_margin_if_a_later_slot_fails_first() {
 
 fn bind_slot_ports(cluster: &TestCluster, host_name: &str) -> Vec<TcpListener> {
     let layout = cluster.cluster().get_layout();
-    let bind_port = |id: SlotId| TcpListener::bind(layout.get_member(id).address).unwrap();
+    let bind_port = |id: SlotId| {
+        TcpListener::bind(layout.arrays[id.array].members[usize::from(id.slot)].address).unwrap()
+    };
     layout.get_host_slots(host_name).into_iter().map(bind_port).collect()
 }
 

@@ -116,9 +116,9 @@ fn a_standby_takes_the_slot_of_an_unidentified_enclave_in_an_idle_array() {
     // A member that has missed a write gets its standby before any successor starts.
     wait_until("the last write is stable on every member", || {
         let status = cluster.get_status();
-        let last = status.iter_members().map(|member| member.report.last).max();
-        !status.is_signer_connected()
-            && status.iter_members().all(|member| Some(member.report.stable) == last)
+        let members = &status.arrays[0].members;
+        let last = members.iter().map(|member| member.report.last).max();
+        !status.is_signer_connected() && members.iter().all(|member| Some(member.report.stable) == last)
     });
     send_signal(pid, Signal::STOP);
     hosts[6].kill_daemon();

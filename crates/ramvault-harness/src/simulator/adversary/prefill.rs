@@ -22,6 +22,7 @@ impl Adversary {
             return;
         }
         let candidate = cluster.start_candidate(array, slot, self.release, kind);
+        self.draw_domain(cluster, candidate);
         if let Some(range_count) = self.random.choose(&[None, None, None, Some(0), Some(1)]) {
             cluster.limit_refill(candidate, range_count);
         }

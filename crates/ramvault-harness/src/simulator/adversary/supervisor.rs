@@ -37,6 +37,7 @@ impl Adversary {
             }
         }
         for array in 0..cluster.get_array_count() {
+            self.end_refused_enclaves(cluster, array);
             route_to_listed_clones(cluster, array);
             for slot in cluster.get_down_slots(array).iter().map(Slot::index) {
                 let is_outage = |(_, expiry): &(_, Expiry)| matches!(*expiry, Expiry::Outage(a, s) if (a, s) == (array, slot));

@@ -51,7 +51,13 @@ impl Cluster {
             self.arrays[array].oracle.version_5_keys.insert(identity.key);
         }
         let view_index = self.arrays[array].oracle.add_member(identity.key, slot, &member);
-        self.add_node(Node::new(array, Peer::Member(identity), Process::Member { member, slot, view_index }))
+        let id = self.add_node(Node::new(
+            array,
+            Peer::Member(identity),
+            Process::Member { member, slot, view_index },
+        ));
+        self.set_initial_domain(id, slot);
+        id
     }
 
     /// Starts a blank enclave that can send, but does not answer at the slot's address.

@@ -24,7 +24,7 @@ use crate::standby::{
 };
 use crate::status::STATUS_TIMEOUT;
 use crate::supervisor::HungEnclave;
-use crate::{Layout, SlotId, SlotStatus, StandbyLayout};
+use crate::{Layout, SlotId, SlotStatus};
 
 /// A death is noticed at most this fraction of the grace period late, within `ROUND_INTERVALS`.
 const ROUNDS_PER_GRACE_PERIOD: u32 = 30;
@@ -36,9 +36,6 @@ pub(super) struct Standbys {
     stalled_fills: Mutex<StalledFills>,
     /// Changed only under `change_lock`.
     activations: Mutex<Activations>,
-    /// Those of the activation file, until the other hosts have confirmed the layout. Changed only under
-    /// `change_lock`.
-    unconfirmed_activations: Mutex<Activations>,
     /// The slots of `AnnounceReboot`, until the next round begins.
     rebooting_slots: Mutex<BTreeSet<SlotId>>,
 }
@@ -67,28 +64,25 @@ impl Service {
     pub(super) fn load_activations(&self) {
         let slots = load_json(&self.get_activation_path()).map(|file: ActivationFile| file.slots);
         let convert_entry = |(id, address)| (id, Activation { address, state: ActivationState::Active });
-        *self.standbys.unconfirmed_activations.lock() =
+        *self.standbys.activations.lock() =
             slots.unwrap_or_default().into_iter().map(convert_entry).collect();
     }
 
     pub(super) fn clear_activations(&self) -> Result<()> {
         self.standbys.activations.lock().clear();
-        self.standbys.unconfirmed_activations.lock().clear();
         remove_path(&self.get_activation_path())
     }
 
     /// Returns the slots for which this host runs an enclave, or would start one.
     pub(super) fn list_own_slots(&self, layout: &Layout) -> Vec<SlotId> {
-        let unconfirmed = self.standbys.unconfirmed_activations.lock().clone();
         let activations = self.standbys.activations.lock();
-        let occupants =
-            activations.keys().chain(unconfirmed.keys()).copied().filter(|&id| layout.has_slot(id));
+        let occupants = activations.keys().copied().filter(|&id| layout.has_slot(id));
         layout.get_host_slots(&self.config.name).into_iter().chain(occupants).collect()
     }
 
     /// Gives the supervisor `layout` with the slots that occupy this host's standbys. The caller holds `change_lock`.
     pub(super) fn apply_activations(&self, layout: &Layout) {
-        let mut activations = self.reconcile_activations(layout);
+        let activations = self.reconcile_activations(layout);
         *self.standbys.activations.lock() = activations.clone();
         let mut own_layout = layout.clone();
         for (&id, activation) in activations.iter() {
@@ -110,21 +104,7 @@ impl Service {
         }
         self.withhold_unconfirmed_leaves(&mut own_layout);
         self.supervisor.apply_layout(&own_layout);
-        activations.extend(self.prune_unconfirmed_activations(layout, &activations));
         self.save_activations(&activations);
-    }
-
-    /// Keeps and returns those whose standby `layout` lists, and whose slot and address `activations` do not use.
-    fn prune_unconfirmed_activations(&self, layout: &Layout, activations: &Activations) -> Activations {
-        let mut unconfirmed = self.standbys.unconfirmed_activations.lock();
-        unconfirmed.retain(|&id, &mut Activation { address, .. }| {
-            let standby = StandbyLayout { host: self.config.name.clone(), address };
-            layout.has_slot(id)
-                && layout.get_member(id).host != standby.host
-                && layout.arrays[id.array].standbys.contains(&standby)
-                && activations.iter().all(|(&other_id, other)| other_id != id && other.address != address)
-        });
-        unconfirmed.clone()
     }
 
     /// Adds the enclaves that were adopted at a standby, and drops what has left or has lost its standby.
@@ -187,15 +167,11 @@ impl Service {
         let uncertain_slots = watch.list_uncertain_slots(&round, Instant::now());
         let live_slots = self.survey_slots(layout, &heartbeats, &stalled_members, uncertain_slots);
         let decision_time = Instant::now();
-        // A layout that this host has missed may have given the room of its standby to a member.
-        let mut resumed = self.standbys.unconfirmed_activations.lock().clone();
-        let mut responders = BTreeSet::new();
-        if watch.has_due_slot(&round, &live_slots, decision_time) || !resumed.is_empty() {
-            let Some(names) = self.confirm_layout(layout, |name| heartbeats.contains_key(name)) else {
-                return;
-            };
-            responders = names;
-            resumed.retain(|id, _| round.has_slot_majority(id.array, &responders));
+        // A voter on a standby that a missed layout has dropped would not be restarted.
+        if watch.has_due_slot(&round, &live_slots, decision_time)
+            && !self.confirm_layout(layout, |name| heartbeats.contains_key(name))
+        {
+            return;
         }
         // The member that has answered may be this host's own.
         self.supervisor.refresh_statuses(live_slots.iter().copied());
@@ -209,19 +185,8 @@ impl Service {
         heartbeats.insert(self.config.name.clone(), own_heartbeat);
         let previous = self.standbys.activations.lock().clone();
         let mut activations = self.reconcile_activations(layout);
-        let unconfirmed = self.prune_unconfirmed_activations(layout, &activations);
-        activations.extend(unconfirmed.into_iter().filter(|(id, _)| resumed.contains_key(id)));
         let round = Round { layout, host_name, heartbeats: &heartbeats };
-        let existing_slots = BTreeSet::from_iter(activations.keys().copied());
         watch.update_activations(&round, &live_slots, &mut activations, decision_time);
-        // A reply with a newer layout is larger than a heartbeat, so exactly those replies can be missing.
-        activations.retain(|id, _| {
-            let is_permitted = existing_slots.contains(id) || round.has_slot_majority(id.array, &responders);
-            if !is_permitted {
-                tracing::warn!(array = id.array, slot = id.slot, "standby waits: layout not confirmed");
-            }
-            is_permitted
-        });
         self.supervisor.set_repair_share(watch.compute_repair_share(&round, &activations, Instant::now()));
         if activations != previous {
             log_changes(layout, &previous, &activations);

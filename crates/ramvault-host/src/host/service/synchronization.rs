@@ -66,7 +66,7 @@ impl Service {
     pub fn confirm_resumed_layout(&self) {
         if self.is_layout_unconfirmed.load(Relaxed)
             && let Some(layout) = self.get_layout()
-            && self.confirm_layout(&layout, |_| true).is_some()
+            && self.confirm_layout(&layout, |_| true)
         {
             let _guard = self.change_lock.lock();
             self.is_layout_unconfirmed.store(false, Relaxed);
@@ -199,23 +199,19 @@ impl Service {
         }
     }
 
-    /// Applies any layout newer than `current` that a host which `is_selected` accepts has. If there is none, and at
-    /// least half of those hosts have said so, returns their names.
-    pub(super) fn confirm_layout(
-        &self,
-        current: &Arc<Layout>,
-        is_selected: impl Fn(&str) -> bool,
-    ) -> Option<BTreeSet<String>> {
+    /// Applies any layout newer than `current` that a host which `is_selected` accepts has. Returns whether there is none,
+    /// and at least half of those hosts have said so.
+    pub(super) fn confirm_layout(&self, current: &Arc<Layout>, is_selected: impl Fn(&str) -> bool) -> bool {
         let mut clients = self.create_peer_clients();
         clients.retain(|client| is_selected(&client.host.name));
         let host_count = clients.len();
-        let (newer, responders) = self.query_newer_layout(Some(current), clients, PEER_TIMEOUT);
-        let Some(newer) = newer else { return (2 * responders.len() >= host_count).then_some(responders) };
+        let (newer, answer_count) = self.query_newer_layout(Some(current), clients, PEER_TIMEOUT);
+        let Some(newer) = newer else { return 2 * answer_count >= host_count };
         let _guard = self.change_lock.lock();
         if self.get_layout().is_some_and(|layout| Arc::ptr_eq(current, &layout)) {
             self.apply_layout(newer);
         }
-        None
+        false
     }
 
     /// Asks the next `peer_count` hosts.
@@ -233,13 +229,13 @@ impl Service {
         self.query_newer_layout(current, clients, timeout).0
     }
 
-    /// Also returns the names of the `clients` that gave a valid answer.
+    /// Also returns the number of `clients` that gave a valid answer.
     fn query_newer_layout(
         &self,
         current: Option<&Layout>,
         mut clients: Vec<HostClient>,
         timeout: Duration,
-    ) -> (Option<Arc<Layout>>, BTreeSet<String>) {
+    ) -> (Option<Arc<Layout>>, usize) {
         let (volume_id, known_generation) =
             (current.map(|layout| layout.volume_id), current.map_or(0, |layout| layout.generation));
         clients.iter_mut().for_each(|client| client.volume_id = volume_id);
@@ -255,13 +251,13 @@ impl Service {
         if results.iter().all(|result| matches!(result, Ok((_, None)))) {
             self.is_bootstrapping.store(false, Relaxed);
         }
-        let responders = results.iter().flatten().map(|(name, _)| name.clone()).collect();
+        let answer_count = results.iter().flatten().count();
         let layouts = results.into_iter().flatten().filter_map(|(name, layout)| Some((name, layout?)));
         let is_newer =
             |(_, layout): &(_, Arc<Layout>)| current.is_none_or(|current| layout.is_newer_than(current));
         let layouts = ReportedLayouts(layouts.filter(is_newer).collect());
         if let Some(current) = current {
-            return (layouts.find_newest(current.volume_id), responders);
+            return (layouts.find_newest(current.volume_id), answer_count);
         }
         let evidence = self.supervisor.collect_volume_evidence();
         let confirmed = layouts.select_volume(|layout| evidence.confirms_layout(layout));
@@ -269,7 +265,7 @@ impl Service {
             let served = layouts.select_volume(|layout| self.is_volume_served(layout, &layouts));
             served.filter(|layout| !evidence.contradicts_layout(layout))
         });
-        (layout, responders)
+        (layout, answer_count)
     }
 
     /// Returns whether most slots of array 0 belong to, or vote on, hosts that report the volume of `layout`.

@@ -20,7 +20,7 @@ fn a_process_that_reports_no_boot_key_is_killed_after_the_timeout() {
     let label = EnclaveLabel::new(SlotId { array: 0, slot: 0 }, &certificate, address);
     let process = Process::open(Pid::from_child(&child)).unwrap();
     let enclave = Enclave::new(label, address, None, process, (socket, enclave_socket.into()));
-    enclave.boot(&certificate, false);
+    enclave.boot(&certificate, false, None);
     enclave.check_responsiveness(Duration::MAX);
     assert_eq!(enclave.get_refusal(), None);
     enclave.check_responsiveness(Duration::ZERO);

@@ -1,0 +1,32 @@
+//! Hosts with an outdated layout start enclaves in any failure domain, also a full one.
+
+use super::{Adversary, list_live_nodes};
+use crate::simulator::{Cluster, NodeId};
+
+impl Adversary {
+    pub(super) fn draw_domain(&mut self, cluster: &mut Cluster, node: NodeId) {
+        if self.stop_time.is_none()
+            && cluster.has_all_domains(cluster.get_array(node))
+            && self.random.draw_bool(0.7)
+        {
+            let geometry = cluster.get_config().geometry;
+            let domain_count = geometry.slot_count() / geometry.loss_tolerance() + 1;
+            cluster.set_domain(node, self.random.draw_index(domain_count));
+        }
+    }
+
+    /// After the faults, every host has the current layout, and ends the enclaves that their domain has no capacity for.
+    pub(super) fn end_refused_enclaves(&self, cluster: &mut Cluster, array: usize) {
+        if self.stop_time.is_none() || !cluster.get_config().has_domains {
+            return;
+        }
+        for node in list_live_nodes(cluster, array) {
+            let is_refused = cluster.get_slot(node).map(|_| cluster.get_status(node)).is_some_and(|status| {
+                status.is_domain_full && status.record.segment == cluster.get_record(array).segment
+            });
+            if is_refused {
+                cluster.kill(node);
+            }
+        }
+    }
+}

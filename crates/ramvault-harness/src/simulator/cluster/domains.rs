@@ -1,0 +1,39 @@
+//! The failure domains of the simulated enclaves.
+
+use ramvault_protocol::{DomainId, Slot};
+
+use super::{Cluster, NodeId};
+
+fn create_domain_id(domain_index: usize) -> DomainId {
+    DomainId::from_name(&domain_index.to_string())
+}
+
+impl Cluster {
+    /// Moves a new enclave to another domain, or renames the domain of a member.
+    pub fn set_domain(&mut self, id: NodeId, domain_index: usize) {
+        self.set_domain_id(id, create_domain_id(domain_index));
+    }
+
+    /// Puts a new enclave into the domain of its slot. The initial members fill one domain after the other.
+    pub(super) fn set_initial_domain(&mut self, id: NodeId, slot: Slot) {
+        if self.config.has_domains {
+            let initial_domain = create_domain_id(slot.index() / self.config.geometry.loss_tolerance());
+            let domain = self.get_record(self.get_array(id)).domains.get_domain(slot);
+            self.set_domain_id(id, domain.unwrap_or(initial_domain));
+        }
+    }
+
+    /// Returns whether the record has the domain of every slot, for which `create` waits.
+    pub fn has_all_domains(&self, array: usize) -> bool {
+        let record = self.get_record(array);
+        (0..record.slots.len() as u8).all(|slot| record.domains.get_domain(Slot(slot)).is_some())
+    }
+
+    fn set_domain_id(&mut self, id: NodeId, domain: DomainId) {
+        self.trace(format_args!("{} is in {domain:?}", self.nodes[id.0]));
+        let (array, now) = (self.get_array(id), self.nodes[id.0].clock.get_time(self.now));
+        self.arrays[array].oracle.domains.insert(id.get_key(), domain);
+        self.get_member_mut(id).0.set_domain(now, domain);
+        self.schedule_timer(id);
+    }
+}

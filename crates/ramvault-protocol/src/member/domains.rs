@@ -1,0 +1,66 @@
+//! A member's side of the limit per failure domain: it keeps its own domain in the record, and admits new members.
+
+use super::Member;
+use super::proposal_reasons::ProbeResult;
+use crate::{DomainId, Record, RecordFormat, Slot, SlotDomains, Timestamp};
+
+impl Member {
+    /// Sets the failure domain of this enclave's host. A voter then asks for a record that lists it.
+    pub fn set_domain(&mut self, now: Timestamp, domain: DomainId) {
+        (self.now, self.domain) = (now, Some(domain));
+        self.request_domain_update();
+    }
+
+    /// Call it after the domain or the record has changed.
+    pub(super) fn request_domain_update(&mut self) {
+        self.reasons.has_domain_update = self.is_listed()
+            && self.supports_majority_seal()
+            && self.domain.is_some_and(|domain| self.record.domains.get_domain(self.slot) != Some(domain));
+        if self.reasons.has_domain_update {
+            self.add_request();
+        }
+    }
+
+    pub(super) fn has_domain_capacity(&self, slot: Slot, domain: Option<DomainId>) -> bool {
+        self.record.domains.has_capacity(self.geometry, slot, domain)
+    }
+
+    /// Returns whether the voters refuse this joiner or candidate because of its domain.
+    pub(super) fn is_domain_full(&self) -> bool {
+        !self.is_listed() && !self.has_domain_capacity(self.slot, self.domain)
+    }
+
+    /// Gives `slot` of the next `record` to `domain` and returns true, unless that is full. The earlier changes of
+    /// `record` count, so that several joiners cannot take the same capacity.
+    pub(super) fn claim_domain(&self, record: &mut Record, slot: Slot, domain: Option<DomainId>) -> bool {
+        let has_capacity = record.domains.has_capacity(self.geometry, slot, domain);
+        if has_capacity {
+            record.domains.set_domain(slot, domain);
+        }
+        has_capacity
+    }
+
+    /// A swap is the first change of `record`, so its candidate has been checked against the current record.
+    pub(super) fn set_swapped_domain(&self, record: &mut Record) {
+        for candidate in self.candidates.iter() {
+            if let Some(slot) = record.find_slot(candidate.identity.key) {
+                record.domains.set_domain(slot, candidate.domain);
+            }
+        }
+    }
+
+    /// Copies the domains of the promises to the next `record`, whose slots and format must
+    /// be final. The limit does not apply to a promise: its member is there already, as after a merge of two domains.
+    pub(super) fn update_domains(&self, record: &mut Record, probe: &ProbeResult) {
+        for (slot, member) in self.record.iter_members() {
+            let domain = probe.domains.get_domain(slot);
+            if domain.is_some() && record.find_slot(member.key).is_some() {
+                record.domains.set_domain(slot, domain);
+            }
+        }
+        // A member of protocol version 5 would pass the record on without them.
+        if record.format < RecordFormat::V6 {
+            record.domains = SlotDomains::default();
+        }
+    }
+}
