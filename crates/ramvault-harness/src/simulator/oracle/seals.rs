@@ -99,6 +99,20 @@ impl ArrayOracle {
         );
     }
 
+    /// Joiners hold every new write, but a commit must wait until a read quorum has voted.
+    pub(super) fn check_commit_after_majority_seal(&self) {
+        let record = self.get_record();
+        let voter_count =
+            self.listed_views.iter().flatten().filter(|&&index| self.views[index].is_voter()).count();
+        assert!(
+            record.majority_segment < record.segment
+                || self.get_commit() == record.start
+                || voter_count >= self.geometry.read_quorum(),
+            "majority seal: version {} committed with {voter_count} voters",
+            self.get_commit()
+        );
+    }
+
     /// Returns the fewest voters from which the array must recover.
     pub fn get_min_voter_count(&self) -> usize {
         let record = self.get_record();

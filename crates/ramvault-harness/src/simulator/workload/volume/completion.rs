@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use ramvault_protocol::Plaintext;
-use ramvault_protocol::volume::{Completion, Outcome, SectorWrite, VolumeError, VolumeVersion};
+use ramvault_protocol::volume::{
+    Completion, Outcome, SectorWrite, UnavailableCause, VolumeError, VolumeVersion,
+};
 
 use super::history::Wallet;
 use super::signer::{Request, Start};
-use super::{Redundancy, VolumeWorkload, get_balance};
+use super::{MAX_RETRY_INTERVAL, Redundancy, VolumeWorkload, get_balance};
 use crate::simulator::Cluster;
 
 /// Reads the sector and the version from a stored header, independently of the volume's own decoder.
@@ -62,8 +64,12 @@ impl VolumeWorkload {
         );
         let has_timed_out =
             matches!(result, Err(VolumeError::Unavailable(_) | VolumeError::OutcomeUnknown(_)));
+        // A signer refuses at once until its next retry shows that an array has regained its read quorum.
+        let is_before_retry = matches!(result, Err(VolumeError::Unavailable(UnavailableCause::Array { .. })))
+            && (0..cluster.get_array_count()).any(|array| cluster.has_exceeded_limit(array))
+            && self.final_start_time.is_some_and(|time| cluster.get_time() <= time + MAX_RETRY_INTERVAL);
         assert!(
-            self.may_time_out || !has_timed_out || waits_for_stale_hold(cluster, request),
+            self.may_time_out || !has_timed_out || is_before_retry || waits_for_stale_hold(cluster, request),
             "progress: without faults, {request:?} got {result:?}"
         );
         // A dead member could have the shards that a lost sector lacks, so its read may time out.

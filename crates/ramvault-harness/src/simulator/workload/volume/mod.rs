@@ -12,7 +12,7 @@ use ramvault_protocol::volume::{
     Operation, SectorContent, SectorValue, SectorWrite, UpdateDecision, VolumeConfig, VolumeLayout,
     VolumeVersion,
 };
-use ramvault_protocol::{ArrayEvent, StoredValue};
+use ramvault_protocol::{ArrayEvent, StoredValue, Timestamp};
 
 use self::history::{VolumeHistory, Wallet};
 use self::signer::{OpenUpdate, Request, Signer, Start};
@@ -55,6 +55,8 @@ pub(in crate::simulator) struct VolumeWorkload {
     /// A lost sector that the final check writes next, with its balance.
     pending_rewrite: Option<(u64, i64)>,
     redundancy: Redundancy,
+    /// When the final check first ran, before which an array may have lacked a read quorum.
+    final_start_time: Option<Timestamp>,
     /// Whether this pass of the final check has left a lost sector to the next one.
     has_skipped_sector: bool,
     /// Whether the final check's open operation may time out.
@@ -98,6 +100,7 @@ impl VolumeWorkload {
             final_step: None,
             pending_rewrite: None,
             redundancy: Redundancy::Full,
+            final_start_time: None,
             has_skipped_sector: false,
             may_time_out: true,
             next_pause_sector: 0,
@@ -329,6 +332,7 @@ impl Workload for VolumeWorkload {
 
     fn advance_final_check(&mut self, cluster: &mut Cluster, redundancy: Redundancy) -> Option<&'static str> {
         self.redundancy = redundancy;
+        self.final_start_time.get_or_insert(cluster.get_time());
         for index in 0..self.signers.len() {
             self.finish_updates(cluster, index, 1.0);
             self.drain_signer(cluster, index);
@@ -415,6 +419,7 @@ impl Workload for VolumeWorkload {
             "erasures",
             "labels",
             "kept_inputs",
+            "corrupt_sectors",
         ] {
             self.coverage.add(name, 0);
         }
