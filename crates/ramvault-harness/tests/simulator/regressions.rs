@@ -460,3 +460,33 @@ fn a_standby_that_is_below_one_voters_hold_catches_up_between_seals() {
         cluster.run_until(Duration::from_secs(2), |cluster| cluster.get_status(standby).role == Role::Voter);
     assert!(is_voter, "the standby does not vote in segment {}", cluster.get_record(0).segment);
 }
+
+#[test]
+fn an_empty_entry_commits_after_the_majority_seal_of_an_idle_array() {
+    let mut cluster = Cluster::new(ClusterConfig::new(7, 6));
+    let writer = cluster.attach(0);
+    cluster.write(writer, 0, 1);
+    cluster.run_for(Duration::from_secs(1));
+    let rule = cluster.drop_messages(|sent| matches!(sent.message.body, Body::Status { .. }));
+    (0..6).for_each(|slot| _ = cluster.restart_member(0, slot));
+    cluster.wait_until_healthy(0);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.remove_rule(rule);
+    let token = cluster.begin_wait_stable(writer);
+    assert!(cluster.run_until(Duration::from_secs(3), |cluster| cluster.is_stable(writer, token)));
+}
+
+#[test]
+fn a_successor_does_not_copy_a_corrupt_header_from_the_log() {
+    let mut cluster = Cluster::new(ClusterConfig { requires_headers: true, ..ClusterConfig::new(4, 2) });
+    let (writer, incumbent) = (cluster.attach(0), cluster.get_members(0)[0]);
+    let successor = cluster.start_candidate(0, 0, FIRST_RELEASE, PrefillKind::Successor);
+    cluster.run_for(Duration::from_millis(100));
+    let isolation = cluster.isolate(&[successor]);
+    cluster.write(writer, 0, 1);
+    cluster.run_for(Duration::from_millis(50));
+    cluster.corrupt(incumbent, 0, Corruption::FlipHeaderBit(0));
+    cluster.remove_rule(isolation);
+    cluster.request_handover(incumbent, 0);
+    cluster.wait_until("the successor votes", |cluster| cluster.get_status(successor).role == Role::Voter);
+}

@@ -506,7 +506,8 @@ impl Storage {
                 version,
                 primary,
                 self.codec.read_log_cell(spare, true, version),
-                self.headers.get(spare.sector),
+                // Only the tag of `primary` covers the header.
+                primary.and(self.headers.get(spare.sector)),
             )
         });
         let provisional = self.provisional.range(after.next()..).flat_map(move |(&version, entry)| {
