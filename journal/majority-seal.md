@@ -46,6 +46,15 @@ Each was found by reading the code. A mutation restores each of the first three,
 - That a member must discard catch-up replies from before the promises. Storing a write without shards takes no shard from any holder, so repair restores it if it decodes later (`members_that_return_before_the_accept_restore_a_forced_write`). Only the removal of members is irreversible.
 - That an order's dead member, if it answers only the `Prepare`, must end the ballot. It is simply kept.
 
+## Measurements
+
+One run each, with the test profile's binaries on a shared 32-core machine. The local volume had one home of 47,000 sectors, and was idle after 100,000 uniform updates.
+
+| fault | time until |
+|---|---|
+| `SIGKILL` of 4, 5 and 6 cache members | a new signer has attached and read: 0.20, 0.40 and 0.21 s. All 47,000 sectors then verified. |
+| `SIGKILL` of 6 home members, then `recover` | a write has committed: 1.7 s after the command's start. With 46,999 lost sectors, the idle members used 0.01 cores. |
+
 ## Limits
 
 - The seal waits for every member that is not removable. One slow member beside four crashes delays it until that member answers or an order names it.
