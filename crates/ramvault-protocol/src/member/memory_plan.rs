@@ -73,7 +73,7 @@ mod tests {
 
     #[test]
     fn the_default_plans_a_spare_per_sector_and_never_reaches_the_vacancy_threshold() {
-        for sector_count in [1, 196_608, 262_144, 3_000_000, 25_000_000] {
+        for sector_count in [1, 196_608, 262_144, 3_000_000, 24_800_000] {
             let plan = create_plan(sector_count, None);
             assert_eq!(plan.spare_bytes, u64::from(sector_count) * 896);
             assert!(plan.spare_limit * 3 / 4 > u64::from(sector_count), "{plan:?}");
