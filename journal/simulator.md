@@ -63,3 +63,34 @@ The chaos run and the fuzz targets cover the first two.
 
 Seed 315179 reported a retired member that held a shard. The trace shows that the member wiped itself at step 1959, and that the adversary wrote a saved cell into its table
 at step 1960, before it exited. The adversary now leaves retired members alone. The check is unchanged.
+
+## Losses beyond the tolerance
+
+The old oracle exempted a sector for good once it had had more than `loss_tolerance` faults, so a majority seal that destroyed every sector would have passed.
+
+**Only a loss or a commit excuses a version.** At those two moments the oracle counts the shards of the voters that the host is not replacing. If they decode, the version must stay decodable at every later step.
+Counting at the time of the read was rejected: it would excuse spares that the protocol itself erased too early. Spares count only while a dead member holds `stable` back.
+
+**Count quorums on the wire.** A seal with fewer `Promise` messages than a read quorum must raise `majority_segment`. Its permits come from what the simulated host and operator did, and the oracle computes an order's expiry itself.
+
+**The operator does only what the docs require.** After the faults, an array without spares whose members all crashed gets no order, so a missing automatic seal fails the progress check.
+
+| finding | seeds | cause |
+|---|---|---|
+| A good value became `Corrupt` with one slot down | 1 in 100,000 of array runs | A joiner became a voter between the probe and the `Prepare`, and the writer sent an entry. The seal assumed that the joiner and a vacant slot held it, and forced it |
+| A signer of version 5 committed while only a majority voted | 1 in 100,000 of array runs | The rule was in the writer, whose record lacked `majority_segment` |
+| [No commit after a seal](bugs/withheld-ack-stalled-an-idle-array.md) | about 30 in 20,000 of volume runs | The fix of the previous row |
+| [A corrupt header spread](bugs/catch-up-copied-a-corrupt-header.md) | 10 in 40,000 | |
+| [Seals for ever](bugs/promised-standby-sealed-for-ever.md) | 3 in 25,000 | |
+| [A needless timeout](bugs/overtaken-read-waited-for-an-answer.md) | 1 in 4,000 | |
+| [A lost body waits for a dead member](bugs/lost-body-waits-for-a-dead-member.md) | 3 in 20,000 of volume runs | |
+| No signer attaches | 3 in 20,000 of volume runs | A majority seal lost a line in a run with signers of version 5, whose writes have no header. The design accepts that, so such a run omits its final operations |
+
+Wrong guesses in the oracle:
+
+- That the wire has enough shards of every committed entry. A majority seal can commit one that reached a single member, so the oracle now asks the writer for the rest.
+- That an operator knows the newest decided record. It can die with its proposer, and every order for it is then refused.
+- That a provisional shard of a committed write survives. A member that has missed two records erases it.
+- That a signer serves as soon as its array has recovered. It refuses until its next retry, for up to 1 s.
+
+Nodes of version 5 run the current code behind the old encoding. So the sweep covers dropped fields and messages, and not the old release's behavior.

@@ -6,6 +6,10 @@
 
 **Cause.** The primary's tag covers the header. `iter_log` omitted a primary with a bad tag, but still listed the header beside the intact spare or the version.
 
-**Fix.** The log lists a header only with a valid primary.
+**Fix.** Catch-up prefers a header that came with its primary, and a candidate copies no other.
+
+**Wrong first fix.** The log listed a header only with a valid primary. Then 16 of 40,000 seeds stored a write without any header, mostly of sectors that were corrupt on many members.
+
+**Left.** A header can still be wrong if no answer has a valid primary, or if the host flips the same bit again during a repair (1 of 40,000 seeds; that cause is inferred from the code). The signer authenticates every header.
 
 **Test.** `a_successor_does_not_copy_a_corrupt_header_from_the_log`.

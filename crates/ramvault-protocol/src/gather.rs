@@ -63,6 +63,11 @@ pub(crate) fn decode_version<'a>(
     }
 }
 
+/// Only the tag of a primary covers the header.
+pub(crate) fn is_header_verified(answer: SectorShards<'_>) -> bool {
+    matches!(answer.content, Content::Data { primary: Some(_), .. })
+}
+
 /// Returns the header that most of `answers` with a header have, or else any of them. All must be of one write.
 /// No tag has verified the header of a damaged line, so this vote (Boyer-Moore) keeps a corrupt one from spreading.
 pub(crate) fn choose_header<'a>(

@@ -301,7 +301,10 @@ impl Member {
         if lacks_spare && self.geometry.has_spares() && write.version > self.sequence.stable() {
             self.sequence.mark_unprotected(write.version);
         }
-        self.store_committed(write, Origin::Log);
+        // The repair of a missing primary gets the header from a quorum instead.
+        let header =
+            write.header.filter(|_| self.prefill.is_none() || crate::gather::is_header_verified(write));
+        self.store_committed(SectorShards { header, ..write }, Origin::Log);
     }
 
     /// Returns true if this joiner has every range, and has *applied* every version that it skipped. With `last`

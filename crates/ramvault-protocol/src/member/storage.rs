@@ -506,8 +506,7 @@ impl Storage {
                 version,
                 primary,
                 self.codec.read_log_cell(spare, true, version),
-                // Only the tag of `primary` covers the header.
-                primary.and(self.headers.get(spare.sector)),
+                self.headers.get(spare.sector),
             )
         });
         let provisional = self.provisional.range(after.next()..).flat_map(move |(&version, entry)| {

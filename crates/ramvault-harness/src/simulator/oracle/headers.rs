@@ -15,13 +15,14 @@ impl HeaderOracle {
     pub(super) fn check_header(
         &self,
         key: NodeKey,
-        is_voter: bool,
+        has_repaired: bool,
         held: HeldShard<'_>,
         write: &SectorWrite,
     ) {
         let HeldShard { location, sector, version, header, .. } = held;
-        // A refill can supply only the version of a sector that is being written. Its repair precedes the vote.
-        let is_optional = !self.is_required || (!is_voter && held.bytes.is_none());
+        // A refill can supply only the version of a sector that is being written. Its repair precedes the vote,
+        // and fails only if the sector is corrupt beyond the fault limit.
+        let is_optional = !self.is_required || (!has_repaired && held.bytes.is_none());
         assert!(
             location != ShardLocation::Table
                 || header == write.header.as_ref()
