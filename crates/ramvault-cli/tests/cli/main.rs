@@ -15,6 +15,7 @@ mod health;
 mod host_names;
 mod hostile_host;
 mod library;
+mod lost_sectors;
 mod migration;
 mod monitoring;
 mod nbd;

@@ -1,6 +1,7 @@
 //! A counter is spent once, whether signers or threads compete for it.
 
 mod labels;
+mod lost_bodies;
 mod takeover;
 
 use std::collections::BTreeSet;

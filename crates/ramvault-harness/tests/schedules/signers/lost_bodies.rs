@@ -1,0 +1,148 @@
+//! A whole signer beside real members, of which 4 to 6 crash at once.
+
+use std::ops::Range;
+
+use ramvault_codec::Geometry;
+use ramvault_harness::simulator::{Cluster, ClusterConfig};
+use ramvault_protocol::volume::{Corruption, LostSector, Operation, SectorWrite, VolumeError, VolumeVersion};
+
+use crate::script::{SECTOR, SETTLING_TIME};
+use crate::scripted_signer::{CACHE_ARRAY, LINE_COUNT, Signer, create_volume_config};
+
+const HOME: usize = 0;
+
+fn start_cluster() -> Cluster {
+    let cache_geometry = Some(Geometry::new(7, 6, 64).unwrap());
+    Cluster::new(ClusterConfig { cache_geometry, ..create_volume_config() })
+}
+
+fn restart_members(cluster: &mut Cluster, array: usize, slots: Range<usize>) {
+    slots.for_each(|slot| _ = cluster.restart_member(array, slot));
+}
+
+/// Commits the counters 1 and 2, the second without slots 10 to 12. Then it kills the first `loss_count` cache members,
+/// which leaves 2 undecodable. Returns the signer and that version.
+fn lose_last_write(cluster: &mut Cluster, loss_count: usize) -> (Signer, VolumeVersion) {
+    let mut signer = Signer::attach(cluster);
+    signer.update_counter(cluster, 1);
+    let members = cluster.get_members(CACHE_ARRAY);
+    let rule = cluster.isolate(&members[10..]);
+    let version = signer.update_counter(cluster, 2);
+    members[..loss_count].iter().for_each(|&member| cluster.kill(member));
+    cluster.remove_rule(rule);
+    (signer, version)
+}
+
+fn run_signer(cluster: &mut Cluster, signer: &mut Signer) {
+    signer.run_until(cluster, SETTLING_TIME, |_| false);
+}
+
+fn crash_signer(cluster: &mut Cluster, signer: &Signer) {
+    signer.get_writers().into_iter().for_each(|writer| cluster.kill(writer));
+}
+
+fn recover_home(cluster: &mut Cluster) {
+    let members = cluster.get_members(HOME);
+    restart_members(cluster, HOME, 0..6);
+    cluster.order_recovery(HOME, &members[..6]);
+}
+
+#[track_caller]
+fn assert_only_one_sector_is_lost(cluster: &mut Cluster, version: VolumeVersion) {
+    let mut signer = Signer::attach(cluster);
+    let errors = (0..signer.volume.get_layout().capacity()).filter_map(|sector| {
+        let read = signer.submit(Operation::Read { sector });
+        signer.wait_for_result(cluster, read, SETTLING_TIME).expect("the read ends").err()
+    });
+    let expected = LostSector { sector: SECTOR.into(), version: Some(version) };
+    assert_eq!(Vec::from_iter(errors), [VolumeError::Corrupt(Corruption::LostSector(expected))]);
+}
+
+#[test]
+fn a_live_signer_restores_an_acknowledged_write_that_the_cache_array_has_lost() {
+    for loss_count in 4..=6 {
+        let mut cluster = start_cluster();
+        let (mut signer, version) = lose_last_write(&mut cluster, loss_count);
+        restart_members(&mut cluster, CACHE_ARRAY, 0..loss_count);
+        run_signer(&mut cluster, &mut signer);
+        crash_signer(&mut cluster, &signer);
+        assert_eq!(Signer::attach(&mut cluster).read_counter(&mut cluster), (version, 2));
+    }
+}
+
+#[test]
+fn a_write_that_is_open_at_the_seal_has_an_unknown_outcome_and_the_next_one_commits() {
+    let mut cluster = start_cluster();
+    let (mut signer, version) = lose_last_write(&mut cluster, 6);
+    let write = signer.submit_write(version, 3);
+    restart_members(&mut cluster, CACHE_ARRAY, 0..6);
+    let result = signer.wait_for_result(&mut cluster, write, SETTLING_TIME);
+    assert!(matches!(result, Some(Err(VolumeError::OutcomeUnknown(_)))), "{result:?}");
+    let version = signer.update_counter(&mut cluster, 4);
+    assert_eq!(Signer::attach(&mut cluster).read_counter(&mut cluster), (version, 4));
+}
+
+#[test]
+fn only_an_undecodable_write_refuses_if_the_signer_crashes_too() {
+    let mut cluster = start_cluster();
+    let (signer, version) = lose_last_write(&mut cluster, 4);
+    crash_signer(&mut cluster, &signer);
+    restart_members(&mut cluster, CACHE_ARRAY, 0..4);
+    assert_only_one_sector_is_lost(&mut cluster, version);
+}
+
+#[test]
+fn a_successor_proves_the_copy_that_a_signer_sent_home_before_the_seal() {
+    let mut cluster = start_cluster();
+    let (mut signer, version) = lose_last_write(&mut cluster, 6);
+    // The simulated network reports no disconnect, so only a request shows the loss.
+    signer.submit(Operation::Read { sector: SECTOR.into() });
+    run_signer(&mut cluster, &mut signer);
+    crash_signer(&mut cluster, &signer);
+    restart_members(&mut cluster, CACHE_ARRAY, 0..6);
+    assert_eq!(Signer::attach(&mut cluster).read_counter(&mut cluster), (version, 2));
+}
+
+#[test]
+fn a_recovered_home_gets_back_only_what_a_live_signer_has() {
+    for is_signer_live in [true, false] {
+        let mut cluster = start_cluster();
+        let mut signer = Signer::attach(&mut cluster);
+        let version = signer.update_counter(&mut cluster, 1);
+        // Both reach the home, and leave no line.
+        signer.submit(Operation::WaitErased { sector: SECTOR.into(), version });
+        signer.submit(Operation::Write(SectorWrite {
+            sector: (SECTOR + 1).into(),
+            body: None,
+            expected_version: None,
+        }));
+        run_signer(&mut cluster, &mut signer);
+        if !is_signer_live {
+            crash_signer(&mut cluster, &signer);
+            recover_home(&mut cluster);
+            cluster.run_for(SETTLING_TIME);
+            assert_only_one_sector_is_lost(&mut cluster, version);
+            continue;
+        }
+        recover_home(&mut cluster);
+        run_signer(&mut cluster, &mut signer);
+        assert_eq!(Signer::attach(&mut cluster).read_counter(&mut cluster), (version, 1));
+    }
+}
+
+#[test]
+fn a_new_signer_gives_a_line_without_a_header_its_header_once() {
+    let mut cluster = start_cluster();
+    let version = Signer::attach(&mut cluster).update_counter(&mut cluster, 1);
+    cluster.run_for(SETTLING_TIME);
+    cluster
+        .get_members(CACHE_ARRAY)
+        .into_iter()
+        .for_each(|member| cluster.drop_header(member, LINE_COUNT - 1));
+    for expected_count in [1, 0] {
+        let mut signer = Signer::attach(&mut cluster);
+        run_signer(&mut cluster, &mut signer);
+        assert_eq!(signer.volume.get_counters().rewrite_count, expected_count);
+        assert_eq!(signer.read_counter(&mut cluster), (version, 1));
+    }
+}
