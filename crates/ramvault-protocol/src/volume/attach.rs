@@ -32,6 +32,8 @@ pub(super) struct AttachProgress {
     pub requested_epoch: Option<Epoch>,
     /// Whether the checks that protect a connected signer have started.
     pub has_takeover_checks: bool,
+    /// Whether the connected signer has just said that it is restoring sectors, of which it may have the only copy.
+    pub is_owner_restoring: bool,
     next_line: u32,
     unread_line_count: u32,
     /// When the last label arrived.
@@ -47,6 +49,7 @@ impl AttachProgress {
             first_array: None,
             requested_epoch: None,
             has_takeover_checks: false,
+            is_owner_restoring: false,
             next_line: 0,
             label_time: None,
             unread_line_count: layout.line_count(),

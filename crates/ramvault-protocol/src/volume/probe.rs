@@ -56,6 +56,7 @@ impl<C> VolumeState<C> {
     }
 
     pub(super) fn handle_owner_report(&mut self, unavailable_arrays: &[u32]) {
+        self.attach.is_owner_restoring = unavailable_arrays.contains(&(self.layout.cache_array() as u32));
         for home in 0..self.layout.home_count() {
             self.arrays[home].is_missed_by_owner = unavailable_arrays.contains(&(home as u32));
         }
@@ -80,7 +81,20 @@ impl<C> VolumeState<C> {
                     .push_back((home, ArrayCommand::Confirm { token: state.confirmations.issue_token() }));
             }
         }
+        // The cache array's own index asks the standby to wait. One of release 0.3.0 ignores it.
+        if (0..self.arrays.len()).any(|other| self.is_restoring(other) && self.can_finish_restore(other)) {
+            unavailable_arrays.push(self.layout.cache_array() as u32);
+        }
         self.commands.push_back((array, ArrayCommand::ReportToStandby { slot, query, unavailable_arrays }));
+    }
+
+    /// Whether `array` answers, or will once the joiners of its majority seal have refilled.
+    fn can_finish_restore(&self, array: usize) -> bool {
+        self.arrays[array].unavailability.is_none_or(|cause| {
+            let answering_slots =
+                cause.members.voters.union(cause.members.refilling).difference(cause.lost_slots);
+            answering_slots.len() >= cause.required_count.into()
+        })
     }
 
     /// An unreadable label fails the attach, and the connected signer may have the only copy of that line.
@@ -160,7 +174,8 @@ impl<C> VolumeState<C> {
         let cache = self.layout.cache_array();
         if !self.is_reachable(cache)
             || self.is_importing(cache)
-            || (self.is_signer_connected() && !self.config.may_fence_signer)
+            || (self.is_signer_connected()
+                && (!self.config.may_fence_signer || self.attach.is_owner_restoring))
         {
             return Some(cache);
         }

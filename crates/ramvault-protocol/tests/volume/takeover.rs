@@ -5,7 +5,41 @@ use ramvault_protocol::volume::{Operation, WriteRouting};
 use ramvault_protocol::{ArrayCommand, ArrayEvent, ArrayId, ArrayProbe, Lifecycle, NodeKey, Slot, VolumeId};
 
 use crate::model::UNAVAILABILITY;
-use crate::world::{CACHE, create_world};
+use crate::world::{CACHE, World, create_world};
+
+/// Returns the arrays that `owner` reports to a standby, if it answers.
+fn query_owner(world: &mut World, owner: usize) -> Option<Vec<u32>> {
+    let (state, query) =
+        (&mut world.signers[owner].state, OwnerQuery { standby: NodeKey([1; 32]), stamp: 1 });
+    state.handle_event(world.now, CACHE, ArrayEvent::OwnerQuery { slot: Slot(0), query });
+    std::iter::from_fn(|| state.poll_command()).find_map(|(_, command)| match command {
+        ArrayCommand::ReportToStandby { unavailable_arrays, .. } => Some(unavailable_arrays),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_standby_waits_while_the_owner_restores_an_array_that_answers() {
+    for (array, is_silent) in [(CACHE, false), (1, false), (1, true)] {
+        let mut world = create_world(WriteRouting::Automatic);
+        let owner = world.attach_signer();
+        world.commit_writes(owner, 0..64);
+        world.arrays[CACHE].is_owner_connected = true;
+        world.lose_all_bodies(owner, array);
+        if is_silent {
+            world.deliver_event(owner, array, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
+        }
+        let standby = world.start_signer();
+        for expected_epoch in if is_silent { 2..3 } else { 1..3 } {
+            let unavailable_arrays = query_owner(&mut world, owner).unwrap();
+            world.deliver_event(standby, CACHE, ArrayEvent::OwnerReport { unavailable_arrays });
+            world.run_all_arrays(standby);
+            assert_eq!(world.arrays[CACHE].owner_epoch, expected_epoch);
+            world.run_all_arrays(owner);
+        }
+        assert_eq!(world.read_all_sectors(standby).is_empty(), !is_silent);
+    }
+}
 
 #[test]
 fn a_signer_reports_no_silent_home_while_it_changes_the_lifecycle() {
@@ -13,17 +47,10 @@ fn a_signer_reports_no_silent_home_while_it_changes_the_lifecycle() {
         let mut world = create_world(WriteRouting::Automatic);
         let owner = world.attach_signer();
         world.deliver_event(owner, 1, ArrayEvent::Availability(Err(*UNAVAILABILITY)));
-        let state = &mut world.signers[owner].state;
         if is_activating {
-            state.submit(world.now, Operation::ChangeLifecycle(Lifecycle::Active), 0);
+            world.signers[owner].state.submit(world.now, Operation::ChangeLifecycle(Lifecycle::Active), 0);
         }
-        let query = OwnerQuery { standby: NodeKey([1; 32]), stamp: 1 };
-        state.handle_event(world.now, CACHE, ArrayEvent::OwnerQuery { slot: Slot(0), query });
-        let report = std::iter::from_fn(|| state.poll_command()).find_map(|(_, command)| match command {
-            ArrayCommand::ReportToStandby { unavailable_arrays, .. } => Some(unavailable_arrays),
-            _ => None,
-        });
-        assert_eq!(report, expected);
+        assert_eq!(query_owner(&mut world, owner), expected);
     }
 }
 

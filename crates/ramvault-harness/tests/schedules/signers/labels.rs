@@ -63,18 +63,6 @@ fn a_lost_line_fails_only_its_sector_if_its_label_is_lost() {
     assert_only_the_damaged_sector_fails(Geometry::CACHE, [SHARD_BIT; DAMAGED_COUNT]);
 }
 
-/// Open, for the same reason.
-#[test]
-#[should_panic(expected = "an intact home is unreadable")]
-fn the_homes_serve_after_the_loss_of_the_cache_array() {
-    let mut cluster = Cluster::new(create_volume_config());
-    (0..4).for_each(|slot| _ = cluster.restart_member(CACHE_ARRAY, slot));
-    let mut signer = Signer::begin_attach(&mut cluster, VolumeConfig::default());
-    let read = signer.submit(Operation::Read { sector: SECTOR.into() });
-    let result = signer.wait_for_result(&mut cluster, read, SETTLING_TIME);
-    assert!(matches!(result, Some(Ok(_))), "an intact home is unreadable: {result:?}");
-}
-
 /// The damaged members also lack their copies of the label, and no member has the header.
 fn start_with_unreadable_label(geometry: Geometry) -> (Cluster, Signer) {
     let (mut cluster, signer) = start_with_damaged_line(geometry, [SHARD_BIT; DAMAGED_COUNT]);

@@ -1,13 +1,18 @@
 //! A whole signer beside real members, of which 4 to 6 crash at once.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use ramvault_codec::Geometry;
-use ramvault_harness::simulator::{Cluster, ClusterConfig};
-use ramvault_protocol::volume::{Corruption, LostSector, Operation, SectorWrite, VolumeError, VolumeVersion};
+use ramvault_harness::simulator::{Cluster, ClusterConfig, MessageKind};
+use ramvault_protocol::Version;
+use ramvault_protocol::volume::{
+    Corruption, LostSector, Operation, SectorWrite, VolumeConfig, VolumeError, VolumeVersion,
+};
 
-use crate::script::{SECTOR, SETTLING_TIME};
-use crate::scripted_signer::{CACHE_ARRAY, LINE_COUNT, Signer, create_volume_config};
+use crate::old_sessions::deliver_held_in_version;
+use crate::script::{SECTOR, SETTLING_TIME, carries_entry, match_kind};
+use crate::scripted_signer::{CACHE_ARRAY, Signer, create_volume_config};
 
 const HOME: usize = 0;
 
@@ -83,6 +88,35 @@ fn a_write_that_is_open_at_the_seal_has_an_unknown_outcome_and_the_next_one_comm
 }
 
 #[test]
+fn a_standby_does_not_fence_a_signer_before_that_has_restored_its_writes() {
+    let mut cluster = start_cluster();
+    let mut owner = Signer::attach(&mut cluster);
+    let version = owner.update_counter(&mut cluster, 1);
+    owner.submit(Operation::WaitErased { sector: SECTOR.into(), version });
+    run_signer(&mut cluster, &mut owner);
+    let (writer, next_version) = (owner.get_writers()[HOME], Version(cluster.get_commit(HOME).0 + 1));
+    cluster.hold_messages(move |envelope| envelope.from == writer && carries_entry(envelope, next_version));
+    recover_home(&mut cluster);
+    assert!(
+        owner.run_until(&mut cluster, SETTLING_TIME, |owner| owner.volume.get_counters().rewrite_count > 0)
+    );
+    let mut standby = Signer::begin_attach(&mut cluster, VolumeConfig::default());
+    for round in 0..2_000 {
+        for signer in [&mut owner, &mut standby] {
+            signer.run_until(
+                &mut cluster,
+                Duration::from_micros(if round < 1_000 { 20 } else { 2_000 }),
+                |_| false,
+            );
+        }
+        if round == 1_000 {
+            cluster.heal();
+        }
+    }
+    assert_eq!(standby.read_counter(&mut cluster), (version, 1));
+}
+
+#[test]
 fn only_an_undecodable_write_refuses_if_the_signer_crashes_too() {
     let mut cluster = start_cluster();
     let (signer, version) = lose_last_write(&mut cluster, 4);
@@ -133,12 +167,13 @@ fn a_recovered_home_gets_back_only_what_a_live_signer_has() {
 #[test]
 fn a_new_signer_gives_a_line_without_a_header_its_header_once() {
     let mut cluster = start_cluster();
-    let version = Signer::attach(&mut cluster).update_counter(&mut cluster, 1);
-    cluster.run_for(SETTLING_TIME);
-    cluster
-        .get_members(CACHE_ARRAY)
-        .into_iter()
-        .for_each(|member| cluster.drop_header(member, LINE_COUNT - 1));
+    let mut predecessor = Signer::attach(&mut cluster);
+    let writes = cluster.hold_messages(match_kind(MessageKind::Write));
+    predecessor.submit_write(VolumeVersion::UNWRITTEN, 1);
+    predecessor.run_until(&mut cluster, Duration::from_millis(100), |_| false);
+    deliver_held_in_version(&mut cluster, 5, |_| true);
+    cluster.remove_rule(writes);
+    let (version, _) = predecessor.read_counter(&mut cluster);
     for expected_count in [1, 0] {
         let mut signer = Signer::attach(&mut cluster);
         run_signer(&mut cluster, &mut signer);
