@@ -55,3 +55,8 @@ That of the damaged line passes: the copies of the label name the line's sector,
 That of the cache array's fourth loss still gets `Lost`. Its sectors never had a line, but only the dead signer knew that, so the argument above applies.
 
 The cases that need a node of protocol version 1 to 4 ended with [the deletion of those versions](../protocol-versions.md#versions-1-to-4-are-deleted), as did their tests.
+
+## Resolution
+
+The [majority seal](../majority-seal.md) keeps every line's header through 6 losses, and the cache array without labels is [deleted](../deleted-modes.md).
+`only_an_undecodable_write_refuses_if_the_signer_crashes_too` replaces `the_homes_serve_after_the_loss_of_the_cache_array`, whose cache array had spares.

@@ -42,3 +42,7 @@ A read-only attach does not fence a predecessor that keeps a quorum. For the sam
 So either both serve, or a real loss destroys intact data, as it [once did](lost-home-blocked-the-others.md). Only A commits, and no old value is returned: each home has one owner, and B gets `Lost` for A's sectors.
 
 `a_read_only_attach_fences_a_predecessor_that_keeps_a_quorum_of_homes` is expected to fail.
+
+## Resolution
+
+The volume without a cache array is [deleted](../deleted-modes.md), with the quorum of homes and these tests.

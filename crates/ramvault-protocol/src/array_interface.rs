@@ -134,6 +134,8 @@ pub struct ArrayProbe {
     pub is_partitioned: bool,
     /// False if there is no owner, or it has no session with a read quorum.
     pub is_owner_connected: bool,
+    /// True from `QueryOwner` until the first report, or a short timeout.
+    pub is_owner_report_pending: bool,
     /// `None` before `CheckPeers`.
     pub has_peer_quorum: Option<bool>,
     pub lifecycle: Lifecycle,

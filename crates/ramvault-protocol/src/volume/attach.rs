@@ -258,6 +258,7 @@ impl<C> VolumeState<C> {
     pub(super) fn explain_unavailability(&self, array: usize) -> UnavailableCause {
         self.get_reported_cause(array)
             .or_else(|| self.find_unreadable_line(array))
+            .or_else(|| self.find_restoring_owner(array))
             .unwrap_or_else(|| self.describe_attach_timeout(array, self.config.attach_timeout))
     }
 

@@ -42,6 +42,9 @@ pub enum UnavailableCause {
         "line {index} of the cache array is unreadable, and the connected signer may have its only copy; keep that signer running"
     )]
     UnreadableLine { index: u32 },
+    /// Only from an attach, which has fenced nobody.
+    #[error("the connected signer is restoring sectors of which it may have the only copy; keep it running")]
+    RestoringSigner,
     /// Only as the cause of an unknown outcome.
     #[error("{array} lost its quorum and replaced those members while the write was open")]
     MajoritySeal { array: ArrayName },
@@ -54,7 +57,7 @@ impl UnavailableCause {
             | Self::AttachTimeout { array, .. }
             | Self::Timeout { array, .. }
             | Self::MajoritySeal { array } => array,
-            Self::UnreadableLine { .. } => ArrayName::Cache,
+            Self::UnreadableLine { .. } | Self::RestoringSigner => ArrayName::Cache,
         }
     }
 

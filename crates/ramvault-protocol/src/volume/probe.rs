@@ -125,6 +125,11 @@ impl<C> VolumeState<C> {
         }
     }
 
+    pub(super) fn find_restoring_owner(&self, array: usize) -> Option<UnavailableCause> {
+        let is_waiting = array == self.layout.cache_array() && self.attach.first_array.is_none();
+        (is_waiting && self.attach.is_owner_restoring).then_some(UnavailableCause::RestoringSigner)
+    }
+
     /// Returns the line that holds the attach back.
     pub(super) fn find_unreadable_line(&self, array: usize) -> Option<UnavailableCause> {
         let line = self.arrays[array].probe?.label_check?.unreadable_sector?;
@@ -174,6 +179,9 @@ impl<C> VolumeState<C> {
         let cache = self.layout.cache_array();
         if !self.is_reachable(cache)
             || self.is_importing(cache)
+            || self
+                .get_cache_probe()
+                .is_some_and(|probe| probe.is_owner_report_pending && probe.is_owner_connected)
             || (self.is_signer_connected()
                 && (!self.config.may_fence_signer || self.attach.is_owner_restoring))
         {

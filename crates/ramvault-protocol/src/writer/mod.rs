@@ -165,7 +165,7 @@ impl ArrayWriter {
             ArrayCommand::CheckLabels => _ = self.label_check.get_or_insert_default(),
             ArrayCommand::CheckPeers => self.start_peer_check(),
             ArrayCommand::CheckLifecycle => self.is_checking_lifecycle = true,
-            ArrayCommand::QueryOwner => _ = self.owner_reports.get_or_insert_default(),
+            ArrayCommand::QueryOwner => self.start_owner_query(),
             ArrayCommand::ReportToStandby { slot, query, unavailable_arrays } => {
                 self.send_to_slot(slot, Body::OwnerReport { query, unavailable_arrays })
             }
@@ -335,7 +335,14 @@ impl ArrayWriter {
             return None;
         }
         let read_deadline = self.reads.find_deadline();
-        find_earliest([self.send_deadline, read_deadline, self.lag.deadline, self.availability.deadline])
+        let report_deadline = self.get_report_deadline();
+        find_earliest([
+            self.send_deadline,
+            read_deadline,
+            report_deadline,
+            self.lag.deadline,
+            self.availability.deadline,
+        ])
     }
 
     pub fn poll_transmit(&mut self) -> Option<Transmit> {

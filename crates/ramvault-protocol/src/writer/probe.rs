@@ -37,6 +37,7 @@ impl ArrayWriter {
             is_owner_connected: self.record.owner.is_some()
                 && count_links(|link| link.presence.is_some_and(|presence| !presence.is_owner_connected))
                     < veto_count,
+            is_owner_report_pending: self.get_report_deadline().is_some(),
             has_peer_quorum: self.has_peer_quorum,
             lifecycle: self.record.lifecycle,
             history: self.record.history,
