@@ -14,3 +14,5 @@ That case is harmless: a new activation needs heartbeats for most slots, and a r
 With 15% packet loss on the control port and a grace period of 3 s, a model tester measured 13.5 to 34.1 s for healing, against 6.9 to 13.3 s before (5 runs each). Every run healed.
 
 **Test.** `a_minority_that_has_missed_a_layout_starts_no_enclave_on_a_dropped_standby` failed before, on real processes.
+
+**Superseded.** The [arrays now enforce the limit](../failure-domains.md), so this fix, its cost and its tests are deleted (`planned_work/domain_limit.rs`).

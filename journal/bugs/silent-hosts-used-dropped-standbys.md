@@ -17,3 +17,5 @@ Both tests failed before. `a_host_that_has_missed_a_layout_starts_no_enclave_on_
 
 - Its waiting candidate could still join, until [a later fix](waiting-candidate-joined-on-a-retired-host.md).
 - An earlier release's daemon can still start an enclave there (`check_old_daemon_on_dropped_standby` of `scripts/check-upgrade`).
+
+**Superseded.** The [arrays now enforce the limit](../failure-domains.md), so this fix, its cost and its tests are deleted (`planned_work/domain_limit.rs`).

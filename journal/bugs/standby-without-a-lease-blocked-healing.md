@@ -14,3 +14,5 @@ That start needs the same confirmation, so a fault of all daemons occupies no fu
 **Cost.** Such a slot heals after a second grace period and fill. Without another free standby it waits for the daemon's connections. `status` does not name the lease.
 
 **Test.** `a_standby_without_a_lease_does_not_block_the_next_standby`.
+
+**Superseded.** The [arrays now enforce the limit](../failure-domains.md). A standby that they refuse counts as down (`a_standby_in_a_full_domain_does_not_block_the_next_standby`).

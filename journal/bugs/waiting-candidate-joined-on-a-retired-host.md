@@ -21,10 +21,12 @@ No message of the array changes. `Supervise` says whether the host grants leases
 
 **Cost.** A standby joins one check of the layout later, also after a crash, and not while its daemon is stopped or most hosts are silent. A successor does not join once its daemon has been stopped for 8 s.
 
-**Open.**
+**Left open by the leases.**
 
 - A retired host that restarts and reaches no other daemon still has the slot in its layout. It renews the leases of its own slots without confirmation, so if the slot's member is silent then or later, the new enclave replaces it (`a_retired_host_that_reaches_no_daemon_does_not_refill_its_former_slot`).
   The host cannot tell that from an ordinary reboot. A lease there would keep every rebooted host's slots down while the other daemons are stopped, which risks the array too.
 - An enclave or a daemon of an earlier release has no leases.
 
 **Tests.** `a_candidate_on_a_host_that_was_moved_as_dead_does_not_join`, `a_candidate_does_not_join_while_its_daemon_cannot_confirm_the_layout`, `a_successor_on_a_host_that_was_moved_as_dead_does_not_join`, and `join_lease.rs` of the enclave.
+
+**Second fix.** The [arrays now enforce the limit](../failure-domains.md), which covers the retired host too. The leases and their tests are deleted; `planned_work/domain_limit.rs` has these cases.
