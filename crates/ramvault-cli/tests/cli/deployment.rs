@@ -51,9 +51,9 @@ fn too_few_domains_and_too_little_memory_are_refused() {
 
 #[test]
 fn the_spare_limit_is_lowered_until_the_volume_fits() {
-    // Each of a host's 3 home members gets 32 MiB: 4 of overhead, 21.7 of table and counters, and 6.3 for spares.
+    // Each of a host's 3 home members gets 34 MiB: 4 of overhead, 23.3 of table and counters, and 6.7 for spares.
     // Each of its 3 cache members gets 4.
-    let deployment = TestDeployment::start(&SIX_DOMAINS[..5], "memory_mib = 108");
+    let deployment = TestDeployment::start(&SIX_DOMAINS[..5], "memory_mib = 114");
     let arguments = ["--arrays=1", "--cache-lines=1", "--sectors", "50000"];
     assert_refusal(
         deployment.run_create(&[&arguments[..], &["--spare-limit", "12500"]].concat()),
@@ -254,10 +254,10 @@ fn requests_without_the_control_key_or_for_another_volume_change_nothing() {
 
 #[test]
 fn the_slots_of_a_dead_host_move_only_where_their_spares_fit() {
-    // Three members of each array fit in 92 MiB only without their spares.
+    // Three members of each array fit in 98 MiB only without their spares.
     let arguments = ["--arrays=1", "--cache-lines=1", "--sectors", "50000", "--spare-limit", "6250"];
     let domains = ["a", "b", "c", "d", "e", "f", "g"];
-    let (cluster, mut hosts) = TestDeployment::start(&domains, "memory_mib = 92").create_volume(&arguments);
+    let (cluster, mut hosts) = TestDeployment::start(&domains, "memory_mib = 98").create_volume(&arguments);
     hosts[0].kill();
     assert_refusal(cluster.run(&["move", "--from", "h0", "--dead"]), "does not fit in memory");
 }

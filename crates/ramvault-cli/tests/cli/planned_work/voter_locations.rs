@@ -195,8 +195,10 @@ fn a_cut_off_host_with_voters_on_its_standbys_is_not_empty() {
     occupants.iter().for_each(|member| send_signal(member.pid.unwrap(), Signal::STOP));
     wait_until("their sessions have ended", || {
         let status = cluster.get_status();
-        let mut connected = status.iter_members().flat_map(|peer| &peer.report.connected_members);
-        connected.all(|&slot| occupants.iter().all(|member| member.slot != slot))
+        occupants.iter().all(|member| {
+            let mut peers = status.arrays[member.array].members.iter();
+            peers.all(|peer| !peer.report.connected_members.contains(&member.slot))
+        })
     });
     let move_host = |name| cluster.run(&["move", "--from", name, "--dead"]);
     assert_refusal(move_host("h6"), "move --from h4 --dead");
@@ -292,9 +294,9 @@ fn check_move_of_blocked_slots(target_arguments: &[&str]) {
 
 #[test]
 fn a_drain_does_not_count_its_stopped_members_on_a_silent_host() {
+    let deployment = TestDeployment::start(&["a", "b", "c", "d", "e", "f", "g", "h", "i"], "");
     let (cluster, mut hosts) =
-        start_with_spare_host(&["a", "b", "c", "d", "e", "f", "g", "h", "i", "a"], None);
-    assert_success(cluster.run(&["assign-standbys", "--standbys", "7"]));
+        deployment.create_volume(&["--arrays=1", "--standbys=6", "--grace-seconds=3600"]);
     let status = cluster.wait_until_healthy();
     let count_members =
         |name: &str| status.arrays[0].members.iter().filter(|member| member.host == name).count();

@@ -270,7 +270,8 @@ fn declare_dead_refuses_paused_members_on_the_source_host_of_a_move() {
     hosts[0].start();
     wait_until("the sessions of the paused members have ended", || {
         let status = cluster.get_status();
-        let mut connected_slots = status.iter_members().flat_map(|member| &member.report.connected_members);
+        let mut connected_slots =
+            status.arrays[0].members.iter().flat_map(|member| &member.report.connected_members);
         status.hosts[0].error.is_none() && connected_slots.all(|&slot| !slots.contains(&slot.into()))
     });
     assert_eq!(list_slots(&cluster, "h0"), [0; 0], "{output:?}");
