@@ -18,3 +18,5 @@ After a loss by reboots, [the command refuses](declare-dead-refuses-a-loss-by-re
 
 `declare_dead_lets_signers_attach_beside_a_lost_home_with_a_dead_host` failed before.
 `an_attach_succeeds_beside_a_lost_home_that_no_longer_shows_its_loss` shows the limit, and is expected to fail.
+
+**Closed in 0.4.0.** What remained open needed a [deleted mode](../deleted-modes.md), whose tests are deleted too.

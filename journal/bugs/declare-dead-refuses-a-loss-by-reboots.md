@@ -10,3 +10,5 @@
 A declaration lets blank enclaves replace such members before they have filled, so that rule would risk a loss to end a refusal.
 
 **Test.** `declare_dead_restores_a_loss_by_reboots_beside_a_dead_standby_host` is expected to fail.
+
+**Closed in 0.4.0.** What remained open needed a [deleted mode](../deleted-modes.md), whose tests are deleted too.

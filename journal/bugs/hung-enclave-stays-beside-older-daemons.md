@@ -14,3 +14,5 @@ An enclave that hangs across its daemon's restart stays too, so its slot does no
 **Workaround.** Upgrade the daemons.
 
 **Test.** `a_hung_successor_is_killed_beside_daemons_that_report_no_seals`, which is expected to fail.
+
+**Closed in 0.4.0.** What remained open needed a [deleted mode](../deleted-modes.md), whose tests are deleted too.

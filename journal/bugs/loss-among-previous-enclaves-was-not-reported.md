@@ -20,3 +20,5 @@ A new path from the host to the signer would not help either. The upgrade replac
 Upgrading the enclaves first avoids the case, but the changelog puts the hosts first: an old daemon's memory use during an upload can lose data, which is worse.
 
 **Test.** `status_reports_a_loss_among_enclaves_of_the_previous_release`, with a copy of the enclave binary in which the request has another name.
+
+**Closed in 0.4.0.** What remained open needed a [deleted mode](../deleted-modes.md), whose tests are deleted too.

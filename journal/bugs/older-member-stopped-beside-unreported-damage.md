@@ -29,3 +29,5 @@ An array of 0.1.0 offers no faster check:
 | A pass before each step | The first range of each pass is as old at its end. |
 
 The rule also cannot cover a step that is already in the layout, as an interrupted older command leaves it, or `move --dead`, whose members scrub nothing.
+
+**Closed in 0.4.0.** What remained open needed a [deleted mode](../deleted-modes.md), whose tests are deleted too.

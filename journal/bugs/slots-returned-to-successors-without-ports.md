@@ -25,3 +25,5 @@ Leaving it the port was considered: the successor would advertise another one, w
 `the_slot_of_a_hung_enclave_that_no_file_names_heals_without_a_standby` is expected to fail.
 
 **Tests.** `a_slot_returns_only_once_an_unidentified_enclave_has_freed_its_port`, `a_paused_candidate_is_killed_once_its_successor_votes`.
+
+**Closed in 0.4.0.** What remained open needed a [deleted mode](../deleted-modes.md), whose tests are deleted too.

@@ -481,11 +481,13 @@ fn a_build_that_no_voter_runs_replaces_one_joiner_per_array() {
     let output = cluster.run(&["upgrade", &sign_second_release(&cluster, &path), "--timeout-seconds", "1"]);
     cluster.get_status();
     let layout = cluster.cluster().get_layout();
-    assert_eq!(
-        layout.iter_members().filter(|(_, member)| member.certificate.release == 2).count(),
-        1,
-        "{output:?}"
-    );
+    for array in &layout.arrays {
+        assert_eq!(
+            array.members.iter().filter(|member| member.certificate.release == 2).count(),
+            1,
+            "{output:?}"
+        );
+    }
 }
 
 #[test]
@@ -564,7 +566,7 @@ fn a_build_that_runs_only_on_other_hosts_replaces_one_down_member_per_array() {
         cluster.get_status().iter_members().any(|member| member.release == 2 && member.is_voter())
     });
     let status = cluster.wait_until_healthy();
-    let members: Vec<_> = status.iter_members().filter(|member| member.host == "h5").collect();
+    let members: Vec<_> = status.arrays[0].members.iter().filter(|member| member.host == "h5").collect();
     assert_eq!(members.len(), 2);
     members.iter().for_each(|member| send_signal(member.pid.unwrap(), Signal::STOP));
     let output = cluster.run(&["upgrade", &binary, "--margin", "1", "--timeout-seconds", "1"]);
@@ -624,7 +626,7 @@ fn a_voter_that_a_probe_has_missed_waits_for_its_successor() {
 }
 
 #[test]
-fn a_host_that_keeps_an_unnamed_voter_asks_for_the_command_of_its_release() {
+fn a_host_that_keeps_an_unnamed_voter_asks_for_the_upgrade_again() {
     let (cluster, mut hosts) = start_with_spare_host(&["a", "b", "c", "d", "e", "f"], None);
     let path = hosts[0].directory().get_deployment_path();
     let text = std::fs::read_to_string(&path).unwrap();
@@ -644,7 +646,7 @@ fn a_host_that_keeps_an_unnamed_voter_asks_for_the_command_of_its_release() {
                 obstacle = get_obstacle().unwrap_or_default();
                 obstacle.contains("no command has named it")
             });
-            assert!(obstacle.contains("command of this host's release"), "{obstacle}");
+            assert!(obstacle.contains("run `upgrade` again"), "{obstacle}");
         }
     });
 }

@@ -201,9 +201,9 @@ fn recover_uses_the_enclaves_that_wait_on_standbys() {
 fn recover_destroys_nothing_if_too_few_slots_would_have_an_enclave() {
     let (cluster, mut hosts) = start_deployment(5, "--standbys=0");
     let pids = hide_hosts(&mut hosts[..2]);
-    assert_refusal(cluster.run(&["recover", "--all", "--yes"]), "add hosts");
+    assert_refusal(cluster.run(&["recover", "--all", "--yes", "--timeout-seconds=10"]), "add hosts");
     hosts[..2].iter_mut().for_each(TestHost::start);
-    assert_refusal(cluster.run(&["recover", "--all", "--yes"]), "runs it as process");
+    assert_refusal(cluster.run(&["recover", "--all", "--yes", "--timeout-seconds=10"]), "runs it as process");
     pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
     cluster.wait_until_healthy();
     assert_sectors(&cluster.attach(), HOME_SECTORS);

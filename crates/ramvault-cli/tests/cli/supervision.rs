@@ -7,6 +7,7 @@ mod fixture;
 mod hung_successors;
 mod leaving;
 mod listeners;
+mod older_enclaves;
 mod repair_budget;
 mod restarts;
 mod returning_hosts;

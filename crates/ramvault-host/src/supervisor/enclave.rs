@@ -311,7 +311,8 @@ impl Enclave {
         }
     }
 
-    pub(super) fn request_recovery(&self, order: &RecoverOrder) {
+    /// The log shows a refusal.
+    pub fn request_recovery(&self, order: &RecoverOrder) {
         self.send_request(&mut self.state.lock(), RequestKind::Other, &Request::Recover(order.clone()), &[]);
     }
 

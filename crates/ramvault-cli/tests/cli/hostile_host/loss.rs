@@ -6,7 +6,7 @@ use std::time::Duration;
 use ramvault::Error;
 use ramvault_harness::proxy::Parties;
 use ramvault_host::ArrayState;
-use ramvault_protocol::{MemberConfig, Role};
+use ramvault_protocol::{MemberConfig, RecoverOrder, Role};
 
 use super::fixture::{Fixture, HOME, assert_sectors, create_home_options, create_options, write_sectors};
 use crate::support::wait_until;
@@ -62,4 +62,31 @@ fn blank_enclaves_beside_paused_incumbents_are_no_loss() {
         fixture.redirect_slot(HOME, slot, Parties::ALL, incumbent);
     }
     assert_sectors(&fixture.attach(), 0..8, 1);
+}
+
+#[test]
+fn a_recover_order_that_the_host_delays_beyond_its_lifetime_seals_nothing() {
+    let fixture = Fixture::start(&create_options(256)).route_writes_to(HOME);
+    write_sectors(&fixture.attach(), 0..8, 1);
+    let _paused_processes = fixture.pause_members(HOME, &[0, 1, 2, 3]).unwrap();
+    let (voter, get_status) =
+        (fixture.get_enclave(HOME, 4).unwrap(), || fixture.get_status(HOME, 4).unwrap());
+    let create_order = || {
+        let status = get_status();
+        RecoverOrder {
+            array_id: status.array_id,
+            segment: status.member.record.segment,
+            dead_keys: status.member.record.iter_members().take(4).map(|(_, member)| member.key).collect(),
+            challenges: vec![(status.key, status.clock)],
+        }
+    };
+    let old_order = create_order();
+    std::thread::sleep(RecoverOrder::LIFETIME);
+    voter.request_recovery(&old_order);
+    std::thread::sleep(RecoverOrder::LIFETIME);
+    assert_eq!(get_status().member.record.segment, old_order.segment);
+    wait_until("a new order has sealed the array", || {
+        voter.request_recovery(&RecoverOrder { challenges: create_order().challenges, ..old_order.clone() });
+        get_status().member.record.majority_segment > old_order.segment
+    });
 }
