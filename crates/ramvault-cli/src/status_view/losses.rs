@@ -32,6 +32,6 @@ pub fn format_lost_sectors(status: &ClusterStatus) -> impl Iterator<Item = Strin
     status.arrays.iter().enumerate().filter_map(|(index, array)| {
         let members = array.members.iter().filter(|member| member.is_voter() && member.report.has_only_lost_sectors);
         let count = members.map(|member| member.report.damaged_count).max()?;
-        Some(format!("warning: array {index} cannot decode {count} of its sectors; each refuses reads until a signer restores or writes it"))
+        Some(format!("warning: array {index} cannot decode {count} of its sectors; each refuses reads until a signer restores or writes it. `ramvault list-lost` names them"))
     })
 }
