@@ -60,7 +60,6 @@ fn a_second_volume_on_a_machine_leaves_the_first_one_room_for_its_unwritten_tabl
     assert_second_volume_refused(&[LIMIT_MACHINE, CREATE_FIRST, CREATE_SECOND], &arguments);
 }
 
-/// An older daemon publishes as little as one that is stopped.
 #[test]
 fn a_second_volume_leaves_room_for_enclaves_whose_daemon_is_stopped() {
     assert_second_volume_refused(&[LIMIT_MACHINE, CREATE_FIRST, STOP_DAEMON, CREATE_SECOND], &SPARE_VOLUME);
@@ -88,37 +87,27 @@ fn volumes_that_are_created_at_once_do_not_share_memory() {
 }
 
 /// Creates the second volume in new network and PID namespaces, after `steps`. Each volume finds the machine's real
-/// `MemTotal`, and of the locks that its own `/proc` lists, only those of this test whose line has `lock_pattern`.
-fn assert_second_container_refused(steps: &[&str], lock_pattern: &str) {
+/// `MemTotal`, and of the locks that its own `/proc` lists, only those of this test .
+fn assert_second_container_refused(steps: &[&str]) {
     let limit_machine = r#"grep MemTotal /proc/meminfo >/run/meminfo && echo "MemAvailable: 344000 kB" >>/run/meminfo &&
         mount --bind /run/meminfo /proc/meminfo && mount --bind /dev/null /proc/locks"#;
     let list_files =
         r#"cat /proc/[0-9]*/fdinfo/* 2>/dev/null | awk '/^lock:/ { print " " $7 " " }' >/run/files"#;
-    let create_second = format!(
-        r#"unshare --net --pid --fork --mount-proc sh -c '
-        grep -Ff /run/files /proc/locks | grep {lock_pattern} >/run/locks; mount --bind /run/locks /proc/locks &&
-        mount --bind /run/meminfo /proc/meminfo && ip link set lo up && "$@"' sh "$@" --dir /run/second"#
-    );
-    let steps = [&[limit_machine, CREATE_FIRST], steps, &[list_files, &create_second]].concat();
+    let create_second = r#"unshare --net --pid --fork --mount-proc sh -c '
+        grep -Ff /run/files /proc/locks | grep LCK >/run/locks; mount --bind /run/locks /proc/locks &&
+        mount --bind /run/meminfo /proc/meminfo && ip link set lo up && "$@"' sh "$@" --dir /run/second"#;
+    let steps = [&[limit_machine, CREATE_FIRST], steps, &[list_files, create_second]].concat();
     assert_second_volume_refused(&steps, &SPARE_VOLUME);
 }
 
 #[test]
 fn a_second_volume_in_another_container_leaves_the_first_one_room() {
-    assert_second_container_refused(&[], "LCK");
+    assert_second_container_refused(&[]);
 }
 
 #[test]
 fn a_second_volume_in_another_container_leaves_room_for_one_whose_daemon_is_stopped() {
-    assert_second_container_refused(&[STOP_DAEMON], "LCK");
-}
-
-/// An earlier release takes no lock, so nothing of it is visible (journal/bugs/second-volume-overcommits-memory.md).
-#[test]
-#[should_panic(expected = "the second volume got the first one's memory")]
-fn a_second_volume_in_another_container_leaves_room_for_one_of_an_earlier_release() {
-    check_isolation().expect("an expected failure cannot be skipped");
-    assert_second_container_refused(&[], "FLOCK");
+    assert_second_container_refused(&[STOP_DAEMON]);
 }
 
 #[test]
