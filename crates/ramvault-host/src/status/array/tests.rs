@@ -158,10 +158,11 @@ fn blank_enclaves_are_no_loss_while_silent_hosts_may_have_healed_their_slots() {
     assert_eq!(derive_with_silent_hosts(&members, 11), ArrayState::Recoverable);
     members[4].report.is_sealed = true;
     assert_eq!(derive_with_silent_hosts(&members, 11), ArrayState::Unavailable);
-    // Three hosts cannot run ten voters.
-    members[..10].clone_from_slice(&create_members()[..10]);
+    // Three hosts can run a majority, and two cannot.
     members[..10].iter_mut().for_each(restart_blank);
-    assert_eq!(derive_with_silent_hosts(&members, 10), ArrayState::Lost);
+    assert_eq!(derive_with_silent_hosts(&members, 10), ArrayState::Unavailable);
+    restart_blank(&mut members[10]);
+    assert_eq!(derive_with_silent_hosts(&members, 11), ArrayState::Lost);
 }
 
 #[test]
