@@ -141,6 +141,22 @@ fn a_write_back_that_is_open_at_the_seal_of_its_home_frees_no_line() {
 }
 
 #[test]
+fn a_direct_write_that_is_open_at_the_seal_is_restored_without_a_read_cache() {
+    let config = VolumeConfig {
+        write_routing: WriteRouting::AlwaysDirect,
+        read_cache_sectors: 0,
+        ..VolumeConfig::default()
+    };
+    let mut world = World::new(64, 2, 16, config);
+    let signer = world.attach_signer();
+    world.write(signer, world.find_sectors(0)[0]);
+    world.run_confirmations(signer);
+    world.lose_all_bodies(signer, 0);
+    world.run_all_arrays(signer);
+    assert_eq!(world.verify_successor().1, []);
+}
+
+#[test]
 fn a_recovered_home_loses_only_the_data_that_no_line_and_no_memory_has() {
     let config = VolumeConfig {
         write_routing: WriteRouting::AlwaysDirect,
