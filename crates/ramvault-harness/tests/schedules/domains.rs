@@ -148,9 +148,16 @@ fn filled_successors_share_the_capacity_of_their_domain() {
     let slots = [0, 3, 6];
     let nodes = slots.map(|slot| start_enclave(&mut script, slot, 4, Some(PrefillKind::Successor)));
     script.run_for(SETTLING_TIME);
-    for member in slots.map(|slot| script.founders[slot]) {
-        script.request_handover(member, 0);
-    }
+    let members = slots.map(|slot| script.founders[slot]);
+    script.request_handover(members[0], 0);
+    script.wait_until("slot 0 is swapped", |cluster| cluster.get_record(0).swapped_slot.is_some());
+    let domains = &script.get_record(0).domains;
+    assert_eq!(domains.get_domain(Slot(0)), domains.get_domain(Slot(12)));
+    script.request_handover(members[1], 0);
+    script.wait_until_role(nodes[1], Role::Voter);
+    // The last incumbent still has its hold for the successor that it now refuses.
+    script.run_for(SETTLING_TIME / 8);
+    script.request_handover(members[2], 0);
     script.run_for(SETTLING_TIME);
     assert_eq!(count_voters(&script, nodes), 2);
 }
