@@ -245,6 +245,20 @@ fn a_confirmed_plan_does_not_give_up_later_members_of_its_slots() {
 }
 
 #[test]
+fn a_confirmed_plan_does_not_give_up_members_whose_hosts_have_returned() {
+    let (cluster, mut hosts) = start_deployment(7, "--standbys=0");
+    let pids = hide_hosts(&mut hosts[..2]);
+    let plan = cluster.cluster().plan_recovery(None).unwrap().0;
+    assert_eq!(plan.arrays.len(), 2);
+    hosts[..2].iter_mut().for_each(TestHost::start);
+    assert_refusal(cluster.run(&["recover", "--all", "--yes"]), "runs it as process");
+    let result = cluster.cluster().recover_arrays(&plan, OBSERVATION_TIME, &|_, _, _| ());
+    pids.iter().for_each(|&pid| send_signal(pid, Signal::CONT));
+    assert_sectors(&cluster.attach(), HOME_SECTORS);
+    assert!(format!("{:#}", result.unwrap_err()).contains("runs it as process"));
+}
+
+#[test]
 fn an_observed_exit_outlasts_a_restart_of_the_daemon() {
     let (cluster, mut hosts) = start_deployment(5, "--standbys=0");
     kill_slots(&cluster, HOME, 0..4);

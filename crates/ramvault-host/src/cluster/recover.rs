@@ -86,7 +86,7 @@ impl Cluster {
             progress("starting enclaves", 0, plan.targets.len() as u64);
             self.start_joiners(plan)?;
         }
-        let start = Instant::now();
+        let (start, mut obstacle) = (Instant::now(), String::new());
         loop {
             let status = self.get_status();
             let pending = Vec::from_iter(
@@ -97,7 +97,7 @@ impl Cluster {
             }
             ensure!(
                 start.elapsed() < timeout,
-                "arrays {pending:?} have too few voters after {timeout:?}; see `ramvault status`, and run the command again"
+                "arrays {pending:?} have too few voters after {timeout:?}{obstacle}; see `ramvault status`, and run the command again"
             );
             let percent =
                 plan.arrays.keys().map(|&index| compute_refill_percent(&status.arrays[index])).sum();
@@ -106,7 +106,8 @@ impl Cluster {
                 percent,
                 100 * plan.arrays.len() as u64,
             );
-            self.send_orders(plan, &status);
+            obstacle =
+                self.send_orders(plan, &status).err().map_or(String::new(), |error| format!(": {error:#}"));
             std::thread::sleep(POLL_INTERVAL);
         }
     }
@@ -167,11 +168,18 @@ impl Cluster {
     }
 
     /// One voter per array suffices, and the caller repeats this, so a host may fail.
-    fn send_orders(&self, plan: &RecoveryPlan, status: &ClusterStatus) {
+    /// An array gets no order while a host may run one of its `dead_members`. The error names such a member.
+    fn send_orders(&self, plan: &RecoveryPlan, status: &ClusterStatus) -> Result<()> {
         let clients = self.hosts.create_clients(|host| is_reachable(status, &host.name));
-        let arrays = BTreeSet::from_iter(
+        let mut arrays = BTreeSet::from_iter(
             plan.arrays.keys().copied().filter(|&index| status.arrays[index].state > ArrayState::Degraded),
         );
+        // A host may have returned since `plan` was made, because the confirmation has no time limit.
+        let (slot_answers, mut errors) = (self.collect_slot_answers(status)?, Vec::new());
+        arrays.retain(|&index| {
+            let result = check_dead_members(&plan.arrays[&index], &status.arrays[index], &slot_answers);
+            result.map_err(|error| errors.push(error)).is_ok()
+        });
         let request = ChangeRequest::GetVoterChallenges { arrays: arrays.clone() };
         let answers = query_hosts(clients.clone(), STATUS_TIMEOUT, move |client| {
             client.send_request::<Vec<VoterChallenge>>(Request::Change(request.clone()))
@@ -184,7 +192,17 @@ impl Cluster {
         query_hosts(clients, STATUS_TIMEOUT, move |client| {
             client.send_request::<()>(Request::Change(request.clone()))
         });
+        errors.pop().map_or(Ok(()), Err)
     }
+}
+
+/// Fails if a host may run a member that `recovery` would remove from the newest record.
+fn check_dead_members(recovery: &ArrayRecovery, array: &ArrayStatus, answers: &[SlotStatus]) -> Result<()> {
+    (recovery.dead_members.iter())
+        .filter(|dead| array.find_join_segment(dead.slot) == Some(dead.join_segment))
+        .map(|dead| &array.members[usize::from(dead.slot)])
+        .filter(|member| !member.holds_slot())
+        .try_for_each(|silent_member| check_no_enclave(silent_member, answers))
 }
 
 fn plan_array(
