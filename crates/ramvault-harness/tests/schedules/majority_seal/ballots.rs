@@ -96,6 +96,27 @@ fn a_successor_of_a_survivor_takes_its_slot_after_the_recovery() {
     check_recovery(script, Written(V1));
 }
 
+/// A candidate with shards sends no `Join`, and its swap needs a read quorum.
+#[test]
+#[should_panic(expected = "timeout waiting until the seal ends")]
+fn exits_that_only_candidates_know_permit_the_seal() {
+    for candidate_count in [1, 4] {
+        let mut script = start_cache_array();
+        let founders = script.founders.clone();
+        let successors =
+            Vec::from_iter((0..candidate_count).map(|slot| start_ready_successor(&mut script, slot)));
+        restart_members(&mut script, candidate_count..4);
+        for (&successor, &incumbent) in successors.iter().zip(&founders) {
+            script.kill(incumbent);
+            script.set_exited_members(successor, &[incumbent]);
+            script.set_dead_members(successor, &[incumbent], PrefillKind::Successor);
+        }
+        script.wait_until("the seal ends", has_majority_sealed);
+        restart_members(&mut script, 0..candidate_count);
+        check_recovery(script, Written(V1));
+    }
+}
+
 /// If the incumbent had exited, the old segment would have 6 voters, and no live member would know the next.
 #[test]
 fn a_swap_survives_the_exit_of_six_members_that_know_its_record() {
