@@ -110,7 +110,7 @@ impl Demo {
 
     fn verify_refusal(&self) -> Result<()> {
         let layout = self.local.cluster().get_layout();
-        let lost_count = layout.arrays[0].genesis.geometry.loss_tolerance() as u8 + 1;
+        let lost_count = layout.arrays[0].genesis.geometry.blocking_quorum() as u8;
         self.kill_enclaves(&Vec::from_iter(0..lost_count))?;
         let spinner = create_spinner("reading");
         match self.attach_volume(REFUSAL_TIMEOUT).and_then(|volume| Ok(volume.read(0).wait()?)) {

@@ -28,7 +28,7 @@ fn has_voted(host: &TestHost) -> bool {
 /// Returns while only the daemon of `hosts[index]` runs, with an empty log.
 fn boot_without_peers(hosts: &mut [TestHost], index: usize) {
     hosts.iter_mut().for_each(TestHost::kill_daemon);
-    fs::remove_file(hosts[index].directory().get_log_path(&hosts[index].name)).unwrap();
+    fs::write(hosts[index].directory().get_log_path(&hosts[index].name), "").unwrap();
     hosts[index].start();
 }
 
