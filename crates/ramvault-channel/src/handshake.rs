@@ -3,7 +3,7 @@
 //! A `Hello` can be replayed, so the listener must treat its session as unauthenticated, and send
 //! nothing in it, until a frame opens.
 
-use ramvault_protocol::{NodeKey, Slot};
+use ramvault_protocol::{NodeKey, Peer, Slot};
 use serde::{Deserialize, Serialize};
 use snow::HandshakeState;
 use zeroize::Zeroizing;
@@ -11,7 +11,7 @@ use zeroize::Zeroizing;
 use crate::frame::{PREAMBLE_BYTES, append_checksum, strip_checksum};
 use crate::noise::create_builder;
 use crate::policy::Proof;
-use crate::{ArrayPolicy, FrameKind, LocalNode, Opener, Preamble, Refusal, Sealer, Session};
+use crate::{ArrayPolicy, FrameKind, LocalNode, Opener, Preamble, Refusal, Sealer, Session, VersionRange};
 
 /// Two public keys and two tags.
 const NOISE_OVERHEAD_BYTES: usize = 96;
@@ -75,6 +75,7 @@ impl Initiator {
             return Err(Refusal::MalformedFrame.into());
         }
         let peer = policy.verify_proof(key, &introduction.proof)?;
+        check_version(node, policy, peer, version, VersionRange { min: version, max: version })?;
         let (sealer, opener) = split_keys(&mut self.noise);
         Ok(Session { peer, slot, version, application_data: introduction.application_data, sealer, opener })
     }
@@ -106,10 +107,7 @@ pub fn accept_hello(
         return Err(Refusal::MalformedFrame.into());
     }
     let peer = policy.verify_proof(key, &introduction.proof)?;
-    if !policy.admits_session(peer, version) {
-        let supported = crate::VersionRange { min: policy.min_member_version, ..node.versions };
-        return Err(Refusal::UnsupportedVersion { offered: preamble.versions, supported }.into());
-    }
+    check_version(node, policy, peer, version, preamble.versions)?;
     let mut welcome = vec![FrameKind::Welcome as u8];
     // Fails for a low-order ephemeral key.
     write_introduction(&mut noise, node, version, application_data, &mut welcome)
@@ -119,6 +117,21 @@ pub fn accept_hello(
         Session { peer, slot, version, application_data: introduction.application_data, sealer, opener },
         welcome,
     ))
+}
+
+/// Refuses a member whose session's `version` is below the minimum of `policy`, whichever side has dialed.
+fn check_version(
+    node: &LocalNode,
+    policy: &ArrayPolicy,
+    peer: Peer,
+    version: u16,
+    offered: VersionRange,
+) -> Result<(), Refusal> {
+    let supported = VersionRange { min: policy.min_member_version, ..node.versions };
+    policy
+        .admits_session(peer, version)
+        .then_some(())
+        .ok_or(Refusal::UnsupportedVersion { offered, supported })
 }
 
 fn write_introduction(
