@@ -6,7 +6,7 @@
 |---|---|
 | One binary for the process tests, and `cargo-nextest` | 1,462 tests in 277 s on 14 threads |
 | Each upgrade check in namespaces of its own | 159 s, the longest check, for 402 s of checks |
-| The stages side by side, with compilers under `nice` | 8 min 12 s from a fresh clone of `ef75b10`, where the packaging stage failed early |
+| The stages side by side, with compilers under `nice` | 7 min 55 s from a fresh clone of `fe4a3da`, with the tools installed |
 
 Each stage has its own target directory, because Cargo locks one, and a build would replace the binaries of running tests.
 The upgrade checks of `be016f3`, `8da3561` and `3f0c260` went with their protocols.

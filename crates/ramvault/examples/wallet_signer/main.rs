@@ -98,10 +98,13 @@ fn serve_requests(credential: &Credential, addresses: &Addresses) -> anyhow::Res
 
 /// Ends an idle process too. The volume proves each answer current, so an outage needs no timeout here.
 fn exit_when_fenced(volume: &Volume) {
+    /// Lets a request that is already queued start, so that its caller is told to retry.
+    const GRACE_PERIOD: Duration = Duration::from_secs(1);
     let fenced = volume.wait_fenced(Duration::MAX);
     std::thread::spawn(|| {
         let error = ramvault::block_on(fenced);
         if error != Error::Closed {
+            std::thread::sleep(GRACE_PERIOD);
             let _output = std::io::stdout().lock();
             writeln!(std::io::stderr(), "Error: {error}").ok();
             std::process::exit(1);
