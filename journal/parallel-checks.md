@@ -14,3 +14,5 @@ The upgrade checks of `be016f3`, `8da3561` and `3f0c260` went with their protoco
 Path remapping for Rust and C was enough for two builds of the enclave to have one hash, with different source, target and Cargo directories. Different machines were not compared.
 
 The demo still expected a refusal after 4 losses. Its test passed in the development build, and only the packaging stage's release build failed, because a read succeeded. It now kills 7.
+
+Isolated tests shared `/dev/shm`, and their fleets have the same paths, so concurrent tests shared a drain file. One test found its file missing. Each now mounts its own.

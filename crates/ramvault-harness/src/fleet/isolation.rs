@@ -9,8 +9,9 @@ use anyhow::{Context, Result, ensure};
 /// Set only for the program of [`create_isolated_command`] and its descendants.
 const ISOLATION_VARIABLE: &str = "RAMVAULT_ISOLATED";
 /// The shell stays process 1 and reaps orphans, such as the enclaves of a killed host.
-/// `ip netns` keeps its files in `/run`.
-const INIT_SCRIPT: &str = r#"mount -t tmpfs tmpfs /run && ip link set lo up && "$@"; exit"#;
+/// `ip netns` keeps its files in `/run`, and hosts keep their drains in `/dev/shm`.
+const INIT_SCRIPT: &str =
+    r#"mount -t tmpfs tmpfs /run && mount -t tmpfs tmpfs /dev/shm && ip link set lo up && "$@"; exit"#;
 
 /// Returns a command that runs `program` in new namespaces, with a loopback interface and an empty `/run`.
 pub fn create_isolated_command(program: impl AsRef<OsStr>) -> Command {
