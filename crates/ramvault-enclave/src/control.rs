@@ -2,7 +2,7 @@
 //!
 //! The enclave's standard input is a Unix stream socket. The host writes one JSON request per line and
 //! gets one response for each, in order. A refused request changes nothing. The enclave exits when the
-//! socket closes, unless it has an array and [`Request::Supervise`] has named a socket for later hosts.
+//! socket closes, unless it has an assigned member and [`Request::Supervise`] has named a socket for later hosts.
 //! JSON lets a host and an enclave of adjacent releases ignore each other's new fields.
 
 mod client;
@@ -28,8 +28,14 @@ pub use crate::survey::{PeerAnswer, PeerView};
 pub const MAX_LINE_BYTES: usize = 128 * 1024;
 /// The largest [`Assignment::polling_time`].
 pub const MAX_POLLING_TIME: Duration = Duration::from_secs(1);
-/// An assigned enclave answers this many queued requests before its member runs again.
-pub const MAX_BATCH_REQUESTS: usize = 128;
+/// The most members of one enclave, including those without an assignment and those that are being wiped.
+pub const MAX_MEMBERS: usize = 256;
+/// The length of [`MemberList::ended`].
+pub const MAX_ENDED_MEMBERS: usize = 128;
+/// A successor listens at its spare and at its primary address.
+pub const MAX_LISTENERS: usize = 2;
+/// An enclave answers this many queued requests before a member that may join runs again.
+pub const MAX_BATCH_REQUESTS: usize = 4 * MAX_MEMBERS;
 
 /// A request from the host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,20 +48,55 @@ pub enum Request {
         #[serde(default)]
         domain: Option<DomainId>,
     },
-    /// Answered with [`Response::BootKey`].
-    GetBootKey,
-    /// Binds the listener; TCP port 0 picks a port. Answered with [`Response::Listening`].
-    /// Connections wait in the backlog until `Assign`.
+    /// Binds a listener; TCP port 0 picks a port. Answered with [`Response::Listening`].
     Listen(Address),
-    /// Makes the enclave a founder or a joiner of one array, once in its life. It requires `Listen`.
+    /// Closes one of two listeners. Its sessions stay.
+    CloseListener(Address),
+    /// Makes all present members advertise this address.
+    Advertise(Address),
+    /// Gives or renews the evidence that covers [`MemberList::enclave_key`].
+    Attest(Evidence),
+    /// Answered with [`Response::Members`].
+    ListMembers,
+    /// Like `ListMembers`. The connection then also gets a [`Response::MemberEnded`] for each member that ends.
+    WatchMembers,
+    /// Generates a key for one [`MemberRequest::Assign`]. Answered with [`Response::MemberKey`].
+    CreateMember,
+    /// A request for the member whose key is `key`.
+    ForMember { key: NodeKey, request: MemberRequest },
+    /// Stops a member in any role, and starts to wipe it. An unknown key is no error.
+    EndMember(NodeKey),
+    /// Makes an enclave exit that has no assigned member.
+    Exit,
+    /// Makes the enclave exit whatever its members are, but only if it finds this queued behind a `GetStatus` or a
+    /// `ListMembers`. A member that continued after that answer may have joined since the host decided.
+    Abort,
+    /// The `CreateMember` of release 0.3.0, whose enclaves have one member: the boot member. Each call returns the
+    /// same key, as [`Response::BootKey`]. The enclave exits when that member ends, unless another one is assigned.
+    GetBootKey,
+    /// A request for the boot member, which release 0.3.0 sends and expects without a wrapper.
+    #[serde(untagged)]
+    ForBootMember(MemberRequest),
+}
+
+impl From<MemberRequest> for Request {
+    fn from(request: MemberRequest) -> Self {
+        Self::ForBootMember(request)
+    }
+}
+
+/// A request for one member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MemberRequest {
+    /// Makes the member a founder or a joiner of one array, once in its life. It requires [`Request::Listen`].
     Assign(Box<Assignment>),
-    /// Tells the enclave where a slot has moved.
+    /// Tells the member where a slot has moved.
     SetAddress { slot: Slot, address: Address },
     /// Answered with [`Response::Status`].
     GetStatus,
     /// Makes the member propose a record with a higher `min_release`. The status shows the outcome.
     RaiseMinRelease(MinReleaseOrder),
-    /// Asks the member to wipe itself and exit, if the array can then lose the slots `companions` and
+    /// Asks the member to wipe itself and end, if the array can then lose the slots `companions` and
     /// `margin` more members. The request expires after 3 s. The status shows a refusal.
     Leave { margin: u8, companions: SlotSet },
     /// Like `Leave`, but the member stays until a successor is ready to take its slot.
@@ -73,18 +114,16 @@ pub enum Request {
     SurveyPeers(SlotSet),
     /// Limits a joiner's open ranges for 3 s; at 0 it requests none. Answered with [`Response::Status`].
     LimitRefill { range_count: u32 },
-    /// Makes the enclave exit in any role, but only if it finds this queued behind a `GetStatus`. An enclave that
-    /// has answered that and continued may have joined since the host decided, and ignores it.
-    Abort,
 }
 
-/// Everything that an enclave needs to serve one slot.
+/// Everything that a member needs to serve one slot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub genesis: Genesis,
     pub slot: Slot,
-    /// Covers this enclave's boot key.
-    pub evidence: Evidence,
+    /// Covers the member's key, for the handshake of protocol version 5.
+    #[serde(default)]
+    pub evidence: Option<Evidence>,
     /// The advertised addresses, by slot. The entry at `slot` is what this enclave advertises; without
     /// one it advertises its listen address.
     pub addresses: Vec<Option<Address>>,
@@ -105,7 +144,7 @@ pub struct Assignment {
     /// This enclave replaces such a member only while the array can lose this many more.
     #[serde(default)]
     pub incumbent_margin: u8,
-    /// Has the effect of [`Request::LimitRefill`] before the enclave can join.
+    /// Has the effect of [`MemberRequest::LimitRefill`] before the enclave can join.
     #[serde(default)]
     pub refill_limit: Option<u32>,
     /// Makes a blank enclave fill its table before it replaces the slot's member. With `incumbent_join_segment`,
@@ -131,7 +170,7 @@ impl Assignment {
         Self {
             genesis,
             slot,
-            evidence,
+            evidence: Some(evidence),
             addresses,
             member_config: MemberConfig::default(),
             polling_time: Duration::ZERO,
@@ -155,9 +194,50 @@ pub enum Response {
     Listening(Address),
     Status(Box<EnclaveStatus>),
     Refused(RequestError),
+    MemberKey(NodeKey),
+    Members(MemberList),
+    /// Answers no request. See [`Request::WatchMembers`].
+    MemberEnded(EndedMember),
 }
 
-/// The state of an assigned enclave.
+/// What an enclave serves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberList {
+    /// The key that the platform attests. It is never a member's.
+    pub enclave_key: NodeKey,
+    pub listen_addresses: Vec<Address>,
+    /// Every member that has not been wiped yet.
+    pub members: Vec<MemberEntry>,
+    /// The last [`MAX_ENDED_MEMBERS`], oldest first.
+    pub ended: Vec<EndedMember>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberEntry {
+    pub key: NodeKey,
+    /// Absent before the assignment.
+    pub array: Option<(ArrayId, Slot)>,
+}
+
+/// A member that has been wiped. Its key can never be used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EndedMember {
+    pub key: NodeKey,
+    pub array: Option<(ArrayId, Slot)>,
+    pub cause: EndCause,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EndCause {
+    /// It left, or a record replaced it.
+    Retired,
+    /// The host sent [`Request::EndMember`].
+    Requested,
+    /// Its code panicked. The log has the message.
+    Panicked,
+}
+
+/// The state of an assigned member.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EnclaveStatus {
     pub key: NodeKey,
@@ -230,13 +310,23 @@ pub enum RequestError {
     Malformed { cause: String },
     #[error("cannot listen at {address}: {cause}")]
     CannotListen { address: Address, cause: String },
-    #[error("the enclave already listens at {address}")]
+    #[error("the enclave already has {MAX_LISTENERS} listeners, the last at {address}")]
     AlreadyListening { address: Address },
+    #[error("cannot close the listener at {address}: it does not exist, or is the enclave's only one")]
+    CannotCloseListener { address: Address },
+    #[error("the enclave already has {MAX_MEMBERS} members")]
+    TooManyMembers,
+    #[error("the enclave has no member {key}: it has ended, or was never created")]
+    UnknownMember { key: NodeKey },
+    #[error("the enclave's member {key} already serves slot {slot} of array {array_id}")]
+    ArrayAlreadyServed { key: NodeKey, array_id: ArrayId, slot: Slot },
+    #[error("the enclave still has {member_count} assigned members")]
+    NotEmpty { member_count: usize },
     #[error("the enclave has no listener: send Listen before Assign")]
     NotListening,
-    #[error("the enclave already serves slot {slot} of array {array_id}, and takes one array in its life")]
+    #[error("the member already serves slot {slot} of array {array_id}, and takes one array in its life")]
     AlreadyAssigned { array_id: ArrayId, slot: Slot },
-    #[error("the enclave has no array: send Assign first")]
+    #[error("the member has no array: send Assign first")]
     NotAssigned,
     #[error("invalid assignment: {cause}")]
     InvalidAssignment { cause: String },

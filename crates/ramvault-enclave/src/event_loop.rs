@@ -11,7 +11,7 @@ use ramvault_protocol::{DomainId, NodeKey, Timestamp};
 use ramvault_transport::{Address, Listener};
 
 use crate::control::server::{CONTROL_TOKEN, ControlServer, ControlState};
-use crate::control::{Assignment, MAX_BATCH_REQUESTS, Request, RequestError, Response};
+use crate::control::{Assignment, MAX_BATCH_REQUESTS, MemberRequest, Request, RequestError, Response};
 use crate::service::{PreparedMember, Service};
 
 const MAX_EVENTS: usize = 64;
@@ -112,7 +112,7 @@ impl Enclave {
         // A request takes one step, and at most one more to read it.
         for _ in 0..2 * MAX_BATCH_REQUESTS {
             let state = control.serve_request(registry, is_assigned, |request| {
-                has_status_request |= matches!(request, Request::GetStatus);
+                has_status_request |= matches!(request, Request::ForBootMember(MemberRequest::GetStatus));
                 is_aborted |= has_status_request && matches!(request, Request::Abort);
                 self.handle_request(now, request)
             });
@@ -141,40 +141,51 @@ impl Enclave {
             (Request::Abort, _) => Ok(Response::Done),
             (Request::GetBootKey, _) => Ok(Response::BootKey(self.key)),
             (Request::Listen(address), None) => self.bind_listener(address),
-            (Request::Assign(assignment), None) => self.start_service(now, *assignment),
-            (Request::Listen(_) | Request::Assign(_), Some(service)) => {
+            (Request::ForBootMember(request), _) => self.handle_member_request(now, request),
+            (request, _) => Err(RequestError::Malformed { cause: format!("{request:?} is not supported") }),
+        }
+    }
+
+    fn handle_member_request(
+        &mut self,
+        now: Timestamp,
+        request: MemberRequest,
+    ) -> Result<Response, RequestError> {
+        match (request, &mut self.service) {
+            (MemberRequest::Assign(assignment), None) => self.start_service(now, *assignment),
+            (MemberRequest::Assign(_), Some(service)) => {
                 Err(RequestError::AlreadyAssigned { array_id: service.array_id, slot: service.slot })
             }
             (_, None) => Err(RequestError::NotAssigned),
-            (Request::GetStatus, Some(service)) => {
+            (MemberRequest::GetStatus, Some(service)) => {
                 Ok(Response::Status(Box::new(service.get_status(now, self.wakeup_count))))
             }
-            (Request::SetAddress { slot, address }, Some(service)) => {
+            (MemberRequest::SetAddress { slot, address }, Some(service)) => {
                 service.set_address(slot, address).map(|()| Response::Done)
             }
-            (Request::RaiseMinRelease(order), Some(service)) => {
+            (MemberRequest::RaiseMinRelease(order), Some(service)) => {
                 service.raise_min_release(now, &order).map(|()| Response::Done)
             }
-            (Request::SurveyPeers(slots), Some(service)) => {
+            (MemberRequest::SurveyPeers(slots), Some(service)) => {
                 service.survey_peers(now, slots);
                 Ok(Response::Done)
             }
-            (Request::LimitRefill { range_count }, Some(service)) => {
+            (MemberRequest::LimitRefill { range_count }, Some(service)) => {
                 service.limit_refill(now, range_count);
                 Ok(Response::Status(Box::new(service.get_status(now, self.wakeup_count))))
             }
-            (Request::SetDeadMembers { keys, exited_keys, prefill }, Some(service)) => {
+            (MemberRequest::SetDeadMembers { keys, exited_keys, prefill }, Some(service)) => {
                 service.set_dead_members(now, keys, exited_keys, prefill);
                 Ok(Response::Done)
             }
-            (Request::Recover(order), Some(service)) => {
+            (MemberRequest::Recover(order), Some(service)) => {
                 service.request_recovery(now, &order).map(|()| Response::Done)
             }
-            (Request::HandOver { margin }, Some(service)) => {
+            (MemberRequest::HandOver { margin }, Some(service)) => {
                 service.request_handover(now, margin);
                 Ok(Response::Done)
             }
-            (Request::Leave { margin, companions }, Some(service)) => {
+            (MemberRequest::Leave { margin, companions }, Some(service)) => {
                 service.request_leave(now, margin, companions);
                 Ok(Response::Done)
             }

@@ -47,9 +47,10 @@ impl PreparedMember {
         if *polling_time > MAX_POLLING_TIME {
             return Err(create_error(format!("polling_time {polling_time:?} exceeds {MAX_POLLING_TIME:?}")));
         }
+        let evidence = assignment.evidence.as_ref().ok_or_else(|| create_error("no evidence".to_owned()))?;
         let identity =
             EvidenceVerifier::simulated(genesis.platform_key, genesis.release_key, genesis.min_release)
-                .verify_evidence(key, &assignment.evidence)
+                .verify_evidence(key, evidence)
                 .map_err(RequestError::InvalidEvidence)?;
         let plan = MemoryPlan::new(genesis.geometry, genesis.sector_count, &assignment.member_config);
         let table = map_table(plan.table_bytes, plan.counter_bytes, assignment.table_budget_bytes)?;
@@ -134,7 +135,11 @@ impl Service {
         let table_bytes = plan.table_bytes;
         tracing::info!(%array_id, %slot, ?role, release = identity.release, table_bytes, %advertised_address, "assigned");
         let mut endpoint = Endpoint::new(EndpointSetup {
-            node: Arc::new(LocalNode::member(boot_key, slot, evidence)),
+            node: Arc::new(LocalNode::member(
+                boot_key,
+                slot,
+                evidence.ok_or(std::io::ErrorKind::InvalidInput)?,
+            )),
             genesis: &genesis,
             addresses,
             listener: Some((listener, advertised_address)),

@@ -14,8 +14,8 @@ use ramvault_channel::testing::{FOUNDER_RELEASE, TestKeys};
 use ramvault_channel::{Measurement, Refusal};
 use ramvault_codec::Geometry;
 use ramvault_enclave::control::{
-    Assignment, ControlClient, ControlError, EnclaveStatus, MAX_LINE_BYTES, MemoryLock, Request,
-    RequestError, Response,
+    Assignment, ControlClient, ControlError, EnclaveStatus, MAX_LINE_BYTES, MemberRequest, MemoryLock,
+    Request, RequestError, Response,
 };
 use ramvault_protocol::{Role, Slot};
 
@@ -29,8 +29,8 @@ impl Enclave {
         self.control.get_status(CONTROL_TIMEOUT).unwrap()
     }
 
-    fn expect_refusal(&mut self, request: Request) -> RequestError {
-        match self.control.call(&request, CONTROL_TIMEOUT) {
+    fn expect_refusal(&mut self, request: MemberRequest) -> RequestError {
+        match self.control.call(&request.into(), CONTROL_TIMEOUT) {
             Err(ControlError::Refused(error)) => error,
             result => panic!("expected a refusal, got {result:?}"),
         }
@@ -88,10 +88,10 @@ fn a_refused_assignment_changes_nothing() {
     let mut assign_modified = |modify: &dyn Fn(&mut Assignment)| {
         let mut assignment = valid.clone();
         modify(&mut assignment);
-        array.enclaves[0].expect_refusal(Request::Assign(Box::new(assignment)))
+        array.enclaves[0].expect_refusal(MemberRequest::Assign(Box::new(assignment)))
     };
     assert_eq!(
-        assign_modified(&|assignment| assignment.evidence.quote = quote.clone()),
+        assign_modified(&|assignment| assignment.evidence.as_mut().unwrap().quote = quote.clone()),
         RequestError::InvalidEvidence(Refusal::UnsignedBinary { measurement })
     );
     assert_eq!(
@@ -114,12 +114,12 @@ fn a_refused_assignment_changes_nothing() {
         let error = assign_modified(modify);
         assert!(matches!(error, RequestError::InvalidAssignment { .. }), "{error}");
     }
-    assert_eq!(array.enclaves[0].expect_refusal(Request::GetStatus), RequestError::NotAssigned);
+    assert_eq!(array.enclaves[0].expect_refusal(MemberRequest::GetStatus), RequestError::NotAssigned);
 
     array.assign_slot(0);
     assert_eq!(array.enclaves[0].get_status().member.role, Role::Voter);
     let expected = RequestError::AlreadyAssigned { array_id: array.genesis.compute_id(), slot: Slot(0) };
-    assert_eq!(array.enclaves[0].expect_refusal(Request::Assign(Box::new(valid))), expected);
+    assert_eq!(array.enclaves[0].expect_refusal(MemberRequest::Assign(Box::new(valid))), expected);
 }
 
 #[test]
@@ -128,10 +128,10 @@ fn refuses_orders_from_another_release_key_and_unknown_slots() {
     let enclave = &mut array.enclaves[0];
     let order = TestKeys::generate().release_key.sign_min_release(2);
     assert_eq!(
-        enclave.expect_refusal(Request::RaiseMinRelease(order)),
+        enclave.expect_refusal(MemberRequest::RaiseMinRelease(order)),
         RequestError::UnsignedOrder { min_release: 2 }
     );
-    let request = Request::SetAddress { slot: Slot(5), address: enclave.address.clone() };
+    let request = MemberRequest::SetAddress { slot: Slot(5), address: enclave.address.clone() };
     assert_eq!(
         enclave.expect_refusal(request),
         RequestError::SlotOutOfRange { slot: Slot(5), slot_count: 5 }

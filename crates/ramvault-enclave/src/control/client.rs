@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use ramvault_protocol::NodeKey;
 use ramvault_transport::Address;
 
-use super::{Assignment, EnclaveStatus, MAX_LINE_BYTES, Request, RequestError, Response};
+use super::{
+    Assignment, EnclaveStatus, MAX_LINE_BYTES, MemberList, MemberRequest, Request, RequestError, Response,
+};
 
 /// Why a request has no successful response.
 #[derive(Debug, thiserror::Error)]
@@ -69,7 +71,7 @@ impl ControlClient {
     /// timed out, this first waits until `deadline` for that response, and discards it.
     pub fn send_request(&mut self, request: &Request, deadline: Instant) -> Result<(), ControlError> {
         if self.is_response_pending {
-            self.read_line(deadline)?;
+            self.read_response(deadline)?.ok();
         }
         let mut line = serde_json::to_vec(request).map_err(io::Error::from)?;
         line.push(b'\n');
@@ -81,10 +83,21 @@ impl ControlClient {
 
     /// The second half of [`call`](Self::call). It returns a waiting response even after `deadline`.
     pub fn receive_response(&mut self, deadline: Instant) -> Result<Response, ControlError> {
-        match serde_json::from_slice(&self.read_line(deadline)?) {
+        match self.read_response(deadline)? {
             Ok(Response::Refused(error)) => Err(error.into()),
             Ok(response) => Ok(response),
             Err(error) => Err(ControlError::InvalidResponse(error.to_string())),
+        }
+    }
+
+    /// Skips each [`Response::MemberEnded`].
+    fn read_response(&mut self, deadline: Instant) -> Result<serde_json::Result<Response>, ControlError> {
+        loop {
+            let response = serde_json::from_slice(&self.read_line(deadline)?);
+            if !matches!(response, Ok(Response::MemberEnded(_))) {
+                self.is_response_pending = false;
+                return Ok(response);
+            }
         }
     }
 
@@ -97,7 +110,6 @@ impl ControlClient {
         let limit = MAX_LINE_BYTES - self.partial_line.len();
         (&mut self.reader).take(limit as u64).read_until(b'\n', &mut self.partial_line)?;
         if self.partial_line.ends_with(b"\n") {
-            self.is_response_pending = false;
             Ok(std::mem::take(&mut self.partial_line))
         } else if self.partial_line.len() == MAX_LINE_BYTES {
             Err(ControlError::InvalidResponse(format!("line exceeds {MAX_LINE_BYTES} bytes")))
@@ -106,7 +118,7 @@ impl ControlClient {
         }
     }
 
-    /// Returns the key that the platform must attest.
+    /// Sends [`Request::GetBootKey`].
     pub fn get_boot_key(&mut self, timeout: Duration) -> Result<NodeKey, ControlError> {
         match self.call(&Request::GetBootKey, timeout)? {
             Response::BootKey(key) => Ok(key),
@@ -122,17 +134,56 @@ impl ControlClient {
         }
     }
 
-    /// Sends [`Request::Assign`].
-    pub fn assign(&mut self, assignment: Assignment, timeout: Duration) -> Result<(), ControlError> {
-        self.call(&Request::Assign(Box::new(assignment)), timeout).map(drop)
-    }
-
-    /// Sends [`Request::GetStatus`].
-    pub fn get_status(&mut self, timeout: Duration) -> Result<EnclaveStatus, ControlError> {
-        match self.call(&Request::GetStatus, timeout)? {
-            Response::Status(status) => Ok(*status),
+    /// Sends [`Request::ListMembers`].
+    pub fn list_members(&mut self, timeout: Duration) -> Result<MemberList, ControlError> {
+        match self.call(&Request::ListMembers, timeout)? {
+            Response::Members(list) => Ok(list),
             response => Err(reject_response(&response)),
         }
+    }
+
+    /// Sends [`Request::CreateMember`].
+    pub fn create_member(&mut self, timeout: Duration) -> Result<NodeKey, ControlError> {
+        match self.call(&Request::CreateMember, timeout)? {
+            Response::MemberKey(key) => Ok(key),
+            response => Err(reject_response(&response)),
+        }
+    }
+
+    /// Sends [`Request::ForMember`].
+    pub fn call_member(
+        &mut self,
+        key: NodeKey,
+        request: MemberRequest,
+        timeout: Duration,
+    ) -> Result<Response, ControlError> {
+        self.call(&Request::ForMember { key, request }, timeout)
+    }
+
+    /// Sends [`MemberRequest::GetStatus`] to the member `key`.
+    pub fn get_member_status(
+        &mut self,
+        key: NodeKey,
+        timeout: Duration,
+    ) -> Result<EnclaveStatus, ControlError> {
+        extract_status(self.call_member(key, MemberRequest::GetStatus, timeout)?)
+    }
+
+    /// Sends [`MemberRequest::Assign`] to the boot member.
+    pub fn assign(&mut self, assignment: Assignment, timeout: Duration) -> Result<(), ControlError> {
+        self.call(&MemberRequest::Assign(Box::new(assignment)).into(), timeout).map(drop)
+    }
+
+    /// Sends [`MemberRequest::GetStatus`] to the boot member.
+    pub fn get_status(&mut self, timeout: Duration) -> Result<EnclaveStatus, ControlError> {
+        extract_status(self.call(&MemberRequest::GetStatus.into(), timeout)?)
+    }
+}
+
+fn extract_status(response: Response) -> Result<EnclaveStatus, ControlError> {
+    match response {
+        Response::Status(status) => Ok(*status),
+        response => Err(reject_response(&response)),
     }
 }
 

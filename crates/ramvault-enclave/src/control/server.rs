@@ -10,7 +10,7 @@ use mio::{Interest, Registry, Token};
 use ramvault_protocol::ArrayId;
 
 use super::connection::Connection;
-use super::{Request, RequestError, Response};
+use super::{MemberRequest, Request, RequestError, Response};
 
 pub(crate) const CONTROL_TOKEN: Token = Token(usize::MAX);
 /// Further connections are closed at once. A host needs one.
@@ -57,7 +57,7 @@ impl ControlServer {
                     self.listener = Some(bind_listener(name, registry)?);
                     handle_request(request)
                 }
-                Request::Assign(ref assignment) => {
+                Request::ForBootMember(MemberRequest::Assign(ref assignment)) => {
                     let array_id = assignment.genesis.compute_id();
                     let response = handle_request(request)?;
                     is_assigned = true;

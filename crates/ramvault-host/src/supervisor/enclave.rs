@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use parking_lot::{Condvar, Mutex};
 use ramvault_channel::{Evidence, MinReleaseOrder, ReleaseCertificate};
-use ramvault_enclave::control::{Assignment, EnclaveStatus, Request};
+use ramvault_enclave::control::{Assignment, EnclaveStatus, MemberRequest, Request};
 use ramvault_protocol::{ArrayId, DomainId, NodeKey, PrefillKind, RecoverOrder, Role, Slot, SlotSet};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 
@@ -90,7 +90,7 @@ struct State {
     is_founder: bool,
     /// Whether this host process started it beside an incumbent.
     is_successor: bool,
-    leave_request: Option<Request>,
+    leave_request: Option<MemberRequest>,
     /// Why the enclave could not start serving.
     refusal: Option<String>,
     status: Option<(Instant, Box<EnclaveStatus>)>,
@@ -294,14 +294,14 @@ impl Enclave {
         {
             let DeadMembers { keys, exited_keys } = members.clone();
             let request =
-                Request::SetDeadMembers { keys, exited_keys, prefill: self.get_prefill_kind(array) };
+                MemberRequest::SetDeadMembers { keys, exited_keys, prefill: self.get_prefill_kind(array) };
             state.dead_members =
                 self.send_request(&mut state, RequestKind::Other, &request, &[]).then_some(members);
         }
         state.sent_addresses.resize(array.members.len(), None);
         for (index, member) in array.members.iter().enumerate() {
             if state.sent_addresses[index] != Some(member.address) {
-                let request = Request::SetAddress {
+                let request = MemberRequest::SetAddress {
                     slot: Slot(index as u8),
                     address: self.get_dial_address(array, index).into(),
                 };
@@ -313,7 +313,12 @@ impl Enclave {
 
     /// The log shows a refusal.
     pub fn request_recovery(&self, order: &RecoverOrder) {
-        self.send_request(&mut self.state.lock(), RequestKind::Other, &Request::Recover(order.clone()), &[]);
+        self.send_request(
+            &mut self.state.lock(),
+            RequestKind::Other,
+            &MemberRequest::Recover(order.clone()),
+            &[],
+        );
     }
 
     /// Makes the enclave exit, unless it votes by then.
@@ -345,23 +350,28 @@ impl Enclave {
         let pending_count = state.pending_requests.iter().filter(|&&kind| kind == RequestKind::Limit).count();
         state.refill_limit = Some(range_count);
         if state.is_assignment_sent && pending_count < MAX_PENDING_LIMITS {
-            self.send_request(&mut state, RequestKind::Limit, &Request::LimitRefill { range_count }, &[]);
+            self.send_request(
+                &mut state,
+                RequestKind::Limit,
+                &MemberRequest::LimitRefill { range_count },
+                &[],
+            );
         }
     }
 
     pub(super) fn raise_min_release(&self, order: &MinReleaseOrder) {
-        let request = Request::RaiseMinRelease(order.clone());
+        let request = MemberRequest::RaiseMinRelease(order.clone());
         self.send_request(&mut self.state.lock(), RequestKind::Other, &request, &[]);
     }
 
     /// Returns whether the request was sent.
     pub(crate) fn survey_peers(&self, slots: SlotSet) -> bool {
-        self.send_request(&mut self.state.lock(), RequestKind::Other, &Request::SurveyPeers(slots), &[])
+        self.send_request(&mut self.state.lock(), RequestKind::Other, &MemberRequest::SurveyPeers(slots), &[])
     }
 
     /// Sends `request` once, right after the enclave's next status. A paused enclave would otherwise find it
     /// long after a later call has cancelled it with `None`.
-    pub(super) fn set_leave_request(&self, request: Option<Request>) {
+    pub(super) fn set_leave_request(&self, request: Option<MemberRequest>) {
         let mut state = self.state.lock();
         state.leave_request = request;
         if state.leave_request.is_some() {
@@ -389,7 +399,7 @@ impl Enclave {
     fn send_status_request(&self, state: &mut State) {
         if state.is_assignment_sent && !state.pending_requests.contains(&RequestKind::Status) {
             state.status_requested_at.get_or_insert_with(Instant::now);
-            self.send_request(state, RequestKind::Status, &Request::GetStatus, &[]);
+            self.send_request(state, RequestKind::Status, &MemberRequest::GetStatus, &[]);
         }
     }
 
@@ -415,7 +425,7 @@ impl Enclave {
         &self,
         state: &mut State,
         kind: RequestKind,
-        request: &Request,
+        request: &impl serde::Serialize,
         descriptors: &[BorrowedFd],
     ) -> bool {
         let mut line = serde_json::to_vec(request).expect("a request has no map with non-string keys");
@@ -488,7 +498,7 @@ impl Enclave {
         };
         state.sent_addresses = array.members.iter().map(|member| Some(member.address)).collect();
         state.published_array_id = Some(array.genesis.compute_id());
-        let request = Request::Assign(Box::new(assignment));
+        let request = MemberRequest::Assign(Box::new(assignment));
         state.is_assignment_sent = self.send_request(state, RequestKind::Boot, &request, &[]);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use ramvault_enclave::control::{ControlClient, EnclaveStatus, Request, Response};
+use ramvault_enclave::control::{ControlClient, EnclaveStatus, MemberRequest, Response};
 use ramvault_protocol::{ArrayId, Epoch};
 
 use super::discovery::FoundEnclave;
@@ -93,7 +93,7 @@ fn query_enclaves(names: &SocketNames, skipped_names: &BTreeSet<String>) -> Resu
         for found in found_enclaves.by_ref().take(MAX_OPEN_QUERIES) {
             let FoundEnclave { socket_name, label, process, socket, .. } = found?;
             let mut client = ControlClient::new(socket);
-            let client = client.send_request(&Request::GetStatus, deadline).map(|()| client);
+            let client = client.send_request(&MemberRequest::GetStatus.into(), deadline).map(|()| client);
             queries.push((
                 client,
                 OrphanedEnclave { id: label.id, port: label.port, status: None, socket_name, process },

@@ -3,7 +3,7 @@
 //! A voter gives up its slot without a successor only for a drain, or if a command has named its occupancy in
 //! the layout. A layout that merely omits it or describes another enclave may be old or wrong.
 
-use ramvault_enclave::control::Request;
+use ramvault_enclave::control::MemberRequest;
 use ramvault_protocol::{ArrayId, PrefillKind, Role, Slot, SlotSet};
 
 use super::enclave::Enclave;
@@ -35,8 +35,8 @@ impl LeaveTerms {
 }
 
 /// Returns a request that an enclave obeys only if it does not vote when the request arrives.
-pub(super) fn create_cancellation() -> Request {
-    Request::Leave { margin: UNATTAINABLE_MARGIN, companions: SlotSet::default() }
+pub(super) fn create_cancellation() -> MemberRequest {
+    MemberRequest::Leave { margin: UNATTAINABLE_MARGIN, companions: SlotSet::default() }
 }
 
 fn is_voter(enclave: &Enclave) -> bool {
@@ -74,15 +74,15 @@ impl SlotTable {
     }
 
     /// The enclave's role may change before the request arrives, so each request is safe for a voter.
-    pub fn create_leave_request(&self, enclave: &Enclave, leave: PendingLeave) -> Option<Request> {
+    pub fn create_leave_request(&self, enclave: &Enclave, leave: PendingLeave) -> Option<MemberRequest> {
         let (margin, companions) = (leave.margin, SlotSet::default());
         Some(match leave {
             PendingLeave { obstacle: Some(_), .. } => return None,
             PendingLeave { cause: LeaveCause::Drain, .. } => {
-                Request::Leave { margin, companions: self.list_companions(enclave.label.id) }
+                MemberRequest::Leave { margin, companions: self.list_companions(enclave.label.id) }
             }
-            PendingLeave { successor: Some(_), .. } => Request::HandOver { margin },
-            _ if self.may_vacate_slot(enclave) => Request::Leave { margin, companions },
+            PendingLeave { successor: Some(_), .. } => MemberRequest::HandOver { margin },
+            _ if self.may_vacate_slot(enclave) => MemberRequest::Leave { margin, companions },
             _ => create_cancellation(),
         })
     }

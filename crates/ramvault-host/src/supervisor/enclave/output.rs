@@ -34,6 +34,7 @@ impl Enclave {
     fn handle_response(&self, launcher: &Launcher, state: &mut State, kind: RequestKind, response: Response) {
         match response {
             Response::Listening(_) | Response::Done => {}
+            Response::MemberKey(_) | Response::Members(_) | Response::MemberEnded(_) => {}
             Response::BootKey(key) => {
                 if let Some(certificate) = state.certificate.take() {
                     let quote = launcher.platform_key.sign_quote(certificate.measurement, key);

@@ -73,6 +73,9 @@ fn a_hung_enclave_has_an_abort_queued_before_it_is_killed() {
     drop(enclave);
     let lines = BufReader::new(enclave_socket).lines();
     let requests: Vec<Request> = lines.map(|line| serde_json::from_str(&line.unwrap()).unwrap()).collect();
-    assert!(matches!(requests[..], [Request::GetStatus, Request::Abort]), "{requests:?}");
+    assert!(
+        matches!(requests[..], [Request::ForBootMember(MemberRequest::GetStatus), Request::Abort]),
+        "{requests:?}"
+    );
     assert!(child.wait().unwrap().success());
 }
