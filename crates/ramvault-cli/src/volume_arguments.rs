@@ -1,6 +1,6 @@
 //! The shape and tuning of a new volume, which `up` and `create` share.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -38,6 +38,10 @@ pub struct VolumeArguments {
     /// Capacity in 4 KiB sectors
     #[arg(long, value_name = "N", default_value_t = VolumeOptions::default().sector_count)]
     sectors: u64,
+
+    /// Most members in one enclave; 1 gives each member its own [default: 1]
+    #[arg(long, value_name = "N")]
+    members_per_enclave: Option<NonZeroUsize>,
 
     /// Create the target of a migration from the volume in OLD. It serves once `migrate` has finished
     #[arg(long, value_name = "OLD")]
@@ -113,6 +117,7 @@ impl VolumeArguments {
                 scrub_period: Duration::from_secs(self.scrub_seconds),
                 ..MemberConfig::default()
             },
+            members_per_enclave: self.members_per_enclave.or(VolumeOptions::default().members_per_enclave),
             standby_policy,
             import_source: self.load_import_source()?,
         })

@@ -1,7 +1,9 @@
 //! The layout: which host runs each slot, at which address, with which build.
 
+mod groups;
 mod selection;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 
@@ -53,6 +55,13 @@ pub struct Layout {
     pub signer_cpus: crate::SignerCpus,
     #[serde(default, skip_serializing_if = "StandbyPolicy::is_default")]
     pub standby_policy: StandbyPolicy,
+    /// By host, the advertised address at which the successor of any of its enclaves starts. Empty in the literal
+    /// layout, where each member has its own enclave.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub spare_addresses: BTreeMap<String, SocketAddr>,
+    /// The most enclaves of members and standbys that a command gives one host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub enclave_limit: Option<usize>,
     /// The operator's signature on the other fields, so that no host can forge a layout.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signature: Option<crate::ValueSignature>,
@@ -75,7 +84,7 @@ pub struct ArrayLayout {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MemberLayout {
     pub host: String,
-    /// The advertised address.
+    /// The advertised address. Members with the same one share an enclave.
     pub address: SocketAddr,
     pub certificate: ReleaseCertificate,
     /// Set only in a local cluster on a large machine.
@@ -188,6 +197,7 @@ impl Layout {
     /// Compares all that a command can change.
     pub(crate) fn has_same_plan(&self, other: &Self) -> bool {
         (self.standby_policy, &self.arrays) == (other.standby_policy, &other.arrays)
+            && (self.enclave_limit, &self.spare_addresses) == (other.enclave_limit, &other.spare_addresses)
     }
 
     /// Checks a layout that another process has sent.

@@ -1,6 +1,12 @@
-//! Chooses a host for each slot, so that the loss of one failure domain loses no array.
+//! Chooses a host for each enclave, so that the loss of one failure domain loses no array. It does no I/O.
+
+mod groups;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
+
+pub(crate) use groups::{ArrayShape, GroupingPolicy, VolumePlan, plan_volume};
 
 /// A host and what it can still take.
 #[derive(Clone, Debug)]
@@ -9,19 +15,47 @@ pub(crate) struct Candidate {
     pub domain: String,
     pub free_bytes: u64,
     pub free_port_count: usize,
-    /// Slots that it holds, over all arrays.
-    pub slot_count: usize,
+    /// The enclaves that it runs or reserves, over all groups.
+    pub enclave_count: usize,
+    /// The largest permitted `enclave_count`.
+    pub enclave_limit: Option<usize>,
 }
 
 impl Candidate {
-    pub fn has_room(&self, member_bytes: u64) -> bool {
-        self.free_bytes >= member_bytes && self.free_port_count > 0
+    fn check_capacity(&self, enclave_bytes: u64) -> Result<(), PlacementError> {
+        let Self { free_bytes, enclave_count, .. } = *self;
+        if self.is_at_enclave_limit() {
+            Err(PlacementError::TooManyEnclaves { host: self.name.clone(), enclave_count })
+        } else if free_bytes < enclave_bytes {
+            Err(PlacementError::OutOfMemory {
+                enclave_bytes,
+                host: self.name.clone(),
+                free_bytes,
+                enclave_count,
+            })
+        } else if self.free_port_count == 0 {
+            Err(PlacementError::OutOfPorts { host: self.name.clone(), enclave_count })
+        } else {
+            Ok(())
+        }
     }
 
-    pub fn charge_member(&mut self, member_bytes: u64) {
-        self.free_bytes = self.free_bytes.saturating_sub(member_bytes);
+    fn is_at_enclave_limit(&self) -> bool {
+        self.enclave_limit.is_some_and(|limit| self.enclave_count >= limit)
+    }
+
+    pub fn has_capacity(&self, enclave_bytes: u64) -> bool {
+        self.check_capacity(enclave_bytes).is_ok()
+    }
+
+    pub fn charge_enclave(&mut self, enclave_bytes: u64) {
+        self.free_bytes = self.free_bytes.saturating_sub(enclave_bytes);
         self.free_port_count = self.free_port_count.saturating_sub(1);
-        self.slot_count += 1;
+        self.enclave_count += 1;
+    }
+
+    fn get_location(&self) -> Location {
+        Location { host: self.name.clone(), domain: self.domain.clone() }
     }
 }
 
@@ -45,15 +79,20 @@ pub(crate) enum PlacementError {
     )]
     DomainsFull { domain_limit: usize },
     #[error(
-        "the volume does not fit in memory: a member needs {} MiB, and the eligible host with the most memory \
-         left, {host}, has {} MiB after {slot_count} members",
-        member_bytes.div_ceil(1 << 20), free_bytes >> 20
+        "the volume does not fit in memory: an enclave needs {} MiB, and the eligible host with the most memory \
+         left, {host}, has {} MiB after {enclave_count} enclaves",
+        enclave_bytes.div_ceil(1 << 20), free_bytes >> 20
     )]
-    OutOfMemory { member_bytes: u64, host: String, free_bytes: u64, slot_count: usize },
-    #[error("the port range of host {host} is exhausted after {slot_count} members")]
-    OutOfPorts { host: String, slot_count: usize },
+    OutOfMemory { enclave_bytes: u64, host: String, free_bytes: u64, enclave_count: usize },
+    #[error("the port range of host {host} is exhausted after {enclave_count} enclaves")]
+    OutOfPorts { host: String, enclave_count: usize },
+    #[error(
+        "every eligible host, such as {host}, already has the limit of {enclave_count} enclaves; add a host"
+    )]
+    TooManyEnclaves { host: String, enclave_count: usize },
 }
 
+#[derive(Clone)]
 pub(crate) struct Planner {
     pub candidates: Vec<Candidate>,
     /// The most members of one array in one domain.
@@ -61,123 +100,65 @@ pub(crate) struct Planner {
 }
 
 impl Planner {
-    /// Returns the host of each slot of a new array.
-    pub fn place_array(
+    /// Returns the location of each slot of a new group, whose enclaves need `enclave_bytes`, by slot. A slot takes
+    /// its entry of `preferred_hosts` if that host is eligible.
+    fn place_group(
         &mut self,
-        slot_count: usize,
-        member_bytes: u64,
-    ) -> Result<Vec<String>, PlacementError> {
-        let domain_count = self.candidates.iter().map(|host| &host.domain).collect::<BTreeSet<_>>().len();
-        if domain_count * self.domain_limit < slot_count {
-            return Err(PlacementError::TooFewDomains {
-                slot_count,
-                domain_limit: self.domain_limit,
-                domain_count,
-            });
+        enclave_bytes: &[u64],
+        preferred_hosts: &[String],
+    ) -> Result<Vec<Location>, PlacementError> {
+        let (slot_count, domain_limit) = (enclave_bytes.len(), self.domain_limit);
+        let domain_count = self.count_domains();
+        if domain_count * domain_limit < slot_count {
+            return Err(PlacementError::TooFewDomains { slot_count, domain_limit, domain_count });
         }
-        let mut locations = Vec::new();
-        for _ in 0..slot_count {
-            locations.push(self.place_member(&locations, member_bytes)?);
+        let (mut locations, mut siblings) = (vec![None; slot_count], Vec::new());
+        for ((location, &bytes), name) in locations.iter_mut().zip(enclave_bytes).zip(preferred_hosts) {
+            if let Some(host) = self.candidates.iter_mut().find(|host| host.name == *name)
+                && count_in_domain(&siblings, host) < domain_limit
+                && host.has_capacity(bytes)
+            {
+                host.charge_enclave(bytes);
+                siblings.push(location.insert(host.get_location()).clone());
+            }
         }
-        Ok(locations.into_iter().map(|location| location.host).collect())
+        for (location, &bytes) in locations.iter_mut().zip(enclave_bytes).filter(|(other, _)| other.is_none())
+        {
+            siblings.push(location.insert(self.place_enclave(&siblings, bytes)?).clone());
+        }
+        Ok(locations.into_iter().flatten().collect())
     }
 
-    /// Places one more member beside `siblings`, the other members of its array.
-    pub fn place_member(
+    /// Places one more enclave beside `siblings`, the other members and standbys of its group.
+    pub fn place_enclave(
         &mut self,
         siblings: &[Location],
-        member_bytes: u64,
+        enclave_bytes: u64,
     ) -> Result<Location, PlacementError> {
-        let count_in_domain =
-            |host: &Candidate| siblings.iter().filter(|other| other.domain == host.domain).count();
         let count_on_host =
             |host: &Candidate| siblings.iter().filter(|other| other.host == host.name).count();
         let domain_limit = self.domain_limit;
         // Spreading an array comes before balancing load: it decides how many hosts can fail at once.
-        let eligible = self.candidates.iter_mut().filter(|host| count_in_domain(host) < domain_limit);
+        let eligible =
+            self.candidates.iter_mut().filter(|host| count_in_domain(siblings, host) < domain_limit);
         let host = eligible
-            .min_by_key(|host| match host.has_room(member_bytes) {
-                true => (false, count_on_host(host), count_in_domain(host), host.slot_count as u64),
-                false => (true, 0, 0, u64::MAX - host.free_bytes),
+            .min_by_key(|host| match host.has_capacity(enclave_bytes) {
+                true => {
+                    (false, count_on_host(host), count_in_domain(siblings, host), host.enclave_count as u64)
+                }
+                false => (true, usize::from(host.is_at_enclave_limit()), 0, u64::MAX - host.free_bytes),
             })
             .ok_or(PlacementError::DomainsFull { domain_limit })?;
-        let (name, slot_count) = (host.name.clone(), host.slot_count);
-        if host.free_bytes < member_bytes {
-            let free_bytes = host.free_bytes;
-            return Err(PlacementError::OutOfMemory { member_bytes, host: name, free_bytes, slot_count });
-        }
-        if host.free_port_count == 0 {
-            return Err(PlacementError::OutOfPorts { host: name, slot_count });
-        }
-        host.charge_member(member_bytes);
-        Ok(Location { host: name, domain: host.domain.clone() })
+        host.check_capacity(enclave_bytes)?;
+        host.charge_enclave(enclave_bytes);
+        Ok(host.get_location())
+    }
+
+    fn count_domains(&self) -> usize {
+        BTreeSet::from_iter(self.candidates.iter().map(|host| &host.domain)).len()
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-    use proptest::test_runner::RngSeed;
-
-    use super::*;
-
-    /// Creates one host per (domain index, free bytes) pair, named by its index.
-    fn create_planner(hosts: impl IntoIterator<Item = (usize, u64)>) -> Planner {
-        let candidates = hosts.into_iter().enumerate().map(|(index, (domain, free_bytes))| Candidate {
-            name: index.to_string(),
-            domain: domain.to_string(),
-            free_bytes,
-            free_port_count: 1000,
-            slot_count: 0,
-        });
-        Planner { candidates: candidates.collect(), domain_limit: 3 }
-    }
-
-    #[test]
-    fn four_domains_are_refused_however_many_hosts_they_have() {
-        let error = create_planner((0..40).map(|index| (index % 4, 1000))).place_array(13, 1).unwrap_err();
-        assert_eq!(error, PlacementError::TooFewDomains { slot_count: 13, domain_limit: 3, domain_count: 4 });
-    }
-
-    #[test]
-    fn equal_hosts_get_equal_shares() {
-        for (host_count, domain_count) in [(5, 5), (13, 5), (13, 13), (20, 5), (26, 13)] {
-            let mut planner = create_planner((0..host_count).map(|index| (index % domain_count, 1000)));
-            for _ in 0..65 {
-                planner.place_array(13, 1).unwrap();
-            }
-            let counts = || planner.candidates.iter().map(|host| host.slot_count);
-            assert!(counts().max().unwrap() - counts().min().unwrap() <= 1, "{:?}", planner.candidates);
-        }
-    }
-
-    #[test]
-    fn exhausted_memory_and_ports_are_told_apart() {
-        let error = create_planner((0..5).map(|domain| (domain, 25))).place_array(13, 10).unwrap_err();
-        assert!(matches!(error, PlacementError::OutOfMemory { free_bytes: 5, slot_count: 2, .. }), "{error}");
-
-        let mut planner = create_planner((0..5).map(|domain| (domain, 1000)));
-        planner.candidates.iter_mut().for_each(|host| host.free_port_count = 2);
-        let error = planner.place_array(13, 10).unwrap_err();
-        assert!(matches!(error, PlacementError::OutOfPorts { slot_count: 2, .. }), "{error}");
-    }
-
-    proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
-        #[test]
-        fn no_domain_or_host_exceeds_its_limit(hosts in prop::collection::vec((0..8usize, 0..200u64), 1..30)) {
-            let mut planner = create_planner(hosts.clone());
-            let mut used_bytes = vec![0; hosts.len()];
-            while let Ok(names) = planner.place_array(13, 10) {
-                let mut domain_counts = [0; 8];
-                for index in names.iter().map(|name| name.parse::<usize>().unwrap()) {
-                    domain_counts[hosts[index].0] += 1;
-                    used_bytes[index] += 10;
-                    prop_assert!(used_bytes[index] <= hosts[index].1);
-                }
-                prop_assert!(domain_counts.iter().all(|&count| count <= 3));
-            }
-        }
-    }
+fn count_in_domain(locations: &[Location], host: &Candidate) -> usize {
+    locations.iter().filter(|other| other.domain == host.domain).count()
 }

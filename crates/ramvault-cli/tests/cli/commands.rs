@@ -124,7 +124,7 @@ fn an_impossible_volume_is_refused_and_leaves_nothing_running() {
     let unsigned_path = directory.path().join("unsigned");
     std::fs::copy(ENCLAVE, &unsigned_path).unwrap();
     for (arguments, cause) in [
-        (&["--arrays", "64", "--sectors", "4000000000"][..], "does not fit in memory: a member needs"),
+        (&["--arrays", "64", "--sectors", "4000000000"][..], "does not fit in memory: an enclave needs"),
         (&["--arrays", "1", "--sectors", "100000000"], "use more arrays"),
         (&["--sectors", "0"], "capacity is 0"),
         (&["--hostile", "drop=2"], "drop"),

@@ -46,7 +46,7 @@ pub(super) fn describe_target(
         candidate.free_port_count -= 1;
     }
     for id in list_charged_slots(&host.name, layout, status) {
-        candidate.charge_member(member_bytes[id.array]);
+        candidate.charge_enclave(member_bytes[id.array]);
     }
     candidate
 }
@@ -71,10 +71,10 @@ impl Cluster {
                 describe_target(self.deployment().get_host(name)?, &member_bytes, base, status);
             for id in layout.get_host_slots(name).into_iter().filter(|id| !charged.contains(id)) {
                 ensure!(
-                    candidate.has_room(member_bytes[id.array]),
+                    candidate.has_capacity(member_bytes[id.array]),
                     "cannot move {id}: host {name} has no memory or port for it any more; run the command again"
                 );
-                candidate.charge_member(member_bytes[id.array]);
+                candidate.charge_enclave(member_bytes[id.array]);
             }
         }
         Ok(())

@@ -1,10 +1,9 @@
 //! Decides the next generation of the layout with the hosts, and publishes it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::{Cluster, STATUS_TIMEOUT, is_reachable};
 use crate::agreement::{Acceptor, Ballot, BallotOutcome, Phase, Vote, is_acceptor, run_ballot};
@@ -69,13 +68,8 @@ impl Cluster {
         if let Some((base, status)) = self.release_standbys(base, &mut layout, status)? {
             return self.commit_layout(&base, layout, &status);
         }
-        let mut addresses = BTreeSet::new();
         // Another command's generation makes a host drop the ports that it had reserved for this one.
-        ensure!(layout.iter_members().all(|(_, member)| addresses.insert(member.address)), CONFLICT_MESSAGE);
-        ensure!(
-            layout.iter_standbys().all(|(_, standby)| addresses.insert(standby.address)),
-            CONFLICT_MESSAGE
-        );
+        layout.check_addresses().context(CONFLICT_MESSAGE)?;
         self.claim_added_memory(base, &layout, status)?;
         layout.generation += 1;
         let layout = Arc::new(layout);

@@ -1,11 +1,12 @@
 //! Creates a volume: places its members, starts them blank, and gives each its genesis.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ramvault::{ArraySpec, Geometry, VolumeId, VolumeSpec};
 use ramvault_enclave::MAX_TABLE_BYTES;
 use ramvault_protocol::{CellLayout, Genesis, MemberConfig, MemoryPlan};
@@ -17,7 +18,7 @@ use crate::affinity::CpuPlan;
 use crate::control::{Founder, HostClient, HostReport, Request};
 use crate::files::remove_path;
 use crate::machines::check_machines;
-use crate::placement::{PlacementError, Planner};
+use crate::placement::{ArrayShape, GroupingPolicy, PlacementError, VolumePlan, plan_volume};
 use crate::{
     ArrayLayout, ArrayRole, Build, ClusterDirectory, HostStatus, KeyKind, Layout, MemberLayout, SlotId,
     SlotStatus, StandbyPolicy,
@@ -29,7 +30,7 @@ const CACHE_REFILLS_PER_S: u32 = 2;
 const SHARED_CPU_POLLING_US: u64 = 400;
 /// Hosts that cannot hold a spare for every sector get the largest of these fractions that fits.
 const SPARE_DIVISORS: [u64; 5] = [2, 4, 8, 16, 32];
-/// Founders per request, which sets the steps of the progress bar.
+/// Enclaves per request, which sets the steps of the progress bar.
 const FOUNDER_BATCH_SIZE: usize = 64;
 
 #[derive(Clone, Debug)]
@@ -49,6 +50,8 @@ pub struct VolumeOptions {
     /// nothing else (`journal/polling-and-affinity.md`).
     pub cache_cpu_count: usize,
     pub member_config: MemberConfig,
+    /// `None` shares enclaves as far as their memory allows, and limits the enclaves of each host.
+    pub members_per_enclave: Option<NonZeroUsize>,
     /// A local cluster has no standbys.
     pub standby_policy: StandbyPolicy,
     /// Makes the volume the target of a migration from this one.
@@ -66,6 +69,7 @@ impl Default for VolumeOptions {
             cache_polling_us: None,
             cache_cpu_count: 0,
             member_config: MemberConfig::default(),
+            members_per_enclave: Some(NonZeroUsize::MIN),
             standby_policy: StandbyPolicy::default(),
             import_source: None,
         }
@@ -81,18 +85,8 @@ impl VolumeOptions {
         MemberConfig { max_refill_rate, ..self.member_config.clone() }
     }
 
-    /// Returns the planned memory of each host of `placement`.
-    fn compute_host_bytes(&self, placement: &[Vec<String>]) -> Result<BTreeMap<String, u64>> {
-        let mut host_bytes = BTreeMap::new();
-        for (&shape, hosts) in self.get_array_shapes()?.iter().zip(placement) {
-            let member_bytes = compute_member_bytes(shape, &self.member_config);
-            hosts.iter().for_each(|host| *host_bytes.entry(host.clone()).or_default() += member_bytes);
-        }
-        Ok(host_bytes)
-    }
-
     /// Returns the geometry and sector count of each array.
-    fn get_array_shapes(&self) -> Result<Vec<(Geometry, u32)>> {
+    fn list_array_sizes(&self) -> Result<Vec<(Geometry, u32)>> {
         let home_sector_count =
             ramvault_protocol::volume::compute_home_sector_count(self.sector_count, self.array_count)?;
         let table_bytes = CellLayout::get_cell_bytes(self.geometry) as u64 * u64::from(home_sector_count);
@@ -113,6 +107,13 @@ impl VolumeOptions {
 
 fn compute_member_bytes((geometry, sector_count): (Geometry, u32), config: &MemberConfig) -> u64 {
     MemoryPlan::new(geometry, sector_count, config).get_total_bytes() + MEMBER_OVERHEAD_BYTES
+}
+
+/// A plan, with the options for which it fits.
+struct Placement {
+    options: VolumeOptions,
+    shapes: Vec<ArrayShape>,
+    plan: VolumePlan,
 }
 
 impl Cluster {
@@ -137,12 +138,16 @@ impl Cluster {
         directory.list_volume_paths()?.iter().try_for_each(|path| remove_path(path))?;
         options.standby_policy.validate()?;
         build.check_signer(&directory.load_public_key(KeyKind::Release)?)?;
-        let (options, placement) = hosts.plan_placement(options)?;
-        let host_bytes = options.compute_host_bytes(&placement)?;
+        let Placement { options, shapes, plan } = hosts.plan_placement(options)?;
+        let enclaves = plan.list_enclaves(&shapes);
+        let (mut host_bytes, mut enclave_counts) = (BTreeMap::new(), BTreeMap::new());
+        for (host, slots) in &enclaves {
+            let enclave_bytes: u64 = slots.iter().map(|id| shapes[id.array].member_bytes).sum();
+            *host_bytes.entry(host.clone()).or_default() += enclave_bytes;
+            *enclave_counts.entry(host.clone()).or_default() += 1;
+        }
         let (layout, creation_id) = hosts.run_with_claim(|creation_id| {
-            let mut slot_counts = BTreeMap::new();
-            placement.iter().flatten().for_each(|host| *slot_counts.entry(host.clone()).or_default() += 1);
-            hosts.check_reachability(&slot_counts, &Default::default())?;
+            hosts.check_reachability(&enclave_counts, &Default::default())?;
             directory.store_executable(build.executable())?;
             if options.import_source.is_some() {
                 hosts.check_import_support(build.certificate())?;
@@ -150,8 +155,13 @@ impl Cluster {
             progress("uploading the build", 0, 1);
             hosts.distribute_build(build.certificate().measurement, |_| true)?;
             hosts.claim_memory(creation_id, &host_bytes)?;
-            let founders = hosts.start_founders(build, &placement, creation_id, progress)?;
-            Ok((hosts.found_volume(&options, build, &placement, &founders)?, creation_id))
+            let founders = hosts.start_founders(build, &enclaves, creation_id, progress)?;
+            let is_shared = hosts.get_grouping_policy(options.members_per_enclave).is_shared();
+            let spare_addresses =
+                hosts.reserve_spare_addresses(|host| is_shared && enclave_counts.contains_key(&host.name))?;
+            let layout =
+                hosts.found_volume(&options, build, &founders, spare_addresses, plan.enclave_limit)?;
+            Ok((layout, creation_id))
         })?;
         hosts.volume_id = Some(layout.volume_id);
         hosts.publish_first_layout(layout.clone(), creation_id)?;
@@ -180,35 +190,47 @@ impl Cluster {
 }
 
 impl HostSet {
-    /// Returns the host of each slot of each array, and `options` with a `spare_limit` that fits the hosts.
-    fn plan_placement(&self, options: &VolumeOptions) -> Result<(VolumeOptions, Vec<Vec<String>>)> {
-        let shapes = options.get_array_shapes()?;
-        let place_arrays =
-            |available_bytes: &[u64], config: &MemberConfig| -> Result<Vec<Vec<String>>, PlacementError> {
-                let hosts = self.deployment.hosts.iter().zip(available_bytes);
-                let candidates = hosts.map(|(host, &bytes)| create_candidate(host, bytes)).collect();
-                let mut planner = Planner { candidates, domain_limit: 0 };
-                let place_array = |&(geometry, sector_count): &(Geometry, u32)| {
-                    planner.domain_limit = self.get_domain_limit(geometry);
-                    let member_bytes = compute_member_bytes((geometry, sector_count), config);
-                    planner.place_array(geometry.slot_count(), member_bytes)
-                };
-                shapes.iter().map(place_array).collect()
-            };
-        let home_sector_count = u64::from(shapes[0].1);
-        let lower_limits = SPARE_DIVISORS.map(|divisor| Some(home_sector_count.div_ceil(divisor)));
+    pub(super) fn get_grouping_policy(&self, members_per_enclave: Option<NonZeroUsize>) -> GroupingPolicy {
+        GroupingPolicy { members_per_enclave, is_local: self.deployment.local }
+    }
+
+    /// Lowers the `spare_limit` of `options`, if that is absent and the volume does not fit the hosts otherwise.
+    fn plan_placement(&self, options: &VolumeOptions) -> Result<Placement> {
+        let sizes = options.list_array_sizes()?;
+        let place_arrays = |available_bytes: &[u64], spare_limit| -> Result<Placement, PlacementError> {
+            let mut options = options.clone();
+            options.member_config.spare_limit = spare_limit;
+            let hosts = self.deployment.hosts.iter().zip(available_bytes);
+            let candidates = Vec::from_iter(hosts.map(|(host, &bytes)| create_candidate(host, bytes)));
+            let shapes = Vec::from_iter(sizes.iter().map(|&(geometry, sector_count)| ArrayShape {
+                slot_count: geometry.slot_count(),
+                domain_limit: self.get_domain_limit(geometry),
+                member_bytes: compute_member_bytes((geometry, sector_count), &options.member_config),
+            }));
+            let plan =
+                plan_volume(&shapes, &candidates, self.get_grouping_policy(options.members_per_enclave))?;
+            Ok(Placement { options, shapes, plan })
+        };
+        let lower_limits = SPARE_DIVISORS.map(|divisor| Some(u64::from(sizes[0].1).div_ceil(divisor)));
         let fit_volume = |available_bytes: &[u64]| -> Result<_> {
-            let mut fitted = options.clone();
-            let mut result = place_arrays(available_bytes, &fitted.member_config);
+            let mut result = place_arrays(available_bytes, options.member_config.spare_limit);
             for spare_limit in
                 lower_limits.into_iter().filter(|_| options.member_config.spare_limit.is_none())
             {
-                if matches!(result, Err(PlacementError::OutOfMemory { .. })) {
-                    fitted.member_config.spare_limit = spare_limit;
-                    result = place_arrays(available_bytes, &fitted.member_config);
+                if let Err(PlacementError::OutOfMemory { .. } | PlacementError::TooManyEnclaves { .. }) =
+                    result
+                {
+                    result = place_arrays(available_bytes, spare_limit);
                 }
             }
-            Ok((fitted, result?))
+            match result {
+                Err(PlacementError::TooManyEnclaves { enclave_count, .. }) => bail!(
+                    "the volume does not fit in {enclave_count} enclaves of {} GiB per host; add hosts, or lift the \
+                     limit with --members-per-enclave",
+                    MAX_TABLE_BYTES >> 30
+                ),
+                result => Ok(result?),
+            }
         };
         // An impossible file is refused without needing any host to run.
         fit_volume(&vec![u64::MAX; self.deployment.hosts.len()])?;
@@ -228,14 +250,15 @@ impl HostSet {
         &self,
         options: &VolumeOptions,
         build: &Build,
-        placement: &[Vec<String>],
-        founders: &[Vec<Founder>],
+        founders: &[Vec<(String, Founder)>],
+        spare_addresses: BTreeMap<String, SocketAddr>,
+        enclave_limit: Option<usize>,
     ) -> Result<Arc<Layout>> {
         let create_spec = |array: usize, geometry| ArraySpec {
             geometry,
             founders: founders[array]
                 .iter()
-                .map(|founder| (founder.boot_key, founder.evidence.clone()))
+                .map(|(_, founder)| (founder.boot_key, founder.evidence.clone()))
                 .collect(),
         };
         let spec = VolumeSpec {
@@ -260,7 +283,7 @@ impl HostSet {
                 .filter(|_| self.deployment.local);
         let default_polling_us = if cpu_plan.is_some() { SHARED_CPU_POLLING_US } else { 0 };
         let create_array = |(array, (role, genesis)): (usize, (ArrayRole, &Genesis))| {
-            let members = placement[array].iter().zip(&founders[array]).map(|(host, founder)| MemberLayout {
+            let members = founders[array].iter().map(|(host, founder)| MemberLayout {
                 host: host.clone(),
                 address: founder.address,
                 certificate: build.certificate().clone(),
@@ -293,6 +316,8 @@ impl HostSet {
             capacity: options.sector_count,
             arrays: arrays.enumerate().map(create_array).collect(),
             standby_policy: StandbyPolicy::default(),
+            spare_addresses,
+            enclave_limit,
             signature: None,
         };
         self.keyring.sign_layout(&mut layout)?;
@@ -301,28 +326,22 @@ impl HostSet {
         Ok(Arc::new(layout))
     }
 
-    /// Returns the founders by array and slot.
+    /// Returns the founders by array and slot, each with its host.
     fn start_founders(
         &self,
         build: &Build,
-        placement: &[Vec<String>],
+        enclaves: &[(String, Vec<SlotId>)],
         creation_id: u64,
         progress: Progress,
-    ) -> Result<Vec<Vec<Founder>>> {
-        let get_slots =
-            |array: usize| (0..placement[array].len() as u8).map(move |slot| SlotId { array, slot });
-        let slots: Vec<_> = (0..placement.len()).flat_map(get_slots).collect();
+    ) -> Result<Vec<Vec<(String, Founder)>>> {
         let mut founders = BTreeMap::new();
-        for batch in slots.chunks(FOUNDER_BATCH_SIZE) {
-            progress("starting enclaves", founders.len() as u64, slots.len() as u64);
-            let batch: Vec<_> =
-                batch.iter().map(|&id| (id, placement[id.array][usize::from(id.slot)].clone())).collect();
-            let certificate = build.certificate().clone();
+        for (index, batch) in enclaves.chunks(FOUNDER_BATCH_SIZE).enumerate() {
+            progress("starting enclaves", (index * FOUNDER_BATCH_SIZE) as u64, enclaves.len() as u64);
+            let (batch, certificate) = (batch.to_vec(), build.certificate().clone());
             let start_batch = move |client: &HostClient| {
-                let slots =
-                    batch.iter().filter(|(_, host)| *host == client.host.name).map(|&(id, _)| id).collect();
+                let own = batch.iter().filter(|(host, _)| *host == client.host.name);
                 client.send_request::<Vec<Founder>>(Request::StartFounders {
-                    slots,
+                    enclaves: own.map(|(_, slots)| slots.clone()).collect(),
                     certificate: certificate.clone(),
                     creation_id,
                 })
@@ -330,7 +349,13 @@ impl HostSet {
             let started = self.run_on_hosts(|_| true, start_batch)?.into_iter().flatten();
             founders.extend(started.map(|founder| (founder.slot, founder)));
         }
-        let mut take_founder = |id| founders.remove(&id).with_context(|| format!("no host started {id}"));
-        (0..placement.len()).map(|array| get_slots(array).map(&mut take_founder).collect()).collect()
+        let hosts = enclaves.iter().flat_map(|(host, slots)| slots.iter().map(move |&id| (id, host)));
+        let mut arrays: Vec<Vec<_>> = Vec::new();
+        for (id, host) in BTreeMap::from_iter(hosts) {
+            let founder = founders.remove(&id).with_context(|| format!("no host started {id}"))?;
+            arrays.resize_with(id.array + 1, Vec::new);
+            arrays[id.array].push((host.clone(), founder));
+        }
+        Ok(arrays)
     }
 }

@@ -18,6 +18,7 @@ mod relocate;
 mod replace;
 mod restart;
 mod rotate;
+mod spare_addresses;
 mod standbys;
 mod unlisted_hosts;
 mod upgrade;
@@ -227,6 +228,7 @@ fn create_candidate(host: &HostConfig, available_bytes: u64) -> Candidate {
         free_bytes: subtract_host_reserve(available_bytes)
             .min(host.get_memory_limit_bytes().unwrap_or(u64::MAX)),
         free_port_count: host.get_port_range().map_or(usize::MAX, |ports| ports.len()),
-        slot_count: 0,
+        enclave_count: 0,
+        enclave_limit: None,
     }
 }

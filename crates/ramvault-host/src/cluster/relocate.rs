@@ -402,7 +402,7 @@ impl Cluster {
                     .clone()
                     .filter_entries(|slot, _, presence| slot != id.slot || presence == Presence::Standby);
                 let location = planner
-                    .place_member(&list_siblings(status, array, others), member_bytes[array])
+                    .place_enclave(&list_siblings(status, array, others), member_bytes[array])
                     .with_context(|| format!("cannot move {id}"))?;
                 slot_hosts.add_host(id.slot, &location.host, Presence::Member);
                 targets.insert(id, location.host);

@@ -47,6 +47,7 @@ impl Cluster {
         let peer_names = base.iter_members().map(|(_, member)| member.host.as_str());
         self.hosts.check_reachability(&port_counts, &peer_names.collect())?;
         self.commit_standbys(&base, layout, new_hosts, &status)?;
+        self.update_spare_addresses(&status)?;
         // A host fetches a lost build only when a slot starts, and only if another host still has it.
         let layout = self.get_layout();
         let is_selected = |host: &HostConfig| {
@@ -85,6 +86,7 @@ impl Cluster {
         let policy = policy.unwrap_or(base.standby_policy);
         let (layout, new_hosts) = self.plan_standbys(&base, &status, policy, retired_host);
         self.commit_standbys(&base, layout, new_hosts, &status)
+            .and_then(|()| self.update_spare_addresses(&status))
             .context("the members are in place, but not their standbys; run `ramvault assign-standbys`")
     }
 
@@ -319,10 +321,10 @@ impl Cluster {
                 let Some(domain) = get_domain(&standby.host).filter(has_room) else { return false };
                 let is_uncharged = array_status.find_occupant(standby).is_none();
                 if let Some(candidate) = candidates.get_mut(&standby.host).filter(|_| is_uncharged) {
-                    if !candidate.has_room(member_bytes[index]) {
+                    if !candidate.has_capacity(member_bytes[index]) {
                         return false;
                     }
-                    candidate.charge_member(member_bytes[index]);
+                    candidate.charge_enclave(member_bytes[index]);
                 }
                 domains.push(domain);
                 true
@@ -363,7 +365,7 @@ fn describe_standby_host(
     candidate.free_port_count = candidate.free_port_count.saturating_sub(usize::from(!has_relay));
     for (array, standby) in layout.iter_standbys().filter(|(_, standby)| standby.host == host.name) {
         if status.arrays[array].find_occupant(standby).is_none() {
-            candidate.charge_member(member_bytes[array]);
+            candidate.charge_enclave(member_bytes[array]);
         }
     }
     candidate
@@ -396,7 +398,7 @@ fn place_standbys(
             layout.arrays.iter().enumerate().rev().filter(|&(index, _)| count_free(index) <= round)
         {
             planner.domain_limit = array.genesis.geometry.loss_tolerance();
-            if let Ok(location) = planner.place_member(&siblings[index], member_bytes[index]) {
+            if let Ok(location) = planner.place_enclave(&siblings[index], member_bytes[index]) {
                 new_hosts.push((index, location.host.clone()));
                 siblings[index].push(location);
             }

@@ -71,8 +71,8 @@ pub(crate) enum Request {
     InstallBuild,
     /// `()`, then the executable as a second message.
     GetBuild { measurement: Measurement },
-    /// `Vec<Founder>`: starts blank enclaves for a new volume.
-    StartFounders { slots: Vec<SlotId>, certificate: ReleaseCertificate, creation_id: u64 },
+    /// `Vec<Founder>`: starts blank members for a new volume. Each entry of `enclaves` lists the slots of one enclave.
+    StartFounders { enclaves: Vec<Vec<SlotId>>, certificate: ReleaseCertificate, creation_id: u64 },
     /// `SocketAddr`: where the slot will be advertised once a layout moves it here.
     ReserveSlot { slot: SlotId },
     /// `()`. The layout is decided, or is the first one of `creation_id`. The members that it replaces leave later.

@@ -236,9 +236,9 @@ impl Service {
                 *download = Some(self.directory.open_executable(measurement)?);
                 Ok(Value::Null)
             }
-            Request::StartFounders { slots, certificate, creation_id } => {
+            Request::StartFounders { enclaves, certificate, creation_id } => {
                 self.admit_founders(creation_id)?;
-                to_value(self.supervisor.start_founders(&slots, &certificate)?)
+                to_value(self.supervisor.start_founders(&enclaves.concat(), &certificate)?)
             }
             Request::ReserveSlot { slot } => to_value(self.supervisor.reserve_slot(slot)?),
             Request::ApplyLayout { layout, creation_id } => {

@@ -158,10 +158,15 @@ impl Layout {
             .sum()
     }
 
-    /// Returns the advertised addresses of the host's members and standbys.
+    /// Returns the advertised addresses of the host's members and standbys, and its spare one. They may repeat.
     pub(crate) fn iter_host_addresses<'a>(&'a self, host_name: &'a str) -> impl Iterator<Item = SocketAddr> {
         let members = self.iter_members().map(|(_, member)| (&member.host, member.address));
         let standbys = self.iter_standbys().map(|(_, standby)| (&standby.host, standby.address));
-        members.chain(standbys).filter(move |(host, _)| *host == host_name).map(|(_, address)| address)
+        let spares = self.spare_addresses.iter().map(|(host, &address)| (host, address));
+        members
+            .chain(standbys)
+            .chain(spares)
+            .filter(move |(host, _)| *host == host_name)
+            .map(|(_, address)| address)
     }
 }

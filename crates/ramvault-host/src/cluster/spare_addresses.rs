@@ -1,0 +1,48 @@
+//! Gives each host of a shared layout the address at which its enclaves' successors start.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result};
+
+use super::{Cluster, HostSet, is_reachable};
+use crate::control::{ChangeRequest, HostClient, Request};
+use crate::{ClusterStatus, HostConfig, Layout};
+
+impl HostSet {
+    /// Returns a new address of each selected host, which keeps the port until the next layout.
+    pub(super) fn reserve_spare_addresses(
+        &self,
+        is_selected: impl Fn(&HostConfig) -> bool,
+    ) -> Result<BTreeMap<String, SocketAddr>> {
+        let reserve_address = |client: &HostClient| {
+            let request = Request::Change(ChangeRequest::ReserveStandbys { count: 1 });
+            let address = client.send_request::<Vec<SocketAddr>>(request)?.pop();
+            let name = client.host.name.clone();
+            Ok((
+                name.clone(),
+                address.with_context(|| format!("host {name} has no port for a spare address"))?,
+            ))
+        };
+        Ok(self.run_on_hosts(is_selected, reserve_address)?.into_iter().collect())
+    }
+}
+
+impl Cluster {
+    /// Commits a generation in which the hosts with members or standbys, and no others, have spare addresses,
+    /// unless the layout is literal or needs no change. A host that `status` did not reach gets its address later.
+    pub(super) fn update_spare_addresses(&self, status: &ClusterStatus) -> Result<()> {
+        let base = self.get_layout();
+        let used_hosts = BTreeSet::from_iter(base.arrays.iter().flat_map(|array| array.iter_hosts()));
+        let lacks_address = |host: &HostConfig| {
+            base.is_shared()
+                && used_hosts.contains(host.name.as_str())
+                && !base.spare_addresses.contains_key(&host.name)
+                && is_reachable(status, &host.name)
+        };
+        let mut layout = Layout::clone(&base);
+        layout.spare_addresses.retain(|host, _| used_hosts.contains(host.as_str()));
+        layout.spare_addresses.extend(self.hosts.reserve_spare_addresses(lacks_address)?);
+        if layout.has_same_plan(&base) { Ok(()) } else { self.commit_layout(&base, layout, status) }
+    }
+}

@@ -1,0 +1,187 @@
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use super::*;
+
+const GIB: u64 = 1 << 30;
+const SHARED: GroupingPolicy = GroupingPolicy { members_per_enclave: None, is_local: false };
+const LITERAL: GroupingPolicy = GroupingPolicy { members_per_enclave: Some(NonZeroUsize::MIN), ..SHARED };
+
+/// Creates one host per (domain index, free bytes) pair, named by its index.
+fn create_hosts(hosts: impl IntoIterator<Item = (usize, u64)>) -> Vec<Candidate> {
+    let candidates = hosts.into_iter().enumerate().map(|(index, (domain, free_bytes))| Candidate {
+        name: index.to_string(),
+        domain: domain.to_string(),
+        free_bytes,
+        free_port_count: 1000,
+        enclave_count: 0,
+        enclave_limit: None,
+    });
+    candidates.collect()
+}
+
+fn create_separate_hosts(host_count: usize) -> Vec<Candidate> {
+    create_hosts((0..host_count).map(|domain| (domain, 1000 * GIB)))
+}
+
+/// Returns `home_count` homes and a cache array, all of 10+3.
+fn create_shapes(home_count: usize, member_bytes: u64) -> Vec<ArrayShape> {
+    vec![ArrayShape { slot_count: 13, domain_limit: 3, member_bytes }; home_count + 1]
+}
+
+fn count_host_enclaves(plan: &VolumePlan) -> BTreeMap<&str, usize> {
+    let mut counts = BTreeMap::new();
+    plan.groups
+        .iter()
+        .flat_map(|group| &group.hosts)
+        .for_each(|host| *counts.entry(&**host).or_default() += 1);
+    counts
+}
+
+fn list_group_sizes(plan: &VolumePlan) -> Vec<usize> {
+    plan.groups.iter().map(|group| group.arrays.len()).collect()
+}
+
+#[test]
+fn four_domains_are_refused_however_many_hosts_they_have() {
+    let hosts = create_hosts((0..40).map(|index| (index % 4, 1000)));
+    for policy in [SHARED, LITERAL] {
+        assert_eq!(
+            plan_volume(&create_shapes(1, 1), &hosts, policy).unwrap_err(),
+            PlacementError::TooFewDomains { slot_count: 13, domain_limit: 3, domain_count: 4 }
+        );
+    }
+}
+
+#[test]
+fn equal_hosts_get_equal_shares() {
+    for (host_count, domain_count) in [(5, 5), (7, 7), (13, 5), (13, 13), (26, 13)] {
+        let hosts = create_hosts((0..host_count).map(|index| (index % domain_count, 1000)));
+        let plan = plan_volume(&create_shapes(64, 1), &hosts, LITERAL).unwrap();
+        let counts = count_host_enclaves(&plan);
+        assert_eq!(counts.len(), host_count);
+        assert!(counts.values().max().unwrap() - counts.values().min().unwrap() <= 1, "{counts:?}");
+    }
+}
+
+#[test]
+fn exhausted_memory_ports_and_enclaves_are_told_apart() {
+    let hosts = create_hosts((0..5).map(|domain| (domain, 25)));
+    let error = plan_volume(&create_shapes(1, 10), &hosts, LITERAL).unwrap_err();
+    assert!(matches!(error, PlacementError::OutOfMemory { free_bytes: 5, enclave_count: 2, .. }), "{error}");
+
+    let mut hosts = create_separate_hosts(5);
+    let error = plan_volume(&create_shapes(64, GIB), &hosts, SHARED).unwrap_err();
+    assert!(matches!(error, PlacementError::TooManyEnclaves { enclave_count: 3, .. }), "{error}");
+
+    hosts.iter_mut().for_each(|host| host.free_port_count = 2);
+    let error = plan_volume(&create_shapes(1, 10), &hosts, LITERAL).unwrap_err();
+    assert!(matches!(error, PlacementError::OutOfPorts { enclave_count: 2, .. }), "{error}");
+}
+
+#[test]
+fn the_cache_array_gets_its_own_enclaves_only_beside_all_standbys() {
+    for (host_count, expected) in
+        [(5, vec![65]), (12, vec![65]), (13, vec![64, 1]), (26, vec![32, 32, 1]), (50, vec![22, 21, 21, 1])]
+    {
+        let plan = plan_volume(&create_shapes(64, 1), &create_separate_hosts(host_count), SHARED).unwrap();
+        assert_eq!((list_group_sizes(&plan), plan.enclave_limit), (expected, Some(3)), "{host_count} hosts");
+    }
+}
+
+#[test]
+fn a_local_cluster_has_the_groups_of_13_machines() {
+    let shapes = vec![ArrayShape { slot_count: 13, domain_limit: 13, member_bytes: 1 }; 65];
+    let plan = plan_volume(&shapes, &create_separate_hosts(1), GroupingPolicy { is_local: true, ..SHARED });
+    assert_eq!(list_group_sizes(&plan.unwrap()), [64, 1]);
+}
+
+#[test]
+fn a_volume_beyond_one_enclave_or_one_set_of_hosts_gets_more_groups() {
+    let plan = plan_volume(&create_shapes(64, GIB), &create_separate_hosts(13), SHARED).unwrap();
+    assert_eq!(list_group_sizes(&plan), [32, 32, 1]);
+
+    let hosts = create_hosts((0..20).map(|domain| (domain, 46)));
+    let plan = plan_volume(&create_shapes(64, 1), &hosts, SHARED).unwrap();
+    assert_eq!((list_group_sizes(&plan), count_host_enclaves(&plan).len()), (vec![22, 21, 22], 20));
+}
+
+#[test]
+fn three_machines_get_the_least_enclave_limit_that_holds_a_group() {
+    let shapes = vec![ArrayShape { slot_count: 15, domain_limit: 5, member_bytes: 1 }; 3];
+    assert_eq!(plan_volume(&shapes, &create_separate_hosts(3), SHARED).unwrap().enclave_limit, Some(5));
+    let hosts = create_hosts((0..6).map(|index| (index % 3, GIB)));
+    assert_eq!(plan_volume(&shapes, &hosts, SHARED).unwrap().enclave_limit, Some(3));
+}
+
+#[test]
+fn fifty_hosts_form_three_disjoint_sets_in_both_layouts() {
+    for (policy, domain_count) in [(SHARED, 50), (SHARED, 5), (LITERAL, 50), (LITERAL, 10)] {
+        let hosts = create_hosts((0..50).map(|index| (index % domain_count, GIB)));
+        let plan = plan_volume(&create_shapes(64, 1), &hosts, policy).unwrap();
+        let sets = BTreeSet::from_iter(plan.groups.iter().map(|group| BTreeSet::from_iter(&group.hosts)));
+        assert_eq!((sets.len(), count_host_enclaves(&plan).len()), (3, 39), "{policy:?} {domain_count}");
+    }
+}
+
+prop_compose! {
+    fn generate_shapes()(
+        home_count in 1..20usize,
+        parity_counts in [3..6usize, 3..6usize],
+        member_bytes in [1..8 * GIB, 1..GIB],
+    ) -> Vec<ArrayShape> {
+        let create_shape = |index: usize| ArrayShape {
+            slot_count: 10 + parity_counts[index],
+            domain_limit: parity_counts[index],
+            member_bytes: member_bytes[index],
+        };
+        [vec![create_shape(0); home_count], vec![create_shape(1)]].concat()
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+    #[test]
+    fn no_domain_host_or_enclave_exceeds_its_limit(
+        hosts in prop::collection::vec((0..8usize, 0..300 * GIB), 1..60),
+        shapes in generate_shapes(),
+        members_per_enclave in 0..5usize,
+    ) {
+        let policy = GroupingPolicy { members_per_enclave: NonZeroUsize::new(members_per_enclave), ..SHARED };
+        let Ok(plan) = plan_volume(&shapes, &create_hosts(hosts.clone()), policy) else { return Ok(()) };
+        let arrays = plan.groups.iter().flat_map(|group| group.arrays.clone());
+        prop_assert!(arrays.eq(0..shapes.len()), "each array is in one group");
+        let (mut used_bytes, mut domain_counts) = (vec![0; hosts.len()], vec![[0; 8]; shapes.len()]);
+        for group in &plan.groups {
+            prop_assert!(members_per_enclave == 0 || group.arrays.len() <= members_per_enclave);
+            for (slot, host) in group.hosts.iter().map(|name| name.parse::<usize>().unwrap()).enumerate() {
+                let bytes: u64 = group.iter_arrays(slot, &shapes).map(|array| shapes[array].member_bytes).sum();
+                prop_assert!(0 < bytes && bytes <= 32 * GIB);
+                used_bytes[host] += bytes;
+                prop_assert!(used_bytes[host] <= hosts[host].1);
+                group.iter_arrays(slot, &shapes).for_each(|array| domain_counts[array][hosts[host].0] += 1);
+            }
+        }
+        for (shape, counts) in shapes.iter().zip(domain_counts) {
+            prop_assert_eq!(counts.iter().sum::<usize>(), shape.slot_count);
+            prop_assert!(counts.iter().all(|&count| count <= shape.domain_limit));
+        }
+        prop_assert!(members_per_enclave != 0 || plan.enclave_limit.is_some());
+        let limit = plan.enclave_limit.unwrap_or(usize::MAX);
+        prop_assert!(count_host_enclaves(&plan).values().all(|&count| count <= limit));
+    }
+
+    #[test]
+    fn a_small_volume_fits_in_3_enclaves_per_host_of_any_5_domains(
+        domains in prop::collection::vec(0..12usize, 0..100),
+        home_count in 1..70usize,
+    ) {
+        let hosts = create_hosts((0..5).chain(domains).map(|domain| (domain, GIB)));
+        let plan = plan_volume(&create_shapes(home_count, 1), &hosts, SHARED).unwrap();
+        prop_assert!(count_host_enclaves(&plan).values().all(|&count| count <= 3));
+    }
+}
