@@ -13,7 +13,14 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from generate_trace import TraceOptions, write_trace
-from valkey_cluster import Report, ValkeyCluster, start_valkey
+from valkey_cluster import (
+    FAULT_REPLICA_COUNT,
+    LOSS_TOLERANCE,
+    Report,
+    ValkeyCluster,
+    compute_memory_ratio,
+    start_valkey,
+)
 
 PEAK_RATE = 20_000
 HEALTH_TIMEOUT_S = 120
@@ -59,7 +66,7 @@ class Measurements:
         self._valkey_stack = stack.enter_context(ExitStack())
         self._has_cluster = False
         self._release = 1
-        self._valkey_clusters: dict[str, ValkeyCluster] = {}
+        self._valkey_clusters: dict[tuple[str, int], ValkeyCluster] = {}
 
     def run_bench(self, name: str, *arguments: str) -> Report:
         """Runs for the short duration, unless `arguments` has `--seconds`."""
@@ -103,6 +110,13 @@ class Measurements:
         command += ["--json", f"--binary={self.settings.binary_directory / 'ramvault'}"]
         return self._record_command_report("large enclave", command)
 
+    def measure_memory_ratio(self) -> float:
+        """Returns the enclaves' memory, divided by the volume's size."""
+        self._prepare_cluster()
+        status = json.loads(subprocess.check_output(self._build_command("status", "--json")))
+        process_ids = {member["pid"] for array in status["arrays"] for member in array["members"]}
+        return compute_memory_ratio(process_ids, self.settings.sector_count)
+
     def run_generator_floor(self) -> Report:
         binary = self.settings.binary_directory / "generator-floor"
         return self._record_command_report(
@@ -134,22 +148,24 @@ class Measurements:
         ]
         return self._record_command_report("read floor", command)
 
-    def run_valkey(self, variant: str, operation: str, rate: int) -> Report | None:
+    def run_valkey(
+        self, variant: str, operation: str, rate: int, replica_count: int = LOSS_TOLERANCE
+    ) -> Report | None:
         """`variant` is "TLS" or "plain", optionally with " TCP_NODELAY". None if Valkey is omitted."""
-        if (cluster := self._get_valkey(variant)) is None:
-            return None
-        name = f"Valkey {variant} {operation} at {rate}"
+        name = f"Valkey {variant} with {replica_count} replicas: {operation} at {rate}"
         if name not in self.reports:
+            if (cluster := self._get_valkey(variant, replica_count)) is None:
+                return None
             arguments = [f"--op={operation}", f"--rate={rate}", self._format_duration(operation, rate)]
             arguments += [] if rate else ["--connections=8", "--workers=8"]
             report = self._record_report(name, lambda: self._run_valkey_load(cluster, *arguments))
-            report.update(series=f"Valkey {operation}, {variant}", rate=rate)
+            report.update(series=f"Valkey {operation}, {variant}, {replica_count} replicas", rate=rate)
         return self.reports[name]
 
     def run_valkey_fault(
         self, variant: str, name: str, duration_s: int, inject: Callable[[ValkeyCluster], None]
     ) -> Report | None:
-        if (cluster := self._get_valkey(variant)) is None:
+        if (cluster := self._get_valkey(variant, FAULT_REPLICA_COUNT)) is None:
             return None
         with ThreadPoolExecutor() as executor:
             load = executor.submit(self._run_valkey_load, cluster, f"--seconds={duration_s}")
@@ -176,19 +192,23 @@ class Measurements:
     def _run_valkey_load(self, cluster: ValkeyCluster, *arguments: str) -> Report:
         return cluster.run_load(f"--sectors={self.settings.sector_count}", *arguments)
 
-    def _get_valkey(self, variant: str) -> ValkeyCluster | None:
+    def _get_valkey(self, variant: str, replica_count: int) -> ValkeyCluster | None:
         if (key_count := self.settings.valkey_key_count) is None:
             return None
-        if variant not in self._valkey_clusters:
+        if (variant, replica_count) not in self._valkey_clusters:
             self._valkey_clusters.clear()
             self._valkey_stack.close()
             use_tls, use_nodelay = "TLS" in variant, "TCP_NODELAY" in variant
             cluster = start_valkey(
-                self.settings.binary_directory, key_count, use_tls=use_tls, use_nodelay=use_nodelay
+                self.settings.binary_directory,
+                key_count,
+                replica_count,
+                use_tls=use_tls,
+                use_nodelay=use_nodelay,
             )
-            self._valkey_clusters[variant] = self._valkey_stack.enter_context(cluster)
-        self._valkey_clusters[variant].wait_until_healthy()
-        return self._valkey_clusters[variant]
+            self._valkey_clusters[variant, replica_count] = self._valkey_stack.enter_context(cluster)
+        self._valkey_clusters[variant, replica_count].wait_until_healthy()
+        return self._valkey_clusters[variant, replica_count]
 
     def _prepare_cluster(self) -> None:
         """Leaves a full, healthy and idle cluster."""

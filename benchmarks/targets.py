@@ -7,13 +7,13 @@ from dataclasses import dataclass
 
 from generate_trace import PATTERNS
 from measurements import FAULT_TIME_S, PEAK_RATE, Measurements
-from valkey_cluster import Report, ValkeyCluster
+from valkey_cluster import FAULT_REPLICA_COUNT, LOSS_TOLERANCE, Report, ValkeyCluster
 
 CURVE_RATES = (5_000, PEAK_RATE, 50_000, 100_000, 200_000, 400_000, 600_000)
-OVERLOAD_RATE = 2_000_000
-MAX_RECOVERY_S = 6
-MAX_FAULT_CALL_US = 50_000
-# Long enough to measure a recovery that takes 1.5 times MAX_RECOVERY_S.
+OVERLOAD_FACTORS = (2, 10)
+MAX_RECOVERY_S = 2
+MAX_FAULT_CALL_US = 20_000
+# Long enough to measure a recovery that misses MAX_RECOVERY_S several times over.
 MIN_FAULT_DURATION_S = 12
 ROLLING_RESTART_DURATION_S = 40
 # The tuning that gives Valkey its lowest latency with encryption.
@@ -49,10 +49,20 @@ def check_valkey_latency(
         yield Check("p99 / Valkey's", report["p99_us"] / valkey["p99_us"], maximum=factor)
 
 
-def check_steady_ratio(measurements: Measurements, name: str, p99_us: int) -> Iterator[Check]:
+def check_steady_ratio(measurements: Measurements, name: str, p99_us: int, factor: float) -> Iterator[Check]:
+    """The steady p99 is the median of each second's p99 in the last half of the main job."""
     yield Check(f"{name} p99, us", p99_us)
-    steady_p99_us = measurements.run_at_rate("update", PEAK_RATE)["p99_us"]
-    yield Check(f"{name} p99 / steady", p99_us / steady_p99_us, maximum=3)
+    seconds = measurements.run_at_rate("update", PEAK_RATE)["seconds"][: measurements.settings.duration_s]
+    steady_p99_us = statistics.median(second["p99_us"] for second in seconds[len(seconds) // 2 :])
+    yield Check(f"{name} p99 / steady", p99_us / steady_p99_us, maximum=factor)
+
+
+def check_fault(measurements: Measurements, report: Report) -> Iterator[Check]:
+    yield Check("p99, us", report["p99_us"])
+    yield from check_steady_ratio(measurements, "worst second", report["worst_second_p99_us"], 3)
+    yield Check("slowest call, us", report["max_us"], maximum=MAX_FAULT_CALL_US)
+    yield Check("stolen cores", report["stolen_cores"])
+    yield check_failures("update", report)
 
 
 def get_fault_duration(measurements: Measurements) -> int:
@@ -75,17 +85,19 @@ def measure_update(measurements: Measurements) -> Iterator[Check]:
     """20,000 updates/s from the attach on."""
     report = measurements.run_at_rate("update", PEAK_RATE)
     yield Check("p50, us", report["p50_us"])
-    yield Check("p99, us", report["p99_us"], maximum=1200)
-    yield Check("worst second, us", report["worst_second_p99_us"], maximum=3000)
-    yield Check("cores", report["cpu_cores"], maximum=5)
+    yield from check_steady_ratio(measurements, "whole run", report["p99_us"], 1.5)
+    yield Check("worst second, us", report["worst_second_p99_us"])
+    yield Check("cores", report["cpu_cores"])
+    yield Check("the enclaves' cores", report["enclave_cpu_cores"])
     yield Check("bytes sent per update", report["sent_bytes_per_operation"], maximum=9000)
     yield Check("packets sent per s", report["sent_packets_per_s"])
     yield check_failures("update", report)
-    yield from check_valkey_latency(measurements, "update", report, 1)
+    yield from check_valkey_latency(measurements, "update", report, 0.5)
     if valkey := measurements.run_valkey(VALKEY_VARIANT, "update", PEAK_RATE):
         yield Check("Valkey's p50, us", valkey["p50_us"])
         yield Check("Valkey's worst second, us", valkey["worst_second_p99_us"])
         yield Check("Valkey's cores", valkey["cpu_cores"])
+        yield Check("cores / Valkey's", report["cpu_cores"] / valkey["cpu_cores"], maximum=0.5)
         yield Check("stolen cores, the larger", max(report["stolen_cores"], valkey["stolen_cores"]))
 
 
@@ -93,7 +105,7 @@ def measure_in_memory(measurements: Measurements) -> Iterator[Check]:
     """The same, while the signer loads and keeps the whole volume."""
     arguments = ["--keep-volume-in-memory", f"--seconds={measurements.settings.duration_s}"]
     report = measurements.run_bench("volume in memory", *arguments)
-    yield Check("p99, us", report["p99_us"])
+    yield from check_steady_ratio(measurements, "whole run", report["p99_us"], 2)
     yield Check(
         "last whole second's p99, us", report["seconds"][measurements.settings.duration_s - 1]["p99_us"]
     )
@@ -105,7 +117,10 @@ def measure_uneven(measurements: Measurements) -> Iterator[Check]:
     """A moving hot set, bursts to 100,000/s on cold sectors, and scans beside updates."""
     for pattern in ("moving-hot-set", "cold-bursts", "scans"):
         report = measurements.run_trace(pattern)
-        yield from check_steady_ratio(measurements, pattern, report["p99_us"])
+        if pattern == "cold-bursts":
+            yield Check(f"{pattern} p99, us", report["p99_us"], maximum=5000)
+        else:
+            yield from check_steady_ratio(measurements, pattern, report["p99_us"], 1.5)
         yield check_failures(pattern, report)
 
 
@@ -127,32 +142,26 @@ def run_fault(measurements: Measurements, fault: str, pause_s: int = 0) -> Repor
 def measure_kill(measurements: Measurements) -> Iterator[Check]:
     """20,000 updates/s while 3 enclaves of every array are killed."""
     report = run_fault(measurements, "kill")
-    yield Check("p99, us", report["p99_us"], maximum=3000)
-    yield Check("worst second, us", report["worst_second_p99_us"], maximum=5000)
-    yield Check("longest gap, us", report["max_gap_us"], maximum=20_000)
-    yield Check("full redundancy, s", report["recovery_s"], maximum=MAX_RECOVERY_S)
-    yield check_failures("update", report)
+    yield from check_recovery(measurements, report, MAX_RECOVERY_S)
     yield from check_valkey_fault(measurements, "kill", lambda valkey: valkey.servers.kill_replicas())
 
 
-def check_pause(report: Report) -> Iterator[Check]:
-    yield Check("p99, us", report["p99_us"], maximum=3000)
-    yield Check("longest gap, us", report["max_gap_us"], maximum=20_000)
-    yield Check("worst second, us", report["worst_second_p99_us"])
-    yield Check("slowest call, us", report["max_us"], maximum=MAX_FAULT_CALL_US)
-    yield Check("full redundancy, s", report["recovery_s"], maximum=MAX_RECOVERY_S)
-    yield check_failures("update", report)
+def check_recovery(measurements: Measurements, report: Report, max_recovery_s: int) -> Iterator[Check]:
+    yield from check_fault(measurements, report)
+    yield Check("full redundancy, s", report["recovery_s"], maximum=max_recovery_s)
 
 
 def measure_pause(measurements: Measurements) -> Iterator[Check]:
     """The same while they are paused for 3 s, which the time to full redundancy includes."""
-    yield from check_pause(run_fault(measurements, "pause", pause_s=3))
+    yield from check_recovery(measurements, run_fault(measurements, "pause", pause_s=3), 3 + MAX_RECOVERY_S)
     yield from check_valkey_fault(measurements, "pause", lambda valkey: valkey.servers.pause_replicas(3))
 
 
 def measure_pause_kill(measurements: Measurements) -> Iterator[Check]:
     """The same while they resume after 1 s, and 3 others are killed."""
-    yield from check_pause(run_fault(measurements, "pause-then-kill", pause_s=1))
+    yield from check_recovery(
+        measurements, run_fault(measurements, "pause-then-kill", pause_s=1), MAX_RECOVERY_S
+    )
     yield from check_valkey_fault(
         measurements, "pause-kill", lambda valkey: valkey.pause_and_kill_replicas(1)
     )
@@ -161,10 +170,8 @@ def measure_pause_kill(measurements: Measurements) -> Iterator[Check]:
 def measure_rolling(measurements: Measurements) -> Iterator[Check]:
     """The same while `ramvault upgrade` replaces every enclave."""
     report = measurements.run_rolling_restart(ROLLING_RESTART_DURATION_S)
-    yield Check("worst second, us", report["worst_second_p99_us"])
-    yield Check("slowest call, us", report["max_us"], maximum=MAX_FAULT_CALL_US)
+    yield from check_fault(measurements, report)
     yield Check("upgrade, s", report["upgrade_s"], maximum=ROLLING_RESTART_DURATION_S - FAULT_TIME_S)
-    yield check_failures("update", report)
     yield from check_valkey_fault(measurements, "rolling", ValkeyCluster.restart_replicas_in_turn)
 
 
@@ -182,7 +189,7 @@ def measure_large_enclave(measurements: Measurements) -> Iterator[Check]:
     """20,000 updates/s while 1 and then 3 members of one large array refill."""
     for refill in measurements.run_large_refill()["loaded_refills"]:
         name = f"{refill['joiner_count']} killed"
-        yield Check(f"{name}: GB/s", refill["table_gb_per_s"], minimum=0.8)
+        yield Check(f"{name}: GB/s", refill["table_gb_per_s"], minimum=2)
         yield Check(
             f"{name}: worst second / healthy p99",
             max(refill["refilling_p99s_us"]) / statistics.median(refill["healthy_p99s_us"]),
@@ -210,18 +217,41 @@ def measure_write(measurements: Measurements) -> Iterator[Check]:
 def measure_cpu(measurements: Measurements) -> Iterator[Check]:
     """Cores at 20,000 updates/s when the signer does not poll."""
     report = measurements.run_bench("polling off", "--polling=false")
-    yield Check("cores", report["cpu_cores"], maximum=3)
+    yield Check("cores", report["cpu_cores"])
+    yield Check("the enclaves' cores", report["enclave_cpu_cores"], maximum=2)
     yield Check("p99, us", report["p99_us"])
 
 
 def measure_tenfold(measurements: Measurements) -> Iterator[Check]:
-    """Write latency at 200,000/s."""
-    report = measurements.run_at_rate("write", 10 * PEAK_RATE)
-    yield Check("write p99, us", report["p99_us"], maximum=2000)
-    yield check_failures("write", report)
+    """Update latency at 200,000/s."""
+    report = measurements.run_at_rate("update", 10 * PEAK_RATE)
+    yield Check("p99, us", report["p99_us"], maximum=5000)
+    yield check_failures("update", report)
+
+
+def measure_memory(measurements: Measurements) -> Iterator[Check]:
+    """The servers' memory, and what 6 replicas cost Valkey."""
+    yield Check("memory / data", measurements.measure_memory_ratio(), maximum=1.55)
+    for count in (LOSS_TOLERANCE, FAULT_REPLICA_COUNT):
+        if valkey := measurements.run_valkey(VALKEY_VARIANT, "update", PEAK_RATE, count):
+            yield Check(f"Valkey, {count} replicas: memory / data", valkey["memory_ratio"])
+            yield Check(f"Valkey, {count} replicas: p99, us", valkey["p99_us"])
+            yield Check(f"Valkey, {count} replicas: cores", valkey["cpu_cores"])
 
 
 def measure_peak(measurements: Measurements) -> Iterator[Check]:
+    """Closed-loop update throughput."""
+    report = measurements.run_at_rate("update", 0)
+    yield Check("updates/s", report["operations_per_s"])
+    yield check_failures("update", report)
+    if valkey := measurements.run_valkey(VALKEY_VARIANT, "update", 0):
+        yield Check("Valkey's updates/s", valkey["operations_per_s"])
+        yield Check(
+            "updates/s / Valkey's", report["operations_per_s"] / valkey["operations_per_s"], minimum=3
+        )
+
+
+def measure_write_peak(measurements: Measurements) -> Iterator[Check]:
     """Closed-loop write throughput."""
     report = measurements.run_at_rate("write", 0)
     rate = report["operations_per_s"]
@@ -245,7 +275,7 @@ def measure_cold_reads(measurements: Measurements) -> Iterator[Check]:
     for distribution in ("sequential", "uniform"):
         arguments = ["--op=read", "--rate=0", f"--distribution={distribution}"]
         report = measurements.run_bench(f"{distribution} reads", *arguments)
-        yield Check(f"{distribution} reads/s", report["operations_per_s"], minimum=500_000)
+        yield Check(f"{distribution} reads/s", report["operations_per_s"], minimum=1_000_000)
         yield check_failures(distribution, report)
 
 
@@ -263,27 +293,30 @@ def measure_lone_read(measurements: Measurements) -> Iterator[Check]:
 def measure_failover(measurements: Measurements) -> Iterator[Check]:
     """Attach to first commit, after a signer is killed at 20,000 updates/s."""
     report = measurements.run_failover("failover")
-    yield Check("attach to first commit, ms", report["attach_to_first_commit_ms"], maximum=500)
-    yield from check_steady_ratio(measurements, "first second", report["seconds"][0]["p99_us"])
+    yield Check("attach to first commit, ms", report["attach_to_first_commit_ms"], maximum=50)
+    yield from check_steady_ratio(measurements, "first second", report["seconds"][0]["p99_us"], 3)
     yield check_failures("successor", report)
 
 
 def measure_overload(measurements: Measurements) -> Iterator[Check]:
-    """Bursts to 100,000 updates/s, and 2,000,000 offered writes/s."""
+    """Bursts to 100,000 updates/s, and 2 and 10 times the closed-loop peak."""
     bursts = measurements.run_trace("bursts")
     yield Check("bursts: p99, us", bursts["p99_us"])
     yield check_failures("bursts", bursts)
-    peak_rate = measurements.run_at_rate("write", 0)["operations_per_s"]
-    report = measurements.run_bench("overload", "--op=write", f"--rate={OVERLOAD_RATE}")
-    error_counts = report["error_counts_by_kind"]
-    # `not_submitted` means that the generator, not the volume, fell behind.
-    other_count = (
-        report["error_count"] - error_counts.get("overloaded", 0) - error_counts.get("not_submitted", 0)
-    )
-    ratio = report["operations_per_s"] / peak_rate if peak_rate else None
-    yield Check("overload: writes/s / closed-loop peak", ratio, minimum=0.5)
-    yield Check("overload: refusals as overloaded", error_counts.get("overloaded", 0))
-    yield Check("overload: other errors and wrong answers", other_count + report["mismatch_count"], maximum=0)
+    peak_rate = max(1, round(measurements.run_at_rate("update", 0)["operations_per_s"]))
+    for factor in OVERLOAD_FACTORS:
+        name = f"{factor} times the peak"
+        report = measurements.run_bench(name, f"--rate={factor * peak_rate}")
+        error_counts = report["error_counts_by_kind"]
+        # `not_submitted` means that the generator, not the volume, fell behind.
+        submitted_count = report["operation_count"] - error_counts.get("not_submitted", 0)
+        late_count = sum(
+            count for kind, count in error_counts.items() if kind not in ("overloaded", "not_submitted")
+        )
+        yield Check(f"{name}: submitted / peak", submitted_count / report["duration_s"] / peak_rate)
+        yield Check(f"{name}: goodput / peak", report["operations_per_s"] / peak_rate, minimum=0.9)
+        yield Check(f"{name}: other errors, %", 100 * late_count / submitted_count, maximum=0.1)
+        yield Check(f"{name}: wrong answers", report["mismatch_count"], maximum=0)
 
 
 def measure_traces(measurements: Measurements) -> Iterator[Check]:
@@ -325,13 +358,15 @@ DEFAULT_ROWS: dict[str, Row] = {
     "pause-kill": measure_pause_kill,
     "rolling": measure_rolling,
     "history": measure_history,
+    "memory": measure_memory,
+    "tenfold": measure_tenfold,
     "peak": measure_peak,
     "large-enclave": measure_large_enclave,
 }
 
 ROWS: dict[str, Row] = DEFAULT_ROWS | {
     "write": measure_write,
-    "tenfold": measure_tenfold,
+    "write-peak": measure_write_peak,
     "hot-sector": measure_hot_sector,
     "cold-reads": measure_cold_reads,
     "lone-read": measure_lone_read,

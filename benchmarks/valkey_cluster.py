@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs Valkey as shards of 1 primary and 3 replicas, without persistence, which survives 3 failures.
+"""Runs Valkey without persistence. Each write reaches a primary and 3 replicas, and so survives 3 failures.
 
 As a command, it serves one machine's part of a cluster. `valkey-server` must be on PATH.
 SIGUSR1 then kills that machine's replicas, which restart empty.
@@ -13,7 +13,8 @@ import socket
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -23,8 +24,11 @@ from generate_trace import parse_positive_integer
 
 # With 4, each primary is 73% busy at 20,000 writes/s (journal/load-generator.md).
 LOCAL_SHARD_COUNT = 8
-REPLICA_COUNT = 3
-COPY_COUNT = 1 + REPLICA_COUNT
+# The count of `WAIT`, and of the replicas of each shard that a fault hits.
+LOSS_TOLERANCE = 3
+# With fewer replicas, `WAIT` blocks during a fault.
+FAULT_REPLICA_COUNT = 2 * LOSS_TOLERANCE
+VALUE_KIB = 4
 START_TIMEOUT_S = 30
 RESTART_INTERVAL_S = 0.05
 
@@ -51,12 +55,15 @@ class Servers:
         self._environment = os.environ | preload
         self._processes: list[subprocess.Popen[bytes]] = []
         self._commands: list[list[str]] = []
-        self._replica_indices: list[int] = []
+        # For each replica's index in its shard, the indices in `_processes`.
+        self._replica_indices: dict[int, list[int]] = defaultdict(list)
         stack.callback(self._kill_processes)
         for shard in shards:
-            for address in (address for address in shard if address.host == host):
-                if address != shard[0]:
-                    self._replica_indices.append(len(self._processes))
+            for copy_index, address in enumerate(shard):
+                if address.host != host:
+                    continue
+                if copy_index > 0:
+                    self._replica_indices[copy_index - 1].append(len(self._processes))
                 command = _build_server_command(directory, address, shard[0], certificate)
                 self._commands.append(command)
                 self._processes.append(self._start_process(command))
@@ -66,9 +73,9 @@ class Servers:
             if process.poll() is not None:
                 self._processes[index] = self._start_process(self._commands[index])
 
-    def kill_replicas(self, selection: slice = slice(None)) -> None:
+    def kill_replicas(self, replicas: Iterable[int] = range(LOSS_TOLERANCE)) -> None:
         """They restart at once and empty, as killed enclaves do."""
-        victims = [self._processes[index] for index in self._replica_indices[selection]]
+        victims = self.list_replicas(replicas)
         for process in victims:
             process.kill()
         for process in victims:
@@ -76,13 +83,20 @@ class Servers:
         self.restart_exited_processes()
 
     def pause_replicas(self, duration_s: float) -> None:
-        self.signal_replicas(signal.SIGSTOP)
+        self.signal_replicas(signal.SIGSTOP, range(LOSS_TOLERANCE))
         time.sleep(duration_s)
-        self.signal_replicas(signal.SIGCONT)
+        self.signal_replicas(signal.SIGCONT, range(LOSS_TOLERANCE))
 
-    def signal_replicas(self, number: signal.Signals) -> None:
-        for index in self._replica_indices:
-            self._processes[index].send_signal(number)
+    def signal_replicas(self, number: signal.Signals, replicas: Iterable[int]) -> None:
+        for process in self.list_replicas(replicas):
+            process.send_signal(number)
+
+    def list_replicas(self, replicas: Iterable[int]) -> list[subprocess.Popen[bytes]]:
+        """Returns the processes of every shard that have one of the indices `replicas` in their shard."""
+        return [self._processes[index] for replica in replicas for index in self._replica_indices[replica]]
+
+    def list_process_ids(self) -> list[int]:
+        return [process.pid for process in self._processes]
 
     def get_cpu_s(self) -> float:
         ticks = 0
@@ -104,6 +118,8 @@ class Servers:
 class ValkeyCluster:
     load_command: list[str]
     servers: Servers
+    replica_count: int
+    key_count: int
     wait_until_healthy: Callable[[], object]
 
     def run_load(self, *arguments: str) -> Report:
@@ -112,42 +128,54 @@ class ValkeyCluster:
         report: Report = json.loads(subprocess.check_output([*self.load_command, *arguments]))
         server_cores = (self.servers.get_cpu_s() - initial_cpu_s) / report["duration_s"]
         report["cpu_cores"] = report["client_cpu_cores"] + server_cores
+        report["memory_ratio"] = compute_memory_ratio(self.servers.list_process_ids(), self.key_count)
         return report
 
     def pause_and_kill_replicas(self, pause_s: float) -> None:
         self.servers.pause_replicas(pause_s)
-        self.servers.kill_replicas()
+        self.servers.kill_replicas(range(self.replica_count - LOSS_TOLERANCE, self.replica_count))
 
     def restart_replicas_in_turn(self) -> None:
         """Restarts one replica of every shard at a time. The primaries stay, which is Valkey's best case."""
-        for index in range(REPLICA_COUNT):
-            self.servers.kill_replicas(slice(index, None, REPLICA_COUNT))
+        for index in range(self.replica_count):
+            self.servers.kill_replicas([index])
             self.wait_until_healthy()
 
 
 @contextmanager
 def start_valkey(
-    binary_directory: Path, key_count: int, *, use_tls: bool, use_nodelay: bool
+    binary_directory: Path, key_count: int, replica_count: int, *, use_tls: bool, use_nodelay: bool
 ) -> Iterator[ValkeyCluster]:
     """Starts a cluster on loopback and writes every key once."""
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="valkey-")))
         certificate = create_certificate(directory / "server.pem") if use_tls else None
-        addresses = [Address("127.0.0.1", port) for port in _find_free_ports(LOCAL_SHARD_COUNT * COPY_COUNT)]
+        ports = _find_free_ports(LOCAL_SHARD_COUNT * (1 + replica_count))
+        addresses = [Address("127.0.0.1", port) for port in ports]
         shards = [addresses[index::LOCAL_SHARD_COUNT] for index in range(LOCAL_SHARD_COUNT)]
         servers = Servers(stack, shards, "127.0.0.1", certificate, use_nodelay=use_nodelay)
         primaries = wait_for_replicas(shards, certificate)
         command = [str(binary_directory / "valkey-load"), f"--primaries={primaries}", f"--keys={key_count}"]
         command += [f"--certificate={certificate}"] if certificate else []
         subprocess.run([*command, "--fill", "--seconds=0"], check=True, stdout=subprocess.DEVNULL)
-        yield ValkeyCluster(command, servers, lambda: wait_for_replicas(shards, certificate))
+        yield ValkeyCluster(
+            command, servers, replica_count, key_count, lambda: wait_for_replicas(shards, certificate)
+        )
 
 
-def place_shards(hosts: list[str], shard_count: int, first_port: int) -> list[Shard]:
+def compute_memory_ratio(process_ids: Iterable[int], value_count: int) -> float:
+    """Returns the processes' resident anonymous memory, divided by the size of their values."""
+    statuses = (Path(f"/proc/{pid}/status").read_text() for pid in process_ids)
+    resident_kib = sum(int(status.partition("RssAnon:")[2].split()[0]) for status in statuses)
+    return resident_kib / (VALUE_KIB * value_count)
+
+
+def place_shards(hosts: list[str], shard_count: int, replica_count: int, first_port: int) -> list[Shard]:
     """Deals the copies to the hosts in turn, so that 13 shards give each of 13 hosts one primary."""
-    indices = range(shard_count * COPY_COUNT)
+    copy_count = 1 + replica_count
+    indices = range(shard_count * copy_count)
     addresses = [Address(hosts[index % len(hosts)], first_port + index) for index in indices]
-    return [addresses[index : index + COPY_COUNT] for index in indices[::COPY_COUNT]]
+    return [addresses[index : index + copy_count] for index in indices[::copy_count]]
 
 
 def _build_server_command(
@@ -215,16 +243,16 @@ def _find_free_ports(count: int) -> list[int]:
 def wait_for_replicas(shards: list[Shard], certificate: Path | None) -> str:
     """Returns the value for `valkey-load --primaries` once every replica is online."""
     deadline = time.monotonic() + START_TIMEOUT_S
-    for (host, port), *_ in shards:
+    for (host, port), *replicas in shards:
         command = ["valkey-cli", "-h", host, "-p", str(port)]
         command += ["--tls", "--cacert", str(certificate)] if certificate else []
         command += ["info", "replication"]
         while (result := subprocess.run(command, capture_output=True, text=True, check=False)).stdout.count(
             "state=online"
-        ) != REPLICA_COUNT:
+        ) != len(replicas):
             if time.monotonic() > deadline:
                 raise TimeoutError(
-                    f"{host}:{port} lacks {REPLICA_COUNT} replicas after {START_TIMEOUT_S} s: {result}"
+                    f"{host}:{port} lacks {len(replicas)} replicas after {START_TIMEOUT_S} s: {result}"
                 )
             time.sleep(0.1)
     return ",".join(f"{host}:{port}" for (host, port), *_ in shards)
@@ -234,6 +262,7 @@ def parse_arguments() -> argparse.Namespace:
     cluster = argparse.ArgumentParser(add_help=False)
     cluster.add_argument("--hosts", type=lambda text: text.split(","), required=True, help="comma-separated")
     cluster.add_argument("--shards", type=parse_positive_integer, default=13)
+    cluster.add_argument("--replicas", type=parse_positive_integer, default=LOSS_TOLERANCE, help="per shard")
     cluster.add_argument("--first-port", type=parse_positive_integer, default=6400)
     cluster.add_argument("--certificate", type=lambda text: Path(text).resolve(), required=True)
     parser = argparse.ArgumentParser(description=__doc__)
@@ -255,14 +284,16 @@ def main() -> None:
     if arguments.command == "certificate":
         create_certificate(arguments.path)
         return
-    shards = place_shards(arguments.hosts, arguments.shards, arguments.first_port)
+    shards = place_shards(arguments.hosts, arguments.shards, arguments.replicas, arguments.first_port)
     if arguments.command == "wait":
         print(wait_for_replicas(shards, arguments.certificate))
         return
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the servers.
     with ExitStack() as stack, suppress(KeyboardInterrupt):
         servers = Servers(stack, shards, arguments.name, arguments.certificate, use_nodelay=True)
-        signal.signal(signal.SIGUSR1, lambda *_: servers.signal_replicas(signal.SIGKILL))
+        signal.signal(
+            signal.SIGUSR1, lambda *_: servers.signal_replicas(signal.SIGKILL, range(arguments.replicas))
+        )
         while True:
             time.sleep(RESTART_INTERVAL_S)
             servers.restart_exited_processes()
