@@ -7,7 +7,7 @@ use ramvault_codec::SecretBytes;
 use smallvec::SmallVec;
 
 use crate::message::OwnerQuery;
-use crate::{Epoch, Lifecycle, LifecycleHistory, SectorIndex, Slot, SlotSet};
+use crate::{Epoch, Lifecycle, RecordFormat, SectorIndex, Slot, SlotSet};
 
 /// The content of one array sector before encryption.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -139,9 +139,7 @@ pub struct ArrayProbe {
     /// `None` before `CheckPeers`.
     pub has_peer_quorum: Option<bool>,
     pub lifecycle: Lifecycle,
-    /// Unlike the other fields, a finished import is proof, also without a quorum.
-    pub history: LifecycleHistory,
-    pub has_committed_entry: bool,
+    pub format: RecordFormat,
     /// `None` before `CheckLabels`.
     pub label_check: Option<LabelCheckReport>,
 }

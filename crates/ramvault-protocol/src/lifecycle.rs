@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ArrayId;
+use crate::{ArrayId, RecordFormat};
 
 /// The id of a volume's home array 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +30,7 @@ pub enum Lifecycle {
     },
     /// Never serves a signer again.
     Retired {
-        /// The only volume that a migration may activate with this volume's sectors.
+        /// The only volume that a migration may activate with this volume's sectors. A replacement changes it.
         successor: Option<VolumeId>,
     },
 }
@@ -49,13 +49,15 @@ impl Lifecycle {
         matches!(self, Self::Retired { .. })
     }
 
-    /// Returns whether the next record may have the lifecycle `next`.
-    pub(crate) fn can_change_to(self, next: Self) -> bool {
-        matches!(
-            (self, next),
-            (Self::Active, Self::Retired { .. })
-                | (Self::Importing { .. }, Self::Active | Self::Retired { successor: Some(_) })
-        )
+    pub(crate) fn has_successor(self) -> bool {
+        matches!(self, Self::Retired { successor: Some(_) })
+    }
+
+    /// Returns whether the next record may have the lifecycle `next`. Members of an older `format` would refuse a
+    /// record that changes the successor.
+    pub(crate) fn can_change_to(self, next: Self, format: RecordFormat) -> bool {
+        matches!((self, next), (Self::Active, Self::Retired { .. }) | (Self::Importing { .. }, Self::Active))
+            || (format >= RecordFormat::V6 && self != next && self.has_successor() && next.has_successor())
     }
 }
 

@@ -217,7 +217,7 @@ impl Record {
             && self.min_release >= earlier.min_release
             && self.format >= earlier.format
             && self.get_epoch() >= earlier.get_epoch()
-            && (self.lifecycle == earlier.lifecycle || !earlier.lifecycle.is_retired())
+            && (self.lifecycle.is_retired() || !earlier.lifecycle.is_retired())
             && self.slots.iter().all(|occupancy| occupancy.join_start <= self.start)
     }
 }

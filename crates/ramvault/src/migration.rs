@@ -74,8 +74,8 @@ pub fn migrate_unused_volume(spec: &MigrationSpec<'_>) -> Result<MigrationReport
     run_migration(spec, &[], false)
 }
 
-/// Like [`migrate_unused_volume`], for a retired source whose target lost a home before it was activated.
-/// `failed_targets` has that target, and then any that failed to replace it. None of them will ever serve.
+/// Like [`migrate_unused_volume`], for a retired source whose target lost an array before it was activated.
+/// `failed_targets` has that target, and any that failed to replace it. None of them will ever serve.
 pub fn replace_migration_target(
     spec: &MigrationSpec<'_>,
     failed_targets: &[(&Credential, &Addresses)],
@@ -134,7 +134,11 @@ fn run_migration(
 
 impl Credential {
     pub(crate) fn describe_volume(&self) -> VolumeDescription {
-        VolumeDescription { id: self.compute_volume_id(), layout: self.create_layout() }
+        VolumeDescription {
+            id: self.compute_volume_id(),
+            layout: self.create_layout(),
+            import_source: self.cache().import_source,
+        }
     }
 }
 

@@ -40,7 +40,7 @@ pub struct Arguments {
     #[arg(long = "discard-sectors", value_name = "FILE")]
     discard_list_path: Option<PathBuf>,
 
-    /// The volume that the retired source names, if it lost a home before it served. Repeat it for a failed replacement
+    /// The volume that the retired source names, if it lost an array before it served. Repeat it for a failed replacement
     #[arg(long = "failed-target", value_name = "DIR")]
     failed_directories: Vec<PathBuf>,
 }
@@ -77,7 +77,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let mut attempt_count = 0;
     let result = loop {
-        if !is_migration_complete(failed_targets.iter().chain([&source]), &target) {
+        if !is_migration_complete(&source, &target) {
             arguments.source.check_signer(&source).context("cannot attach the source")?;
             target_arguments.check_signer(&target).context("cannot attach the target")?;
         }
@@ -113,8 +113,8 @@ fn list_states(cluster: &Cluster) -> Vec<Option<LifecycleState>> {
 }
 
 /// A complete migration attaches nothing, so the target's signer may be connected. This also refreshes the addresses.
-fn is_migration_complete<'a>(mut predecessors: impl Iterator<Item = &'a Cluster>, target: &Cluster) -> bool {
-    predecessors.all(|cluster| list_states(cluster).contains(&Some(LifecycleState::Retired)))
+fn is_migration_complete(source: &Cluster, target: &Cluster) -> bool {
+    list_states(source).contains(&Some(LifecycleState::Retired))
         && list_states(target).iter().all(|state| *state == Some(LifecycleState::Active))
 }
 
@@ -163,20 +163,16 @@ fn explain_lost_array(predecessor_index: Option<usize>, array: ArrayName, argume
         [&arguments.source.cluster.directory].into_iter().chain(&arguments.failed_directories),
     );
     let path = predecessor_index.map_or(&arguments.target_directory, |index| predecessors[index]).display();
-    let predecessor = predecessors[predecessors.len() - 1].display();
-    match (predecessor_index, array) {
-        (Some(0), _) => format!(
+    let source = predecessors[0].display();
+    match predecessor_index {
+        Some(0) => format!(
             "Keep all volumes. {path} has lost {array}, without which none of its sectors can be read or migrated"
         ),
-        (Some(_), _) => format!(
-            "Keep all volumes. {path} has lost {array}, the only proof that it never served, so it cannot be replaced"
+        Some(_) => format!(
+            "Keep all volumes. {path} has lost {array}, so it can be replaced only while all of its homes answer"
         ),
-        (None, ArrayName::Cache) => format!(
-            "Keep all volumes. {path} has lost {array}, the only proof that it never served, so another target can \
-             replace it only if {predecessor} is not retired"
-        ),
-        (None, ArrayName::Home(_)) => format!(
-            "Keep all volumes, and migrate to another one. If {predecessor} is retired, add --failed-target {path}. \
+        None => format!(
+            "Keep all volumes, and migrate to another one. If {source} is retired, add --failed-target {path}. \
              A target that is active already cannot be replaced"
         ),
     }

@@ -299,7 +299,7 @@ fn the_source_of_a_later_migration_does_not_pass_for_a_failed_target() {
     crash_before_activation(second.attach(), &third);
     let mut command = create_migration(&first, &third);
     let output = command.args(["--force", "--failed-target"]).arg(second.directory()).output().unwrap();
-    assert_refusal(output, "the target is importing");
+    assert_refusal(output, "only a target that still imports from the source can be replaced");
     assert_refusal(second.run(&["down", "--yes"]), "nothing was erased");
 }
 
@@ -327,18 +327,27 @@ fn a_replaced_target_does_not_pass_for_the_source_of_its_replacement() {
     let replace_target = || ramvault::replace_migration_target(&spec, &[(&first.0, &first.1)]);
     std::panic::catch_unwind(std::panic::AssertUnwindSafe(replace_target)).unwrap_err();
     wait_for_no_signer();
-    assert_refusal(create_migration(&failed, &target).output().unwrap(), "the target is importing");
+    assert_refusal(create_migration(&failed, &target).output().unwrap(), "the source is importing");
     assert_refusal(failed.run(&["down", "--yes"]), "nothing was erased");
 }
 
 #[test]
 fn a_target_that_loses_a_home_after_the_retirement_is_replaced() {
+    check_replacement_after_loss(1);
+}
+
+#[test]
+fn a_target_that_loses_its_cache_array_after_the_retirement_is_replaced() {
+    check_replacement_after_loss(2);
+}
+
+fn check_replacement_after_loss(lost_array: usize) {
     let source = TestCluster::start(1, CAPACITY);
     let [failed, target] = [2, 1].map(|array_count| source.start_target(array_count, CAPACITY));
     let signer = source.attach();
     let expected = fill_volume(&signer, 1).unwrap();
     crash_before_activation(signer, &failed);
-    lose_array(&failed, 1);
+    lose_array(&failed, lost_array);
     assert_refusal(create_migration(&source, &failed).arg("--force").output().unwrap(), "--failed-target");
     assert_refusal(
         create_migration(&source, &target).arg("--force").output().unwrap(),
@@ -347,7 +356,8 @@ fn a_target_that_loses_a_home_after_the_retirement_is_replaced() {
 
     let mut command = create_migration(&source, &target);
     assert_success(command.args(["--force", "--failed-target"]).arg(failed.directory()).output().unwrap());
-    assert_eq!(get_refusing_lifecycle(&try_attach(&failed).unwrap_err()), get_retirement(&target));
+    assert_eq!(get_refusing_lifecycle(&try_attach(&source).unwrap_err()), get_retirement(&target));
+    failed.attach_with_options(Options::default()).unwrap_err();
     for cluster in [&source, &failed] {
         assert_success(cluster.run(&["down", "--yes"]));
     }
@@ -360,35 +370,18 @@ fn lose_array(cluster: &TestCluster, array: usize) {
 }
 
 #[test]
-fn migrate_advises_no_replacement_of_a_target_that_has_lost_its_cache_array() {
-    let source = TestCluster::start(1, 64);
-    let [failed, target] = [(); 2].map(|()| source.start_target(1, 64));
-    crash_before_activation(source.attach(), &failed);
-    lose_array(&failed, 1);
-    let mut replacement = create_migration(&source, &target);
-    replacement.arg("--failed-target").arg(failed.directory());
-    for mut command in [create_migration(&source, &failed), replacement] {
-        let output = command.arg("--force").output().unwrap();
-        let message = String::from_utf8_lossy(&output.stderr);
-        assert!(!message.contains("--failed-target"), "{message}");
-        assert!(!message.contains(target.directory().to_str().unwrap()), "{message}");
-        assert_refusal(output, &format!("{} has lost the cache array", failed.directory().display()));
-    }
-}
-
-#[test]
 fn migrate_names_the_replacement_if_that_has_lost_an_array() {
     let source = TestCluster::start(1, 64);
     let [failed, target] = [(); 2].map(|()| source.start_target(1, 64));
     crash_before_activation(source.attach(), &failed);
     let mut command = create_migration(&source, &target);
     command.args(["--force", "--failed-target"]).arg(failed.directory());
-    let (failed_path, target_path) = (failed.directory().display(), target.directory().display());
+    let (source_path, target_path) = (source.directory().display(), target.directory().display());
     lose_array(&target, 0);
-    let expected = format!("If {failed_path} is retired, add --failed-target {target_path}");
+    let expected = format!("If {source_path} is retired, add --failed-target {target_path}");
     assert_refusal(command.output().unwrap(), &expected);
     lose_array(&target, 1);
-    assert_refusal(command.output().unwrap(), &format!("{target_path} has lost the cache array"));
+    assert_refusal(command.output().unwrap(), &expected);
 }
 
 #[test]

@@ -117,7 +117,7 @@ fn a_probe_tells_a_partition_of_the_members_from_one_of_the_standby() {
         epoch: 1,
         is_reachable: true,
         is_owner_connected: true,
-        has_committed_entry: true,
+        format: ramvault_protocol::RecordFormat::V6,
         ..Default::default()
     };
     script.wait_until("the probe reports the owner", |cluster| get_probe(cluster, standby) == Some(expected));

@@ -25,7 +25,7 @@ impl Member {
         self.expire_lifecycle_request();
         let Some(challenge) = challenge else { return };
         let expiry_time = challenge.min(self.now) + REQUEST_LIFETIME;
-        if !self.record.lifecycle.can_change_to(lifecycle) {
+        if !self.record.lifecycle.can_change_to(lifecycle, self.record.format) {
             self.counters.refused_messages += 1;
         } else if self.reasons.lifecycle.map_or(self.now, |pending| pending.expiry_time) < expiry_time
             && self.reasons.lifecycle.replace(LifecycleRequest { lifecycle, expiry_time }).is_none()

@@ -72,6 +72,12 @@ pub enum MigrationError<E> {
         "volume {volume} is {lifecycle}; only a target that still imports from the source can be replaced"
     )]
     IrreplaceableTarget { volume: VolumeId, lifecycle: Lifecycle },
+    #[error(
+        "volume {volume} was not created to import from the source; release 0.3.0 must replace the targets that it began"
+    )]
+    ForeignTarget { volume: VolumeId },
+    #[error("the source's enclaves cannot name another target; run `ramvault upgrade` on the source first")]
+    SourceNotUpgraded,
     /// Permanent: every call with the same volumes fails.
     #[error("{step} failed, because volume {volume} has lost {array}: {cause}")]
     LostArray { step: Step, volume: VolumeId, array: ArrayName, cause: Box<E> },

@@ -42,6 +42,8 @@ const MIN_ACTIVATION_CHECK_COUNT: usize = 4;
 pub struct VolumeDescription {
     pub id: VolumeId,
     pub layout: VolumeLayout,
+    /// That of its genesis.
+    pub import_source: Option<VolumeId>,
 }
 
 #[derive(Clone, Debug)]
@@ -85,8 +87,7 @@ impl Migration {
         self.replace_targets(environment, &[]).await
     }
 
-    /// Like `run`, for a source that has retired in favor of the first of `failed_targets`, which never served.
-    /// Each further one was to replace the one before it.
+    /// Like `run`, for a source that has retired in favor of one of `failed_targets`, which never served.
     pub async fn replace_targets<E: Environment>(
         &self,
         environment: &E,
@@ -115,7 +116,7 @@ impl Migration {
         } else {
             environment.report_progress(Step::Verify, 1, 1);
             self.check_target_homes::<E>(&target, Step::Verify).await?;
-            self.switch_volumes(environment, &source, &target, failed_targets).await?;
+            self.switch_volumes(environment, &source, &target, plan.failed_target).await?;
         }
         Ok(MigrationReport { was_complete: plan.is_partly_active, ..report })
     }
@@ -143,9 +144,8 @@ impl Migration {
         environment: &E,
         source: &E::Attachment,
         target: &E::Attachment,
-        successor: VolumeId,
     ) -> Result<(), E> {
-        let retired = Lifecycle::Retired { successor: Some(successor) };
+        let retired = Lifecycle::Retired { successor: Some(self.target.id) };
         let mut retirement = pin!(self.change_lifecycle(environment, source, Step::Retire, retired));
         let mut target_failure = pin!(async {
             let mut interval = MIN_CHECK_INTERVAL;
@@ -181,17 +181,17 @@ impl Migration {
         environment: &E,
         source: &E::Attachment,
         target: &E::Attachment,
-        failed_targets: &[FailedTarget<E>],
+        failed_target: Option<&FailedTarget<E>>,
     ) -> Result<(), E> {
-        self.retire_source(environment, source, target, self.get_source_successor(failed_targets)).await?;
-        if let Some(failed) = failed_targets.last() {
-            self.retire_failed_target(failed).await?;
+        if let Some(failed) = failed_target {
+            self.fence_failed_target(failed).await?;
         }
+        self.retire_source(environment, source, target).await?;
         self.wait_for_target_homes(environment, target).await?;
         self.change_lifecycle(environment, target, Step::Activate, Lifecycle::Active).await
     }
 
-    /// A target that has lost a home must stay importing, because only then can another volume replace it.
+    /// A target that has lost an array must stay importing, because only then can another volume replace it.
     async fn wait_for_target_homes<E: Environment>(
         &self,
         environment: &E,

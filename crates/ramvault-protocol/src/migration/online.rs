@@ -107,7 +107,7 @@ impl OnlineMigration {
             return Err(MigrationError::Interrupted { step: Step::Verify, cause });
         }
         result?;
-        migration.switch_volumes(environment, source, &target, &[]).await?;
+        migration.switch_volumes(environment, source, &target, None).await?;
         std::mem::forget(guard);
         Ok((target, copied_count))
     }

@@ -7,24 +7,30 @@ use super::{Environment, FailedTarget, Migration, MigrationError, Result, Side, 
 use crate::volume::{ArrayName, ArraySurvey, AttachCondition, MAX_BATCH_SECTORS, VolumeLayout};
 use crate::{Epoch, Lifecycle};
 
-pub(super) struct Plan {
+pub(super) struct Plan<'a, E> {
     pub source: AttachCondition,
     pub target: AttachCondition,
     /// A retirement names the target, so an earlier call has verified the copy.
     pub was_verified: bool,
     /// The target's cache array is active, so a signer may have written the sectors of its active homes.
     pub is_partly_active: bool,
+    /// The volume that the source names instead of the target.
+    pub failed_target: Option<&'a FailedTarget<E>>,
 }
 
 /// The arrays that answered, by index.
 pub(super) struct Survey<E> {
     arrays: Vec<Option<ArraySurvey>>,
-    pub cache_lifecycle: Lifecycle,
     /// Why one of the other arrays did not. It is a loss if any of them is lost.
     failure: Option<E>,
 }
 
 impl<E> Survey<E> {
+    /// The survey must come from `probe_volume`.
+    pub fn get_cache(&self) -> ArraySurvey {
+        self.arrays.last().copied().flatten().expect("the cache array is last, and has answered")
+    }
+
     fn iter_arrays(&self) -> impl Iterator<Item = &ArraySurvey> {
         self.arrays.iter().flatten()
     }
@@ -38,35 +44,30 @@ impl<E> Survey<E> {
         AttachCondition { epoch, lifecycles: self.arrays.iter().map(get_lifecycle).collect() }
     }
 
-    fn find_other_lifecycle(&self, expected: &[Lifecycle]) -> Option<Lifecycle> {
+    pub fn find_other_lifecycle(&self, expected: &[Lifecycle]) -> Option<Lifecycle> {
         self.iter_arrays().map(|array| array.lifecycle).find(|lifecycle| !expected.contains(lifecycle))
     }
 }
 
 impl Migration {
     /// Returns `None` if the migration is complete.
-    pub(super) async fn create_plan<E: Environment>(
+    pub(super) async fn create_plan<'a, E: Environment>(
         &self,
         environment: &E,
-        failed_targets: &[FailedTarget<E>],
-    ) -> Result<Option<Plan>, E> {
+        failed_targets: &'a [FailedTarget<E>],
+    ) -> Result<Option<Plan<'a, E>>, E> {
         self.check_arguments()?;
         // In this order, a retired source proves that the target's probe sees the import or its end.
         let source = self.probe_volume(environment, Side::Source, &self.source).await?;
-        let successor = Some(self.get_source_successor(failed_targets));
+        // A home that missed a replacement still names the failed target, so only the cache array's name counts.
+        let mut lifecycles = source.iter_arrays().map(|array| array.lifecycle);
         if let Some(lifecycle) =
-            source.find_other_lifecycle(&[Lifecycle::Active, Lifecycle::Retired { successor }])
+            lifecycles.find(|lifecycle| *lifecycle != Lifecycle::Active && !lifecycle.has_successor())
         {
             return Err(MigrationError::WrongLifecycle { side: Side::Source, lifecycle });
         }
-        if !failed_targets.is_empty() && !source.cache_lifecycle.is_retired() {
-            return Err(MigrationError::WrongLifecycle {
-                side: Side::Source,
-                lifecycle: source.cache_lifecycle,
-            });
-        }
-        let is_target_named =
-            source.cache_lifecycle.is_retired() && self.check_failed_targets(failed_targets).await?;
+        let failed_target = self.find_named_failed_target(&source, failed_targets).await?;
+        let is_target_named = source.get_cache().lifecycle.is_retired() && failed_target.is_none();
         let source_epoch = source.get_max_epoch();
         let (mut target, epoch) = self.probe_target(environment, source_epoch).await?;
         // A signer that attaches to the source after its probe takes the same epoch, and so is not fenced.
@@ -74,14 +75,13 @@ impl Migration {
 
         let importing = Lifecycle::Importing { source: self.source.id };
         let is_partly_active = is_target_named
-            && target.cache_lifecycle == Lifecycle::Active
+            && target.get_cache().lifecycle == Lifecycle::Active
             && target.iter_arrays().any(|array| array.lifecycle == importing);
         // Such a target cannot be replaced, so a missing home must not keep the others from serving.
         if !is_partly_active {
             self.check_complete::<E>(&mut target)?;
         }
-        // A name in a retired volume does not show that its import has ended. That volume may be a replaced target,
-        // whose successor imports from another source, or the target may have been replaced itself.
+        // The source's name does not show that the import has ended, if release 0.3.0 has replaced either as a target.
         let is_foreign = |lifecycle: &Lifecycle| {
             *lifecycle != importing
                 && !matches!(lifecycle, Lifecycle::Active | Lifecycle::Retired { successor: None })
@@ -90,7 +90,7 @@ impl Migration {
             return Err(MigrationError::WrongLifecycle { side: Side::Target, lifecycle });
         }
         if !is_partly_active {
-            if is_target_named && target.cache_lifecycle != importing {
+            if is_target_named && target.get_cache().lifecycle != importing {
                 return Ok(None);
             }
             self.check_target(&target)?;
@@ -103,6 +103,7 @@ impl Migration {
             target: target.create_condition(target_epoch),
             was_verified: is_target_named,
             is_partly_active,
+            failed_target,
         }))
     }
 
@@ -125,23 +126,37 @@ impl Migration {
         side: Side,
         volume: &VolumeDescription,
     ) -> Result<Survey<E::Error>, E> {
+        self.probe_arrays(environment, side, volume, |missing| !missing.contains(&ArrayName::Cache)).await
+    }
+
+    /// `is_sufficient` gets the arrays that did not answer.
+    pub(super) async fn probe_arrays<E: Environment>(
+        &self,
+        environment: &E,
+        side: Side,
+        volume: &VolumeDescription,
+        is_sufficient: impl Fn(&[ArrayName]) -> bool,
+    ) -> Result<Survey<E::Error>, E> {
         let step = Step::Probe(side);
         environment.report_progress(step, 0, 1);
         let create_error = |cause| self.create_error::<E>(volume, step, cause);
-        let mut survey = Survey { arrays: Vec::new(), cache_lifecycle: Lifecycle::Active, failure: None };
-        let results = environment.probe(side).await.map_err(create_error)?;
-        for (index, result) in results.into_iter().enumerate() {
+        let (mut survey, mut missing) = (Survey { arrays: Vec::new(), failure: None }, Vec::new());
+        for (index, result) in environment.probe(side).await.map_err(create_error)?.into_iter().enumerate() {
             survey.arrays.push(result.as_ref().ok().copied());
-            let is_cache = volume.layout.get_array_name(index) == ArrayName::Cache;
-            match result {
-                Ok(array) if is_cache => survey.cache_lifecycle = array.lifecycle,
-                Ok(_) => {}
-                Err(cause) if is_cache => return Err(create_error(cause)),
-                Err(cause) if survey.failure.is_some() && E::classify_error(&cause).is_transient() => {}
-                Err(cause) => survey.failure = Some(cause),
+            let Err(cause) = result else { continue };
+            let array = volume.layout.get_array_name(index);
+            missing.push(array);
+            if array == ArrayName::Cache
+                || survey.failure.is_none()
+                || !E::classify_error(&cause).is_transient()
+            {
+                survey.failure = Some(cause);
             }
         }
-        Ok(survey)
+        survey
+            .failure
+            .take_if(|_| !is_sufficient(&missing))
+            .map_or(Ok(survey), |cause| Err(create_error(cause)))
     }
 
     /// Also returns the highest epoch of both volumes.

@@ -1,10 +1,14 @@
-//! Migrates a retired source again, if its successor has lost a home before it served.
+//! Migrates a retired source again, if the target that it names has failed before it served.
 //!
-//! A volume that is still importing has never served. Retiring it in favor of the new target makes that permanent,
-//! and only then may the new target activate. So the retired volumes form one chain, whose end alone can serve.
+//! The source's cache array names the only volume that may activate. A replacement changes that name, and changes
+//! nothing in the failed target. It attaches the source, then fences the failed target in `Importing`, and then
+//! commits the name. A migration to the failed target attaches in the opposite order. So either its attachment of that
+//! target is fenced, or its attach of the source comes later, and then fails or makes the commit fail.
 
-use super::{Attachment, Environment, Migration, MigrationError, Result, Side, Step, VolumeDescription};
-use crate::{Lifecycle, VolumeId};
+use super::plan::Survey;
+use super::{Environment, Migration, MigrationError, Result, Side, VolumeDescription};
+use crate::volume::{ArrayName, AttachCondition};
+use crate::{Lifecycle, RecordFormat};
 
 /// A target of an earlier migration from the same source.
 pub struct FailedTarget<E> {
@@ -14,58 +18,54 @@ pub struct FailedTarget<E> {
 }
 
 impl Migration {
-    /// Returns the volume that the source's retirement names.
-    pub(super) fn get_source_successor<E>(&self, failed_targets: &[FailedTarget<E>]) -> VolumeId {
-        failed_targets.first().map_or(self.target.id, |failed| failed.volume.id)
-    }
-
-    /// Requires that each of `failed_targets` names the next. Returns whether the last one names the target, which
-    /// is also true without any.
-    pub(super) async fn check_failed_targets<E: Environment>(
+    /// Returns the one of `failed_targets` that the source names, or `None` if it is active or names the target.
+    pub(super) async fn find_named_failed_target<'a, E: Environment>(
         &self,
-        failed_targets: &[FailedTarget<E>],
-    ) -> Result<bool, E> {
-        for (index, failed) in failed_targets.iter().enumerate() {
-            if [self.source.id, self.target.id].contains(&failed.volume.id) {
+        source: &Survey<E::Error>,
+        failed_targets: &'a [FailedTarget<E>],
+    ) -> Result<Option<&'a FailedTarget<E>>, E> {
+        for FailedTarget { volume, .. } in failed_targets {
+            if [self.source.id, self.target.id].contains(&volume.id) {
                 return Err(MigrationError::SameVolume);
             }
-            let next = failed_targets.get(index + 1).map(|next| next.volume.id);
-            let survey = self.probe_volume(&failed.environment, Side::Target, &failed.volume).await?;
-            let lifecycle = survey.cache_lifecycle;
-            if next.is_none() && lifecycle == (Lifecycle::Importing { source: self.source.id }) {
-                return Ok(false);
-            }
-            if lifecycle != (Lifecycle::Retired { successor: next.or(Some(self.target.id)) }) {
-                return Err(MigrationError::IrreplaceableTarget { volume: failed.volume.id, lifecycle });
+            // Release 0.3.0 replaces its own targets without changing the source, so one of those may have a successor.
+            if volume.import_source != Some(self.source.id) {
+                return Err(MigrationError::ForeignTarget { volume: volume.id });
             }
         }
-        Ok(true)
+        let cache = source.get_cache();
+        let is_named = |id| cache.lifecycle == Lifecycle::Retired { successor: Some(id) };
+        if is_named(self.target.id) || (cache.lifecycle == Lifecycle::Active && failed_targets.is_empty()) {
+            return Ok(None);
+        }
+        let failed = (failed_targets.iter().find(|failed| is_named(failed.volume.id)))
+            .ok_or(MigrationError::WrongLifecycle { side: Side::Source, lifecycle: cache.lifecycle })?;
+        if cache.format < RecordFormat::V6 {
+            return Err(MigrationError::SourceNotUpgraded);
+        }
+        self.plan_fence(failed).await?;
+        Ok(Some(failed))
     }
 
-    /// Call only while the target is importing. That tells this retirement from one of a volume that has served,
-    /// whose successor imports from that volume.
-    pub(super) async fn retire_failed_target<E: Environment>(
+    /// Call only while the source is attached. Success proves that `failed` has never served.
+    pub(super) async fn fence_failed_target<E: Environment>(
         &self,
         failed: &FailedTarget<E>,
     ) -> Result<(), E> {
-        let (environment, volume) = (&failed.environment, &failed.volume);
-        let retired = Lifecycle::Retired { successor: Some(self.target.id) };
-        let create_refusal = |lifecycle| MigrationError::IrreplaceableTarget { volume: volume.id, lifecycle };
-        let survey = self.probe_volume(environment, Side::Target, volume).await?;
-        if survey.cache_lifecycle == retired {
-            return Ok(());
-        }
-        if survey.cache_lifecycle != (Lifecycle::Importing { source: self.source.id }) {
-            return Err(create_refusal(survey.cache_lifecycle));
-        }
-        let condition = survey.create_condition(survey.get_max_epoch().saturating_add(1));
-        let attachment = self.attach(environment, Side::Target, volume, condition).await?;
-        environment.report_progress(Step::Retire, 0, 1);
-        let Err(cause) = attachment.change_lifecycle(retired).await else { return Ok(()) };
-        // A lost home cannot retire, and need not: no home activates before the cache array.
-        match self.probe_volume(environment, Side::Target, volume).await?.cache_lifecycle == retired {
-            true => Ok(()),
-            false => Err(self.create_error::<E>(volume, Step::Retire, cause)),
+        let condition = self.plan_fence(failed).await?;
+        self.attach(&failed.environment, Side::Target, &failed.volume, condition).await.map(drop)
+    }
+
+    /// No home activates before the cache array, and no sector is served before its home activates. So the cache array
+    /// alone is enough, and so are all homes.
+    async fn plan_fence<E: Environment>(&self, failed: &FailedTarget<E>) -> Result<AttachCondition, E> {
+        let FailedTarget { volume, environment } = failed;
+        let is_sufficient =
+            |missing: &[ArrayName]| missing == [ArrayName::Cache] || !missing.contains(&ArrayName::Cache);
+        let survey = self.probe_arrays(environment, Side::Target, volume, is_sufficient).await?;
+        match survey.find_other_lifecycle(&[Lifecycle::Importing { source: self.source.id }]) {
+            Some(lifecycle) => Err(MigrationError::IrreplaceableTarget { volume: volume.id, lifecycle }),
+            None => Ok(survey.create_condition(survey.get_max_epoch().saturating_add(1))),
         }
     }
 }

@@ -85,11 +85,11 @@ impl<C> VolumeState<C> {
                 self.commands
                     .push_back((home, command.unwrap_or(ArrayCommand::Attach { epoch: Some(epoch) })));
             }
-            for _ in 0..Cap::OpenLineReads
-                .truncate(self.attach.unread_line_count, self.config.max_open_line_reads)
-                .max(1)
-            {
-                self.read_next_label(array);
+            if array == self.layout.cache_array() {
+                let max_count = self.config.max_open_line_reads;
+                for _ in 0..Cap::OpenLineReads.truncate(self.attach.unread_line_count, max_count).max(1) {
+                    self.read_next_label(array);
+                }
             }
         }
         match self.status {
@@ -201,6 +201,7 @@ impl<C> VolumeState<C> {
         match self.attach.first_array {
             None => self.find_unreachable_array(),
             Some(first) if !self.arrays[first].is_attached => Some(first),
+            Some(first) if first != self.layout.cache_array() => self.find_unconfirmed_array(),
             Some(first) if self.attach.unread_line_count > 0 && !self.can_defer_labels(first) => Some(first),
             Some(_) => self.find_unconfirmed_array(),
         }

@@ -53,8 +53,8 @@ impl<C> LifecycleChange<C> {
 }
 
 impl<C> VolumeState<C> {
-    /// Starts an attach that begins with the cache array, so that it orders all migrations. A condition may omit
-    /// that array only if the volume has begun to retire, which has decided its successor.
+    /// Starts an attach that begins with the cache array, so that it orders all migrations. An attach whose
+    /// condition omits that array only fences: it reads no label, and so runs no operation.
     ///
     /// Until it activates the volume, it writes directly and caches nothing, so that a read verifies the members.
     pub fn with_condition(

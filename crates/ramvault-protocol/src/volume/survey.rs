@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::attach::Purpose;
 use super::{UnavailableCause, VolumeConfig, VolumeLayout, VolumeState, VolumeStatus};
-use crate::{Epoch, Lifecycle, Timestamp};
+use crate::{Epoch, Lifecycle, RecordFormat, Timestamp};
 
 /// How long an array that seems out of service gets to prove otherwise.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -14,6 +14,7 @@ const GRACE_PERIOD: Duration = Duration::from_secs(2);
 pub struct ArraySurvey {
     pub epoch: Epoch,
     pub lifecycle: Lifecycle,
+    pub format: RecordFormat,
     pub is_owner_connected: bool,
 }
 
@@ -34,6 +35,7 @@ impl<C> VolumeState<C> {
         Ok(ArraySurvey {
             epoch: probe.epoch,
             lifecycle: probe.lifecycle,
+            format: probe.format,
             is_owner_connected: probe.is_owner_connected,
         })
     }

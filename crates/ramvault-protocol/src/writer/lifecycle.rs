@@ -87,12 +87,13 @@ impl ArrayWriter {
         self.check_lifecycle();
     }
 
-    /// Only `Retired` is permanent. Any other lifecycle may be that of an old record, until a blocking
+    /// Only a retirement is permanent, and its successor is not. Any other lifecycle may be that of an old record, until a blocking
     /// quorum of unsealed voters proves that there is no later one.
     pub(super) fn check_lifecycle(&mut self) {
         let (Some(request), lifecycle) = (self.get_request(), self.record.lifecycle) else { return };
         let refusal_count = self.select_slots(|link| link.tally.has_refused_attach).len();
-        let is_current = lifecycle.is_retired() || refusal_count >= self.geometry.blocking_quorum();
+        let is_current = (lifecycle.is_retired() && !request.lifecycle.is_retired())
+            || refusal_count >= self.geometry.blocking_quorum();
         if lifecycle != request.lifecycle && is_current {
             // A signer's home is activated after the array that gave the epoch, so that refusal can end.
             let is_temporary = request.fixed_epoch.is_some()

@@ -2,7 +2,7 @@
 
 use super::ArrayWriter;
 use super::link::Link;
-use crate::{ArrayEvent, ArrayProbe, LifecycleHistory, Version};
+use crate::{ArrayEvent, ArrayProbe};
 
 impl ArrayWriter {
     pub(super) fn start_peer_check(&mut self) {
@@ -40,17 +40,10 @@ impl ArrayWriter {
             is_owner_report_pending: self.get_report_deadline().is_some(),
             has_peer_quorum: self.has_peer_quorum,
             lifecycle: self.record.lifecycle,
-            history: self.record.history,
+            format: self.record.format,
             label_check: self.describe_label_check(),
-            has_committed_entry: self.record.start > Version(0)
-                || count_links(|link| {
-                    link.presence.is_some_and(|presence| presence.progress.commit > Version(0))
-                }) > 0,
         };
-        let has_import_proof = matches!(probe.history, LifecycleHistory::ImportFinished { .. })
-            && self.describe_unavailability().is_lost();
-        let has_result =
-            probe.is_reachable || has_import_proof || probe.is_partitioned || self.reported_probe.is_some();
+        let has_result = probe.is_reachable || probe.is_partitioned || self.reported_probe.is_some();
         if has_result && self.reported_probe.replace(probe) != Some(probe) {
             self.events.push_back(ArrayEvent::Probed(probe));
         }

@@ -1,4 +1,4 @@
-//! A retired source is migrated again if its target has lost a home, and only if that target never serves.
+//! A retired source is migrated again if its target has lost an array, and only if that target never serves.
 
 use ramvault_harness::simulator::RuleId;
 use ramvault_protocol::Lifecycle;
@@ -36,10 +36,10 @@ pub fn assert_only_serving_volume(testbed: &mut Testbed, expected: usize) {
 }
 
 #[test]
-fn a_target_that_loses_a_home_just_before_the_retirement_is_replaced() {
-    for (home_count, home) in [(1, 0), (3, 1)] {
+fn a_target_that_loses_an_array_just_before_the_retirement_is_replaced() {
+    for (home_count, array) in [(1, 0), (3, 1), (1, 1), (3, 3)] {
         let mut testbed = start_testbed(home_count, 2, 0);
-        lose_array_before_retirement(&mut testbed, TARGET, home);
+        lose_array_before_retirement(&mut testbed, TARGET, array);
         assert!(testbed.migrate(OTHER_TARGET).is_err());
         testbed.failed_targets = vec![TARGET];
         testbed.migrate(OTHER_TARGET).unwrap();
@@ -52,14 +52,11 @@ fn a_target_that_loses_a_home_just_before_the_retirement_is_replaced() {
 #[test]
 fn a_replacement_that_loses_a_home_is_replaced_in_turn() {
     let mut testbed = start_testbed(1, 3, 0);
-    for target in [TARGET, OTHER_TARGET] {
-        lose_array_before_retirement(&mut testbed, target, 0);
-        testbed.failed_targets.push(target);
-    }
-    for incomplete_chain in [vec![TARGET], vec![OTHER_TARGET], vec![OTHER_TARGET, TARGET]] {
-        testbed.failed_targets = incomplete_chain;
-        assert!(testbed.migrate(THIRD_TARGET).is_err());
-    }
+    lose_array_before_retirement(&mut testbed, TARGET, 0);
+    testbed.failed_targets = vec![TARGET];
+    lose_array_before_retirement(&mut testbed, OTHER_TARGET, 0);
+    let result = testbed.migrate(THIRD_TARGET);
+    assert!(matches!(result, Err(MigrationError::WrongLifecycle { .. })), "{result:?}");
     testbed.failed_targets = vec![TARGET, OTHER_TARGET];
     testbed.migrate(THIRD_TARGET).unwrap();
     assert_only_serving_volume(&mut testbed, THIRD_TARGET);
@@ -82,23 +79,31 @@ fn a_migration_to_a_replaced_target_is_not_complete() {
 
 /// Success would let `down` erase that volume.
 #[test]
-fn an_unrelated_volume_does_not_pass_for_an_aborted_target() {
-    for home_count in [1, 3] {
-        let mut testbed = start_testbed(home_count, 2, 0);
-        testbed.migrate(TARGET).unwrap();
-        testbed.failed_targets = vec![OTHER_TARGET];
-        let result = testbed.migrate(TARGET);
-        assert!(matches!(result, Err(MigrationError::WrongLifecycle { .. })), "{result:?}");
+fn an_unrelated_volume_does_not_pass_for_a_failed_target() {
+    let mut testbed = start_testbed(1, 2, 0);
+    testbed.world.borrow_mut().volumes[OTHER_TARGET].import_source = None;
+    testbed.migrate(TARGET).unwrap();
+    testbed.failed_targets = vec![OTHER_TARGET];
+    let result = testbed.migrate(TARGET);
+    assert!(matches!(result, Err(MigrationError::ForeignTarget { .. })), "{result:?}");
+}
 
-        // The source names only the first volume of a chain.
-        let mut testbed = start_testbed(home_count, 3, 0);
-        crash_before_activation(&mut testbed);
-        testbed.failed_targets = vec![TARGET];
-        testbed.migrate(OTHER_TARGET).unwrap();
-        testbed.failed_targets.push(THIRD_TARGET);
-        let result = testbed.migrate(OTHER_TARGET);
-        assert!(matches!(result, Err(MigrationError::IrreplaceableTarget { .. })), "{result:?}");
-    }
+#[test]
+fn a_replacement_is_complete_although_a_home_of_the_source_missed_it() {
+    let mut testbed = start_testbed(1, 2, 0);
+    crash_before_activation(&mut testbed);
+    testbed.failed_targets = vec![TARGET];
+    let replacement = testbed.run_migration_until(OTHER_TARGET, Step::Retire);
+    let rule = hide_array(&testbed, SOURCE, 0);
+    testbed.wait_for_result(&replacement.result).unwrap();
+    testbed.run_for(SETTLING_TIME);
+    testbed.world.borrow_mut().cluster.remove_rule(rule);
+    let lifecycles = testbed.get_lifecycles(SOURCE);
+    assert_ne!(lifecycles[0], lifecycles[2]);
+    testbed.failed_targets.clear();
+    assert!(testbed.migrate(TARGET).is_err());
+    assert!(testbed.migrate(OTHER_TARGET).unwrap().was_complete);
+    assert_only_serving_volume(&mut testbed, OTHER_TARGET);
 }
 
 #[test]
@@ -107,7 +112,6 @@ fn a_target_that_has_served_is_not_replaced() {
     crash_before_activation(&mut testbed);
     testbed.failed_targets = vec![TARGET];
     let replacement = testbed.run_migration_until(OTHER_TARGET, Step::Retire);
-    // The source's retirement needs no message now, so only the failed target can stop the replacement.
     testbed.pause_during(replacement.process, |testbed| {
         testbed.failed_targets.clear();
         testbed.migrate(TARGET).unwrap();
@@ -152,7 +156,7 @@ fn of_a_target_and_its_replacement_exactly_one_activates() {
     }
 }
 
-/// The second replacement finds the failed target as in the next test: its home importing, and its cache array lost.
+/// The two replacements reach different arrays of the failed target, so only the source can refuse the second.
 #[test]
 fn a_replaced_target_whose_home_is_still_importing_is_not_replaced_again() {
     let mut testbed = start_testbed(1, 3, 0);
@@ -172,37 +176,45 @@ fn a_replaced_target_whose_home_is_still_importing_is_not_replaced_again() {
     testbed.spend_all(OTHER_TARGET).unwrap();
 }
 
-/// Open: only that array can prove that the target never served (`journal/bugs/target-lost-just-before-the-retirement.md`).
-#[test]
-#[should_panic(expected = "no volume serves every sector")]
-fn a_target_that_loses_its_cache_array_just_before_the_retirement_is_replaced() {
-    let mut testbed = start_testbed(1, 2, 0);
-    lose_array_before_retirement(&mut testbed, TARGET, 1);
-    testbed.failed_targets = vec![TARGET];
-    let is_replaced = testbed.migrate(OTHER_TARGET).is_ok();
-    assert!(is_replaced || testbed.spend_all(SOURCE).is_ok(), "no volume serves every sector");
+pub fn hide_target_array(testbed: &Testbed, array: usize) -> RuleId {
+    hide_array(testbed, TARGET, array)
 }
 
-pub fn hide_target_array(testbed: &Testbed, array: usize) -> RuleId {
-    let members = list_members(testbed, TARGET, array);
+fn hide_array(testbed: &Testbed, volume: usize, array: usize) -> RuleId {
+    let members = list_members(testbed, volume, array);
     testbed.world.borrow_mut().cluster.drop_messages(move |envelope| members.contains(&envelope.to))
 }
 
+/// Pauses the first migration ever later in its activation. Meanwhile a replacement runs, from which the host hides
+/// some arrays of that target.
 #[test]
-fn a_replacement_changes_no_home_of_a_target_whose_cache_array_is_silent() {
-    let mut testbed = start_testbed(1, 2, 0);
-    let migration = testbed.run_migration_until(TARGET, Step::Activate);
-    let rule = hide_target_array(&testbed, 0);
-    testbed.wait_until("the cache array is active", |testbed| {
-        testbed.get_lifecycles(TARGET)[1] == Lifecycle::Active
-    });
-    testbed.kill(migration.process);
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
-    let rule = hide_target_array(&testbed, 1);
-    testbed.failed_targets = vec![TARGET];
-    assert!(testbed.migrate(OTHER_TARGET).is_err());
-    testbed.world.borrow_mut().cluster.remove_rule(rule);
-    testbed.failed_targets.clear();
-    testbed.migrate(TARGET).unwrap();
-    testbed.assert_migrated(TARGET);
+fn a_paused_migration_and_a_replacement_that_reaches_some_arrays_leave_one_volume_serving() {
+    for hidden_arrays in [&[2][..], &[0], &[0, 1], &[1, 2]] {
+        let mut winners = std::collections::BTreeSet::new();
+        for step_count in (0..).step_by(61) {
+            let mut testbed = start_testbed(2, 2, 0);
+            let migration = testbed.run_migration_until(TARGET, Step::Activate);
+            (0..step_count).for_each(|_| testbed.run_step());
+            let has_finished = migration.result.borrow().is_some();
+            let is_replaced = testbed.pause_during(migration.process, |testbed| {
+                let rules =
+                    Vec::from_iter(hidden_arrays.iter().map(|&array| hide_target_array(testbed, array)));
+                testbed.failed_targets = vec![TARGET];
+                let result = testbed.migrate(OTHER_TARGET);
+                rules.into_iter().for_each(|rule| _ = testbed.world.borrow_mut().cluster.remove_rule(rule));
+                result.is_ok()
+            });
+            let _ = testbed.wait_for_result(&migration.result);
+            testbed.run_for(SETTLING_TIME);
+            testbed.failed_targets.clear();
+            let result = testbed.migrate(TARGET);
+            assert_eq!(result.is_err(), is_replaced, "{hidden_arrays:?}, step {step_count}: {result:?}");
+            assert_only_serving_volume(&mut testbed, if is_replaced { OTHER_TARGET } else { TARGET });
+            winners.insert(is_replaced);
+            if has_finished {
+                break;
+            }
+        }
+        assert_eq!(winners.len(), if hidden_arrays == [1, 2] { 1 } else { 2 });
+    }
 }

@@ -1,7 +1,7 @@
 //! Migrations and signers as simulated processes, and the oracle that checks them.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use ramvault_protocol::volume::{
     ArraySurvey, AttachCondition, InvalidArgument, Operation, Outcome, VolumeConfig, VolumeError,
     VolumeState, VolumeStatus, WriteRouting,
 };
-use ramvault_protocol::{Lifecycle, Timestamp, VolumeId};
+use ramvault_protocol::{Lifecycle, Timestamp};
 
 use super::signer::{Ledger, Signer, spend_all};
 use super::world::{Connection, Executor, Process, ProcessId, ResultCell, VolumeShape, World};
@@ -44,8 +44,6 @@ pub struct Testbed {
     pub discarded_sectors: BTreeSet<u64>,
     executor: Executor,
     ledger: Rc<RefCell<Ledger>>,
-    /// The volumes that have retired while they were importing, with their successors.
-    replaced_volumes: BTreeMap<usize, VolumeId>,
     /// The arrays that have been importing.
     imported_arrays: BTreeSet<usize>,
 }
@@ -141,7 +139,6 @@ impl Testbed {
             failed_targets: Vec::new(),
             discarded_sectors: BTreeSet::new(),
             ledger: Rc::default(),
-            replaced_volumes: BTreeMap::new(),
             imported_arrays: BTreeSet::new(),
         };
         let result =
@@ -158,8 +155,8 @@ impl Testbed {
         self.world.borrow().get_lifecycles(volume)
     }
 
-    /// Also checks that an array ends its import only after the source has retired in favor of its volume,
-    /// or of a chain of volumes that never served and ends with it.
+    /// Also checks that the source names each volume of which a home has ended its import, and that a cache array
+    /// ends it only while the source names its volume.
     pub fn run_step(&mut self) {
         self.executor.run_step();
         let world = self.executor.world.borrow();
@@ -167,21 +164,12 @@ impl Testbed {
             for &array in arrays {
                 if let Lifecycle::Importing { .. } = world.cluster.get_record(array).lifecycle {
                     self.imported_arrays.insert(array);
-                } else if self.imported_arrays.remove(&array) {
-                    if let Lifecycle::Retired { successor } = world.cluster.get_record(array).lifecycle {
-                        self.replaced_volumes.insert(volume, successor.unwrap());
-                        continue;
+                } else if self.imported_arrays.contains(&array) {
+                    // A replacement that does not reach the cache array can follow its activation.
+                    if arrays.last() == Some(&array) {
+                        self.imported_arrays.remove(&array);
                     }
-                    assert!(
-                        !self.replaced_volumes.contains_key(&volume),
-                        "exclusion: a replaced volume is active"
-                    );
-                    let mut id = world.volumes[volume].id;
-                    while let Some((&replaced, _)) =
-                        self.replaced_volumes.iter().find(|(_, next)| **next == id)
-                    {
-                        id = world.volumes[replaced].id;
-                    }
+                    let id = world.volumes[volume].id;
                     let lifecycles = world.get_lifecycles(SOURCE);
                     let retired = Lifecycle::Retired { successor: Some(id) };
                     assert!(lifecycles.last() == Some(&retired), "exclusion: the source is {lifecycles:?}");

@@ -67,7 +67,8 @@ fn copy_sector(failure_counts: [usize; 2], drops_writes: bool) -> Result<u64, Mi
         drops_writes,
     });
     let layout = VolumeLayout::new(1, 1, 1, 16, [0; 16]).unwrap();
-    let description = VolumeDescription { id: VolumeId(ArrayId(Default::default())), layout };
+    let description =
+        VolumeDescription { id: VolumeId(ArrayId(Default::default())), layout, import_source: None };
     let migration = Migration {
         source: description.clone(),
         target: description,
