@@ -97,10 +97,8 @@ fn the_owner_of_a_retired_array_cannot_activate_it() {
     let cluster = &mut testbed.world.borrow_mut().cluster;
     let record = cluster.get_record(0).clone();
     for member in cluster.get_members(0) {
-        let message = Message {
-            segment: record.segment,
-            body: Body::ChangeLifecycle(ChangeLifecycle { lifecycle: Lifecycle::Active, challenge: None }),
-        };
+        let request = ChangeLifecycle { lifecycle: Lifecycle::Active, challenge: Some(cluster.get_time()) };
+        let message = Message { segment: record.segment, body: Body::ChangeLifecycle(request) };
         cluster.deliver(Envelope { from: NodeId::from_key(record.owner.unwrap().key), to: member, message });
     }
     cluster.run_for(SETTLING_TIME);

@@ -2,10 +2,11 @@
 
 use ramvault_harness::simulator::RuleId;
 use ramvault_protocol::Lifecycle;
-use ramvault_protocol::migration::{MigrationError, Step};
+use ramvault_protocol::migration::{Attachment, MigrationError, Step};
 
 use super::refusals::list_members;
-use super::testbed::{SOURCE, Testbed};
+use super::testbed::{CAPACITY, SOURCE, Testbed};
+use super::world::VolumeShape;
 use super::{OTHER_TARGET, TARGET, start_testbed};
 use crate::script::SETTLING_TIME;
 
@@ -122,6 +123,39 @@ fn a_target_that_has_served_is_not_replaced() {
     let result = testbed.migrate(OTHER_TARGET);
     assert!(matches!(result, Err(MigrationError::IrreplaceableTarget { .. })), "{result:?}");
     assert_only_serving_volume(&mut testbed, TARGET);
+}
+
+/// The first migration attached the source earlier, and needs that attachment no more.
+#[test]
+fn a_target_that_activates_during_the_copy_is_not_replaced() {
+    let mut testbed = start_testbed(1, 2, 0);
+    let migration = testbed.run_migration_until(TARGET, Step::Activate);
+    let rule = testbed.pause(migration.process);
+    testbed.failed_targets = vec![TARGET];
+    let replacement = testbed.run_migration_until(OTHER_TARGET, Step::Copy);
+    testbed.pause_during(replacement.process, |testbed| {
+        testbed.resume(migration.process, rule);
+        testbed.wait_for_result(&migration.result).unwrap();
+        testbed.spend_all(TARGET).unwrap();
+    });
+    let result = testbed.wait_for_result(&replacement.result);
+    assert!(matches!(result, Err(MigrationError::IrreplaceableTarget { .. })), "{result:?}");
+    assert_only_serving_volume(&mut testbed, TARGET);
+}
+
+/// A target that release 0.3.0 has replaced names a volume that imports from another one.
+#[test]
+fn a_named_target_that_imports_from_another_volume_completes_no_migration() {
+    let mut testbed = start_testbed(1, 1, 0);
+    let other_source = testbed.world.borrow().volumes[TARGET].id;
+    let shape = VolumeShape { capacity: CAPACITY, home_count: 1 };
+    let target = testbed.world.borrow_mut().create_volume(shape, Some(other_source));
+    let retired = Lifecycle::Retired { successor: Some(testbed.world.borrow().volumes[target].id) };
+    testbed
+        .run_signer(SOURCE, async move |signer| signer.connection.change_lifecycle(retired).await)
+        .unwrap();
+    let result = testbed.migrate(target);
+    assert!(matches!(result, Err(MigrationError::WrongLifecycle { .. })), "{result:?}");
 }
 
 /// Pauses or kills the replacement ever later, and meanwhile continues the first migration.
